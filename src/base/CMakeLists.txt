@@ -1,0 +1,1 @@
+corrow_library(base LINKS nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::isal)

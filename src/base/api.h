@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <stop_token>
+
+#include "base/json.h"
+#include "base/table.h"
+
+namespace corrow {
+
+// Each role includes those before it.
+enum class Role { kRead, kWrite, kAdmin };
+
+struct Caller {
+  std::string user;
+  Role role = Role::kRead;
+  std::stop_token cancelled;  // The client has gone, or an operator has cancelled the call.
+};
+
+// Rows travelling between a client and a gateway. Raw records are the column `raw` on the wire.
+struct Batch {
+  Table table;
+  std::optional<RawColumn> raw;
+  Json note;  // Travels as the batch's metadata, unless null.
+};
+
+// The client's next batch; nullopt once it has ended its upload on purpose. Throws kRetry if it was cut off.
+using Upload = std::function<std::optional<Batch>()>;
+
+// Batches for a client, pulled as it reads. There is at least one, and all have the same schema.
+class Download {
+ public:
+  virtual ~Download() = default;
+  virtual std::optional<Batch> next() = 0;
+};
+
+// The operations of docs/protocol.md, by name, free of any wire format. Each part of the system adds its
+// own at start-up. An operation may block, runs on many threads at once, and reports failure by Error;
+// a JSON type or key error that escapes from it is reported as bad input.
+struct Api {
+  template <class Signature>
+  struct Operation {
+    Role needs;
+    std::function<Signature> run;
+  };
+  template <class Signature>
+  using Operations = std::map<std::string, Operation<Signature>, std::less<>>;
+
+  Operations<Json(const Caller&, const Json& request)> actions;
+  Operations<Json(const Caller&, const Json& request, const Upload&)> uploads;
+  Operations<std::unique_ptr<Download>(const Caller&, const Json& request)> downloads;
+};
+
+}  // namespace corrow

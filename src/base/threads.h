@@ -1,0 +1,56 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <future>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/types.h"
+
+namespace corrow {
+
+// The cores that this process may run on.
+unsigned core_count();
+
+// False if `stop` cut the sleep short.
+bool sleep_for(Duration duration, const std::stop_token& stop);
+
+// A thread that calls `step` every `period` until it is destroyed. A step that throws is logged under `name`.
+std::jthread run_periodically(std::string name, Duration period,
+                              std::function<void(const std::stop_token&)> step);
+
+// Runs tasks on up to `most` threads, which start when needed and end when long idle. Tasks beyond
+// that wait in order. The destructor finishes all tasks.
+class ThreadPool {
+ public:
+  explicit ThreadPool(unsigned most) : most_(most) {}
+  ~ThreadPool();
+
+  // `task` must not throw.
+  void post(std::move_only_function<void()> task);
+
+  template <class Task>
+  auto submit(Task task) {
+    std::packaged_task<std::invoke_result_t<Task>()> packaged(std::move(task));
+    auto future = packaged.get_future();
+    post(std::move(packaged));
+    return future;
+  }
+
+ private:
+  void work(std::list<std::jthread>::iterator self);
+
+  const unsigned most_;
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<std::move_only_function<void()>> tasks_;
+  std::list<std::jthread> threads_;
+  std::list<std::jthread> ended_;
+  size_t idle_ = 0;
+  bool closing_ = false;
+};
+
+}  // namespace corrow

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <thread>
+
+#include "base/error.h"
+#include "catalog/kv.h"
+
+namespace corrow {
+
+// One value of the catalog, parsed on first use. Each key always holds the same type of message.
+class Record {
+ public:
+  Record(Bytes bytes, Kv::Revision changed) : bytes_(std::move(bytes)), changed_(changed) {}
+  Kv::Revision changed() const { return changed_; }
+
+  template <class Message>
+  std::shared_ptr<const Message> as() const {
+    std::lock_guard lock(mutex_);
+    if (!message_) {
+      auto message = std::make_shared<Message>();
+      check(message->ParseFromString(bytes_), "a catalog record parses");
+      message_ = std::move(message);
+      Bytes().swap(bytes_);
+    }
+    return std::static_pointer_cast<const Message>(message_);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  mutable Bytes bytes_;
+  mutable std::shared_ptr<const google::protobuf::MessageLite> message_;
+  Kv::Revision changed_;
+};
+using Records = std::map<std::string, Record, std::less<>>;
+
+// The whole catalog at one revision, which may lag. It holds up this node's updates, so keep it briefly:
+// never across I/O, nor while taking another view.
+class CatalogView {
+ public:
+  CatalogView(std::shared_mutex& mutex, const Records& records, const Kv::Revision& revision)
+      : lock_(mutex), records_(records), revision_(revision) {}
+
+  Kv::Revision revision() const { return revision_; }
+
+  // Null if there is no such key.
+  const Record* find(std::string_view key) const {
+    auto found = records_.find(key);
+    return found == records_.end() ? nullptr : &found->second;
+  }
+  template <class Message>
+  std::shared_ptr<const Message> get(std::string_view key) const {
+    const Record* record = find(key);
+    return record ? record->as<Message>() : nullptr;
+  }
+  // Calls visit(key, shared_ptr<const Message>) for each key with the prefix, in order.
+  template <class Message, class Visit>
+  void scan(std::string_view prefix, Visit visit) const {
+    for (auto at = records_.lower_bound(prefix); at != records_.end() && at->first.starts_with(prefix);
+         ++at) {
+      visit(at->first, at->second.template as<Message>());
+    }
+  }
+
+ private:
+  std::shared_lock<std::shared_mutex> lock_;
+  const Records& records_;
+  Kv::Revision revision_;
+};
+
+// Reads and writes that commit together, and only if no key read by get() has changed since.
+class Transaction {
+ public:
+  explicit Transaction(const CatalogView& view) : view_(view) {}
+
+  // Sees this transaction's own writes. Null if there is no such key.
+  template <class Message>
+  std::shared_ptr<const Message> get(const std::string& key) {
+    if (auto own = writes_.find(key); own != writes_.end()) {
+      return std::static_pointer_cast<const Message>(own->second);
+    }
+    const Record* record = view_.find(key);
+    reads_[key] = record ? record->changed() : 0;
+    return record ? record->as<Message>() : nullptr;
+  }
+  template <class Message>
+  void put(const std::string& key, Message message) {
+    writes_[key] = std::make_shared<const Message>(std::move(message));
+  }
+  void erase(const std::string& key) { writes_[key] = nullptr; }
+
+  // For reads that need no guard of their own, because a key read by get() changes whenever they do.
+  const CatalogView& unguarded() const { return view_; }
+
+ private:
+  friend class Catalog;
+  const CatalogView& view_;
+  std::map<std::string, Kv::Revision> reads_;
+  std::map<std::string, std::shared_ptr<const google::protobuf::MessageLite>> writes_;  // Null: erased.
+};
+
+// This node's copy of the whole catalog, kept current in memory. Safe to use from many threads.
+// Keys are "KIND/...", and each kind belongs to one part of the system.
+class Catalog {
+ public:
+  // Returns once the copy is loaded; throws kRetry if there is no quorum.
+  explicit Catalog(Kv& kv);
+  ~Catalog();
+
+  CatalogView view() const;
+
+  // Returns once view() shows every commit that had returned, anywhere, before this call. Throws kRetry.
+  void sync();
+
+  // Runs `body` and commits what it wrote; view() then shows it. `body` runs again after a conflict or a
+  // timeout, so it must do no I/O, and must recognise its own work if an earlier try landed. What it
+  // decides by writing nothing, or by throwing, it has decided on a synced view. Throws kRetry if it
+  // can't tell the outcome.
+  void transact(const std::function<void(Transaction&)>& body);
+
+  // Calls `changed(key)` on the catalog's thread after each change under `prefix` shows in view(), for as
+  // long as the returned handle lives. It must be quick; it may take a view.
+  [[nodiscard]] std::shared_ptr<void> subscribe(std::string prefix,
+                                                std::function<void(const std::string&)> changed);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace corrow

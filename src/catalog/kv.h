@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "base/types.h"
+
+namespace corrow {
+
+// The replicated key-value store under the catalog: etcd, or a stand-in in tests. Safe to use from many
+// threads. Every call is bounded in time, and throws kRetry when no quorum answers.
+class Kv {
+ public:
+  // Counts commits. Every revision changes at least one key that watch() reports.
+  using Revision = int64_t;
+
+  struct Change {
+    std::string key;
+    std::optional<Bytes> value;  // nullopt: erased.
+  };
+  struct Entry {
+    std::string key;
+    Bytes value;
+    Revision changed;
+  };
+  struct Listing {
+    Revision revision;
+    std::vector<Entry> entries;
+  };
+  // Holds if the key was last changed at exactly this revision; 0 means that it does not exist.
+  struct Guard {
+    std::string key;
+    Revision changed;
+  };
+
+  // The most guards, and the most changes, in one commit; and the most bytes in it.
+  static constexpr size_t kMaxOperations = 4096;
+  static constexpr size_t kMaxCommitBytes = 4 << 20;
+
+  virtual ~Kv() = default;
+
+  // Linearizable: at least the revision of every commit that had returned, anywhere, before this call.
+  virtual Revision revision() = 0;
+
+  // Every key, at one revision that is at least revision().
+  virtual Listing list() = 0;
+
+  // Applies all changes at one new revision if all guards hold; nullopt if one did not. After kRetry the
+  // commit may have landed, or may still land. So may an earlier try of a commit that returns nullopt.
+  virtual std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                         const std::vector<Change>& changes) = 0;
+
+  // Calls `apply` for each revision after `after`, whole and in order, until `stop` is set. Moves between
+  // members by itself. Throws kMissing if that history is gone, and then the caller must list() again.
+  virtual void watch(Revision after, const std::stop_token& stop,
+                     const std::function<void(Revision, std::vector<Change>)>& apply) = 0;
+
+  // Makes `key` hold `value` until `lifetime` passes without another call. Renewing changes no revision.
+  virtual void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) = 0;
+};
+
+}  // namespace corrow

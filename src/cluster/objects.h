@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/address.h"
+#include "catalog/catalog.h"
+
+namespace corrow {
+
+// An object's name is never used again, not even by a retry, so it also identifies the write that made it.
+struct ObjectId {
+  uint64_t volume = 0;
+  uint32_t number = 0;
+  auto operator<=>(const ObjectId&) const = default;
+};
+
+// Writes objects to volumes. Each write returns once its bytes are synced on enough machines to lose any
+// two, moving to other machines as needed; or it throws kRetry. An object exists only once it is committed.
+// Safe to use from many threads.
+class ObjectWriter {
+ public:
+  struct Pack {
+    ObjectId object;
+    std::vector<Address> addresses;  // One for each record.
+  };
+  static constexpr size_t kMaxPackBytes = 64 << 20;
+
+  virtual ~ObjectWriter() = default;
+  // Stored as copies, on other machines than the segment before it.
+  virtual ObjectId write_segment(std::string_view bytes) = 0;
+  // At most kMaxPackBytes in all.
+  virtual Pack write_pack(std::span<const std::string_view> records) = 0;
+};
+
+enum class Commit {
+  kDone,
+  kAlready,  // An earlier try of this transaction landed.
+  kSealed,   // The volume was sealed first, so the object may be gone. Nothing was changed: write it again.
+};
+Commit commit_object(Transaction& transaction, ObjectId object);
+
+// The object's bytes are deleted after a grace period. Does nothing if it is not committed.
+void release_object(Transaction& transaction, ObjectId object);
+
+// Reads committed objects from wherever they can be had: this node's disk, another holder, or rebuilt from
+// other fragments. It works around dead, paused and rotten holders. Safe to use from many threads.
+class ObjectReader : public ByteSource {
+ public:
+  // Reads all at once, with one call to each holder; `out[i]` has room for `addresses[i]`. Throws kInput
+  // for an address that the catalog does not know, and kRetry if some bytes are out of reach.
+  virtual void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) = 0;
+
+  // For each volume of copies, the nodes that hold it and that the catalog takes to be up.
+  virtual std::vector<std::vector<NodeId>> holders(std::span<const uint64_t> volumes) = 0;
+};
+
+}  // namespace corrow

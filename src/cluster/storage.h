@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "base/api.h"
+#include "base/counters.h"
+#include "base/directory.h"
+#include "catalog/catalog.h"
+#include "cluster/objects.h"
+#include "cluster/peers.h"
+#include "store/file_system.h"
+
+namespace corrow {
+
+struct StorageOptions {
+  std::string cluster_id;
+  NodeAddress self;
+  std::string directory;  // For this node's objects; made if absent.
+};
+
+// One node's part in the cluster's storage: it joins, checks its inventory, holds fragments for others,
+// and repairs, scrubs and sweeps. Close `peers` before destroying it.
+class Storage {
+ public:
+  // Returns once the node may serve. Throws kRetry if the catalog is out of reach, and may then be tried
+  // again.
+  Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
+          Directory& directory, Counters& counters);
+  ~Storage();
+
+  ObjectWriter& writer();
+  ObjectReader& reader();
+
+  // Adds the operators' actions.
+  void add_operations(Api& api);
+  // From the catalog: the keys "nodes" and "redundancy" of the status in docs/protocol.md.
+  Json status() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace corrow

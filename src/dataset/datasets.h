@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "base/api.h"
+#include "base/counters.h"
+#include "catalog/catalog.h"
+#include "cluster/objects.h"
+#include "index/timeline.h"
+
+namespace corrow {
+
+struct DatasetOptions {
+  NodeId self = 0;
+  uint32_t segment_rows = 1 << 22;
+};
+
+// One node's part in keeping datasets: loads, the live run, snapshots, tags and compaction.
+// Safe to use from many threads.
+class Datasets {
+ public:
+  Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
+           Counters& counters);
+  ~Datasets();
+
+  void add_operations(Api& api);
+
+  // `snapshot` is "latest" (one linearizable read), an id or a tag. An id or tag that this node's catalog
+  // knows needs no quorum. Throws kInput for one that a synced catalog does not know. Cheap when repeated.
+  std::shared_ptr<const Timeline> resolve(const std::string& dataset, const std::string& snapshot);
+
+  // The key "datasets" of the status in docs/protocol.md.
+  Json status() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "base/api.h"
+#include "base/directory.h"
+#include "base/transport.h"
+#include "catalog/kv.h"
+
+namespace corrow {
+
+struct EtcdOptions {
+  std::string cluster_id;
+  NodeId self = 0;
+  std::vector<NodeId> founders;  // The nodes that vote when the cluster is first made.
+  std::string directory;         // For this node's member, if it runs one; made if absent.
+  std::string program = "etcd";
+  TlsFiles tls;
+};
+
+// One node's part in running etcd: a client of it, and, on the nodes that vote, the supervisor of a member.
+// Close `transport` before destroying it.
+class Etcd {
+ public:
+  // Returns at once; kv() throws kRetry until there is a quorum.
+  Etcd(EtcdOptions options, Transport& transport, const Directory& directory);
+  ~Etcd();
+
+  Kv& kv();
+
+  // Adds the operators' actions. They work without a quorum where that makes sense.
+  void add_operations(Api& api);
+  // The key "catalog" of the status in docs/protocol.md. Needs no quorum.
+  Json status();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/table.h"
+#include "index/timeline.h"
+
+namespace corrow {
+
+// Rows [first, first + count) of a stored segment, every column, exactly as they were given.
+Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, uint32_t count);
+
+// How many of the segment's rows lie before `time`.
+uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time);
+
+}  // namespace corrow

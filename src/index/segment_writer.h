@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/table.h"
+#include "index/timeline.h"
+
+namespace corrow {
+
+struct EncodedSegment {
+  Bytes bytes;
+  SegmentInfo info;  // Whoever stores `bytes` fills in the footer's volume and object.
+};
+
+// `rows` has a run's schema and at least one row, in event order. The same rows give the same bytes.
+EncodedSegment encode_segment(const Table& rows);
+
+}  // namespace corrow

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/address.h"
+#include "base/table.h"
+
+namespace corrow {
+
+// What the catalog records about a stored segment: at least one row of one run version, in event order.
+struct SegmentInfo {
+  uint32_t rows = 0;
+  Nanos first_time = 0;
+  Nanos last_time = 0;
+  uint64_t min_event = 0;
+  uint64_t max_event = 0;
+  Address footer;  // Every other piece of the segment lies in the same object, and the footer addresses it.
+};
+
+// A snapshot as one sequence of rows in event order, numbered from 0, and where they lie just now.
+// Row numbers belong to the snapshot: compaction changes the segments, and never them.
+struct Timeline {
+  struct Run {
+    uint32_t number = 0;
+    uint32_t version = 0;
+    uint64_t first_row = 0;
+    uint64_t rows = 0;  // May be 0.
+    // time (int64), run (uint32), event (uint64), the selection fields, and last, address.
+    std::shared_ptr<const Schema> schema;
+    std::vector<Interval> recorded;  // When the detector was on: ordered, disjoint, below the watermark.
+  };
+  struct Segment {
+    uint64_t first_row = 0;
+    uint32_t rows = 0;  // In the snapshot. Fewer than `stored.rows` if the watermark lies inside.
+    uint32_t run = 0;   // Index into `runs`.
+    SegmentInfo stored;
+  };
+
+  std::string snapshot;  // The id.
+  Nanos watermark = 0;
+  std::vector<Run> runs;          // In time order.
+  std::vector<Segment> segments;  // They tile the rows exactly; none is empty.
+
+  uint64_t rows() const { return segments.empty() ? 0 : segments.back().first_row + segments.back().rows; }
+};
+
+}  // namespace corrow

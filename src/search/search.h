@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/json.h"
+#include "index/segment_cache.h"
+#include "index/timeline.h"
+
+namespace corrow {
+
+// A place in a result, by the timeline's row numbers: the pairs from (prompt, delayed) on.
+struct Cursor {
+  uint64_t prompt = 0;
+  uint64_t delayed = 0;
+  auto operator<=>(const Cursor&) const = default;
+};
+
+// The pairs from `from` on whose prompt lies before row `end`. Its prompts all lie in one segment. A slice
+// may be split at any row or cursor, and the parts' results add up to the whole.
+struct Slice {
+  Cursor from;
+  uint64_t end = 0;
+};
+
+// Counts that add up over slices: pairs, steps of a cut flow, bins of a histogram. Search gives the keys
+// meaning.
+using Tally = std::map<uint64_t, int64_t>;
+
+struct Page {
+  Table rows;  // In result order; none unless the search returns rows.
+  Tally tally;
+  std::optional<Cursor> resume;  // Where the slice goes on, if it is not finished.
+};
+
+// A page ends soon after either limit is reached, but always makes progress.
+struct PageLimits {
+  size_t bytes;
+  Clock::time_point until;
+};
+
+// One search on one snapshot. Knows nothing of the network. Safe to use from many threads.
+class Search {
+ public:
+  // `request` is a search request of docs/protocol.md. Throws kInput if it is refused. Reads no data.
+  Search(const Json& request, std::shared_ptr<const Timeline> timeline);
+  ~Search();
+
+  // The columns of every page's rows.
+  const Schema& schema() const;
+
+  // Disjoint and in order; together they hold every pair of the result from `from` on.
+  std::vector<Slice> slices(Cursor from = {}) const;
+
+  // The same slice gives the same pairs on any node, however the rows are cut into segments.
+  Page run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const;
+
+  // What the result's trailer says, given the sum of all pages' tallies.
+  Json report(const Tally& total) const;
+
+ private:
+  struct Plan;
+  std::unique_ptr<const Plan> plan_;
+};
+
+}  // namespace corrow
