@@ -1,0 +1,138 @@
+"""Pairs, vetoes and near columns, straight from their definitions."""
+
+import re
+
+import numpy as np
+import pyarrow as pa
+
+from .events import Events, Rows
+from .expression import constant, evaluate, passes, real
+
+
+def search(table, spec, watermark=None):
+    """The result table of `spec`, but for the address columns."""
+    return Pairs(table, spec, watermark).table()
+
+
+def instant(value):
+    return value if isinstance(value, int) else int(np.datetime64(value.removesuffix("Z"), "ns").astype(int))
+
+
+def in_scope(spec, run, time):
+    keep = np.ones(len(run), dtype=bool)
+    if "runs" in spec:
+        ranges = [[int(end) for end in str(each).split("-")] for each in spec["runs"]]
+        keep &= sum(((run >= each[0]) & (run <= each[-1]) for each in ranges), np.zeros(len(run))) > 0
+    if "times" in spec:
+        inside = ((time >= instant(start)) & (time < instant(end)) for start, end in spec["times"])
+        keep &= sum(inside, np.zeros(len(run))) > 0
+    return keep
+
+
+def edge(text, default):
+    """A window's edge, such as "prompt - 1 ms", as its anchor and offset."""
+    anchor = re.search(r"\b(prompt|delayed|member)\b", str(text))
+    return (anchor[1], constant(text.replace(anchor[1], "0"))) if anchor else (default, constant(text))
+
+
+class Pairs:
+    """One search's answer. `left` holds how many were left after each step, by the step's name."""
+
+    def __init__(self, table, spec, watermark=None):
+        self.spec = spec
+        self.events = Events(table, spec.get("classes", {}), watermark)
+        self.rows = self._combinations()  # The rows of "prompt" and, unless it finds singles, "delayed".
+        self.near = {}  # Masked arrays.
+        self.left = {"window": len(self)}
+        for name, definition in spec.get("near", {}).items():
+            self._add_near(name, definition)
+        self._keep(passes(spec.get("where"), self.scope()))
+        self.left["where"] = len(self)
+        for number, veto in enumerate(spec.get("vetoes", [])):
+            keep = np.ones(len(self), dtype=bool)
+            for pairs, _ in self._hits(veto):
+                keep[pairs] = False
+            self._keep(keep)
+            self.left[veto.get("name", f"veto {number + 1}")] = len(self)
+
+    def __len__(self):
+        return len(self.rows["prompt"])
+
+    def scope(self):
+        """What the pair's `where` sees. A null near column compares as NaN does."""
+        members = self._members(slice(None))
+        near = {name: real(v.data) * np.where(v.mask, np.nan, 1) for name, v in self.near.items()}
+        return Rows(self.events, self.rows["prompt"], members, near | self._measures(members))
+
+    def table(self):
+        columns = {
+            f"{member}_{name}": values[rows]
+            for member, rows in self.rows.items()
+            for name, values in self.events.columns.items()
+        }
+        columns |= self._measures(self._members(slice(None)))
+        near = {name: pa.array(values.data.tolist(), mask=values.mask) for name, values in self.near.items()}
+        return pa.table(columns | near)
+
+    def _combinations(self):
+        events, spec = self.events, self.spec
+        prompts = events.passing(spec.get("prompt"))
+        prompts = prompts[in_scope(spec, events.columns["run"][prompts], events.time[prompts])]
+        if "window" not in spec:
+            return {"prompt": prompts}
+        start, end = (events.time[prompts] + constant(each) for each in spec["window"])
+        found = [
+            np.stack([prompts[i], delayed])[:, delayed > prompts[i]]
+            for i, delayed in events.within(events.passing(spec.get("delayed")), start, end)
+        ]
+        return dict(zip(["prompt", "delayed"], np.concatenate(found, axis=1), strict=True))
+
+    def _members(self, pairs):
+        return {name: Rows(self.events, rows[pairs]) for name, rows in self.rows.items()}
+
+    def _measures(self, members):
+        if "delayed" not in members:
+            return {}
+        measures = {"dt": members["prompt"].dt(members["delayed"])}
+        if {"x", "y", "z"} <= self.events.columns.keys():
+            measures["distance"] = members["prompt"].distance(members["delayed"])
+        return measures
+
+    def _keep(self, keep):
+        self.rows = {name: rows[keep] for name, rows in self.rows.items()}
+        self.near = {name: values[keep] for name, values in self.near.items()}
+
+    def _hits(self, veto):
+        """Yields (pair, row) arrays, in order: every event that hits a pair."""
+        sides = list(self.rows) if "around" in veto else [None]
+        windows = [self._window(veto, side) for side in sides]
+        start, end = np.min([w[0] for w in windows], axis=0), np.max([w[1] for w in windows], axis=0)
+        for pairs, rows in self.events.within(self.events.passing(veto.get("events")), start, end):
+            members, time = self._members(pairs), self.events.time[rows]
+            hits = [
+                (low[pairs] <= time)
+                & (time <= high[pairs])
+                & passes(veto.get("where"), Rows(self.events, rows, members | {"member": members.get(side)}))
+                for side, (low, high) in zip(sides, windows, strict=True)
+            ]
+            hit = np.all(hits, axis=0) if veto.get("around") == "both" else np.any(hits, axis=0)
+            for member in members.values():
+                hit &= rows != member.rows
+            yield pairs[hit], rows[hit]
+
+    def _window(self, veto, side):
+        edges = [edge(text, "member") for text in veto["window"]]
+        anchors = self.rows | {"member": self.rows.get(side)}
+        return [self.events.time[anchors[anchor]] + offset for anchor, offset in edges]
+
+    def _add_near(self, name, definition):
+        count = np.zeros(len(self), dtype=np.int64)
+        picked = np.zeros(len(self), dtype=np.int64)
+        for pairs, rows in self._hits(definition):
+            hit, first, sizes = np.unique(pairs, return_index=True, return_counts=True)
+            count[hit] = sizes
+            picked[hit] = rows[first + sizes - 1 if definition.get("pick") == "last" else first]
+        self.near[f"{name}_count"] = np.ma.array(count, mask=np.zeros(len(self), dtype=bool))
+        scope = Rows(self.events, picked, self._members(slice(None)))
+        for column, text in definition.get("columns", {}).items():
+            self.near[f"{name}_{column}"] = np.ma.array(evaluate(text, scope), mask=count == 0)
