@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/table.h"
+#include "expr/expression.h"
+
+namespace corrow::expr {
+
+// The `--set 'NAME = EXPRESSION'` steps of one load. They apply in order, each seeing the file's columns and
+// the earlier steps'. `row` numbers the rows of the upload from 0, unless the file has such a column.
+//
+// Integers and decimal constants are exact fractions throughout, so `time = ticks * 2.5 ns` loses nothing.
+// A time that falls between nanoseconds is rounded down, or if it came from a float, to the nearest.
+// `time` comes out as int64, `run` as uint32, `event` as uint64, energy and position as floats, a plain copy
+// of a column in its own type, and anything else as bool, int64, uint64 (if made of uint64s) or float64.
+// The types depend on the schema alone, never on the values.
+class Derivation {
+ public:
+  // Throws kInput if a step is malformed.
+  explicit Derivation(const std::vector<std::string>& steps);
+
+  // Adds or replaces the named columns of the upload's next batch, which may have no rows. The source columns
+  // stay. Throws kInput, naming the row, for a null integer or a result that doesn't fit.
+  void apply(Table& batch);
+
+  // For the user, after the last batch: the precision of a time that came from floats, and any rounding.
+  std::vector<std::string> notes() const;
+
+ private:
+  struct Step {
+    std::string name;
+    Expression value;
+    double coarsest = 0;  // The largest step between neighbouring source floats so far, in ns.
+    bool rounded = false;
+  };
+  std::vector<Step> steps_;
+  uint64_t rows_seen_ = 0;
+};
+
+}  // namespace corrow::expr

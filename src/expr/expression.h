@@ -1,0 +1,146 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "expr/number.h"
+#include "expr/units.h"
+
+namespace corrow::expr {
+
+// Beyond these an expression is refused at once.
+inline constexpr size_t kMaxTextBytes = 65536;
+inline constexpr size_t kMaxNodes = 10000;  // Numbers, names and operators, with classes written out.
+inline constexpr int kMaxNesting = 64;      // Parentheses, calls and signs inside each other.
+inline constexpr int kMaxDepth = 256;       // Operators inside each other; `and` and `or` lists count once.
+
+// Whose value a name means. kEvent is the event that a cut, a class, a veto or a near looks at.
+enum class Subject : uint8_t { kEvent, kPrompt, kDelayed, kMember, kOther };
+inline constexpr size_t kSubjects = 5;
+
+enum class Source : uint8_t {
+  // Supplied by whoever evaluates.
+  kColumn,  // A stored column of `subject`.
+  kClass,   // Whether `subject` is in the class `name`; a bool. Only classes that have `with`.
+  kNear,    // The near output `name`, such as "mu_count"; may be null.
+  // Computed by the evaluator from columns.
+  kR,
+  kRho,
+  kDistance,  // Between `subject` and `from`.
+  kDt,        // The time of `subject` less that of `from`.
+};
+
+// A value that an expression reads.
+struct Input {
+  Source source = Source::kColumn;
+  Subject subject = Subject::kEvent;
+  Subject from = Subject::kEvent;
+  std::string name;
+
+  static Input column(std::string name, Subject subject = Subject::kEvent) {
+    return {.subject = subject, .name = std::move(name)};
+  }
+  // A pair's are (kDelayed, kPrompt), a veto's (the member, kEvent) and a class's (kOther, kEvent).
+  static Input distance(Subject to = Subject::kDelayed, Subject from = Subject::kPrompt) {
+    return {Source::kDistance, to, from};
+  }
+  static Input dt(Subject to = Subject::kDelayed, Subject from = Subject::kPrompt) {
+    return {Source::kDt, to, from};
+  }
+  auto operator<=>(const Input&) const = default;
+};
+
+// clang-format off
+enum class Op : uint8_t {
+  kNumber, kInput,
+  kAnd, kOr, kNot,  // kAnd and kOr take any number of operands: with none they are true and false.
+  kLess, kLessEqual, kEqual, kNotEqual,
+  kAdd, kSubtract, kMultiply, kDivide, kFloorDivide, kModulo, kPower, kNegate,
+  kBitAnd, kBitOr, kBitNot, kShiftLeft, kShiftRight,
+  kSqrt, kAbs, kMin, kMax, kIsNan,
+  kLineDistance,  // A point, a point on the line and its direction: nine operands.
+};
+// clang-format on
+
+// What the user wrote, and under which key, for messages.
+struct Text {
+  std::string place;  // Such as "vetoes[1].where".
+  std::string text;
+};
+
+// A stretch of a Text.
+struct Span {
+  std::shared_ptr<const Text> source;
+  uint32_t begin = 0;
+  uint32_t end = 0;
+
+  std::string_view text() const;
+  // Throws kInput with the place, `message`, and the text with this stretch marked.
+  [[noreturn]] void refuse(std::string_view message) const;
+};
+
+struct Node;
+using NodePtr = std::shared_ptr<const Node>;
+
+struct Node {
+  Op op = Op::kAnd;
+  std::vector<NodePtr> operands;
+  Number number;  // Of kNumber, in ns, mm and MeV.
+  Input input;    // Of kInput.
+  Kind kind;
+  Span span;
+  size_t size = 1;  // Nodes in this tree.
+  int depth = 1;
+};
+
+// A parsed and checked expression, not yet tied to any column types. Immutable and cheap to copy.
+class Expression {
+ public:
+  // The cut that passes everything.
+  Expression();
+  explicit Expression(NodePtr root) : root_(std::move(root)) {}
+  static Expression all_of(const std::vector<Expression>& cuts);
+
+  const Node& root() const { return *root_; }
+  const NodePtr& shared_root() const { return root_; }
+  std::string_view text() const { return root_->span.text(); }
+  bool passes_everything() const { return root_->op == Op::kAnd && root_->operands.empty(); }
+
+  // The cut holds exactly when all of these do. A chained comparison gives one for each link.
+  std::vector<Expression> conjuncts() const;
+  // The columns, classes and near outputs that evaluating needs, sorted; `distance` needs x, y and z of both.
+  std::vector<Input> inputs() const;
+  bool uses(Subject subject) const;
+  // The same expression about `to` wherever it was about `from`.
+  Expression with_subject(Subject from, Subject to) const;
+
+ private:
+  NodePtr root_;
+};
+
+// Where an expression stands, which decides what its names can mean.
+enum class Context : uint8_t {
+  kEvent,  // prompt, delayed, events, with: columns of one event.
+  kPair,   // The search's `where` and histogram axes.
+  kVeto,   // `where` of a veto or a near, and a near's columns.
+  kClass,  // `where` of a class.
+  kLoad,   // The right side of `--set`: every name is a column of the file.
+};
+
+struct Scope {
+  Context context = Context::kEvent;
+  bool has_delayed = true;        // False in a search for single events.
+  std::optional<Subject> member;  // What `member` means, given `around`.
+  // The cut on kEvent that a class name stands for; nullopt if the name is no class.
+  std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_class;
+  std::map<std::string, Kind, std::less<>> near_outputs;
+};
+
+// These throw kInput, with the place, the cause and the fix. A blank cut passes everything.
+Expression parse_cut(Text text, const Scope& scope);
+Expression parse_value(Text text, const Scope& scope);
+
+}  // namespace corrow::expr

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "base/table.h"
+#include "expr/expression.h"
+
+namespace corrow::expr {
+
+// The column types that an expression meets. Each subject may come from another run.
+struct Layout {
+  std::array<const Schema*, kSubjects> schemas{};  // By Subject; needed for those that the expression uses.
+  const Schema* near = nullptr;                    // The near outputs.
+  std::string origin = "the data";                 // For messages, such as "run 4100".
+
+  // Every subject has this schema.
+  static Layout of(const Schema& schema, std::string origin = "the data", const Schema* near = nullptr) {
+    return {{&schema, &schema, &schema, &schema, &schema}, near, std::move(origin)};
+  }
+};
+
+// One input's values, in their stored type. Row i reads data[0] if `repeated`, else data[rows[i]] given
+// `rows`, else data[i].
+struct Values {
+  const void* data = nullptr;
+  const uint32_t* rows = nullptr;
+  bool repeated = false;
+  const uint8_t* valid = nullptr;  // Near outputs only: indexed like `data`, 0 for null. A null acts as NaN.
+};
+
+// An expression compiled for some column types. Works a column at a time, so give it many rows at once.
+// Evaluating never depends on the other rows given. Safe to use from many threads.
+class Program {
+ public:
+  // Throws kInput for a column that the layout lacks, or one whose type doesn't suit its use.
+  Program(const Expression& expression, const Layout& layout);
+
+  // Expression::inputs(). Each call below takes one Values for each, in this order.
+  const std::vector<Input>& inputs() const;
+  // kBool, kInt64, kUInt64 or kFloat64.
+  Type type() const;
+
+  // For a cut: sets out[i] to 1 where row i passes, else to 0.
+  void test(std::span<const Values> inputs, std::span<uint8_t> out) const;
+  // For a cut: replaces `out` with the i below `rows` that pass, ascending.
+  void select(std::span<const Values> inputs, size_t rows, std::vector<uint32_t>& out) const;
+  // The nearest float64 for each row; NaN for null.
+  void evaluate(std::span<const Values> inputs, std::span<double> out) const;
+  // An unnamed column of type(). Throws kInput if an integer doesn't fit it.
+  Column evaluate(std::span<const Values> inputs, size_t rows) const;
+
+  struct Code;
+
+ private:
+  std::shared_ptr<const Code> code_;
+};
+
+}  // namespace corrow::expr

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "expr/expression.h"
+#include "index/timeline.h"
+
+// A search request, parsed and checked. A missing cut is the Expression that passes everything.
+//
+// Class names are written out in every cut. One without `with` leaves no trace. One with it becomes
+// `(its events cut) and INPUT`, where INPUT has Source::kClass and names an entry of SearchSpec::classes.
+namespace corrow {
+
+// No offset is larger, about 36 years, so a few may be added without overflow.
+inline constexpr Nanos kMaxOffset = Nanos{1} << 60;
+
+// Time differences from `low` to `high`, both included.
+struct Offsets {
+  Nanos low = 0;
+  Nanos high = 0;
+};
+
+// An event is in the class if it passes `events`, and some other event passes `with`, has
+// `other.time - time` in `window`, and passes `where` (on kEvent and kOther).
+struct ClassSpec {
+  std::string name;
+  expr::Expression events;
+  expr::Expression with;
+  Offsets window;
+  expr::Expression where;
+};
+
+// One end of a window: the time of `anchor` plus `offset`.
+struct WindowEnd {
+  expr::Subject anchor =
+      expr::Subject::kPrompt;  // kPrompt or kDelayed; kMember exactly if there is `around`.
+  Nanos offset = 0;
+};
+
+// "prompt" and "delayed", and any `around` in a search for single events, become kNone with that anchor.
+enum class Around { kNone, kEither, kBoth };
+
+// The events that a veto or a near looks at: all but the pair's own that pass `events`, lie from `from` to
+// `to`, both included, and pass `where` (on kEvent, kPrompt, kDelayed and, given `around`, kMember).
+struct LookSpec {
+  std::string name;  // A veto without one is called "veto N", from 1.
+  expr::Expression events;
+  WindowEnd from;
+  WindowEnd to;
+  Around around = Around::kNone;
+  expr::Expression where;
+};
+
+struct NearSpec {
+  struct Output {
+    std::string name;        // In full, as "mu_gap".
+    expr::Expression value;  // On kEvent (the one picked), kPrompt and kDelayed.
+  };
+  LookSpec look;  // The count is called `look.name + "_count"`.
+  bool pick_last = true;
+  std::vector<Output> outputs;
+};
+
+struct RunRange {
+  uint32_t first = 0;
+  uint32_t last = 0;    // Included.
+  bool single = false;  // Written as one number, so it must exist.
+};
+
+struct EventId {
+  uint32_t run = 0;
+  uint64_t event = 0;
+  auto operator<=>(const EventId&) const = default;
+};
+
+struct SearchSpec {
+  expr::Expression prompt;
+  expr::Expression delayed;
+  std::optional<Offsets> window;   // 0 <= low <= high. Nullopt: a search for single events.
+  expr::Expression where;          // On kPrompt, kDelayed and near outputs.
+  std::vector<ClassSpec> classes;  // Those with `with`, each after all that it uses.
+  std::vector<LookSpec> vetoes;
+  std::vector<NearSpec> near;
+
+  // These restrict the prompt, all at once. prompt_scope() applies all but `events`.
+  std::optional<std::vector<RunRange>> runs;
+  std::optional<std::vector<Interval>> times;  // Ascending and disjoint.
+  std::optional<std::vector<EventId>> events;  // Ascending and distinct.
+  Nanos gap_margin = 0;
+
+  std::vector<std::string> warnings;
+};
+
+enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExplain };
+
+struct AxisSpec {
+  expr::Expression of;        // Sees what the search's `where` sees.
+  std::vector<double> edges;  // At least two, ascending, in ns, mm or MeV. A bin includes its lower edge.
+};
+
+struct SearchRequest {
+  SearchSpec search;
+  SearchOutput output = SearchOutput::kRows;
+  bool skims = true;
+  std::vector<AxisSpec> axes;  // Of a histogram: one or two.
+  uint64_t probes = 100'000;   // Of live time, over the whole scope.
+  uint64_t seed = 0;
+};
+
+// These throw kInput with the place, the cause and the fix. Columns are checked later, against each run in
+// reach, by making an expr::Program.
+SearchSpec parse_search(const Json& search);
+SearchRequest parse_search_request(const Json& request);
+
+// For each of `timeline.runs`, the times at which its events may be prompts: ascending and disjoint, none if
+// the run is out of scope, and [lowest, highest) if nothing restricts it. Throws kInput if a run named by a
+// single number, or in `events`, is not in the snapshot.
+std::vector<std::vector<Interval>> prompt_scope(const SearchSpec& search, const Timeline& timeline);
+
+}  // namespace corrow
