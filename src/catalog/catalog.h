@@ -6,8 +6,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
-#include <thread>
 
 #include "base/error.h"
 #include "catalog/kv.h"
@@ -74,7 +74,8 @@ class CatalogView {
   Kv::Revision revision_;
 };
 
-// Reads and writes that commit together, and only if no key read by get() has changed since.
+// Reads and writes that commit together, and only if no key that was read by get() or written has changed
+// since.
 class Transaction {
  public:
   explicit Transaction(const CatalogView& view) : view_(view) {}
@@ -86,7 +87,7 @@ class Transaction {
       return std::static_pointer_cast<const Message>(own->second);
     }
     const Record* record = view_.find(key);
-    reads_[key] = record ? record->changed() : 0;
+    reads_.insert(key);
     return record ? record->as<Message>() : nullptr;
   }
   template <class Message>
@@ -101,7 +102,7 @@ class Transaction {
  private:
   friend class Catalog;
   const CatalogView& view_;
-  std::map<std::string, Kv::Revision> reads_;
+  std::set<std::string> reads_;
   std::map<std::string, std::shared_ptr<const google::protobuf::MessageLite>> writes_;  // Null: erased.
 };
 
@@ -125,11 +126,15 @@ class Catalog {
   void transact(const std::function<void(Transaction&)>& body);
 
   // Calls `changed(key)` on the catalog's thread after each change under `prefix` shows in view(), for as
-  // long as the returned handle lives. It must be quick; it may take a view.
+  // long as the returned handle lives. It must be quick; it may take a view. It has run by the time that
+  // sync() or transact() returns.
   [[nodiscard]] std::shared_ptr<void> subscribe(std::string prefix,
                                                 std::function<void(const std::string&)> changed);
 
  private:
+  struct Proposal;
+  Proposal propose(const std::function<void(Transaction&)>& body) const;
+
   struct State;
   std::unique_ptr<State> state_;
 };

@@ -1,0 +1,1 @@
+corrow_library(catalog LINKS corrow_base protobuf::libprotobuf)

@@ -1,0 +1,196 @@
+#include "catalog/catalog.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <list>
+
+#include "base/threads.h"
+
+namespace corrow {
+namespace {
+
+constexpr Duration kLongestLag = 3s;
+constexpr Duration kLongestTransaction = 10s;
+
+struct Subscriber {
+  std::string prefix;
+  std::function<void(const std::string&)> changed;
+};
+
+// Spreads out writers that keep colliding.
+void back_off(int tries) {
+  if (tries < 2) return;
+  std::this_thread::sleep_for(std::chrono::microseconds(random_id() % (500 << std::min(tries, 7))));
+}
+
+}  // namespace
+
+struct Catalog::State {
+  explicit State(Kv& kv) : kv(kv) {}
+
+  // Replaces the copy with a fresh listing.
+  void reload() {
+    Kv::Listing listing = kv.list();
+    std::vector<std::string> changed;
+    {
+      std::unique_lock lock(records_mutex);
+      Records fresh;
+      for (Kv::Entry& entry : listing.entries) {
+        auto old = records.extract(entry.key);
+        if (old && old.mapped().changed() == entry.changed) {
+          fresh.insert(std::move(old));
+        } else {
+          fresh.try_emplace(entry.key, std::move(entry.value), entry.changed);
+          changed.push_back(entry.key);
+        }
+      }
+      for (const auto& [erased, record] : records) changed.push_back(erased);
+      records = std::move(fresh);
+      revision = listing.revision;
+    }
+    announce(listing.revision, changed);
+  }
+
+  void apply(Kv::Revision at, std::vector<Kv::Change> changes) {
+    std::vector<std::string> changed;
+    {
+      std::unique_lock lock(records_mutex);
+      for (Kv::Change& change : changes) {
+        records.erase(change.key);
+        if (change.value) records.try_emplace(change.key, *std::move(change.value), at);
+        changed.push_back(std::move(change.key));
+      }
+      revision = at;
+    }
+    announce(at, changed);
+  }
+
+  void announce(Kv::Revision at, const std::vector<std::string>& changed) {
+    {
+      std::lock_guard lock(subscribers_mutex);
+      for (const Subscriber& subscriber : subscribers) {
+        for (const std::string& key : changed) {
+          if (key.starts_with(subscriber.prefix)) subscriber.changed(key);
+        }
+      }
+    }
+    std::lock_guard lock(progress_mutex);
+    announced = at;
+    progress.notify_all();
+  }
+
+  void follow(const std::stop_token& stop) {
+    try {
+      kv.watch(revision, stop, std::bind_front(&State::apply, this));
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing) throw;
+      reload();
+    }
+  }
+
+  void wait_for(Kv::Revision wanted) {
+    std::unique_lock lock(progress_mutex);
+    if (!progress.wait_for(lock, kLongestLag, [&] { return announced >= wanted; })) {
+      fail(Fault::kRetry, "this node's copy of the catalog is behind");
+    }
+  }
+
+  Kv& kv;
+
+  mutable std::shared_mutex records_mutex;
+  Records records;
+  Kv::Revision revision = 0;  // Only the follower writes it.
+
+  std::mutex subscribers_mutex;
+  std::list<Subscriber> subscribers;
+
+  std::mutex progress_mutex;
+  std::condition_variable progress;
+  Kv::Revision announced = 0;
+
+  std::jthread follower;
+};
+
+struct Catalog::Proposal {
+  std::vector<Kv::Guard> guards;
+  std::vector<Kv::Change> changes;
+  std::exception_ptr refusal;
+};
+
+Catalog::Catalog(Kv& kv) : state_(std::make_unique<State>(kv)) {
+  state_->reload();
+  state_->follower = run_periodically("catalog", 100ms, std::bind_front(&State::follow, state_.get()));
+}
+
+Catalog::~Catalog() = default;
+
+CatalogView Catalog::view() const { return {state_->records_mutex, state_->records, state_->revision}; }
+
+void Catalog::sync() { state_->wait_for(state_->kv.revision()); }
+
+Catalog::Proposal Catalog::propose(const std::function<void(Transaction&)>& body) const {
+  CatalogView current = view();
+  Transaction transaction(current);
+  try {
+    body(transaction);
+  } catch (const Error&) {
+    return {.refusal = std::current_exception()};
+  }
+  Proposal proposal;
+  for (const auto& [key, message] : transaction.writes_) {
+    proposal.changes.push_back({key, message ? std::optional(message->SerializeAsString()) : std::nullopt});
+    // Guarding writes too means that a try which timed out can't land on top of a later one.
+    transaction.reads_.insert(key);
+  }
+  for (const std::string& key : transaction.reads_) {
+    const Record* record = current.find(key);
+    proposal.guards.push_back({key, record ? record->changed() : 0});
+  }
+  // Erasing what does not exist would make no revision to wait for.
+  std::erase_if(proposal.changes,
+                [&](const Kv::Change& change) { return !change.value && !current.find(change.key); });
+  check(proposal.guards.size() <= Kv::kMaxOperations, "a transaction is within the catalog's limit");
+  return proposal;
+}
+
+void Catalog::transact(const std::function<void(Transaction&)>& body) {
+  const auto deadline = Clock::now() + kLongestTransaction;
+  for (int tries = 0;; ++tries) {
+    const bool synced = tries > 0;
+    try {
+      if (synced) sync();
+    } catch (const Error&) {
+      if (Clock::now() > deadline) throw;
+      back_off(tries);
+      continue;
+    }
+    Proposal proposal = propose(body);
+    if (proposal.changes.empty()) {
+      if (!synced) continue;
+      if (proposal.refusal) std::rethrow_exception(proposal.refusal);
+      return;
+    }
+    try {
+      if (auto revision = state_->kv.commit(proposal.guards, proposal.changes)) {
+        return state_->wait_for(*revision);
+      }
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry) throw;
+    }
+    if (Clock::now() > deadline) fail(Fault::kRetry, "the catalog did not take a change in time");
+    back_off(tries);
+  }
+}
+
+std::shared_ptr<void> Catalog::subscribe(std::string prefix,
+                                         std::function<void(const std::string&)> changed) {
+  State& state = *state_;
+  std::lock_guard lock(state.subscribers_mutex);
+  auto entry = state.subscribers.insert(state.subscribers.end(), {std::move(prefix), std::move(changed)});
+  return {&*entry, [&state, entry](void*) {
+            std::lock_guard lock(state.subscribers_mutex);
+            state.subscribers.erase(entry);
+          }};
+}
+
+}  // namespace corrow

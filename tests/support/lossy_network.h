@@ -1,0 +1,163 @@
+#pragma once
+
+#include <atomic>
+#include <random>
+#include <set>
+
+#include "base/threads.h"
+#include "base/transport.h"
+
+namespace corrow {
+
+// Joins the nodes of one process. It delays and loses calls and replies, as its seed decides.
+// It must outlive its transports.
+class LossyNetwork {
+ public:
+  explicit LossyNetwork(uint64_t seed = 0) : random_(seed) {}
+
+  // Calls to `node` go to the newest transport made for it.
+  std::unique_ptr<Transport> attach(NodeId node) { return std::make_unique<Endpoint>(*this, node); }
+
+  // Each message between two nodes is lost with this probability, and waits up to `delay`.
+  void set_faults(double loss, Duration delay) {
+    std::lock_guard lock(mutex_);
+    loss_ = loss;
+    delay_ = delay;
+  }
+  // While a node is isolated, all messages between it and others vanish, as if it were paused.
+  void isolate(NodeId node, bool isolated) {
+    std::lock_guard lock(mutex_);
+    isolated ? void(isolated_.insert(node)) : void(isolated_.erase(node));
+  }
+
+ private:
+  struct Host {
+    std::map<std::string, Handler, std::less<>> handlers;
+    std::stop_source closed;
+    int busy = 0;  // Handlers and calls under way.
+  };
+  struct Call {
+    std::stop_source ended;
+    std::mutex mutex;
+    std::condition_variable_any arrived;
+    std::optional<Reply> reply;
+  };
+
+  class Endpoint : public Transport {
+   public:
+    Endpoint(LossyNetwork& network, NodeId self) : network_(network), self_(self) {
+      std::lock_guard lock(network_.mutex_);
+      network_.hosts_[self] = host_;
+    }
+    ~Endpoint() override { Endpoint::close(); }
+
+    void serve(std::string method, Handler handler) override {
+      std::lock_guard lock(network_.mutex_);
+      host_->handlers[std::move(method)] = std::move(handler);
+    }
+
+    void call(NodeId to, std::string_view method, Bytes request, Duration timeout, std::stop_token cancel,
+              OnReply done) override {
+      if (!network_.enter(*host_)) return done(refusal("this node is closing"));
+      auto call = std::make_shared<Call>();
+      network_.threads_.post([&network = network_, from = self_, to, call, method = std::string(method),
+                              request = std::move(request)]() mutable {
+        network.exchange(from, to, method, std::move(request), *call);
+      });
+      network_.threads_.post([&network = network_, host = host_, call, timeout, cancel = std::move(cancel),
+                              done = std::move(done)]() mutable {
+        std::exchange(done, nullptr)(await(*call, timeout, cancel, host->closed.get_token()));
+        network.leave(*host);
+      });
+    }
+
+    void close() override {
+      host_->closed.request_stop();
+      std::unique_lock lock(network_.mutex_);
+      network_.left_.wait(lock, [this] { return host_->busy == 0; });
+    }
+
+   private:
+    LossyNetwork& network_;
+    NodeId self_;
+    std::shared_ptr<Host> host_ = std::make_shared<Host>();
+  };
+
+  static Reply refusal(const char* why) { return std::unexpected(Error(Fault::kRetry, why)); }
+
+  static Reply await(Call& call, Duration timeout, const std::stop_token& cancel,
+                     const std::stop_token& closed) {
+    auto end = [&] { call.ended.request_stop(); };
+    std::stop_callback on_cancel(cancel, end);
+    std::stop_callback on_close(closed, end);
+    std::unique_lock lock(call.mutex);
+    call.arrived.wait_for(lock, call.ended.get_token(), timeout, [&] { return call.reply.has_value(); });
+    Reply reply = call.reply ? *std::move(call.reply) : refusal("the call timed out or was cancelled");
+    lock.unlock();
+    end();
+    return reply;
+  }
+
+  void exchange(NodeId from, NodeId to, const std::string& method, Bytes request, Call& call) {
+    if (!carry(from, to)) return;
+    Reply reply = handle(to, method, std::move(request), call);
+    if (!carry(to, from)) return;
+    std::lock_guard lock(call.mutex);
+    call.reply = std::move(reply);
+    call.arrived.notify_all();
+  }
+
+  Reply handle(NodeId at, const std::string& method, Bytes request, Call& call) {
+    std::unique_lock lock(mutex_);
+    std::shared_ptr<Host> host = hosts_[at];
+    if (!host || !host->handlers.contains(method)) return refusal("the node does not serve");
+    const Handler& handler = host->handlers[method];
+    lock.unlock();
+    if (!enter(*host)) return refusal("the node is down");
+    Reply reply;
+    try {
+      std::stop_callback on_close(host->closed.get_token(), [&] { call.ended.request_stop(); });
+      reply = handler(std::move(request), call.ended.get_token());
+    } catch (...) {
+      Error error = current_error();
+      reply = std::unexpected(Error(error.fault(), error.what()));
+    }
+    leave(*host);
+    return reply;
+  }
+
+  // False if the message is lost.
+  bool carry(NodeId from, NodeId to) {
+    if (from == to) return true;
+    std::unique_lock lock(mutex_);
+    std::uniform_real_distribution unit;
+    if (isolated_.contains(from) || isolated_.contains(to) || unit(random_) < loss_) return false;
+    const auto delay = delay_ * std::pow(unit(random_), 4);
+    lock.unlock();
+    std::this_thread::sleep_for(delay);
+    return true;
+  }
+
+  bool enter(Host& host) {
+    std::lock_guard lock(mutex_);
+    if (host.closed.stop_requested()) return false;
+    ++host.busy;
+    return true;
+  }
+  void leave(Host& host) {
+    std::lock_guard lock(mutex_);
+    --host.busy;
+    left_.notify_all();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable left_;
+  std::map<NodeId, std::shared_ptr<Host>> hosts_;
+  std::set<NodeId> isolated_;
+  std::mt19937_64 random_;
+  double loss_ = 0;
+  Duration delay_{};
+  ThreadPool threads_{4096};
+};
+
+}  // namespace corrow

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <random>
+
+#include "base/error.h"
+#include "catalog/kv.h"
+
+namespace corrow {
+
+// A linearizable store in memory, which any number of nodes may share.
+class MemoryKv : public Kv {
+ public:
+  Revision revision() override {
+    std::lock_guard lock(mutex_);
+    return current();
+  }
+
+  Listing list() override {
+    std::lock_guard lock(mutex_);
+    Listing listing{.revision = current()};
+    for (const auto& [key, entry] : entries_) listing.entries.push_back(entry);
+    return listing;
+  }
+
+  std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                 const std::vector<Change>& changes) override {
+    check(guards.size() <= kMaxOperations && changes.size() <= kMaxOperations, "a commit is within limits");
+    std::lock_guard lock(mutex_);
+    for (const Guard& guard : guards) {
+      auto found = entries_.find(guard.key);
+      if ((found == entries_.end() ? 0 : found->second.changed) != guard.changed) return std::nullopt;
+    }
+    return apply(changes);
+  }
+
+  void watch(Revision after, const std::stop_token& stop,
+             const std::function<void(Revision, std::vector<Change>)>& deliver) override {
+    while (!stop.stop_requested()) {
+      std::unique_lock lock(mutex_);
+      if (!changed_.wait(lock, stop, [&] { return current() > after; })) return;
+      if (after < compacted_) fail(Fault::kMissing, "revision {} is compacted", after);
+      std::vector<Change> changes = history_[after++];
+      lock.unlock();
+      deliver(after, std::move(changes));
+    }
+  }
+
+  // Leases run out only when some node renews one, which spares a timer.
+  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) override {
+    std::lock_guard lock(mutex_);
+    const auto now = Clock::now();
+    leases_[key] = now + lifetime;
+    if (auto found = entries_.find(key); found == entries_.end() || found->second.value != value) {
+      apply({{key, value}});
+    }
+    std::erase_if(leases_, [&](const auto& lease) {
+      if (lease.second < now) apply({{lease.first, std::nullopt}});
+      return lease.second < now;
+    });
+  }
+
+  // Forgets history, so that a watch which is behind must list again.
+  void compact() {
+    std::lock_guard lock(mutex_);
+    compacted_ = current();
+  }
+
+ private:
+  Revision current() const { return static_cast<Revision>(history_.size()); }
+
+  Revision apply(const std::vector<Change>& changes) {
+    history_.push_back(changes);
+    for (const Change& change : changes) {
+      entries_.erase(change.key);
+      if (change.value) entries_[change.key] = {change.key, *change.value, current()};
+    }
+    changed_.notify_all();
+    return current();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::map<std::string, Entry> entries_;
+  std::vector<std::vector<Change>> history_;
+  std::map<std::string, Clock::time_point> leases_;
+  Revision compacted_ = 0;
+};
+
+// One node's unreliable link to a shared store.
+class KvLink : public Kv {
+ public:
+  explicit KvLink(Kv& store, uint64_t seed = 0) : store_(store), random_(seed) {}
+
+  // While cut, calls fail and the watch falls behind.
+  void cut(bool cut) { cut_ = cut; }
+  // This share of commits time out: half of them before they land, and half after.
+  void lose_commits(double share) { loss_ = share; }
+
+  Revision revision() override { return reach().revision(); }
+  Listing list() override { return reach().list(); }
+
+  std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                 const std::vector<Change>& changes) override {
+    const double draw = this->draw();
+    if (draw < loss_ / 2) fail(Fault::kRetry, "the commit was lost");
+    auto revision = reach().commit(guards, changes);
+    if (draw < loss_) fail(Fault::kRetry, "the commit's reply was lost");
+    return revision;
+  }
+
+  void watch(Revision after, const std::stop_token& stop,
+             const std::function<void(Revision, std::vector<Change>)>& deliver) override {
+    reach().watch(after, stop, [&](Revision revision, std::vector<Change> changes) {
+      reach();
+      deliver(revision, std::move(changes));
+    });
+  }
+
+  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) override {
+    reach().keep_alive(key, value, lifetime);
+  }
+
+ private:
+  Kv& reach() {
+    if (cut_) fail(Fault::kRetry, "the catalog is out of reach");
+    return store_;
+  }
+  double draw() {
+    std::lock_guard lock(mutex_);
+    return std::uniform_real_distribution()(random_);
+  }
+
+  Kv& store_;
+  std::atomic<bool> cut_ = false;
+  std::atomic<double> loss_ = 0;
+  std::mutex mutex_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,89 @@
+#include "catalog/catalog.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/wrappers.pb.h>
+
+#include <thread>
+
+#include "support/memory_kv.h"
+
+namespace corrow {
+namespace {
+
+using Number = google::protobuf::Int64Value;
+
+Number number(int64_t value) {
+  Number message;
+  message.set_value(value);
+  return message;
+}
+
+void put(Catalog& catalog, const std::string& key, int64_t value) {
+  catalog.transact([&](Transaction& transaction) { transaction.put(key, number(value)); });
+}
+
+TEST(Catalog, CountsEachIncrementOnceThroughConflictsAndLostCommits) {
+  constexpr int kWriters = 4;
+  constexpr int kEach = 25;
+  MemoryKv store;
+  std::vector<std::jthread> writers;
+  for (int writer = 0; writer < kWriters; ++writer) {
+    writers.emplace_back([&store, writer] {
+      KvLink link(store, writer);
+      link.lose_commits(0.3);
+      Catalog catalog(link);
+      for (int i = 0; i < kEach; ++i) {
+        const std::string receipt = std::format("receipt/{}/{}", writer, i);
+        catalog.transact([&](Transaction& transaction) {
+          if (transaction.get<Number>(receipt)) return;
+          auto total = transaction.get<Number>("total");
+          transaction.put("total", number(total ? total->value() + 1 : 1));
+          transaction.put(receipt, Number());
+        });
+      }
+    });
+  }
+  writers.clear();
+  EXPECT_EQ(Catalog(store).view().get<Number>("total")->value(), kWriters * kEach);
+}
+
+TEST(Catalog, NeverRefusesOnAStaleView) {
+  MemoryKv store;
+  KvLink link(store);
+  Catalog writer(store);
+  Catalog lagging(link);
+  link.cut(true);
+  put(writer, "a", 1);
+  std::this_thread::sleep_for(20ms);
+  link.cut(false);
+  EXPECT_NO_THROW(lagging.transact([](Transaction& transaction) {
+    if (!transaction.get<Number>("a")) fail(Fault::kInput, "there is no a");
+  }));
+}
+
+TEST(Catalog, ReportsEveryChangeAfterItsHistoryWasCompacted) {
+  MemoryKv store;
+  KvLink link(store);
+  Catalog writer(store);
+  put(writer, "k/erased", 1);
+  put(writer, "k/kept", 1);
+  Catalog lagging(link);
+  std::vector<std::string> changed;
+  auto subscription = lagging.subscribe("k/", [&](const std::string& key) { changed.push_back(key); });
+
+  link.cut(true);
+  writer.transact([](Transaction& transaction) { transaction.erase("k/erased"); });
+  put(writer, "k/added", 2);
+  put(writer, "other", 3);
+  store.compact();
+  EXPECT_THROW(lagging.sync(), Error);
+  link.cut(false);
+  lagging.sync();
+
+  EXPECT_THAT(changed, testing::UnorderedElementsAre("k/erased", "k/added"));
+  EXPECT_EQ(lagging.view().find("k/erased"), nullptr);
+  EXPECT_EQ(lagging.view().get<Number>("k/added")->value(), 2);
+}
+
+}  // namespace
+}  // namespace corrow
