@@ -4,15 +4,22 @@
 
 #include "base/address.h"
 #include "base/counters.h"
+#include "index/segment_reader.h"
 
 namespace corrow {
 
 // Verified pieces of segments that are worth keeping in memory, up to `capacity` bytes. One for each
 // node. Safe to use from many threads.
+//
+// Footers and skims are kept ahead of the high band, so that a scan can't push them out. Of the low band
+// only the blocks at a segment's ends are kept, which its neighbours borrow.
 class SegmentCache {
  public:
   SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
   ~SegmentCache();
+
+  std::shared_ptr<const Footer> footer(const SegmentInfo& segment);
+  std::shared_ptr<const Buffer> piece(const PieceId& piece);
 
  private:
   struct State;

@@ -1,0 +1,1 @@
+corrow_library(index LINKS corrow_base)

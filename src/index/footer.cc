@@ -1,0 +1,127 @@
+#include "index/footer.h"
+
+#include <limits>
+
+#include "index/wire.h"
+
+namespace corrow {
+namespace {
+
+constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
+constexpr uint32_t kVersion = 1;
+constexpr size_t kSmallSegmentBytes = 64 << 10;
+
+struct Trailer {
+  uint32_t contents_length;
+  uint32_t version;
+  uint32_t magic;
+};
+
+bool has_summary(LayerKind kind) {
+  return kind != LayerKind::kNeighbours && kind != LayerKind::kHighNeighbours;
+}
+
+Schema parse_schema(WireReader& in) {
+  Schema schema;
+  for (auto count = in.get<uint32_t>(); count > 0; --count) {
+    auto type = in.get<Type>();
+    require_well_formed(type <= Type::kAddress, "a column's type is known");
+    schema.push_back({std::string(in.bytes(in.get<uint32_t>())), type});
+  }
+  require_well_formed(schema.size() >= kFirstSelectionColumn && schema[kTimeColumn].type == Type::kInt64 &&
+                          schema[kRunColumn].type == Type::kUInt32 &&
+                          schema[kEventColumn].type == Type::kUInt64,
+                      "the first columns are time, run and event");
+  return schema;
+}
+
+void validate(const Layer& layer, const Footer& footer, const SegmentInfo& segment) {
+  uint64_t next_row = 0;
+  Nanos earliest = segment.first_time;
+  for (size_t b = 0; b < layer.blocks.size(); ++b) {
+    const BlockBounds& block = layer.blocks[b];
+    require_well_formed(next_row <= block.first_row && block.first_row <= block.last_row &&
+                            block.last_row < segment.rows && earliest <= block.first_time &&
+                            block.first_time <= block.last_time && block.last_time <= segment.last_time,
+                        "blocks are in order, and within the segment");
+    next_row = uint64_t{block.last_row} + 1;
+    earliest = block.last_time;
+    for (size_t column = 0; column <= footer.row_column(); ++column) {
+      const PiecePlace& piece = layer.piece(b, column);
+      require_well_formed(piece.length <= layer.block_rows(b) * width(footer.type(column)),
+                          "a piece is no longer than its plain values");
+      require_well_formed(
+          uint64_t{piece.offset} + piece.length <= segment.footer.offset + footer.small_body.size(),
+          "a piece lies before the table of contents");
+    }
+  }
+}
+
+Layer parse_layer(WireReader& in, size_t columns) {
+  Layer layer{.kind = in.get<LayerKind>(), .rows = in.get<uint32_t>()};
+  require_well_formed(std::to_underlying(layer.kind) < kLayerKinds, "a layer's kind is known");
+  layer.summary = in.get_all<ColumnSummary>(has_summary(layer.kind) ? columns : 0);
+  layer.blocks = in.get_all<BlockBounds>((uint64_t{layer.rows} + kBlockRows - 1) / kBlockRows);
+  layer.pieces = in.get_all<PiecePlace>((columns + 1) * layer.blocks.size());
+  return layer;
+}
+
+}  // namespace
+
+size_t Footer::bytes() const { return sizeof(Footer) + schema.size() * sizeof(Field) + address.length; }
+
+Address append_footer(const Footer& footer, Bytes& object) {
+  size_t start = object.size();
+  put<uint32_t>(object, footer.schema.size());
+  for (const Field& field : footer.schema) {
+    put(object, field.type);
+    put<uint32_t>(object, field.name.size());
+    object += field.name;
+  }
+  for (const auto& layer : footer.layers) {
+    if (!layer) continue;
+    put(object, layer->kind);
+    put(object, layer->rows);
+    put_all(object, layer->summary);
+    put_all(object, layer->blocks);
+    put_all(object, layer->pieces);
+  }
+  put(object, Trailer{static_cast<uint32_t>(object.size() - start), kVersion, kMagic});
+  if (object.size() > std::numeric_limits<uint32_t>::max())
+    fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
+         footer.schema.size());
+  if (object.size() <= kSmallSegmentBytes) start = 0;
+  std::string_view range = std::string_view(object).substr(start);
+  return {.offset = static_cast<uint32_t>(start),
+          .length = static_cast<uint32_t>(range.size()),
+          .checksum = checksum(range)};
+}
+
+Footer parse_footer(std::string_view bytes, const SegmentInfo& segment) {
+  require_well_formed(bytes.size() >= sizeof(Trailer), "it has a trailer");
+  auto trailer = WireReader(bytes.substr(bytes.size() - sizeof(Trailer))).get<Trailer>();
+  bytes.remove_suffix(sizeof(Trailer));
+  require_well_formed(trailer.magic == kMagic && trailer.contents_length <= bytes.size(), "it has a trailer");
+  if (trailer.version != kVersion)
+    fail(Fault::kInternal, "a segment has format {}, and this release reads {}: upgrade this node",
+         trailer.version, kVersion);
+
+  WireReader in(bytes);
+  Footer footer{.address = segment.footer,
+                .small_body = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
+  require_well_formed(footer.small_body.empty() || segment.footer.offset == 0,
+                      "a small segment is read whole");
+  footer.schema = parse_schema(in);
+  uint64_t band_rows = 0;
+  while (!in.done()) {
+    Layer layer = parse_layer(in, footer.schema.size());
+    require_well_formed(footer.layer(layer.kind) == nullptr, "no layer comes twice");
+    validate(layer, footer, segment);
+    if (layer.kind <= LayerKind::kHighBand) band_rows += layer.rows;
+    footer.layers[std::to_underlying(layer.kind)] = std::move(layer);
+  }
+  require_well_formed(band_rows == segment.rows, "the bands hold every row");
+  return footer;
+}
+
+}  // namespace corrow

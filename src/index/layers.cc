@@ -1,0 +1,222 @@
+#include "index/layers.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+namespace corrow {
+namespace {
+
+using Rows = std::vector<uint32_t>;
+using Marks = std::vector<uint8_t>;
+
+constexpr size_t kHighBandShare = 8;
+constexpr size_t kFloorSamples = 4096;
+constexpr size_t kNeighboursShare = 14;
+constexpr size_t kHighNeighboursShare = 50;
+constexpr size_t kFlaggedShare = 40;
+
+// A skim may hold one row in `share`; in a small segment more, since a few dozen rows cost little.
+size_t allowance(size_t rows, size_t share) { return std::max(rows / share, std::min<size_t>(rows / 2, 64)); }
+
+uint64_t time_between(Nanos earlier, Nanos later) {
+  return static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier);
+}
+
+Rows rows_marked(const Marks& marks, uint8_t mark) {
+  Rows rows(marks.size() + 1);
+  size_t count = 0;
+  for (uint32_t row = 0; row < marks.size(); ++row) {
+    rows[count] = row;
+    count += marks[row] == mark;
+  }
+  rows.resize(count);
+  return rows;
+}
+
+// Empty unless the table has a float column of that name.
+std::vector<double> widened(const Table& table, std::string_view name) {
+  const Column* column = table.find(name);
+  if (column && column->field.type == Type::kFloat32) return {std::from_range, column->values<float>()};
+  if (column && column->field.type == Type::kFloat64) return {std::from_range, column->values<double>()};
+  return {};
+}
+
+template <class T>
+ColumnSummary summarise_values(std::span<const T> values, const Rows& rows) {
+  if constexpr (std::is_floating_point_v<T>) {
+    T low = std::numeric_limits<T>::infinity();
+    T high = -low;
+    bool nan = false;
+    for (uint32_t row : rows) {
+      low = std::min(low, values[row]);
+      high = std::max(high, values[row]);
+      nan |= std::isnan(values[row]);
+    }
+    return {std::bit_cast<uint64_t, double>(low), std::bit_cast<uint64_t, double>(high), nan};
+  } else if constexpr (std::is_integral_v<T>) {
+    T low = std::numeric_limits<T>::max();
+    T high = std::numeric_limits<T>::min();
+    uint64_t bits = 0;
+    for (uint32_t row : rows) {
+      low = std::min(low, values[row]);
+      high = std::max(high, values[row]);
+      bits |= static_cast<uint64_t>(values[row]);
+    }
+    return {static_cast<uint64_t>(low), static_cast<uint64_t>(high), bits};
+  } else {
+    return {};
+  }
+}
+
+std::vector<ColumnSummary> summarise(const Table& table, const Rows& rows) {
+  std::vector<ColumnSummary> summary;
+  for (const Column& column : table.columns)
+    visit_type(column.field.type,
+               [&]<class T>(T) { summary.push_back(summarise_values(column.values<T>(), rows)); });
+  return summary;
+}
+
+// Marks the most energetic rows. The floor comes from events taken evenly in time, not by row, so that a
+// calibration burst does not lift it above the thresholds that the rest of the segment is searched with.
+Marks mark_high_band(const Table& table) {
+  Marks high(table.rows);
+  std::vector<double> energy = widened(table, "energy");
+  if (energy.empty()) return high;
+  std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
+  size_t count = std::min(kFloorSamples, table.rows);
+  uint64_t step = time_between(times.front(), times.back()) / count;
+  std::vector<double> sample;
+  for (size_t i = 0, row = 0; i < count && row < table.rows; ++i, ++row) {
+    auto time = static_cast<Nanos>(static_cast<uint64_t>(times.front()) + i * step);
+    row = std::ranges::lower_bound(times.subspan(row), time) - times.begin();
+    if (!std::isnan(energy[row])) sample.push_back(energy[row]);
+  }
+  if (sample.empty()) return high;
+  auto floor = sample.end() - 1 - sample.size() / kHighBandShare;
+  std::ranges::nth_element(sample, floor);
+  for (size_t row = 0; row < table.rows; ++row) high[row] = energy[row] > *floor;
+  return high;
+}
+
+class NeighbourFinder {
+ public:
+  explicit NeighbourFinder(const Table& table)
+      : times_(table.columns[kTimeColumn].values<Nanos>()),
+        x_(widened(table, "x")),
+        y_(widened(table, "y")),
+        z_(widened(table, "z")) {}
+
+  bool has_positions() const { return !x_.empty() && !y_.empty() && !z_.empty(); }
+
+  // Those of `rows` that have a neighbour among them or lie near an end of the segment. In a crowd it keeps
+  // everything untested, so that its work stays linear.
+  Rows among(const Rows& rows) const {
+    Marks keep(rows.size());
+    size_t end = 0;
+    size_t kept_until = 0;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      Nanos time = times_[rows[i]];
+      while (end < rows.size() && within_time(time, times_[rows[end]])) ++end;
+      if (within_time(times_.front(), time) || within_time(time, times_.back())) keep[i] = 1;
+      if (end - i > kCrowd) {
+        std::fill(keep.begin() + std::max(i, kept_until), keep.begin() + end, 1);
+        kept_until = end;
+        continue;
+      }
+      for (size_t j = i + 1; j < end; ++j)
+        if (within_distance(rows[i], rows[j])) keep[i] = keep[j] = 1;
+    }
+    Rows kept = rows_marked(keep, 1);
+    for (uint32_t& index : kept) index = rows[index];
+    return kept;
+  }
+
+ private:
+  static constexpr size_t kCrowd = 48;
+
+  static bool within_time(Nanos earlier, Nanos later) {
+    return time_between(earlier, later) <= kNeighbourTime;
+  }
+
+  // The margin covers sums whose square root rounds down to the limit.
+  bool within_distance(uint32_t a, uint32_t b) const {
+    double dx = x_[a] - x_[b];
+    double dy = y_[a] - y_[b];
+    double dz = z_[a] - z_[b];
+    return dx * dx + dy * dy + dz * dz <= kNeighbourDistance * kNeighbourDistance * (1 + 1e-9);
+  }
+
+  std::span<const Nanos> times_;
+  std::vector<double> x_, y_, z_;
+};
+
+// Calls `visitor(column, values)` for each integer or bool selection column.
+template <class Visitor>
+void visit_flag_columns(const Table& table, Visitor visitor) {
+  for (size_t c = kFirstSelectionColumn; c < table.columns.size(); ++c)
+    visit_type(table.columns[c].field.type, [&]<class T>(T) {
+      if constexpr (std::is_integral_v<T>) visitor(c, table.columns[c].values<T>());
+    });
+}
+
+// Marks the rows that have one of the segment's rarest bits set, taking bits while they fit the allowance.
+Marks mark_flagged(const Table& table) {
+  struct Bit {
+    size_t rows, column, bit;
+    auto operator<=>(const Bit&) const = default;
+  };
+  std::vector<Bit> bits;
+  visit_flag_columns(table, [&](size_t column, auto values) {
+    std::array<size_t, 64> counts{};
+    for (auto value : values)
+      for (auto rest = static_cast<uint64_t>(value); rest != 0; rest &= rest - 1)
+        ++counts[std::countr_zero(rest)];
+    for (size_t bit = 0; bit < counts.size(); ++bit)
+      if (counts[bit] > 0) bits.push_back({counts[bit], column, bit});
+  });
+  std::ranges::sort(bits);
+  std::vector<uint64_t> masks(table.columns.size());
+  size_t room = allowance(table.rows, kFlaggedShare);
+  for (const Bit& bit : bits) {
+    if (bit.rows > room) break;
+    room -= bit.rows;
+    masks[bit.column] |= uint64_t{1} << bit.bit;
+  }
+  Marks flagged(table.rows);
+  visit_flag_columns(table, [&](size_t column, auto values) {
+    if (masks[column] == 0) return;
+    for (size_t row = 0; row < values.size(); ++row)
+      flagged[row] |= (static_cast<uint64_t>(values[row]) & masks[column]) != 0;
+  });
+  return flagged;
+}
+
+}  // namespace
+
+std::vector<LayerRows> choose_layers(const Table& rows) {
+  std::vector<LayerRows> layers;
+  Marks in_high_band = mark_high_band(rows);
+  Rows low = rows_marked(in_high_band, 0);
+  Rows high = rows_marked(in_high_band, 1);
+  if (!low.empty()) layers.push_back({LayerKind::kLowBand, low, summarise(rows, low)});
+  if (!high.empty()) layers.push_back({LayerKind::kHighBand, high, summarise(rows, high)});
+
+  auto offer = [&](LayerKind kind, Rows skim, size_t share) {
+    if (skim.size() <= allowance(rows.rows, share)) layers.push_back({kind, std::move(skim)});
+  };
+  if (NeighbourFinder finder(rows); finder.has_positions()) {
+    Rows all(rows.rows);
+    std::ranges::iota(all, 0);
+    offer(LayerKind::kNeighbours, finder.among(all), kNeighboursShare);
+    if (!high.empty()) offer(LayerKind::kHighNeighbours, finder.among(high), kHighNeighboursShare);
+  }
+
+  Marks is_flagged = mark_flagged(rows);
+  if (Rows flagged = rows_marked(is_flagged, 1); !flagged.empty())
+    layers.push_back({LayerKind::kFlagged, std::move(flagged), summarise(rows, rows_marked(is_flagged, 0))});
+  return layers;
+}
+
+}  // namespace corrow

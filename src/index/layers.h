@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "base/table.h"
+#include "index/footer.h"
+
+namespace corrow {
+
+// A neighbour skim holds each event that has another this close in both time and space, and each event
+// this close in time to an end of its segment. Both are part of the stored format.
+constexpr Nanos kNeighbourTime = 2'000'000;
+constexpr double kNeighbourDistance = 3000;  // mm
+
+struct LayerRows {
+  LayerKind kind;
+  std::vector<uint32_t> rows;  // Ascending.
+  std::vector<ColumnSummary> summary;
+};
+
+// The bands of a segment's rows, and those skims that are small enough to be worth storing.
+std::vector<LayerRows> choose_layers(const Table& rows);
+
+}  // namespace corrow

@@ -1,0 +1,114 @@
+#include "index/segment_cache.h"
+
+#include <array>
+#include <list>
+#include <mutex>
+#include <unordered_map>
+
+namespace corrow {
+namespace {
+
+enum Tier : uint8_t { kBand, kSkim };
+
+struct AddressHash {
+  size_t operator()(const Address& address) const {
+    uint64_t mixed =
+        (address.volume << 20) ^ address.object ^ (uint64_t{address.offset} << 32) ^ address.checksum;
+    return (mixed * 0x9e3779b97f4a7c15) >> 16;
+  }
+};
+
+// Two lists in order of last use. Bands give way to skims until they are down to a quarter of the room.
+class Shard {
+ public:
+  std::shared_ptr<const void> find(const Address& address) {
+    std::lock_guard lock(mutex_);
+    auto found = entries_.find(address);
+    if (found == entries_.end()) return nullptr;
+    std::list<Entry>& list = lists_[found->second->tier];
+    list.splice(list.begin(), list, found->second);
+    return found->second->value;
+  }
+
+  // Returns the change in bytes held.
+  int64_t keep(const Address& address, std::shared_ptr<const void> value, size_t bytes, Tier tier,
+               size_t capacity) {
+    std::list<Entry> evicted;  // Freed after the lock is released.
+    std::lock_guard lock(mutex_);
+    if (entries_.contains(address)) return 0;
+    int64_t before = held();
+    lists_[tier].push_front({address, std::move(value), bytes + kEntryOverhead, tier});
+    entries_.emplace(address, lists_[tier].begin());
+    bytes_[tier] += bytes + kEntryOverhead;
+    while (held() > capacity) {
+      Tier from = bytes_[kBand] > capacity / 4 ? kBand : kSkim;
+      auto oldest = std::prev(lists_[from].end());
+      bytes_[from] -= oldest->bytes;
+      entries_.erase(oldest->address);
+      evicted.splice(evicted.end(), lists_[from], oldest);
+    }
+    return static_cast<int64_t>(held()) - before;
+  }
+
+ private:
+  static constexpr size_t kEntryOverhead = 256;
+
+  struct Entry {
+    Address address;
+    std::shared_ptr<const void> value;
+    size_t bytes;
+    Tier tier;
+  };
+
+  size_t held() const { return bytes_[kBand] + bytes_[kSkim]; }
+
+  std::mutex mutex_;
+  std::unordered_map<Address, std::list<Entry>::iterator, AddressHash> entries_;
+  std::array<std::list<Entry>, 2> lists_;
+  std::array<size_t, 2> bytes_{};
+};
+
+}  // namespace
+
+struct SegmentCache::State {
+  ByteSource& source;
+  size_t capacity;
+  Counter& bytes_held;
+  Counter& bytes_read;
+  std::array<Shard, 32> shards;
+
+  Shard& shard(const Address& address) { return shards[(AddressHash()(address) >> 40) % shards.size()]; }
+
+  void keep(const Address& address, std::shared_ptr<const void> value, size_t bytes, Tier tier) {
+    bytes_held += shard(address).keep(address, std::move(value), bytes, tier, capacity / shards.size());
+  }
+};
+
+SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters)
+    : state_(std::make_unique<State>(source, capacity, counters["index_cache_bytes"],
+                                     counters["index_bytes_searched"])) {}
+
+SegmentCache::~SegmentCache() = default;
+
+std::shared_ptr<const Footer> SegmentCache::footer(const SegmentInfo& segment) {
+  if (auto found = state_->shard(segment.footer).find(segment.footer))
+    return std::static_pointer_cast<const Footer>(std::move(found));
+  auto footer = std::make_shared<const Footer>(read_footer(state_->source, segment));
+  state_->bytes_read += segment.footer.length;
+  state_->keep(segment.footer, footer, footer->bytes(), kSkim);
+  return footer;
+}
+
+std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece) {
+  const Layer& layer = piece.layer;
+  Address address = piece.address();
+  bool kept = layer.kind != LayerKind::kLowBand || piece.block == 0 || piece.block + 1 == layer.blocks.size();
+  if (auto found = kept ? state_->shard(address).find(address) : nullptr)
+    return std::static_pointer_cast<const Buffer>(std::move(found));
+  auto values = std::make_shared<const Buffer>(read_piece(state_->source, piece));
+  if (piece.footer.small_body.empty()) state_->bytes_read += address.length;
+  if (kept) state_->keep(address, values, values->size(), layer.kind <= LayerKind::kHighBand ? kBand : kSkim);
+  return values;
+}
+
+}  // namespace corrow

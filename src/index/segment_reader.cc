@@ -1,0 +1,53 @@
+#include "index/segment_reader.h"
+
+#include <algorithm>
+
+#include "index/column_codec.h"
+#include "index/wire.h"
+
+namespace corrow {
+
+Address PieceId::address() const {
+  const PiecePlace& place = layer.piece(block, column);
+  return {.volume = footer.address.volume,
+          .object = footer.address.object,
+          .fragment = footer.address.fragment,
+          .offset = place.offset,
+          .length = place.length,
+          .checksum = place.checksum};
+}
+
+Footer read_footer(ByteSource& source, const SegmentInfo& segment) {
+  Bytes bytes(segment.footer.length, '\0');
+  source.read(segment.footer, bytes);
+  return parse_footer(bytes, segment);
+}
+
+Buffer read_piece(ByteSource& source, const PieceId& piece) {
+  const auto& [footer, layer, block, column] = piece;
+  Address address = piece.address();
+  Buffer stored(address.length);
+  if (footer.small_body.empty())
+    source.read(address, stored.as<char>());
+  else
+    footer.small_body.copy(stored.as<char>().data(), address.length, address.offset);
+  Buffer values = decode_piece(footer.type(column), layer.block_rows(block), std::move(stored));
+
+  const BlockBounds& bounds = layer.blocks[block];
+  if (column == kEventColumn) {
+    Buffer rows = read_piece(source, {footer, layer, block, footer.row_column()});
+    std::span<uint64_t> events = values.as<uint64_t>();
+    std::ranges::transform(events, rows.as<uint32_t>(), events.begin(), std::plus());
+  } else if (column == kTimeColumn) {
+    std::span<Nanos> times = values.as<Nanos>();
+    require_well_formed(times.front() == bounds.first_time && times.back() == bounds.last_time,
+                        "a block's times match its bounds");
+  } else if (column == footer.row_column()) {
+    std::span<uint32_t> rows = values.as<uint32_t>();
+    require_well_formed(rows.front() == bounds.first_row && rows.back() == bounds.last_row,
+                        "a block's rows match its bounds");
+  }
+  return values;
+}
+
+}  // namespace corrow

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "index/buffer.h"
+#include "index/footer.h"
+
+namespace corrow {
+
+// One column of one block. Column `footer.row_column()` has the rows' numbers.
+struct PieceId {
+  const Footer& footer;
+  const Layer& layer;
+  size_t block;
+  size_t column;
+
+  Address address() const;
+};
+
+Footer read_footer(ByteSource& source, const SegmentInfo& segment);
+
+// The piece's values, exactly as they were given.
+Buffer read_piece(ByteSource& source, const PieceId& piece);
+
+}  // namespace corrow

@@ -1,0 +1,68 @@
+#include "index/segment_rows.h"
+
+#include <algorithm>
+
+#include "index/segment_reader.h"
+#include "index/wire.h"
+
+namespace corrow {
+namespace {
+
+constexpr std::array kBands = {LayerKind::kLowBand, LayerKind::kHighBand};
+
+// Copies those of a block's rows that belong in `table`, which starts at row `first`. Returns how many.
+size_t scatter_block(ByteSource& source, const Footer& footer, const Layer& layer, size_t block,
+                     uint32_t first, Table& table) {
+  Buffer numbers = read_piece(source, {footer, layer, block, footer.row_column()});
+  std::span<const uint32_t> rows = numbers.as<uint32_t>();
+  require_well_formed(std::ranges::adjacent_find(rows, std::greater_equal()) == rows.end(), "rows ascend");
+  size_t begin = std::ranges::lower_bound(rows, first) - rows.begin();
+  size_t end = std::ranges::lower_bound(rows, first + table.rows) - rows.begin();
+  for (size_t column = 0; column < table.columns.size() && begin < end; ++column) {
+    Buffer values = read_piece(source, {footer, layer, block, column});
+    visit_type(footer.type(column), [&]<class T>(T) {
+      std::span<T> to = table.columns[column].values<T>();
+      std::span<const T> from = values.as<T>();
+      for (size_t i = begin; i < end; ++i) to[rows[i] - first] = from[i];
+    });
+  }
+  return end - begin;
+}
+
+}  // namespace
+
+Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, uint32_t count) {
+  check(uint64_t{first} + count <= segment.rows, "the rows asked for lie within the segment");
+  Footer footer = read_footer(source, segment);
+  Table table = Table::zeros(footer.schema, count);
+  size_t found = 0;
+  for (LayerKind kind : kBands) {
+    const Layer* band = footer.layer(kind);
+    for (size_t block = 0; band && block < band->blocks.size(); ++block)
+      if (band->blocks[block].last_row >= first && band->blocks[block].first_row < first + count)
+        found += scatter_block(source, footer, *band, block, first, table);
+  }
+  require_well_formed(found == count, "the bands hold every row");
+  return table;
+}
+
+uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time) {
+  if (time <= segment.first_time) return 0;
+  if (time > segment.last_time) return segment.rows;
+  Footer footer = read_footer(source, segment);
+  size_t count = 0;
+  for (LayerKind kind : kBands) {
+    const Layer* band = footer.layer(kind);
+    if (!band) continue;
+    size_t block =
+        std::ranges::lower_bound(band->blocks, time, {}, &BlockBounds::last_time) - band->blocks.begin();
+    count += std::min<size_t>(block * kBlockRows, band->rows);
+    if (block == band->blocks.size()) continue;
+    Buffer values = read_piece(source, {footer, *band, block, kTimeColumn});
+    std::span<const Nanos> times = values.as<Nanos>();
+    count += std::ranges::lower_bound(times, time) - times.begin();
+  }
+  return count;
+}
+
+}  // namespace corrow

@@ -1,0 +1,89 @@
+#include "index/segment_writer.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "index/column_codec.h"
+#include "index/layers.h"
+
+namespace corrow {
+namespace {
+
+std::span<const uint32_t> rows_of_block(const std::vector<uint32_t>& rows, const Layer& layer, size_t block) {
+  return std::span(rows).subspan(block * kBlockRows, layer.block_rows(block));
+}
+
+BlockBounds bounds_of(const Table& table, std::span<const uint32_t> rows) {
+  std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
+  std::span<const uint64_t> events = table.columns[kEventColumn].values<uint64_t>();
+  BlockBounds bounds{times[rows.front()], times[rows.back()], ~uint64_t{0}, 0, rows.front(), rows.back()};
+  for (uint32_t row : rows) {
+    bounds.min_event = std::min(bounds.min_event, events[row]);
+    bounds.max_event = std::max(bounds.max_event, events[row]);
+  }
+  return bounds;
+}
+
+// What is stored for one column of a block. Events mostly count up with the rows, so they are stored less
+// their row number.
+Buffer stored_values(const Table& table, size_t column, std::span<const uint32_t> rows) {
+  if (column == table.columns.size()) {
+    Buffer values(rows.size_bytes());
+    std::ranges::copy(rows, values.as<uint32_t>().begin());
+    return values;
+  }
+  const Column& from = table.columns[column];
+  Buffer values(rows.size() * width(from.field.type));
+  visit_type(from.field.type, [&]<class T>(T) {
+    std::ranges::transform(rows, values.as<T>().begin(),
+                           [all = from.values<T>()](uint32_t row) { return all[row]; });
+  });
+  if (column == kEventColumn)
+    std::ranges::transform(values.as<uint64_t>(), rows, values.as<uint64_t>().begin(), std::minus());
+  return values;
+}
+
+// Writes column after column, so that a scan reads the disk in sequence.
+Layer write_layer(const Table& table, const Footer& footer, LayerRows chosen, Bytes& object) {
+  Layer layer{chosen.kind, static_cast<uint32_t>(chosen.rows.size()), std::move(chosen.summary)};
+  for (size_t block = 0; block * kBlockRows < layer.rows; ++block)
+    layer.blocks.push_back(bounds_of(table, rows_of_block(chosen.rows, layer, block)));
+  for (size_t column = 0; column <= footer.row_column(); ++column) {
+    for (size_t block = 0; block < layer.blocks.size(); ++block) {
+      Buffer values = stored_values(table, column, rows_of_block(chosen.rows, layer, block));
+      size_t start = object.size();
+      encode_piece(footer.type(column), {values.data(), values.size()}, object);
+      std::string_view piece = std::string_view(object).substr(start);
+      layer.pieces.push_back(
+          {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)});
+    }
+  }
+  return layer;
+}
+
+}  // namespace
+
+EncodedSegment encode_segment(const Table& rows) {
+  check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
+        "a segment has rows, times and events");
+  std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
+  check(std::ranges::is_sorted(times), "a segment's rows are in time order");
+
+  EncodedSegment segment;
+  segment.bytes.reserve(rows.bytes() / 2);
+  Footer footer{.schema = rows.schema()};
+  for (LayerRows& chosen : choose_layers(rows)) {
+    Layer layer = write_layer(rows, footer, std::move(chosen), segment.bytes);
+    footer.layers[std::to_underlying(layer.kind)] = std::move(layer);
+  }
+  auto [min_event, max_event] = std::ranges::minmax(rows.columns[kEventColumn].values<uint64_t>());
+  segment.info = {.rows = static_cast<uint32_t>(rows.rows),
+                  .first_time = times.front(),
+                  .last_time = times.back(),
+                  .min_event = min_event,
+                  .max_event = max_event,
+                  .footer = append_footer(footer, segment.bytes)};
+  return segment;
+}
+
+}  // namespace corrow

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <bit>
+#include <cstring>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/types.h"
+
+namespace corrow {
+
+static_assert(std::endian::native == std::endian::little, "segments are stored little-endian");
+
+// For bytes that passed their checksum and still make no sense.
+inline void require_well_formed(bool holds, std::string_view claim) {
+  if (!holds) [[unlikely]]
+    fail(Fault::kInternal, "malformed segment: expected that {}", claim);
+}
+
+template <class T>
+concept Unpadded = std::has_unique_object_representations_v<T>;
+
+template <Unpadded T>
+void put(Bytes& out, const T& value) {
+  out.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+template <Unpadded T>
+void put_all(Bytes& out, const std::vector<T>& values) {
+  for (const T& value : values) put(out, value);
+}
+
+// Takes values off the front of some bytes, and never reads past their end.
+class WireReader {
+ public:
+  explicit WireReader(std::string_view bytes) : rest_(bytes) {}
+
+  bool done() const { return rest_.empty(); }
+
+  std::string_view bytes(size_t count) {
+    require_well_formed(count <= rest_.size(), "its parts fit their stated sizes");
+    std::string_view taken = rest_.substr(0, count);
+    rest_.remove_prefix(count);
+    return taken;
+  }
+
+  template <Unpadded T>
+  T get() {
+    T value;
+    std::memcpy(&value, bytes(sizeof value).data(), sizeof value);
+    return value;
+  }
+
+  template <Unpadded T>
+  std::vector<T> get_all(size_t count) {
+    std::string_view taken = bytes(count * sizeof(T));
+    std::vector<T> values(count);
+    taken.copy(reinterpret_cast<char*>(values.data()), taken.size());
+    return values;
+  }
+
+ private:
+  std::string_view rest_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,185 @@
+#include "index/word_codec.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <numeric>
+
+namespace corrow {
+namespace {
+
+constexpr uint8_t kDifferences = 1;
+constexpr uint8_t kExceptions = 2;
+
+// One unaligned load holds any field up to this wide. Wider ones take whole words.
+constexpr unsigned kWidestField = 56;
+
+// Words as offsets from the least of them, taken as signed so that small negative differences stay small.
+struct Frame {
+  uint64_t base = 0;
+  uint8_t bits = 0;
+
+  static Frame of(std::span<const uint64_t> words) {
+    if (words.empty()) return {};
+    int64_t least = std::numeric_limits<int64_t>::max();
+    int64_t most = std::numeric_limits<int64_t>::min();
+    for (uint64_t word : words) {
+      least = std::min(least, static_cast<int64_t>(word));
+      most = std::max(most, static_cast<int64_t>(word));
+    }
+    unsigned bits = std::bit_width(static_cast<uint64_t>(most) - static_cast<uint64_t>(least));
+    return {static_cast<uint64_t>(least), static_cast<uint8_t>(bits > kWidestField ? 64 : bits)};
+  }
+  size_t bytes(size_t count) const { return (count * bits + 7) / 8; }
+};
+
+void pack(std::span<const uint64_t> words, Frame frame, Bytes& out) {
+  put(out, frame.base);
+  put(out, frame.bits);
+  if (frame.bits == 0) return;
+  size_t end = out.size() + frame.bytes(words.size());
+  size_t at = out.size();
+  out.resize(end + sizeof(uint64_t));
+  char* bytes = out.data();
+  uint64_t pending = 0;
+  unsigned held = 0;
+  for (uint64_t word : words) {
+    pending |= (word - frame.base) << held;
+    std::memcpy(bytes + at, &pending, sizeof pending);
+    held += frame.bits;
+    at += held / 8;
+    pending = held == 64 ? 0 : pending >> (held & ~7U);
+    held %= 8;
+  }
+  out.resize(end);
+}
+
+// Calls `take(index, word)` for each of `count` packed words.
+template <class Take>
+void unpack(WireReader& in, size_t count, Take take) {
+  Frame frame{in.get<uint64_t>(), in.get<uint8_t>()};
+  require_well_formed(frame.bits <= kWidestField || frame.bits == 64, "a packed width is 0 to 56, or 64");
+  const char* bytes = in.bytes(frame.bytes(count)).data();
+  if (frame.bits == 0) {
+    for (size_t i = 0; i < count; ++i) take(i, frame.base);
+    return;
+  }
+  uint64_t mask = ~uint64_t{0} >> (64 - frame.bits);
+#pragma GCC unroll 4
+  for (size_t i = 0, bit = 0; i < count; ++i, bit += frame.bits) {
+    uint64_t field;
+    std::memcpy(&field, bytes + bit / 8, sizeof field);
+    take(i, frame.base + ((field >> (bit % 8)) & mask));
+  }
+}
+
+// The value that most of a spread sample has, if one does.
+std::optional<uint64_t> common_value(std::span<const uint64_t> words) {
+  std::array<uint64_t, 15> sample{};
+  for (size_t i = 0; i < sample.size(); ++i) sample[i] = words[i * words.size() / sample.size()];
+  std::ranges::sort(sample);
+  uint64_t median = sample[sample.size() / 2];
+  if (std::ranges::count(sample, median) * 2 < std::ssize(sample)) return std::nullopt;
+  return median;
+}
+
+// The smaller of the packed form and the form with exceptions, for one sequence.
+class Form {
+ public:
+  explicit Form(std::span<const uint64_t> words) : words_(words), frame_(Frame::of(words)) {
+    size_ = frame_.bytes(words.size());
+    if (size_ <= kExceptionsOverhead) return;
+    common_ = common_value(words);
+    if (!common_) return;
+    for (size_t i = 0, next = 0; i < words.size(); ++i) {
+      if (words[i] == *common_) continue;
+      gaps_.push_back(i - next);
+      exceptions_.push_back(words[i]);
+      next = i + 1;
+    }
+    size_t size = kExceptionsOverhead + Frame::of(gaps_).bytes(gaps_.size()) +
+                  Frame::of(exceptions_).bytes(exceptions_.size());
+    if (size < size_)
+      size_ = size;
+    else
+      common_.reset();
+  }
+
+  size_t size() const { return size_; }
+  uint8_t mode() const { return common_ ? kExceptions : 0; }
+
+  void write(Bytes& out) const {
+    if (!common_) return pack(words_, frame_, out);
+    put(out, *common_);
+    put(out, static_cast<uint32_t>(gaps_.size()));
+    pack(gaps_, Frame::of(gaps_), out);
+    pack(exceptions_, Frame::of(exceptions_), out);
+  }
+
+ private:
+  static constexpr size_t kExceptionsOverhead = 21;
+
+  std::span<const uint64_t> words_;
+  Frame frame_;
+  std::optional<uint64_t> common_;
+  std::vector<uint64_t> gaps_;
+  std::vector<uint64_t> exceptions_;
+  size_t size_;
+};
+
+template <class T>
+void decode_exceptions(WireReader& in, std::span<T> out) {
+  std::ranges::fill(out, static_cast<T>(in.get<uint64_t>()));
+  size_t count = in.get<uint32_t>();
+  require_well_formed(count <= out.size(), "there are no more exceptions than values");
+  std::vector<uint32_t> places(count);
+  size_t next = 0;
+  unpack(in, count, [&](size_t i, uint64_t gap) {
+    require_well_formed(gap < out.size() - next, "an exception lies within its block");
+    places[i] = next + gap;
+    next += gap + 1;
+  });
+  unpack(in, count, [&](size_t i, uint64_t word) { out[places[i]] = static_cast<T>(word); });
+}
+
+}  // namespace
+
+void encode_words(std::span<const uint64_t> words, Bytes& out) {
+  Form direct(words);
+  if (direct.size() > sizeof(uint64_t)) {
+    std::vector<uint64_t> steps(words.size() - 1);
+    for (size_t i = 0; i < steps.size(); ++i) steps[i] = words[i + 1] - words[i];
+    Form stepped(steps);
+    if (stepped.size() + sizeof(uint64_t) < direct.size()) {
+      put<uint8_t>(out, stepped.mode() | kDifferences);
+      put(out, words.front());
+      return stepped.write(out);
+    }
+  }
+  put(out, direct.mode());
+  direct.write(out);
+}
+
+template <class T>
+void decode_words(WireReader& in, std::span<T> out) {
+  auto mode = in.get<uint8_t>();
+  require_well_formed(mode <= (kDifferences | kExceptions), "a column's encoding is known");
+  if (mode == kExceptions) return decode_exceptions(in, out);
+  if (mode == 0)
+    return unpack(in, out.size(), [out](size_t i, uint64_t word) { out[i] = static_cast<T>(word); });
+
+  auto sum = in.get<uint64_t>();
+  out.front() = static_cast<T>(sum);
+  std::span<T> rest = out.subspan(1);
+  if (mode == kDifferences)
+    return unpack(in, rest.size(), [rest, sum](size_t i, uint64_t step) mutable { rest[i] = sum += step; });
+  decode_exceptions(in, rest);
+  for (T& value : rest) value = sum += value;
+}
+
+template void decode_words(WireReader&, std::span<uint8_t>);
+template void decode_words(WireReader&, std::span<uint16_t>);
+template void decode_words(WireReader&, std::span<uint32_t>);
+template void decode_words(WireReader&, std::span<uint64_t>);
+
+}  // namespace corrow

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "base/error.h"
+#include "index/segment_writer.h"
+
+namespace corrow {
+
+// Segments held in memory. Reads are safe from many threads, once all are added.
+class MemorySegments : public ByteSource {
+ public:
+  SegmentInfo add(const Table& rows) {
+    EncodedSegment segment = encode_segment(rows);
+    segment.info.footer.volume = 1;
+    segment.info.footer.object = objects.size();
+    objects.push_back(std::move(segment.bytes));
+    return segment.info;
+  }
+
+  void read(const Address& address, std::span<char> out) override {
+    const Bytes& object = objects.at(address.object);
+    if (uint64_t{address.offset} + address.length > object.size()) fail(Fault::kRetry, "no such range");
+    object.copy(out.data(), address.length, address.offset);
+    if (verify && checksum({out.data(), out.size()}) != address.checksum)
+      fail(Fault::kRetry, "damaged range");
+  }
+
+  std::vector<Bytes> objects;
+  bool verify = true;
+};
+
+}  // namespace corrow

@@ -1,0 +1,184 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "index/layers.h"
+#include "index/segment_cache.h"
+#include "index/segment_rows.h"
+#include "support/memory_segments.h"
+
+namespace corrow {
+namespace {
+
+const Schema kStandard = {{"time", Type::kInt64},     {"run", Type::kUInt32},   {"event", Type::kUInt64},
+                          {"energy", Type::kFloat32}, {"x", Type::kFloat32},    {"y", Type::kFloat32},
+                          {"z", Type::kFloat32},      {"flags", Type::kUInt32}, {"address", Type::kAddress}};
+
+// 1 kHz in a cube of 30 m, with a few flagged rows and raw records of 55 to 71 kB in packs of 64 MiB.
+Table detector_rows(size_t count, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::exponential_distribution<double> exponential;
+  std::uniform_real_distribution<float> place(-15000, 15000);
+  Table table = Table::zeros(kStandard, count);
+  Nanos time = 1'700'000'000'000'000'000;
+  Address address{.volume = 7};
+  for (size_t i = 0; i < count; ++i) {
+    table.columns[0].values<Nanos>()[i] = time += static_cast<Nanos>(1e6 * exponential(random));
+    table.columns[1].values<uint32_t>()[i] = 4100;
+    table.columns[2].values<uint64_t>()[i] = 1000 + i;
+    table.columns[3].values<float>()[i] = 0.1 + 0.2 * exponential(random);
+    for (size_t c = 4; c < 7; ++c) table.columns[c].values<float>()[i] = random() % 500 ? place(random) : NAN;
+    table.columns[7].values<uint32_t>()[i] = random() % 250 == 0;
+    address.offset += address.length;
+    if (address.offset > 64 << 20) address = {.volume = 7, .object = address.object + 1};
+    address.length = 55000 + random() % 16000;
+    address.checksum = random();
+    table.columns[8].values<Address>()[i] = address;
+  }
+  return table;
+}
+
+// A column of every type, each filled in one of the ways that pick a different encoding.
+Table hostile_rows(size_t count, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Schema schema(kStandard.begin(), kStandard.end() - 1);
+  for (uint8_t type = 0; type <= std::to_underlying(Type::kAddress); ++type)
+    schema.push_back({std::format("c{}", type), Type{type}});
+  Table table = Table::zeros(schema, count);
+  for (Column& column : table.columns) {
+    uint64_t word = random();
+    uint64_t base = random();
+    uint64_t mask = ~uint64_t{0} >> random() % 64;
+    uint64_t style = random() % 5;
+    size_t size = std::min<size_t>(width(column.field.type), 8);
+    for (size_t at = 0; at < column.data.size(); at += size) {
+      if (style == 0) word = base + (random() & mask);
+      if (style == 1) word += random() & mask;
+      if (style == 2) word = random() % 20 ? base : random();
+      if (style == 3) word += random() % 20 ? 1 : random();
+      uint64_t stored = column.field.type == Type::kBool ? word & 1 : word;
+      std::memcpy(column.data.data() + at, &stored, size);
+    }
+  }
+  std::ranges::sort(table.columns[0].values<Nanos>());
+  return table;
+}
+
+void expect_same(const Table& got, const Table& want) {
+  ASSERT_EQ(got.schema(), want.schema());
+  for (size_t c = 0; c < want.columns.size(); ++c)
+    EXPECT_TRUE(got.columns[c].data == want.columns[c].data) << want.columns[c].field.name;
+}
+
+TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    size_t count = 1 + random() % (seed % 20 == 0 ? 30000 : seed % 2 ? 400 : 4);
+    Table rows = hostile_rows(count, seed);
+    MemorySegments store;
+    SegmentInfo info = store.add(rows);
+    expect_same(read_rows(store, info, 0, count), rows);
+    size_t first = random() % count;
+    size_t length = random() % (count - first + 1);
+    expect_same(read_rows(store, info, first, length), rows.slice(first, length));
+    std::span<const Nanos> times = rows.columns[0].values<Nanos>();
+    EXPECT_EQ(rows_before(store, info, times[first]),
+              std::ranges::lower_bound(times, times[first]) - times.begin());
+    EXPECT_TRUE(encode_segment(rows).bytes == store.objects[0]);
+  }
+}
+
+TEST(Segment, StandardColumnsFitTheirBudget) {
+  constexpr size_t kRows = 300'000;
+  MemorySegments store;
+  Footer footer = read_footer(store, store.add(detector_rows(kRows, 1)));
+  double skims = 0;
+  for (const auto& layer : footer.layers) {
+    ASSERT_TRUE(layer);
+    for (const PiecePlace& piece : layer->pieces)
+      skims += layer->kind > LayerKind::kHighBand ? piece.length : 0;
+  }
+  double bands = store.objects[0].size() - skims;
+  EXPECT_LE(bands / kRows, 26);
+  EXPECT_LE(skims / bands, 0.15);
+}
+
+TEST(Segment, NeighbourSkimHoldsBothEventsOfEveryClosePair) {
+  Table rows = detector_rows(20000, 2);
+  std::span<Nanos> times = rows.columns[0].values<Nanos>();
+  std::fill(times.begin() + 5000, times.begin() + 5200, times[5000]);  // A crowd.
+  std::vector<LayerRows> layers = choose_layers(rows);
+  auto skim = std::ranges::find(layers, LayerKind::kNeighbours, &LayerRows::kind);
+  ASSERT_NE(skim, layers.end());
+  auto apart = [&](size_t column, size_t a, size_t b) {
+    return double{rows.columns[column].values<float>()[a]} - rows.columns[column].values<float>()[b];
+  };
+  size_t pairs = 0;
+  for (uint32_t a = 0; a < rows.rows; ++a) {
+    for (uint32_t b = a + 1; b < rows.rows && times[b] - times[a] <= kNeighbourTime; ++b) {
+      if (!(std::hypot(apart(4, a, b), apart(5, a, b), apart(6, a, b)) <= kNeighbourDistance)) continue;
+      ++pairs;
+      EXPECT_TRUE(std::ranges::binary_search(skim->rows, a) && std::ranges::binary_search(skim->rows, b));
+    }
+  }
+  EXPECT_GT(pairs, 100);
+  EXPECT_EQ(skim->rows.front(), 0);
+  EXPECT_EQ(skim->rows.back(), rows.rows - 1);
+}
+
+// With checksums off, damage reaches the decoder. It must refuse or return, and the sanitizers watch it.
+TEST(Segment, DecoderSurvivesMalformedBytes) {
+  size_t refused = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    MemorySegments store;
+    store.verify = false;
+    size_t count = seed % 5 == 0 ? 3000 : 60;
+    SegmentInfo info = store.add(seed % 2 ? hostile_rows(count, seed) : detector_rows(count, seed));
+    const Bytes sound = store.objects[0];
+    for (int trial = 0; trial < 300; ++trial) {
+      Bytes& bytes = store.objects[0] = sound;
+      size_t reach = trial % 2 ? bytes.size() : info.footer.length;
+      for (size_t hits = 1 + random() % 6; hits > 0; --hits)
+        bytes[bytes.size() - 1 - random() % reach] = static_cast<char>(random());
+      try {
+        EXPECT_EQ(read_rows(store, info, 0, count).rows, count);
+      } catch (const Error&) {
+        ++refused;
+      }
+    }
+  }
+  EXPECT_GT(refused, 1000);
+}
+
+TEST(SegmentCache, ScanningTheBandsLeavesSkimsInMemory) {
+  constexpr int64_t kCapacity = 8 << 20;
+  MemorySegments store;
+  Table rows = detector_rows(100'000, 3);
+  std::vector<SegmentInfo> segments;
+  for (int i = 0; i < 10; ++i) segments.push_back(store.add(rows));
+  Counters counters;
+  SegmentCache cache(store, kCapacity, counters);
+  auto read_all = [&](LayerKind kind) {
+    for (const SegmentInfo& segment : segments) {
+      auto footer = cache.footer(segment);
+      const Layer& layer = *footer->layer(kind);
+      for (size_t block = 0; block < layer.blocks.size(); ++block)
+        for (size_t column = 0; column <= footer->row_column(); ++column)
+          cache.piece({*footer, layer, block, column});
+    }
+  };
+  read_all(LayerKind::kFlagged);
+  read_all(LayerKind::kLowBand);
+  read_all(LayerKind::kHighBand);
+  int64_t read = counters["index_bytes_searched"];
+  read_all(LayerKind::kFlagged);
+  EXPECT_EQ(counters["index_bytes_searched"], read);
+  EXPECT_LE(counters["index_cache_bytes"], kCapacity);
+}
+
+}  // namespace
+}  // namespace corrow
