@@ -1,0 +1,52 @@
+"""Client for Corrow, a distributed event index for delayed-coincidence searches. Start with `connect`."""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
+
+if TYPE_CHECKING:
+    from corrow.database import Database, connect
+    from corrow.live_run import LiveRun
+    from corrow.result import Result, read_result
+    from corrow.search_file import read_run_list, read_search
+    from corrow.snapshot import Snapshot
+
+__version__ = "0.1.0"
+__all__ = [
+    "ConflictError",
+    "Database",
+    "DeniedError",
+    "Error",
+    "InputError",
+    "LiveRun",
+    "Result",
+    "RetryableError",
+    "Snapshot",
+    "connect",
+    "read_result",
+    "read_run_list",
+    "read_search",
+]
+
+# Imported on first use, so that commands which need no Arrow start at once.
+_MODULES = {
+    "Database": "database",
+    "connect": "database",
+    "LiveRun": "live_run",
+    "Result": "result",
+    "read_result": "result",
+    "read_run_list": "search_file",
+    "read_search": "search_file",
+    "Snapshot": "snapshot",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULES:
+        raise AttributeError(f"module 'corrow' has no attribute {name!r}")
+    return getattr(import_module(f"corrow.{_MODULES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

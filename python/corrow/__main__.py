@@ -1,0 +1,3 @@
+from corrow.cli import main
+
+main()

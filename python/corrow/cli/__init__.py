@@ -1,0 +1,52 @@
+"""The `corrow` command. Each module in GROUPS adds its commands in `register`, and imports Arrow only to run one."""
+
+import argparse
+import os
+import signal
+import sys
+import warnings
+from collections.abc import Sequence
+from typing import NoReturn
+
+from corrow import __version__
+from corrow.cli import cluster
+from corrow.cli.commands import Commands
+from corrow.errors import Error
+
+GROUPS = (cluster,)
+
+
+def run(arguments: Sequence[str]) -> int:
+    """Runs one command and returns its exit status."""
+    parser = argparse.ArgumentParser(
+        prog="corrow", description="Find prompt/delayed pairs in a Corrow cluster."
+    )
+    parser.add_argument("--version", action="version", version=f"corrow {__version__}")
+    commands = Commands.of(parser)
+    for group in GROUPS:
+        group.register(commands)
+    options = parser.parse_args(arguments)
+    try:
+        options.handler(options)
+        sys.stdout.flush()
+    except Error as error:
+        print(f"corrow: {error}", file=sys.stderr)
+        return error.exit_status
+    except BrokenPipeError:
+        return 128 + signal.SIGPIPE
+    except OSError as error:
+        print(f"corrow: {error}", file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        print("corrow: interrupted", file=sys.stderr)
+        return 128 + signal.SIGINT
+    return 0
+
+
+def main() -> NoReturn:
+    os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that unfinished files are removed.
+    warnings.formatwarning = lambda message, *_, **__: f"corrow: {message}\n"
+    status = run(sys.argv[1:])
+    sys.stderr.flush()
+    os._exit(status)  # Shutting gRPC down would wait for calls to nodes that will never answer.

@@ -1,0 +1,53 @@
+"""What the commands share: how one is declared, and how it reaches the cluster."""
+
+import argparse
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+
+Options = argparse.Namespace
+Handler = Callable[[Options], None]
+
+
+class Commands:
+    def __init__(self, parser: argparse.ArgumentParser) -> None:
+        self._parsers = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    @staticmethod
+    def of(parser: argparse.ArgumentParser) -> "Commands":
+        """The top level, where the cluster's options may also stand before the command."""
+        _add_cluster_options(parser)
+        parser.set_defaults(config=None, dataset="main", timeout=None)
+        return Commands(parser)
+
+    def add(self, name: str, handler: Handler, *, connects: bool = True) -> argparse.ArgumentParser:
+        """Declares a command, whose help is the handler's docstring."""
+        parser = self._parsers.add_parser(name, help=handler.__doc__, description=handler.__doc__)
+        parser.set_defaults(handler=handler)
+        if connects:
+            _add_cluster_options(parser)
+        return parser
+
+    def group(self, name: str, summary: str) -> "Commands":
+        """Declares a command that has commands of its own."""
+        parser = self._parsers.add_parser(name, help=summary, description=summary)
+        _add_cluster_options(parser)
+        return Commands(parser)
+
+
+def connect(options: Options) -> "Database":
+    from corrow import database
+
+    timeout = database.DEFAULT_TIMEOUT if options.timeout is None else options.timeout
+    return database.connect(options.config, options.dataset, timeout=timeout)
+
+
+def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("cluster", argument_default=argparse.SUPPRESS)
+    group.add_argument("--config", metavar="FILE", help="the cluster's client.toml (default: $CORROW_CONFIG)")
+    group.add_argument("--dataset", metavar="NAME", help="default: main")
+    group.add_argument(
+        "--timeout", type=float, metavar="SECONDS", help="give up after this long without progress"
+    )

@@ -1,0 +1,62 @@
+"""client.toml: where a cluster is, and who is asking."""
+
+import os
+import tomllib
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+from corrow.atomic import PRIVATE, PathLike, write_text
+from corrow.errors import InputError
+
+
+@dataclass(frozen=True)
+class Config:
+    nodes: list[str]
+    token: str = field(repr=False)
+    authority: str = field(repr=False)
+
+    @staticmethod
+    def read(path: PathLike | None = None) -> "Config":
+        """Reads `path` (the file, or the folder that holds client.toml), by default $CORROW_CONFIG."""
+        path = path or os.environ.get("CORROW_CONFIG")
+        if not path:
+            raise InputError(
+                "no cluster named: give the path of its client.toml (--config), or set CORROW_CONFIG"
+            )
+        path = Path(path, "client.toml") if Path(path).is_dir() else Path(path)
+        match read_toml(path):
+            case {"nodes": [_, *_] as nodes, "token": str(token), "authority": str(authority)}:
+                if not (token.isascii() and token.isprintable()):
+                    raise InputError(f"{path}: the token is damaged")
+                return Config([str(node) for node in nodes], token, authority)
+        raise InputError(f"{path} is not a client.toml: it needs the keys nodes, token and authority")
+
+    def write(self, path: PathLike) -> None:
+        write_toml(path, asdict(self), PRIVATE)
+
+
+def new_token() -> str:
+    return os.urandom(32).hex()
+
+
+def read_text(path: PathLike) -> str:
+    try:
+        return Path(path).read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise InputError(f"can't read {path}: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path} is not UTF-8 text (byte {error.start}): save it as UTF-8") from None
+
+
+def read_toml(path: PathLike) -> dict[str, Any]:
+    try:
+        return tomllib.loads(read_text(path))
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"{path} is not valid TOML: {error}") from None
+
+
+def write_toml(path: PathLike, content: dict[str, Any], mode: int = 0o666) -> None:
+    import tomli_w
+
+    write_text(path, tomli_w.dumps(content, multiline_strings=True), mode)

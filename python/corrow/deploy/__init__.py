@@ -1,0 +1,1 @@
+"""Making a cluster's configuration and keys."""

@@ -1,0 +1,72 @@
+"""A cluster's certificate authority."""
+
+import ipaddress
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+_LIFETIME = timedelta(days=30 * 365)  # That of the observatory.
+_CLOCK_SKEW = timedelta(days=2)
+
+
+@dataclass(frozen=True)
+class Identity:
+    """A certificate and its private key, both as PEM."""
+
+    certificate: str
+    key: str
+
+
+def new_authority(cluster_id: str) -> Identity:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _name(f"Corrow cluster {cluster_id}")
+    draft = _draft(name, key).issuer_name(name).add_extension(x509.BasicConstraints(True, 0), critical=True)
+    return _identity(draft.sign(key, hashes.SHA256()), key)
+
+
+def issue(authority: Identity, node_id: int, host: str) -> Identity:
+    """A node's identity. It serves as both server and client, since nodes and etcd members call each other."""
+    signer = serialization.load_pem_private_key(authority.key.encode(), None)
+    assert isinstance(signer, ec.EllipticCurvePrivateKey)
+    key = ec.generate_private_key(ec.SECP256R1())
+    uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    draft = (
+        _draft(_name(f"node-{node_id}"), key)
+        .issuer_name(x509.load_pem_x509_certificate(authority.certificate.encode()).subject)
+        .add_extension(x509.BasicConstraints(False, None), critical=True)
+        .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+        .add_extension(x509.SubjectAlternativeName([_host_name(host)]), critical=False)
+    )
+    return _identity(draft.sign(signer, hashes.SHA256()), key)
+
+
+def _name(text: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, text)])
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _draft(subject: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    return x509.CertificateBuilder(
+        subject_name=subject,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=(now - _CLOCK_SKEW).replace(tzinfo=None),
+        not_valid_after=(now + _LIFETIME).replace(tzinfo=None),
+    )
+
+
+def _identity(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> Identity:
+    pem = serialization.Encoding.PEM
+    private = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    return Identity(certificate.public_bytes(pem).decode(), private.decode())

@@ -1,0 +1,140 @@
+"""A cluster's folder: its keys, client.toml, and a self-contained folder for each node."""
+
+import hashlib
+import itertools
+import os
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from corrow.atomic import PRIVATE, write_text
+from corrow.config import Config, new_token, read_toml, write_toml
+from corrow.deploy.hosts import PORTS, Host
+from corrow.errors import InputError
+
+MIN_NODES = 5  # Three copies, and two machines to spare.
+MAX_NODES = 1000
+MAX_FOUNDERS = 7
+
+
+class ClusterFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.client_config = path / "client.toml"
+        self._directory = path / "nodes.toml"  # Written last: the nodes that it lists have all their files.
+        self._secrets = path / "secrets.toml"
+
+    def node_folder(self, node_id: int) -> Path:
+        return self.path / f"node-{node_id}"
+
+    def hosts(self) -> list[Host]:
+        """In order of node id; none if the folder holds no cluster yet."""
+        nodes = read_toml(self._directory)["node"] if self._directory.exists() else []
+        return [Host(node["host"], node["client_port"], node["rack"]) for node in nodes]
+
+    def add(self, hosts: Sequence[Host]) -> range:
+        """Makes the cluster, or adds to it those of `hosts` that it lacks. Returns the new nodes' ids."""
+        old = self.hosts()
+        addresses = {host.address for host in old}
+        everyone = old + [host for host in hosts if host.address not in addresses]
+        check_size(len(everyone))
+        _check_ports(everyone)
+        if not old:
+            self._found()
+        directory = read_toml(self._directory) if old else {"founders": _founders(everyone), "node": []}
+        secrets = read_toml(self._secrets)
+        settings = read_toml(self.node_folder(0) / "node.toml")["settings"] if old else {}
+        added = range(len(old), len(everyone))
+        for node_id in added:
+            host = everyone[node_id]
+            self._write_node(node_id, host, secrets, settings)
+            ports = {name: host.port + offset for offset, name in enumerate(PORTS)}
+            directory["node"].append({"id": node_id, "host": host.name, "rack": host.rack, **ports})
+        client = Config([host.address for host in everyone], secrets["admin_token"], secrets["certificate"])
+        client.write(self.client_config)
+        self._publish(directory)
+        return added
+
+    def change_settings(self, settings: Mapping[str, Any]) -> None:
+        """Each node takes them up when it next starts."""
+        for node_id in range(len(self.hosts()) if settings else 0):
+            path = self.node_folder(node_id) / "node.toml"
+            config = read_toml(path)
+            write_toml(path, config | {"settings": config["settings"] | dict(settings)})
+
+    def _found(self) -> None:
+        from corrow.deploy.authority import new_authority
+
+        if any(self.path.glob("node-*/data")):
+            raise InputError(
+                f"{self.path} holds a cluster's data but no nodes.toml: restore it, or start elsewhere"
+            )
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        cluster_id = os.urandom(8).hex()
+        secrets = {"cluster": cluster_id, "admin_token": new_token(), **vars(new_authority(cluster_id))}
+        write_toml(self._secrets, secrets, PRIVATE)
+
+    def _write_node(
+        self, node_id: int, host: Host, secrets: dict[str, str], settings: dict[str, Any]
+    ) -> None:
+        from corrow.deploy.authority import Identity, issue
+
+        folder = self.node_folder(node_id)
+        folder.mkdir(mode=0o700, exist_ok=True)
+        identity = issue(Identity(secrets["certificate"], secrets["key"]), node_id, host.name)
+        write_text(folder / "authority.pem", secrets["certificate"])
+        write_text(folder / "node.pem", identity.certificate)
+        write_text(folder / "node.key", identity.key, PRIVATE)
+        config = {
+            "cluster": secrets["cluster"],
+            "id": node_id,
+            "listen": _listen_address(host.name),
+            "data": "data",
+            "admin_token_sha256": hashlib.sha256(secrets["admin_token"].encode()).hexdigest(),
+            "nodes": "nodes.toml",
+            "tls": {"authority": "authority.pem", "certificate": "node.pem", "key": "node.key"},
+            "settings": settings,
+        }
+        write_toml(folder / "node.toml", config)
+
+    def _publish(self, directory: dict[str, Any]) -> None:
+        """Gives every node the list of nodes, as hard links: a thousand copies would be 130 MB."""
+        draft = self.path / "nodes.toml.new"
+        write_toml(draft, directory)
+        for node in directory["node"]:
+            link = self.node_folder(node["id"]) / "nodes.toml.new"
+            link.unlink(missing_ok=True)
+            link.hardlink_to(draft)
+            link.replace(link.with_name("nodes.toml"))
+        draft.replace(self._directory)
+
+
+def check_size(nodes: int) -> None:
+    if not MIN_NODES <= nodes <= MAX_NODES:
+        raise InputError(
+            f"a cluster has {MIN_NODES} to {MAX_NODES:,} nodes, so that it can lose two; not {nodes}"
+        )
+
+
+def _check_ports(hosts: Sequence[Host]) -> None:
+    for first, second in itertools.pairwise(sorted(hosts, key=lambda host: (host.name, host.port))):
+        if first.name == second.name and second.port - first.port < len(PORTS):
+            raise InputError(f"{first.address} and {second.address} overlap: a node takes {len(PORTS)} ports")
+
+
+def _founders(hosts: Sequence[Host]) -> list[int]:
+    """The first node of each rack, then the second of each, and so on."""
+    racks: dict[str, list[int]] = {}
+    for node_id, host in enumerate(hosts):
+        racks.setdefault(host.rack, []).append(node_id)
+    spread = [
+        node_id for row in itertools.zip_longest(*racks.values()) for node_id in row if node_id is not None
+    ]
+    return sorted(spread[:MAX_FOUNDERS])
+
+
+def _listen_address(host: str) -> str:
+    """A name may resolve differently on the machine itself, so a named host listens on every interface."""
+    if host == "localhost":
+        return "127.0.0.1"
+    return host if host.replace(".", "").isdigit() else "0.0.0.0"

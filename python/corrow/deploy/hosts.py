@@ -1,0 +1,38 @@
+"""The machines of a cluster, and the file that lists them."""
+
+import re
+from dataclasses import dataclass
+
+from corrow.atomic import PathLike
+from corrow.config import read_text
+from corrow.errors import InputError
+
+PORTS = ("client_port", "peer_port", "etcd_client_port", "etcd_peer_port")
+DEFAULT_PORT = 7400
+_LINE = re.compile(r"(?P<name>[A-Za-z0-9][A-Za-z0-9._-]*)(?::(?P<port>[0-9]{1,5}))?(?:\s+(?P<rack>\S+))?")
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str  # An IPv4 address or a DNS name.
+    port: int = DEFAULT_PORT  # The first of the node's PORTS, which are consecutive.
+    rack: str = ""
+
+    @property
+    def address(self) -> str:
+        return f"{self.name}:{self.port}"
+
+
+def read_hosts(path: PathLike) -> list[Host]:
+    """Reads lines of `HOST[:PORT] [RACK]`; `#` starts a comment."""
+    hosts: list[Host] = []
+    for number, line in enumerate(read_text(path).splitlines(), 1):
+        if not (text := line.partition("#")[0].strip()):
+            continue
+        if not (match := _LINE.fullmatch(text)):
+            raise InputError(f"{path}, line {number}: expected HOST[:PORT] [RACK], not {text!r}")
+        host = Host(match["name"].lower(), int(match["port"] or DEFAULT_PORT), match["rack"] or "")
+        if not 0 < host.port <= 65536 - len(PORTS):
+            raise InputError(f"{path}, line {number}: {host.port} can't be the first of {len(PORTS)} ports")
+        hosts.append(host)
+    return hosts

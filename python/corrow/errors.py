@@ -1,0 +1,27 @@
+"""The errors that Corrow raises, and the exit status that each gives the command."""
+
+
+class Error(Exception):
+    """Anything that went wrong in Corrow."""
+
+    exit_status = 1
+
+
+class InputError(Error):
+    """The request or file is wrong. The message gives the place and the cause; nothing was changed."""
+
+    exit_status = 2
+
+
+class DeniedError(InputError):
+    """The credential is unknown, or its role does not allow the request."""
+
+
+class ConflictError(Error):
+    """The write contradicts what is already saved; nothing was changed."""
+
+
+class RetryableError(Error):
+    """The cluster can't answer now. The same call is safe to repeat."""
+
+    exit_status = 75

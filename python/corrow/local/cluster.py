@@ -1,0 +1,141 @@
+"""Starting and stopping all the nodes in a folder."""
+
+import fcntl
+import signal
+import time
+from collections.abc import Iterable, Mapping
+from concurrent.futures import Future, wait
+from contextlib import ExitStack
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+from corrow import workers
+from corrow.atomic import PathLike
+from corrow.config import Config
+from corrow.deploy.folder import ClusterFolder, check_size
+from corrow.deploy.hosts import Host
+from corrow.errors import Error, InputError, RetryableError
+from corrow.local import ports
+from corrow.local.node import LocalNode, end_all, start_all
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+
+DEFAULT_NODES = 7
+_POLL_SECONDS = 0.05
+_PROBES_AT_ONCE = 32
+
+
+class LocalCluster:
+    """The cluster in `folder`, running or not. As a context manager, it stops the nodes on the way out."""
+
+    def __init__(self, folder: PathLike) -> None:
+        self.folder = Path(folder).resolve()
+        self._files = ClusterFolder(self.folder)
+        self._claims = ExitStack()
+        self.config = self._files.client_config
+        self.nodes: list[LocalNode] = []
+        self._list_nodes()
+
+    @classmethod
+    def up(
+        cls, folder: PathLike, nodes: int | None = None, settings: Mapping[str, Any] | None = None
+    ) -> Self:
+        """Makes the cluster, or grows it to `nodes`; starts the nodes that aren't running; waits until ready."""
+        cluster = cls(folder)
+        fresh = not cluster.nodes
+        try:
+            cluster.configure(nodes, settings)
+            cluster.start()
+        except BaseException:
+            if fresh:
+                cluster.down()
+            raise
+        return cluster
+
+    def configure(self, nodes: int | None = None, settings: Mapping[str, Any] | None = None) -> None:
+        """Writes the files for `nodes` nodes. A node takes up `settings` when it next starts."""
+        check_size(DEFAULT_NODES if nodes is None else nodes)
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with self._locked():
+            hosts = self._files.hosts()
+            missing = (nodes or len(hosts) or DEFAULT_NODES) - len(hosts)
+            if missing < 0:
+                raise InputError(
+                    f"{self.folder} already has {len(hosts)} nodes: leave out --nodes, or give more"
+                )
+            if missing:
+                claimed = ports.claim(missing, self._claims, {host.port for host in hosts})
+                self._files.add([Host(ports.LOOPBACK, port) for port in claimed])
+            self._files.change_settings(settings or {})
+        self._list_nodes()
+
+    def start(self) -> None:
+        """Starts the nodes that aren't running, and waits until all but the paused ones are ready."""
+        with self._locked():
+            self._wait([node for node in self.nodes if not node.paused], started=start_all(self.nodes))
+
+    def wait_ready(self, nodes: Iterable[LocalNode] | None = None, timeout: float | None = None) -> None:
+        """Waits until `nodes` serve; by default, all that are running and not paused."""
+        awaited = (
+            [node for node in self.nodes if node.running and not node.paused] if nodes is None else [*nodes]
+        )
+        self._wait(awaited, started=awaited, timeout=timeout)
+
+    def connect(self, dataset: str = "main", **options: Any) -> "Database":
+        from corrow.database import connect
+
+        return connect(self.config, dataset, **options)
+
+    def down(self) -> None:
+        """Stops every node. Their data stays."""
+        end_all(self.nodes, signal.SIGTERM)
+        self._claims.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.down()
+
+    def _list_nodes(self) -> None:
+        for node_id, host in list(enumerate(self._files.hosts()))[len(self.nodes) :]:
+            self.nodes.append(LocalNode(node_id, self._files.node_folder(node_id), host.address))
+
+    def _locked(self) -> ExitStack:
+        """Keeps two `corrow up`s from starting a node twice."""
+        stack = ExitStack()
+        fcntl.flock(stack.enter_context((self.folder / "lock").open("w")), fcntl.LOCK_EX)
+        return stack
+
+    def _wait(self, nodes: list[LocalNode], started: list[LocalNode], timeout: float | None = None) -> None:
+        from corrow.wire import Call, Node, encode
+
+        config = Config.read(self.config)
+
+        def probe(node: LocalNode) -> Future[bool]:
+            call = Call(Node(node.address, config))
+            return workers.submit(lambda: bool(call.action("status", encode({"counters": False}))["ready"]))
+
+        deadline = time.monotonic() + (timeout or 120 + len(self.nodes))
+        while nodes:
+            for node in started:
+                if not node.running:
+                    last_lines = node.log.read_text(errors="replace").splitlines()[-5:]
+                    raise Error(
+                        "\n".join([f"node {node.id} has stopped. The end of {node.log}:", *last_lines])
+                    )
+            started = started + start_all(nodes)  # One that was just killed may have looked alive at first.
+            probes = {node: probe(node) for node in nodes[:_PROBES_AT_ONCE]}
+            wait(probes.values(), timeout=10)
+            nodes = [node for node in nodes if node not in probes or not _is_ready(probes[node])]
+            if nodes and time.monotonic() > deadline:
+                raise RetryableError(f"{len(nodes)} nodes are not ready; see {nodes[0].log}")
+            time.sleep(_POLL_SECONDS if nodes else 0)
+
+
+def _is_ready(probe: Future[bool]) -> bool:
+    try:
+        return probe.result(timeout=0)
+    except (RetryableError, TimeoutError):
+        return False

@@ -1,0 +1,171 @@
+"""Single Flight calls to a single node, as docs/protocol.md describes them."""
+
+import json
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from typing import Any
+
+import pyarrow as pa
+from pyarrow import flight
+
+from corrow.config import Config
+from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
+
+Json = dict[str, Any]
+
+_KINDS = {"input": InputError, "conflict": ConflictError, "denied": DeniedError, "retry": RetryableError}
+_CHANNEL_OPTIONS = [
+    # Pings end a call to a node that has stopped without closing its connections.
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 4000),
+    ("grpc.http2.ping_timeout_ms", 4000),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.enable_http_proxy", 0),
+]
+
+
+class UntrustedNodeError(RetryableError):
+    """The node's certificate is not from this cluster's authority. Another node's may be."""
+
+
+class Node:
+    """A connection to one node, made on first use. Safe to share between threads."""
+
+    def __init__(self, address: str, config: Config) -> None:
+        self.address = address
+        self._config = config
+        self._client: flight.FlightClient | None = None
+        self._lock = threading.Lock()
+        self.options = flight.FlightCallOptions(
+            headers=[(b"authorization", f"Bearer {config.token}".encode())]
+        )
+
+    @property
+    def client(self) -> flight.FlightClient:
+        with self._lock:
+            if self._client is None:
+                try:
+                    self._client = flight.FlightClient(
+                        f"grpc+tls://{self.address}",
+                        tls_root_certs=self._config.authority.encode(),
+                        generic_options=_CHANNEL_OPTIONS,
+                    )
+                except pa.ArrowInvalid:
+                    raise InputError(f"client.toml: {self.address!r} is not HOST:PORT") from None
+            return self._client
+
+    def disconnect(self) -> None:
+        """The connection closes once the calls that still use it have ended."""
+        self._client = None
+
+
+class Call:
+    """One request to one node. `cancel` may come from any thread."""
+
+    def __init__(self, node: Node) -> None:
+        self.node = node
+        self.cancelled = False
+        self._reader: flight.FlightStreamReader | None = None
+
+    def cancel(self) -> None:
+        self.cancelled = True
+        if (reader := self._reader) is not None:
+            reader.cancel()
+
+    def ping(self) -> None:
+        """Returns once the node has shown that it is running."""
+        with _Translated(self.node), suppress(NotImplementedError):
+            self.node.client.list_actions(self.node.options)
+
+    def action(self, name: str, request: bytes) -> Json:
+        with _Translated(self.node):
+            results = list(self.node.client.do_action(flight.Action(name, request), self.node.options))
+        if not results:
+            raise RetryableError(f"{self.node.address} ended the call without an answer")
+        return _decode(results[0].body)
+
+    def download(self, request: bytes) -> Iterator[tuple[pa.RecordBatch, Json]]:
+        """Yields each batch with its metadata."""
+        with _Translated(self.node):
+            self._reader = reader = self.node.client.do_get(flight.Ticket(request), self.node.options)
+            if self.cancelled:
+                reader.cancel()
+            for batch, metadata in reader:
+                yield batch, _decode(metadata) if metadata else {}
+
+    def upload(
+        self, request: bytes, schema: pa.Schema, batches: Iterable[pa.RecordBatch]
+    ) -> Iterator[Json | None]:
+        """Yields None for each batch sent, and then the answer. Abandoned earlier, it saves nothing."""
+        with _Translated(self.node):
+            descriptor = flight.FlightDescriptor.for_command(request)
+            writer, answers = self.node.client.do_put(descriptor, schema, self.node.options)
+            try:
+                for batch in batches:
+                    writer.write_batch(batch)
+                    yield None
+                writer.write_metadata(pa.py_buffer(b'{"end": true}'))
+                writer.done_writing()
+                answer = answers.read()
+            except BaseException:
+                with suppress(pa.ArrowException, flight.FlightError, OSError):
+                    writer.close()
+                raise
+            writer.close()
+        if answer is None:
+            raise RetryableError(f"{self.node.address} ended the upload without an answer")
+        yield _decode(answer)
+
+
+def encode(request: Json) -> bytes:
+    try:
+        return _ENCODER.encode(request).encode()
+    except (TypeError, ValueError) as error:
+        raise InputError(f"the request can't be sent: {error}") from None
+
+
+def _plain(value: Any) -> Any:
+    """The JSON form of dates, of NumPy and Arrow values, and of ranges and sets."""
+    if hasattr(value, "isoformat"):
+        return value.isoformat()
+    if getattr(getattr(value, "dtype", None), "kind", "") in ("M", "m"):
+        return value.astype(f"{value.dtype.kind}8[ns]").astype("int64").tolist()
+    for method in ("to_pylist", "as_py", "tolist"):
+        if hasattr(value, method):
+            return getattr(value, method)()
+    if isinstance(value, range | set | frozenset):
+        return sorted(value)
+    raise TypeError(f"it holds a {type(value).__name__}")
+
+
+_ENCODER = json.JSONEncoder(default=_plain, allow_nan=False, separators=(",", ":"))
+
+
+def _decode(buffer: pa.Buffer) -> Json:
+    answer: Json = json.loads(buffer.to_pybytes())
+    return answer
+
+
+class _Translated:
+    """Turns what Flight raises into Corrow's errors. Whatever the node did not itself report is retryable."""
+
+    def __init__(self, node: Node) -> None:
+        self._address = node.address
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
+        if not isinstance(error, flight.FlightError | pa.ArrowException | OSError):
+            return
+        if extra_info := getattr(error, "extra_info", None):
+            report = json.loads(extra_info)
+            raise _KINDS.get(report["kind"], Error)(report["message"]) from None
+        cause = str(error).split(". gRPC client debug context")[0].split("with message: ")[-1]
+        if isinstance(error, flight.FlightUnauthenticatedError | flight.FlightUnauthorizedError):
+            raise DeniedError(cause) from None
+        if "CERTIFICATE_VERIFY_FAILED" in cause:
+            raise UntrustedNodeError(f"{self._address} has no certificate from the authority in client.toml")
+        raise RetryableError(f"{self._address}: {cause}") from None

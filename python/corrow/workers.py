@@ -1,0 +1,48 @@
+"""Threads for blocking calls.
+
+Not a ThreadPoolExecutor: a call to a paused node blocks for seconds, and must neither use up a fixed
+number of threads nor keep the program from exiting.
+"""
+
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from queue import SimpleQueue
+from typing import TypeVar
+
+T = TypeVar("T")
+_Inbox = SimpleQueue[Callable[[], None]]
+
+_idle: list[_Inbox] = []
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_idle.clear)
+
+
+def spawn(task: Callable[[], None]) -> None:
+    """Starts `task` at once, on an idle thread or a new one."""
+    try:
+        inbox = _idle.pop()
+    except IndexError:
+        inbox = SimpleQueue()
+        threading.Thread(target=_serve, args=(inbox,), name="corrow", daemon=True).start()
+    inbox.put(task)
+
+
+def submit(task: Callable[[], T]) -> Future[T]:
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(task())
+        except BaseException as error:
+            future.set_exception(error)
+
+    spawn(run)
+    return future
+
+
+def _serve(inbox: _Inbox) -> None:
+    while True:
+        inbox.get()()
+        _idle.append(inbox)

@@ -1,0 +1,86 @@
+"""Fixtures for every test that needs a cluster. Run them with `./dev run pytest`."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import uuid
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from corrow.local import LocalCluster
+from corrow.local.node import end_all
+
+
+@contextmanager
+def running_cluster(folder, nodes, settings):
+    """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""
+    cluster = LocalCluster(folder)
+    try:
+        cluster.configure(nodes, settings)
+        cluster.start()
+        yield cluster
+    finally:
+        end_all(cluster.nodes, signal.SIGKILL)
+        cluster.down()
+        for node in cluster.nodes:
+            shutil.rmtree(node.data, ignore_errors=True)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Five nodes that all tests share, so none may kill or pause them."""
+    with running_cluster(tmp_path_factory.mktemp("shared"), 5, {}) as shared:
+        yield shared
+
+
+@pytest.fixture
+def dataset():
+    """The name of a dataset that no other test uses."""
+    return f"test-{uuid.uuid4().hex[:12]}"
+
+
+@pytest.fixture
+def db(cluster, dataset):
+    """A fresh dataset on the shared cluster."""
+    with cluster.connect(dataset) as database:
+        yield database
+
+
+def cluster_factory(tmp_path_factory):
+    with ExitStack() as clusters:
+        yield lambda nodes=5, **settings: clusters.enter_context(
+            running_cluster(tmp_path_factory.mktemp("cluster"), nodes, settings)
+        )
+
+
+@pytest.fixture
+def make_cluster(tmp_path_factory):
+    """`make_cluster(nodes=5, **settings)` starts a cluster that lasts for this test."""
+    yield from cluster_factory(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def make_module_cluster(tmp_path_factory):
+    """The same, lasting for the module."""
+    yield from cluster_factory(tmp_path_factory)
+
+
+@pytest.fixture
+def cli(cluster, dataset, tmp_path):
+    """`cli("search", path, status=0)` runs the command in `tmp_path`, on the dataset of `db`."""
+
+    def run(*arguments, status=0):
+        done = subprocess.run(
+            [sys.executable, "-m", "corrow", "--dataset", dataset, *map(str, arguments)],
+            env=os.environ | {"CORROW_CONFIG": str(cluster.config)},
+            cwd=tmp_path,
+            capture_output=True,
+            text=True,
+        )
+        assert done.returncode == status, done.stderr
+        return done
+
+    return run
