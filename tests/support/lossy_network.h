@@ -3,6 +3,7 @@
 #include <atomic>
 #include <random>
 #include <set>
+#include <utility>
 
 #include "base/threads.h"
 #include "base/transport.h"
