@@ -8,15 +8,10 @@
 #include "catalog/catalog.h"
 #include "cluster/objects.h"
 #include "cluster/peers.h"
+#include "cluster/storage_options.h"
 #include "store/file_system.h"
 
 namespace corrow {
-
-struct StorageOptions {
-  std::string cluster_id;
-  NodeAddress self;
-  std::string directory;  // For this node's objects; made if absent.
-};
 
 // One node's part in the cluster's storage: it joins, checks its inventory, holds fragments for others,
 // and repairs, scrubs and sweeps. Close `peers` before destroying it.
