@@ -1,0 +1,1 @@
+corrow_library(sim LINKS corrow_base)
