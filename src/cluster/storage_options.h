@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "base/directory.h"
+
+namespace corrow {
+
+// docs/configuration.md has the settings that fill these in.
+struct StorageOptions {
+  std::string cluster_id;
+  NodeAddress self;
+  std::string directory;  // For this node's objects; made if absent.
+
+  // Raw packs are coded once the cluster has three more nodes than fragments, and are three copies until
+  // then. With 1 data fragment they are always three copies.
+  uint32_t raw_data_fragments = 6;
+  uint32_t raw_parity_fragments = 3;
+
+  Duration down_after = 5s;        // Without a heartbeat. Longer in a cluster of over 250 nodes.
+  Duration repair_delay = 20s;     // For a node that is down to come back, before its data is rebuilt.
+  Duration sweep_grace = 10min;    // For a writer to commit, and for readers of a released object to finish.
+  Duration scrub_pause = 10min;    // Between passes over the disk.
+  Duration rebalance_pause = 10s;  // Between looks at how evenly the data is spread.
+  uint64_t repair_bytes_per_second = 200 << 20;  // Written by each node.
+  uint64_t scrub_bytes_per_second = 16 << 20;
+};
+
+}  // namespace corrow

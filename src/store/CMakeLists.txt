@@ -1,0 +1,1 @@
+corrow_library(store LINKS corrow_base)

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace corrow {
+
+// An open file. Safe to use from many threads.
+class File {
+ public:
+  virtual ~File() = default;
+  // Fills `out`. Throws kMissing if the file ends first or the disk can't read it.
+  virtual void read(uint64_t offset, std::span<char> out) = 0;
+  virtual void write(uint64_t offset, std::string_view bytes) = 0;
+  // After a failure the file's contents are unknown, whatever a second try says.
+  virtual void sync() = 0;
+};
+
+// All that storage needs of a disk. A file's bytes survive a power cut once the file is synced, and a name
+// once the directory that holds it is. Calls throw kMissing for a path that does not exist and kRetry for
+// any other failure. Safe to use from many threads.
+class FileSystem {
+ public:
+  struct Entry {
+    std::string name;
+    uint64_t size = 0;  // 0 for a directory.
+  };
+  struct Space {
+    uint64_t capacity = 0;
+    uint64_t available = 0;
+  };
+
+  virtual ~FileSystem() = default;
+
+  virtual std::unique_ptr<File> open(const std::string& path) = 0;
+  // Makes the file if it is absent, and keeps its contents otherwise.
+  virtual std::unique_ptr<File> open_to_write(const std::string& path) = 0;
+  // Replaces `to` in one step.
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  // Removes a file, or a directory with all that it holds. Does nothing if there is none.
+  virtual void remove(const std::string& path) = 0;
+
+  // Makes its parents too. False if it existed.
+  virtual bool make_directory(const std::string& path) = 0;
+  virtual void sync_directory(const std::string& path) = 0;
+  // In no order. Empty if there is no such directory.
+  virtual std::vector<Entry> list(const std::string& directory) = 0;
+  virtual Space space(const std::string& directory) = 0;
+};
+
+}  // namespace corrow

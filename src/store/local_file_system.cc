@@ -1,0 +1,111 @@
+#include "store/local_file_system.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/error.h"
+
+namespace corrow {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_absent(std::error_code code) { return code == std::errc::no_such_file_or_directory; }
+
+void require(std::error_code code, std::string_view verb, const std::string& path) {
+  if (code) {
+    fail(is_absent(code) ? Fault::kMissing : Fault::kRetry, "can't {} {}: {}", verb, path, code.message());
+  }
+}
+
+// `result` is that of the system call just made.
+void require(ssize_t result, std::string_view verb, const std::string& path) {
+  if (result < 0) require({errno, std::generic_category()}, verb, path);
+}
+
+class LocalFile : public File {
+ public:
+  LocalFile(std::string path, int flags)
+      : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0600)) {
+    require(descriptor_, "open", path_);
+  }
+  LocalFile(const LocalFile&) = delete;
+  ~LocalFile() override { ::close(descriptor_); }
+
+  void read(uint64_t offset, std::span<char> out) override {
+    while (!out.empty()) {
+      const ssize_t count = ::pread(descriptor_, out.data(), out.size(), offset);
+      if (count <= 0) fail(Fault::kMissing, "can't read {} at byte {}", path_, offset);
+      out = out.subspan(count);
+      offset += count;
+    }
+  }
+
+  void write(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = ::pwrite(descriptor_, bytes.data(), bytes.size(), offset);
+      require(count, "write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+  }
+
+  void sync() override { require(::fsync(descriptor_), "sync", path_); }
+
+ private:
+  const std::string path_;
+  const int descriptor_;
+};
+
+}  // namespace
+
+std::unique_ptr<File> LocalFileSystem::open(const std::string& path) {
+  return std::make_unique<LocalFile>(path, O_RDONLY);
+}
+
+std::unique_ptr<File> LocalFileSystem::open_to_write(const std::string& path) {
+  return std::make_unique<LocalFile>(path, O_WRONLY | O_CREAT);
+}
+
+void LocalFileSystem::rename(const std::string& from, const std::string& to) {
+  require(::rename(from.c_str(), to.c_str()), "rename", from);
+}
+
+void LocalFileSystem::remove(const std::string& path) {
+  std::error_code code;
+  fs::remove_all(path, code);
+  require(code, "remove", path);
+}
+
+bool LocalFileSystem::make_directory(const std::string& path) {
+  std::error_code code;
+  const bool made = fs::create_directories(path, code);
+  require(code, "make", path);
+  return made;
+}
+
+void LocalFileSystem::sync_directory(const std::string& path) { LocalFile(path, O_DIRECTORY).sync(); }
+
+std::vector<FileSystem::Entry> LocalFileSystem::list(const std::string& directory) {
+  std::vector<Entry> entries;
+  std::error_code code;
+  for (fs::directory_iterator at(directory, code); !code && at != fs::directory_iterator();
+       at.increment(code)) {
+    std::error_code no_size;  // A directory, or a file renamed meanwhile.
+    const uint64_t size = at->file_size(no_size);
+    entries.push_back({at->path().filename(), no_size ? 0 : size});
+  }
+  if (!is_absent(code)) require(code, "list", directory);
+  return entries;
+}
+
+FileSystem::Space LocalFileSystem::space(const std::string& directory) {
+  std::error_code code;
+  const fs::space_info space = fs::space(directory, code);
+  require(code, "measure", directory);
+  return {space.capacity, space.available};
+}
+
+}  // namespace corrow
