@@ -1,0 +1,1 @@
+"""Holds a cluster to its promises while machines fail. docs/testing.md describes the parts."""

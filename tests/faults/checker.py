@@ -1,0 +1,156 @@
+"""Holds a record against the five promises. It needs neither the cluster nor the client."""
+
+from bisect import bisect_left
+from dataclasses import dataclass
+from itertools import accumulate
+
+from tests import reference
+
+from .model import Model, UnknownVersion
+from .record import Record
+from .traffic import REACH
+
+DURABLE, EXACT, RAW, ATOMIC, HONEST = range(1, 6)
+MUST_CONFLICT = {"fenced_append", "altered_resend"}
+MAY_BE_REFUSED = {"snapshot", "search", "count", "fetch", "status"}
+
+
+@dataclass
+class Violation:
+    promise: int
+    call: dict
+    problem: str
+
+    def __str__(self):
+        return f"promise {self.promise}, line {self.call['line']}, {self.call['op']}: {self.problem}"
+
+
+def check(directory):
+    """Every violation in the record."""
+    return list(Checker(Record(directory)).violations())
+
+
+def pairs_of(table, *names):
+    return zip(*(table[name].to_pylist() for name in names), strict=True)
+
+
+class Checker:
+    def __init__(self, record):
+        self.record = record
+        self.model = Model(record)
+        self.latest = [call for call in record.answered("snapshot") if call["request"]["name"] is None]
+        self.digests = {}  # By address: the digest of what was written for the event that has it.
+        self.addresses = {}  # By (run, version, event).
+
+    def violations(self):
+        for part in [self.errors, self.watermarks, self.versions, self.names, self.searches, self.fetches]:
+            yield from part()
+
+    def errors(self):
+        """A valid call fails only with a retryable error, and an invalid write always fails."""
+        for call in self.record.calls:
+            error = call.get("error", {})
+            if call["op"] in MUST_CONFLICT:
+                if error.get("kind") != "ConflictError":
+                    yield Violation(DURABLE, call, f"no conflict, but {error or 'an acknowledgement'}")
+            elif error and (error["kind"] != "RetryableError" or call["op"] not in MAY_BE_REFUSED):
+                yield Violation(DURABLE if call["op"] == "audit" else HONEST, call, str(error))
+        if not self.record.sent("audit"):
+            yield Violation(DURABLE, self.record.calls[-1], "the record ends without an audit")
+
+    def watermarks(self):
+        """A watermark covers every one seen before the call began, and lies where a batch sent ended."""
+        calls = [*self.latest, *self.record.answered("append", "load", "reprocess", "revert")]
+        seen = sorted((call["end"], call["answer"]["watermark"]) for call in calls)
+        highest = [0, *accumulate((watermark for _, watermark in seen), max)]
+        sent = {call["request"]["until"]: call["start"] for call in self.record.sent("append")}
+        for call in calls:
+            watermark, floor = call["answer"]["watermark"], highest[bisect_left(seen, (call["start"],))]
+            if watermark < max(floor, call["request"].get("until", 0)):
+                yield Violation(DURABLE, call, f"the watermark went back from {floor} to {watermark}")
+            if sent.get(watermark, float("inf")) > call["end"]:
+                yield Violation(DURABLE, call, f"no batch sent so far ends at the watermark {watermark}")
+        saved = {}
+        for call in self.record.answered("append", "open_run"):
+            run = call["request"]["run"]
+            if call["op"] == "append":
+                saved[run] = call["request"]["until"]
+            elif call["answer"]["watermark"] != saved.get(run):
+                yield Violation(DURABLE, call, f"resumed at {call['answer']['watermark']}, not {saved.get(run)}")
+
+    def versions(self):
+        """The latest snapshot holds each run's last acknowledged write, or one in flight."""
+        for call in self.model.contradictions:
+            yield Violation(ATOMIC, call, "the snapshot returned does not hold the write")
+        for call in self.latest:
+            runs = dict(call["answer"]["runs"])
+            for run, swaps in self.model.swaps.items():
+                allowed = [1 if run in self.model.live_runs else None]
+                for swap, version in swaps:
+                    if "answer" in swap and swap["end"] < call["start"]:
+                        allowed = [version]
+                    elif swap["start"] < call["end"]:
+                        allowed.append(version)
+                if runs.get(run) not in allowed and run in runs.keys() | self.model.swaps.keys() - self.model.live_runs:
+                    yield Violation(DURABLE, call, f"run {run} has version {runs.get(run)}, not one of {allowed}")
+        for call in self.record.answered("snapshot"):
+            runs, watermark = dict(call["answer"]["runs"]), call["answer"]["watermark"]
+            for run in self.model.live_runs - runs.keys():
+                if self.model.spans[run, 1]["min"] < watermark:
+                    yield Violation(DURABLE, call, f"run {run} lies below the watermark, but is missing")
+
+    def names(self):
+        """An id or a tag always means the same snapshot."""
+        tags = {call["request"]["name"]: call["request"]["id"] for call in self.record.sent("tag")}
+        for call in self.record.answered("snapshot"):
+            name, answer = call["request"]["name"], call["answer"]
+            if name and answer["id"] != tags.get(name, name):
+                yield Violation(EXACT, call, f"{name} gave the snapshot {answer['id']}")
+            if answer | {"runs": dict(answer["runs"])} != self.model.snapshots[answer["id"]]:
+                yield Violation(EXACT, call, f"the snapshot {answer['id']} has changed")
+
+    def searches(self):
+        for call in self.record.answered("search", "count"):
+            snapshot, spec = call["request"]["snapshot"], call["request"]["search"]
+            ((start, end),) = spec.get("times", [[0, 2**62]])
+            try:
+                events = self.model.events(snapshot, start - REACH, end + REACH)
+            except UnknownVersion as error:
+                yield Violation(ATOMIC, call, str(error))
+                continue
+            expected = reference.Pairs(events, spec)
+            if call["op"] == "count":
+                if call["answer"]["count"] != len(expected):
+                    yield Violation(EXACT, call, f"counted {call['answer']['count']}, not {len(expected)}")
+                continue
+            table = self.record.table(call["answer"]["table"])
+            if problem := reference.difference(table, expected.table()):
+                yield Violation(ATOMIC if self.is_torn(table, events) else EXACT, call, problem)
+            else:
+                yield from self.learn_addresses(call, table, events, self.model.snapshots[snapshot]["runs"])
+
+    def is_torn(self, table, events):
+        """Some row comes from another version of its run than the snapshot's."""
+        editions = set(pairs_of(events, "run", "edition"))
+        return not editions.issuperset(pairs_of(table, "prompt_run", "prompt_edition"))
+
+    def learn_addresses(self, call, table, events, versions):
+        written = {(run, event): raw for run, event, raw in pairs_of(events, "run", "event", "raw")}
+        for member in ["prompt", "delayed"] if "dt" in table.column_names else ["prompt"]:
+            for run, event, address in pairs_of(table, f"{member}_run", f"{member}_event", f"{member}_address"):
+                raw = written[run, event]
+                if (address is None) != (raw is None) or self.digests.setdefault(address, raw) != raw:
+                    yield Violation(RAW, call, f"event {event} of run {run} has another record's address")
+                    return
+                if self.addresses.setdefault((run, versions[run], event), address) != address:
+                    yield Violation(EXACT, call, f"the address of event {event} of run {run} has changed")
+                    return
+
+    def fetches(self):
+        for call in self.record.answered("fetch"):
+            asked = self.record.table(call["request"]["table"])["address"].to_pylist()
+            got = self.record.table(call["answer"]["table"])
+            if got["address"].to_pylist() != asked:
+                yield Violation(RAW, call, f"asked for {len(asked)} records; got {len(got)}, or in another order")
+            elif any(self.digests.get(address, raw) != raw for address, raw in pairs_of(got, "address", "raw")):
+                yield Violation(RAW, call, "a record's bytes are not those written")

@@ -1,0 +1,66 @@
+"""What each snapshot must hold, worked out from the writes in a record."""
+
+from collections import defaultdict
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+
+class UnknownVersion(Exception):
+    pass
+
+
+class Model:
+    """A run has one writer, which waits for each answer, so its writes are in the order sent."""
+
+    def __init__(self, record):
+        self.snapshots = {}  # By id: the first description.
+        for call in record.answered("snapshot"):
+            self.snapshots.setdefault(call["answer"]["id"], call["answer"] | {"runs": dict(call["answer"]["runs"])})
+        self.versions = {}  # By (run, version): the rows, with the digests of their raw records.
+        self.swaps = defaultdict(list)  # By run: each write of the whole run, and the version that it made.
+        self.contradictions = []  # Acknowledged writes whose snapshot does not hold them.
+
+        batches = defaultdict(list)
+        for call in record.sent("append"):
+            batches[call["request"]["run"]].append(record.table(call["request"]["table"]))
+        for run, tables in batches.items():
+            self.versions[run, 1] = pa.concat_tables(tables).combine_chunks()
+        self.live_runs = set(batches)
+        for call in record.sent("load", "reprocess", "revert"):
+            self._add_swap(record, call)
+        self.spans = {key: pc.min_max(table["time"]).as_py() for key, table in self.versions.items()}
+
+    def _add_swap(self, record, call):
+        request, run = call["request"], call["request"]["run"]
+        current = self.swaps[run][-1][1] if self.swaps[run] else 1
+        if call["op"] == "revert":
+            table = self.versions[run, request["version"]]
+        else:
+            table = record.table(request["table"])
+        if "raw" not in table.column_names:
+            old = self.versions.get((run, current))
+            raw = old["raw"].take(pc.index_in(table["event"], old["event"])) if old else pa.nulls(len(table), pa.string())
+            table = table.append_column("raw", raw)
+        if snapshot := self.snapshots.get(call.get("answer", {}).get("id")):
+            version = snapshot["runs"].get(run)
+        else:  # It failed, and may have landed.
+            version = 1 + max((v for r, v in self.versions if r == run), default=0)
+        if version is None or self.versions.setdefault((run, version), table) is not table:
+            self.contradictions.append(call)
+        self.swaps[run].append((call, version))
+
+    def events(self, snapshot, start, end):
+        """The snapshot's events with start <= time < end."""
+        description = self.snapshots[snapshot]
+        end = min(end, description["watermark"])
+        tables = [next(iter(self.versions.values())).slice(0, 0)]
+        for key in description["runs"].items():
+            if key not in self.versions:
+                if key[0] not in self.live_runs and key[0] not in self.swaps and key[1] == 1:
+                    continue  # Opened, with no batch sent yet.
+                raise UnknownVersion(f"nobody wrote version {key[1]} of run {key[0]}")
+            if self.spans[key]["max"] >= start and self.spans[key]["min"] < end:
+                tables.append(self.versions[key])
+        table = pa.concat_tables(tables, promote_options="default")
+        return table.filter(pc.and_(pc.greater_equal(table["time"], start), pc.less(table["time"], end)))
