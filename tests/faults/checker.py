@@ -76,7 +76,9 @@ class Checker:
             if call["op"] == "append":
                 saved[run] = call["request"]["until"]
             elif call["answer"]["watermark"] != saved.get(run):
-                yield Violation(DURABLE, call, f"resumed at {call['answer']['watermark']}, not {saved.get(run)}")
+                yield Violation(
+                    DURABLE, call, f"resumed at {call['answer']['watermark']}, not {saved.get(run)}"
+                )
 
     def versions(self):
         """The latest snapshot holds each run's last acknowledged write, or one in flight."""
@@ -91,8 +93,13 @@ class Checker:
                         allowed = [version]
                     elif swap["start"] < call["end"]:
                         allowed.append(version)
-                if runs.get(run) not in allowed and run in runs.keys() | self.model.swaps.keys() - self.model.live_runs:
-                    yield Violation(DURABLE, call, f"run {run} has version {runs.get(run)}, not one of {allowed}")
+                if (
+                    runs.get(run) not in allowed
+                    and run in runs.keys() | self.model.swaps.keys() - self.model.live_runs
+                ):
+                    yield Violation(
+                        DURABLE, call, f"run {run} has version {runs.get(run)}, not one of {allowed}"
+                    )
         for call in self.record.answered("snapshot"):
             runs, watermark = dict(call["answer"]["runs"]), call["answer"]["watermark"]
             for run in self.model.live_runs - runs.keys():
@@ -137,7 +144,9 @@ class Checker:
     def learn_addresses(self, call, table, events, versions):
         written = {(run, event): raw for run, event, raw in pairs_of(events, "run", "event", "raw")}
         for member in ["prompt", "delayed"] if "dt" in table.column_names else ["prompt"]:
-            for run, event, address in pairs_of(table, f"{member}_run", f"{member}_event", f"{member}_address"):
+            for run, event, address in pairs_of(
+                table, f"{member}_run", f"{member}_event", f"{member}_address"
+            ):
                 raw = written[run, event]
                 if (address is None) != (raw is None) or self.digests.setdefault(address, raw) != raw:
                     yield Violation(RAW, call, f"event {event} of run {run} has another record's address")
@@ -151,6 +160,10 @@ class Checker:
             asked = self.record.table(call["request"]["table"])["address"].to_pylist()
             got = self.record.table(call["answer"]["table"])
             if got["address"].to_pylist() != asked:
-                yield Violation(RAW, call, f"asked for {len(asked)} records; got {len(got)}, or in another order")
-            elif any(self.digests.get(address, raw) != raw for address, raw in pairs_of(got, "address", "raw")):
+                yield Violation(
+                    RAW, call, f"asked for {len(asked)} records; got {len(got)}, or in another order"
+                )
+            elif any(
+                self.digests.get(address, raw) != raw for address, raw in pairs_of(got, "address", "raw")
+            ):
                 yield Violation(RAW, call, "a record's bytes are not those written")

@@ -16,7 +16,9 @@ class Model:
     def __init__(self, record):
         self.snapshots = {}  # By id: the first description.
         for call in record.answered("snapshot"):
-            self.snapshots.setdefault(call["answer"]["id"], call["answer"] | {"runs": dict(call["answer"]["runs"])})
+            self.snapshots.setdefault(
+                call["answer"]["id"], call["answer"] | {"runs": dict(call["answer"]["runs"])}
+            )
         self.versions = {}  # By (run, version): the rows, with the digests of their raw records.
         self.swaps = defaultdict(list)  # By run: each write of the whole run, and the version that it made.
         self.contradictions = []  # Acknowledged writes whose snapshot does not hold them.
@@ -40,7 +42,11 @@ class Model:
             table = record.table(request["table"])
         if "raw" not in table.column_names:
             old = self.versions.get((run, current))
-            raw = old["raw"].take(pc.index_in(table["event"], old["event"])) if old else pa.nulls(len(table), pa.string())
+            raw = (
+                old["raw"].take(pc.index_in(table["event"], old["event"]))
+                if old
+                else pa.nulls(len(table), pa.string())
+            )
             table = table.append_column("raw", raw)
         if snapshot := self.snapshots.get(call.get("answer", {}).get("id")):
             version = snapshot["runs"].get(run)

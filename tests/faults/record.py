@@ -64,7 +64,9 @@ class Record:
         lines = (directory / "history.jsonl").read_text().splitlines()
         self.calls = [json.loads(line) | {"line": number} for number, line in enumerate(lines, 1)]
         self.calls.sort(key=lambda call: call["start"])
-        self.table = cache(lambda name: pa.ipc.open_stream((directory / "tables" / name).read_bytes()).read_all())
+        self.table = cache(
+            lambda name: pa.ipc.open_stream((directory / "tables" / name).read_bytes()).read_all()
+        )
 
     def sent(self, *ops):
         return [call for call in self.calls if call["op"] in ops]

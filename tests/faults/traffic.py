@@ -39,7 +39,9 @@ SEARCHES = [
     PAIRS
     | {
         "classes": {"neutron": {"events": "energy > 2", "with": MUON, "window": ["-2 ms", "-20 us"]}},
-        "vetoes": [{"events": "neutron", "window": ["prompt - 5 ms", "prompt"], "where": "distance(prompt) < 3 m"}],
+        "vetoes": [
+            {"events": "neutron", "window": ["prompt - 5 ms", "prompt"], "where": "distance(prompt) < 3 m"}
+        ],
         "near": {
             "mu": {
                 "events": MUON,

@@ -2,15 +2,13 @@
 
 import itertools
 import threading
-import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+import corrow
 import numpy as np
 import pyarrow as pa
-
-import corrow
 
 from . import traffic
 from .record import Recorder
@@ -64,7 +62,11 @@ class Workload:
     def describe(self, db, name=None):
         with self.record.call("snapshot", name=name) as answer:
             snapshot = db.snapshot(name) if name else db.snapshot()
-            answer |= {"id": snapshot.id, "watermark": snapshot.watermark, "runs": list(snapshot.runs.items())}
+            answer |= {
+                "id": snapshot.id,
+                "watermark": snapshot.watermark,
+                "runs": list(snapshot.runs.items()),
+            }
         self.names.append(snapshot.id)
         return snapshot
 
@@ -120,7 +122,9 @@ class Workload:
                 writer = self.open_run(run)
                 column = str(rng.choice(["x", "raw"] if self.raw_bytes else ["x"]))
                 values = [b"other" if column == "raw" else 1.0, *table[column].to_pylist()[1:]]
-                altered = table.drop_columns(column).append_column(column, pa.array(values, table[column].type))
+                altered = table.drop_columns(column).append_column(
+                    column, pa.array(values, table[column].type)
+                )
                 with suppress(corrow.ConflictError):
                     self.append("altered_resend", writer, run, altered.select(table.column_names), until)
                 writer = self.open_run(run)
@@ -208,8 +212,3 @@ class Workload:
         """Puts a fault in the record, beside the calls that it may disturb."""
         with self.record.call(op, **details):
             pass
-
-
-def sleep_through(seconds):
-    """For `Workload.run`, when the faults come from outside."""
-    return lambda: time.sleep(seconds)

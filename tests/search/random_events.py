@@ -23,7 +23,9 @@ class Sample:
 def _runs(rng, time, count):
     """Run numbers for sorted times. They don't rise with time, and ties stay in one run."""
     starts = np.sort(rng.choice(time, count - 1))
-    return rng.permutation(np.arange(100, 100 + count, dtype=np.uint32))[np.searchsorted(starts, time, "right")]
+    return rng.permutation(np.arange(100, 100 + count, dtype=np.uint32))[
+        np.searchsorted(starts, time, "right")
+    ]
 
 
 def _table(rng, time, energy, position, flags, runs):

@@ -8,7 +8,9 @@ COMPARISONS = ["<", "<=", ">", ">=", "==", "!="]
 
 
 def duration(ns):
-    unit, size = next(each for each in [("s", 10**9), ("ms", 10**6), ("us", 10**3), ("ns", 1)] if ns % each[1] == 0)
+    unit, size = next(
+        each for each in [("s", 10**9), ("ms", 10**6), ("us", 10**3), ("ns", 1)] if ns % each[1] == 0
+    )
     return f"{ns // size} {unit}"
 
 

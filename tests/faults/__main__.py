@@ -1,0 +1,69 @@
+"""The long fault runs: `./dev run python -m tests.faults COMMAND`."""
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+from . import checker, report, schedule
+from .workload import Workload
+
+
+def local(arguments):
+    """Run seeded faults on a new local cluster, and check the record."""
+    return schedule.run(
+        arguments.folder, arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes
+    )
+
+
+def workload(arguments):
+    """Keep any cluster busy while faults come from outside, and check the record."""
+    clients = Workload(arguments.config, arguments.folder / "record", arguments.seed, arguments.raw_bytes)
+
+    def wait():
+        deadline = time.monotonic() + arguments.seconds
+        while time.monotonic() < deadline and not (arguments.folder / "stop").exists():
+            time.sleep(0.2)
+
+    clients.run(wait)
+    return check(arguments)
+
+
+def check(arguments):
+    """Check the record of an earlier run."""
+    return checker.check(arguments.folder / "record")
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="python -m tests.faults")
+    commands = parser.add_subparsers(required=True)
+
+    def command(run):
+        options = commands.add_parser(run.__name__, help=run.__doc__, description=run.__doc__)
+        options.add_argument("folder", type=Path, help="for the record and the logs")
+        options.set_defaults(run=run)
+        return options.add_argument
+
+    option = command(local)
+    option("--seed", type=int, default=1)
+    option("--episodes", type=int, default=60)
+    option("--nodes", type=int, default=7)
+    option("--kinds", nargs="+", choices=schedule.KINDS, default=schedule.KINDS)
+    option = command(workload)
+    option("--config", type=Path, required=True, help="the cluster's client.toml")
+    option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")
+    option("--seed", type=int, default=1)
+    option("--raw-bytes", type=int, default=300, help="the mean size of a raw record")
+    command(check)
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse()
+    problems = arguments.run(arguments)
+    print(*problems[:30], report.summary(arguments.folder / "record"), sep="\n")
+    print(f"{len(problems)} violations")
+    return bool(problems)
+
+
+sys.exit(main())

@@ -1,0 +1,238 @@
+"""The faults. Each is a context manager that strikes on the way in, and mends what it can on the way out."""
+
+import os
+import resource
+import signal
+import time
+from contextlib import contextmanager, suppress
+
+FAULTS = {}
+
+
+def fault(strike):
+    FAULTS[strike.__name__] = contextmanager(strike)
+    return FAULTS[strike.__name__]
+
+
+@contextmanager
+def controlled(machine, name, value):
+    machine.control(name, value)
+    yield
+    machine.control(name, 0)
+
+
+@contextmanager
+def cut(machines, links):
+    machines.network.cuts.extend(links)
+    yield
+    for link in links:
+        machines.network.cuts.remove(link)
+
+
+def others(machines, victim):
+    return [machine.id for machine in machines if machine is not victim]
+
+
+def both_ways(links):
+    return [*links, *(link[::-1] for link in links)]
+
+
+@fault
+def kill(machines, victim, rng):
+    machines.cut_power([victim])
+    yield
+    victim.start()
+
+
+@fault
+def crash(machines, victim, rng):
+    """Only corrowd dies. Its etcd is left to itself."""
+    os.kill(victim.node.pid, signal.SIGKILL)
+    yield
+    victim.start()
+
+
+@fault
+def pause(machines, victim, rng):
+    victim.node.pause()
+    yield
+    victim.node.resume()
+
+
+@fault
+def isolate(machines, victim, rng):
+    """Clients still reach the victim, which is how they could be given stale answers."""
+    with cut(machines, both_ways([(victim.id, other) for other in others(machines, victim)])):
+        yield
+
+
+@fault
+def unplug(machines, victim, rng):
+    with cut(machines, both_ways([(victim.id, other) for other in [None, *others(machines, victim)]])):
+        yield
+
+
+@fault
+def mute(machines, victim, rng):
+    """The victim hears everything, clients too, and nobody hears it: commits land without an answer."""
+    with cut(machines, [(victim.id, other) for other in [None, *others(machines, victim)]]):
+        yield
+
+
+@fault
+def deafen(machines, victim, rng):
+    with cut(machines, [(other, victim.id) for other in others(machines, victim)]):
+        yield
+
+
+@fault
+def cut_some_links(machines, victim, rng):
+    with cut(machines, both_ways([(victim.id, other) for other in rng.sample(others(machines, victim), 3)])):
+        yield
+
+
+@fault
+def wipe(machines, victim, rng):
+    victim.node.wipe()
+    yield
+    victim.start()
+
+
+@fault
+def old_disk(machines, victim, rng):
+    victim.restore_disk()
+    yield
+    victim.start()
+
+
+def flipped(data, rng):
+    place = rng.randrange(len(data))
+    return data[:place] + bytes([data[place] ^ 1 << rng.randrange(8)]) + data[place + 1 :]
+
+
+def truncated(data, rng):
+    return data[: rng.randrange(len(data))]
+
+
+@contextmanager
+def rot(victim, damage, rng):
+    """Damages half the fragments under a running node.
+
+    Damage that it has not found by the end is undone. Otherwise it would add to the next two failures,
+    which is more than the promises cover.
+    """
+    damaged = {}
+    for path in victim.fragments():
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            if path.suffix != ".part" and (data := file.read()) and rng.random() < 0.5:
+                damaged[path] = data
+                overwrite(file, damage(data, rng))
+    yield
+    for path, data in damaged.items():
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            overwrite(file, data)
+
+
+def overwrite(file, data):
+    file.seek(0)
+    file.write(data)
+    file.truncate()
+
+
+@fault
+def flip_bytes(machines, victim, rng):
+    with rot(victim, flipped, rng):
+        yield
+
+
+@fault
+def truncate_files(machines, victim, rng):
+    with rot(victim, truncated, rng):
+        yield
+
+
+@fault
+def rot_catalog(machines, victim, rng):
+    """Damages every file but the fragments while the node is off."""
+    machines.cut_power([victim])
+    for path in sorted(set(victim.files()) - set(victim.fragments())):
+        with path.open("r+b") as file:
+            if head := file.read(1 << 16).rstrip(b"\0"):
+                file.seek(0)
+                file.write(flipped(head, rng))
+                if rng.random() < 0.3:
+                    file.truncate(rng.randrange(len(head)))
+    yield
+    victim.start()
+
+
+@fault
+def full_disk(machines, victim, rng):
+    """The shim does not reach etcd, so a limit on the size of its files stands in."""
+
+    def limit_etcd(size):
+        for pid, node in machines.processes().items():
+            if node == victim.id and pid != victim.node.pid:
+                with suppress(ProcessLookupError):
+                    resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    with controlled(victim, "disk_full", 1):
+        limit_etcd(0)
+        yield
+        limit_etcd(resource.RLIM_INFINITY)
+
+
+@fault
+def failed_sync(machines, victim, rng):
+    with controlled(victim, "sync_fails", 1):
+        yield
+        machines.cut_power([victim])
+    victim.start()
+
+
+@fault
+def slow_disk(machines, victim, rng):
+    with controlled(victim, "sync_delay_ms", rng.choice([50, 500, 6000])):
+        yield
+
+
+@fault
+def clock_jump(machines, victim, rng):
+    with controlled(victim, "clock_offset_s", rng.choice([-86400, -3600, -5, 5, 3600, 30 * 86400])):
+        yield
+
+
+@contextmanager
+def split(machines, rng):
+    """The cluster falls into two halves, and clients reach both."""
+    order = rng.sample([machine.id for machine in machines], len(machines))
+    half = len(order) // 2
+    with cut(machines, both_ways([(a, b) for a in order[:half] for b in order[half:]])):
+        yield
+
+
+@contextmanager
+def power_cut(machines, rng):
+    """Every machine at once, with syncs under way. They come back in any order."""
+    for machine in machines:
+        machine.control("sync_delay_ms", 150)
+    time.sleep(1)
+    machines.cut_power(machines)
+    for machine in machines:
+        machine.control("sync_delay_ms", 0)
+    yield
+    for machine in rng.sample(machines, len(machines)):
+        machine.start()
+        time.sleep(rng.choice([0, 0, 0.1, 1]))
+
+
+@contextmanager
+def power_cut_and_disks(machines, rng):
+    """After a power cut, two machines come back with old or empty disks."""
+    with power_cut(machines, rng):
+        for machine in rng.sample(machines, 2):
+            rng.choice([machine.restore_disk, machine.node.wipe])()
+        yield
+
+
+CLUSTER_FAULTS = {each.__name__: each for each in [split, power_cut, power_cut_and_disks]}

@@ -1,0 +1,160 @@
+"""A local cluster whose disks, clocks and network can be made to fail."""
+
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import time
+import tomllib
+from collections import defaultdict
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from unittest import mock
+
+import corrow
+from corrow.config import write_toml
+from corrow.local import LocalCluster
+from corrow.local.node import end_all
+
+from .network import BEHIND, Network
+
+CONTROLS = ["clock_offset_s", "disk_full", "sync_fails", "sync_delay_ms"]  # As in shim.cc.
+# Small segments make many edges, and short delays let repairs, sweeps and scrubs happen during a test.
+SETTINGS = {
+    "segment_rows": 200,
+    "down_after_seconds": 2,
+    "repair_delay_seconds": 2,
+    "sweep_grace_seconds": 4,
+    "scrub_pause_seconds": 5,
+}
+RECOVERY_SECONDS = 180
+
+
+class NoRecovery(Exception):
+    pass
+
+
+class Machine:
+    def __init__(self, node, shim):
+        self.node, self.id, self.shim = node, node.id, shim
+        self.controls, self.sync_log = node.folder / "controls", node.folder / "synced"
+        self.controls.write_bytes(bytes(8 * len(CONTROLS)))
+        config = tomllib.loads((node.folder / "node.toml").read_text())
+        write_toml(node.folder / "node.toml", config | {"listen": BEHIND})
+
+    def start(self):
+        if self.node.running:
+            return
+        self.sync_log.write_text("".join(f"{f.stat().st_ino} {f.stat().st_size}\n" for f in self.fragments()))
+        faults = {"LD_PRELOAD": self.shim, "FAULT_CONTROLS": self.controls, "FAULT_SYNC_LOG": self.sync_log}
+        with mock.patch.dict(os.environ, {name: str(path) for name, path in faults.items()}):
+            self.node.start()
+
+    def control(self, name, value):
+        with self.controls.open("r+b") as controls:
+            controls.seek(8 * CONTROLS.index(name))
+            controls.write(struct.pack("q", value))
+
+    def files(self):
+        return sorted(Path(folder, name) for folder, _, names in os.walk(self.node.data) for name in names)
+
+    def fragments(self):
+        return [path for path in self.files() if path.parent.parent.name.startswith("owner-")]
+
+    def drop_unsynced_writes(self):
+        """For a stopped node. etcd's files stay whole: Go makes its system calls where no shim sees them."""
+        synced = defaultdict(int)
+        for line in self.sync_log.read_text().splitlines():
+            inode, size = map(int, line.split())
+            synced[inode] = max(synced[inode], size)
+        for path in self.fragments():
+            os.truncate(path, min(path.stat().st_size, synced[path.stat().st_ino]))
+
+    def copy_disk(self):
+        """Keeps the disk as a crash now would leave it, for `restore_disk`."""
+        copy = self.node.folder / "old-data"
+        shutil.rmtree(copy, ignore_errors=True)
+        self.node.pause()
+        time.sleep(0.05)  # For system calls under way.
+        subprocess.run(["cp", "-a", "--sparse=always", self.node.data, copy], check=True)
+        self.node.resume()
+
+    def restore_disk(self):
+        self.node.wipe()
+        subprocess.run(["cp", "-a", self.node.folder / "old-data", self.node.data], check=True)
+
+
+class Machines(list):
+    def __init__(self, cluster):
+        self.cluster = cluster
+        shim = cluster.folder / "shim.so"
+        source = Path(__file__).with_name("shim.cc")
+        subprocess.run(["g++", "-O2", "-shared", "-fPIC", "-o", shim, source], check=True)
+        super().__init__(Machine(node, shim) for node in cluster.nodes)
+        nodes = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"]
+        ports = {port: node["id"] for node in nodes for key, port in node.items() if key.endswith("_port")}
+        self.network = Network(ports, self.processes)
+
+    def processes(self):
+        """The node of each process id."""
+        groups, found = {machine.node.pid: machine.id for machine in self}, {}
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with suppress(OSError, KeyError):
+                found[pid] = groups[os.getpgid(pid)]
+        return found
+
+    def cut_power(self, machines):
+        end_all([machine.node for machine in machines], signal.SIGKILL)
+        for machine in machines:
+            machine.drop_unsynced_writes()
+
+    def recover(self):
+        """Waits until every node serves, and data and catalog have their full redundancy."""
+        for machine in self:
+            if not machine.node.running:
+                raise NoRecovery(f"node {machine.id} stopped by itself; see {machine.node.log}")
+        try:
+            self.cluster.wait_ready(self.cluster.nodes, RECOVERY_SECONDS)
+        except corrow.Error as error:
+            raise NoRecovery(str(error)) from None
+        wait_for_redundancy(self.cluster, [machine.id for machine in self])
+
+
+def wait_for_redundancy(cluster, survivors):
+    """Waits until the catalog takes just `survivors` to be up, and any two more of them could go."""
+    deadline, status = time.monotonic() + RECOVERY_SECONDS, None
+    with cluster.connect(timeout=5) as db:
+        while time.monotonic() < deadline:
+            with suppress(corrow.RetryableError):
+                status = db.status()
+                if (
+                    status["ready"]
+                    and [node["id"] for node in status["nodes"] if node["state"] == "up"] == survivors
+                    and status["redundancy"]["degraded_volumes"] == 0
+                    and status["redundancy"]["tolerates"] >= 2
+                    and len(set(status["catalog"]["voters"]) & set(survivors)) >= min(7, len(survivors))
+                ):
+                    return
+            time.sleep(0.2)
+    nodes = {node["id"]: node["state"] for node in (status or {}).get("nodes", [])}
+    raise NoRecovery(f"after {RECOVERY_SECONDS} s: {status and status | {'nodes': nodes}}")
+
+
+@contextmanager
+def faulty_cluster(folder, nodes=7, **settings):
+    """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""
+    cluster = LocalCluster(folder)
+    cluster.configure(nodes, SETTINGS | settings)
+    machines = Machines(cluster)
+    try:
+        for machine in machines:
+            machine.start()
+        machines.recover()
+        yield machines
+    finally:
+        end_all(cluster.nodes, signal.SIGKILL)
+        cluster.down()
+        machines.network.close()
+        for data in cluster.folder.glob("node-*/*data"):
+            shutil.rmtree(data)

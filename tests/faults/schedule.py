@@ -1,0 +1,68 @@
+"""Seeded schedules of faults, run against the workload.
+
+A schedule is a series of episodes. In each, two machines or the whole cluster fail, are mended, and regain
+full redundancy, so it never asks for more than the promises cover.
+"""
+
+import itertools
+import random
+import time
+from contextlib import ExitStack
+
+from . import checker
+from .faults import CLUSTER_FAULTS, FAULTS
+from .machines import NoRecovery, faulty_cluster
+from .workload import Workload
+
+KINDS = [*FAULTS, *CLUSTER_FAULTS]
+
+
+def episodes(rng, kinds):
+    """Endless lists of kinds. Every kind comes up before any comes up again."""
+    while True:
+        deck = rng.sample(kinds, len(kinds))
+        single = [kind for kind in deck if kind in FAULTS]
+        hands = [single[i : i + 2] for i in range(0, len(single), 2)]
+        hands += [[kind] for kind in deck if kind in CLUSTER_FAULTS]
+        yield from rng.sample(hands, len(hands))
+
+
+def run_episode(machines, workload, kinds, seed, hold):
+    rng = random.Random(seed)
+    seconds = rng.choice(hold)
+    with ExitStack() as mend:
+        for kind, victim in zip(kinds, rng.sample(machines, 2), strict=False):
+            choices = random.Random(rng.random())  # Its own, since what it draws depends on the disk.
+            time.sleep(rng.choice([0, 0, 0.3]))
+            if kind in CLUSTER_FAULTS:
+                workload.note("fault", kind=kind, seconds=seconds)
+                mend.enter_context(CLUSTER_FAULTS[kind](machines, choices))
+            else:
+                workload.note("fault", kind=kind, seconds=seconds, node=victim.id)
+                mend.enter_context(FAULTS[kind](machines, victim, choices))
+        time.sleep(seconds)
+    workload.note("mend")
+    machines.recover()
+    rng.choice(machines).copy_disk()
+    time.sleep(0.5)
+
+
+def run(folder, seed, count, kinds=KINDS, nodes=7, hold=(0.3, 2, 6, 9), **settings):
+    """Runs `count` episodes on a new cluster, and returns the problems found. The record is in folder/record."""
+    problems = []
+    with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
+        workload = Workload(machines.cluster.config, folder / "record", seed)
+
+        def strike():
+            rng = random.Random(seed)
+            time.sleep(1)
+            for machine in machines:
+                machine.copy_disk()
+            try:
+                for hand in itertools.islice(episodes(rng, kinds), count):
+                    run_episode(machines, workload, hand, rng.random(), hold)
+            except NoRecovery as error:
+                problems.append(f"no recovery from {hand}: {error}")
+
+        workload.run(strike)
+    return problems + checker.check(folder / "record")
