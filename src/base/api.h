@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <stop_token>
@@ -11,6 +12,9 @@ namespace corrow {
 
 // Each role includes those before it.
 enum class Role { kRead, kWrite, kAdmin };
+inline std::string_view role_name(Role role) {
+  return std::array{"read", "write", "admin"}.at(std::to_underlying(role));
+}
 
 struct Caller {
   std::string user;
@@ -27,6 +31,9 @@ struct Batch {
 
 // The client's next batch; nullopt once it has ended its upload on purpose. Throws kRetry if it was cut off.
 using Upload = std::function<std::optional<Batch>()>;
+
+// A download that has nothing to send for this long sends an empty batch, as a sign of life.
+inline constexpr Duration kHeartbeat = 250ms;
 
 // Batches for a client, pulled as it reads. There is at least one, and all have the same schema.
 class Download {

@@ -25,6 +25,9 @@ struct NodeAddress {
 // Safe to use from many threads.
 class Directory {
  public:
+  explicit Directory(const std::vector<NodeAddress>& nodes = {}) {
+    for (const NodeAddress& node : nodes) add(node);
+  }
   void add(const NodeAddress& node) {
     std::lock_guard lock(mutex_);
     nodes_[node.id] = node;

@@ -79,4 +79,24 @@ void Table::append(const Table& other) {
   rows += other.rows;
 }
 
+Table concatenate(const Schema& schema, std::span<const TableRange> ranges) {
+  Table whole = Table::zeros(schema);
+  for (const TableRange& range : ranges) whole.rows += range.rows;
+  for (size_t c = 0; c < schema.size(); ++c) {
+    Column& to = whole.columns[c];
+    const size_t size = width(to.field.type);
+    to.data.reserve(whole.rows * size);
+    for (const auto& [table, first, rows] : ranges) {
+      const Column& from = table->columns.at(c);
+      if (!from.valid.empty()) {
+        to.valid.resize(whole.rows, '\1');
+        to.valid.replace(to.data.size() / size, rows, from.valid, first, rows);
+      }
+      to.data.append(from.data, first * size, rows * size);
+    }
+    check(to.data.size() == whole.rows * size, "concatenated tables have one schema");
+  }
+  return whole;
+}
+
 }  // namespace corrow

@@ -106,6 +106,14 @@ struct Table {
   void append(const Table& other);
 };
 
+struct TableRange {
+  const Table* table = nullptr;
+  size_t first = 0;
+  size_t rows = 0;
+};
+// The ranges' rows, one range after another. All their tables have `schema`.
+Table concatenate(const Schema& schema, std::span<const TableRange> ranges);
+
 // Raw records, one a row, viewed in place. An event without a record has nullopt.
 struct RawColumn {
   std::vector<std::optional<std::string_view>> records;

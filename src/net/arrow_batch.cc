@@ -1,0 +1,158 @@
+#include "net/arrow_batch.h"
+
+#include <arrow/api.h>
+#include <arrow/util/bitmap_builders.h>
+
+#include <cmath>
+
+#include "base/error.h"
+
+namespace corrow {
+namespace {
+
+std::shared_ptr<arrow::DataType> arrow_type(Type type) {
+  return visit_type(type, []<class T>(T) -> std::shared_ptr<arrow::DataType> {
+    if constexpr (std::is_same_v<T, Address>) {
+      return arrow::fixed_size_binary(sizeof(Address));
+    } else {
+      return arrow::CTypeTraits<T>::type_singleton();
+    }
+  });
+}
+
+Type stored_type(const arrow::Field& field) {
+  if (field.type()->id() == arrow::Type::TIMESTAMP) return Type::kInt64;
+  for (uint8_t number = 0; number < std::to_underlying(Type::kAddress); ++number) {
+    if (field.type()->Equals(arrow_type(Type{number}))) return Type{number};
+  }
+  fail(Fault::kInput, "column '{}' has the type {}; only numbers, bools and timestamps can be stored",
+       field.name(), field.type()->ToString());
+}
+
+void scale_to_nanoseconds(Column& column, arrow::TimeUnit::type unit) {
+  static constexpr std::array<Nanos, 4> kNanosPer = {1'000'000'000, 1'000'000, 1'000, 1};
+  for (Nanos& time : column.values<Nanos>()) {
+    if (__builtin_mul_overflow(time, kNanosPer.at(unit), &time)) {
+      fail(Fault::kInput, "column '{}' has a time outside the years 1678 to 2261", column.field.name);
+    }
+  }
+}
+
+Column read_column(const arrow::Field& field, const arrow::Array& array, uint64_t first_row) {
+  Column column{.field = {field.name(), stored_type(field)}};
+  const int64_t rows = array.length();
+  visit_type(column.field.type, [&]<class T>(T) {
+    if constexpr (std::is_same_v<T, bool>) {
+      for (std::optional<bool> value : static_cast<const arrow::BooleanArray&>(array))
+        column.data += value == true;
+    } else if (rows > 0) {
+      column.data.assign(reinterpret_cast<const char*>(array.data()->GetValues<T>(1)), rows * sizeof(T));
+    }
+    if (array.null_count() == 0) return;
+    for (int64_t row = 0; row < rows; ++row) {
+      if (array.IsValid(row)) continue;
+      if constexpr (std::is_floating_point_v<T>) {
+        column.values<T>()[row] = NAN;
+      } else {
+        fail(Fault::kInput, "column '{}' is null in row {}; only floats may be null, and they become NaN",
+             field.name(), first_row + row);
+      }
+    }
+  });
+  if (auto* timestamp = dynamic_cast<const arrow::TimestampType*>(field.type().get())) {
+    scale_to_nanoseconds(column, timestamp->unit());
+  }
+  return column;
+}
+
+RawColumn read_raw(const std::shared_ptr<arrow::Array>& array) {
+  RawColumn raw{.owner = array};
+  auto view = [&](const auto& records) { raw.records.assign(records.begin(), records.end()); };
+  switch (array->type_id()) {
+    case arrow::Type::BINARY:
+      view(static_cast<const arrow::BinaryArray&>(*array));
+      break;
+    case arrow::Type::LARGE_BINARY:
+      view(static_cast<const arrow::LargeBinaryArray&>(*array));
+      break;
+    case arrow::Type::BINARY_VIEW:
+      view(static_cast<const arrow::BinaryViewArray&>(*array));
+      break;
+    case arrow::Type::FIXED_SIZE_BINARY:
+      view(static_cast<const arrow::FixedSizeBinaryArray&>(*array));
+      break;
+    case arrow::Type::NA:
+      raw.records.resize(array->length());
+      break;
+    default:
+      fail(Fault::kInput, "column 'raw' has the type {}; it must be binary", array->type()->ToString());
+  }
+  return raw;
+}
+
+std::shared_ptr<arrow::Buffer> to_bits(std::string_view bytes) {
+  const auto* first = reinterpret_cast<const uint8_t*>(bytes.data());
+  return arrow::internal::BytesToBits({first, bytes.size()}).ValueOrDie();
+}
+
+std::shared_ptr<arrow::ArrayData> write_column(Column column, size_t rows) {
+  if (column.field.type == Type::kAddress) {
+    column.valid.resize(rows, '\1');
+    std::span<const Address> addresses = column.values<Address>();
+    for (size_t row = 0; row < rows; ++row) column.valid[row] &= addresses[row].volume != 0;
+  }
+  auto valid = column.valid.contains('\0') ? to_bits(column.valid) : nullptr;
+  auto data = column.field.type == Type::kBool ? to_bits(column.data)
+                                               : arrow::Buffer::FromString(std::move(column.data));
+  return arrow::ArrayData::Make(arrow_type(column.field.type), rows, {std::move(valid), std::move(data)});
+}
+
+std::shared_ptr<arrow::ArrayData> write_raw(const RawColumn& raw) {
+  const char* first = raw.records.empty() ? "" : raw.records.front()->data();
+  std::vector<int32_t> offsets = {0};
+  for (const auto& record : raw.records) {
+    check(record && record->data() == first + offsets.back(), "raw records lie end to end");
+    offsets.push_back(offsets.back() + record->size());
+  }
+  std::shared_ptr<arrow::Buffer> bytes(new arrow::Buffer(std::string_view(first, offsets.back())),
+                                       [owner = raw.owner](arrow::Buffer* buffer) { delete buffer; });
+  return arrow::ArrayData::Make(arrow::binary(), raw.records.size(),
+                                {nullptr, arrow::Buffer::FromVector(std::move(offsets)), std::move(bytes)});
+}
+
+}  // namespace
+
+Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t first_row) {
+  if (arrow::Status status = batch->ValidateFull(); !status.ok()) {
+    fail(Fault::kInput, "malformed Arrow batch: {}", status.message());
+  }
+  Batch result{.table = {.rows = static_cast<size_t>(batch->num_rows())}};
+  for (int c = 0; c < batch->num_columns(); ++c) {
+    const arrow::Field& field = *batch->schema()->field(c);
+    if (batch->schema()->GetFieldIndex(field.name()) != c) {
+      fail(Fault::kInput, "there are two columns named '{}'", field.name());
+    }
+    if (field.name() == "raw") {
+      result.raw = read_raw(batch->column(c));
+    } else {
+      result.table.columns.push_back(read_column(field, *batch->column(c), first_row));
+    }
+  }
+  return result;
+}
+
+std::shared_ptr<arrow::RecordBatch> to_arrow(Table table, const std::optional<RawColumn>& raw) {
+  arrow::FieldVector fields;
+  arrow::ArrayDataVector arrays;
+  for (Column& column : table.columns) {
+    fields.push_back(arrow::field(column.field.name, arrow_type(column.field.type)));
+    arrays.push_back(write_column(std::move(column), table.rows));
+  }
+  if (raw) {
+    fields.push_back(arrow::field("raw", arrow::binary()));
+    arrays.push_back(write_raw(*raw));
+  }
+  return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), table.rows, std::move(arrays));
+}
+
+}  // namespace corrow

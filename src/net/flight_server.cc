@@ -1,0 +1,259 @@
+#include "net/flight_server.h"
+
+#include <arrow/flight/server.h>
+#include <arrow/ipc/writer.h>
+#include <grpcpp/server_builder.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "net/arrow_batch.h"
+
+namespace corrow {
+namespace {
+
+namespace flight = arrow::flight;
+
+constexpr size_t kMaxRequestBytes = 32 << 20;
+constexpr int kMaxRequestDepth = 32;
+constexpr int kMaxBatchBytes = 512 << 20;
+constexpr size_t kLongestErrorText = 1500;  // It travels in headers, three times over.
+
+std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+arrow::Status to_status(const Error& error) {
+  auto make = [&](flight::FlightStatusCode code, const char* kind) {
+    const std::string message = std::string(error.what()).substr(0, kLongestErrorText);
+    return flight::MakeFlightError(code, message, to_text({{"kind", kind}, {"message", message}}));
+  };
+  switch (error.fault()) {
+    case Fault::kInput:
+      return make(flight::FlightStatusCode::Failed, "input");
+    case Fault::kConflict:
+      return make(flight::FlightStatusCode::Failed, "conflict");
+    case Fault::kDenied:
+      return make(flight::FlightStatusCode::Unauthorized, "denied");
+    case Fault::kRetry:
+    case Fault::kMissing:
+      return make(flight::FlightStatusCode::Unavailable, "retry");
+    case Fault::kInternal:
+      spdlog::error("{}", error.what());
+      return make(flight::FlightStatusCode::Failed, "internal");
+  }
+  std::unreachable();
+}
+
+// Turns what `body` throws into the call's status.
+template <class Body>
+arrow::Status guarded(Body body) {
+  try {
+    return body();
+  } catch (const Json::exception& error) {
+    return to_status(Error(Fault::kInput, std::format("malformed request: {}", error.what())));
+  } catch (...) {
+    return to_status(current_error());
+  }
+}
+
+Json parse_request(std::string_view text) {
+  if (text.size() > kMaxRequestBytes)
+    fail(Fault::kInput, "a request may have at most {} bytes", kMaxRequestBytes);
+  if (text.empty()) return Json::object();
+  Json request = Json::parse(text, [](int depth, Json::parse_event_t, Json&) {
+    if (depth > kMaxRequestDepth) fail(Fault::kInput, "a request may nest at most {} deep", kMaxRequestDepth);
+    return true;
+  });
+  if (!request.is_object()) fail(Fault::kInput, "a request must be a JSON object");
+  return request;
+}
+
+// One call's claim on the service.
+class Session {
+ public:
+  Session(std::shared_ptr<const Service> service, const flight::ServerCallContext& context)
+      : service_(std::move(service)),
+        token_(bearer_token(context)),
+        caller_(service_->authenticate(token_)) {}
+
+  const Api& api() const { return service_->api; }
+  void renew() const { service_->authenticate(token_); }
+
+  template <class Signature, class... Arguments>
+  auto run(const Api::Operations<Signature>& operations, std::string_view name,
+           const Arguments&... arguments) const {
+    auto found = operations.find(name);
+    if (found == operations.end()) {
+      if (!service_->complete) fail(Fault::kRetry, "this node is starting");
+      fail(Fault::kInput, "there is no operation '{}' for this kind of call", name);
+    }
+    if (caller_.role < found->second.needs) {
+      fail(Fault::kDenied, "'{}' needs the role {}, and user '{}' has the role {}", name,
+           role_name(found->second.needs), caller_.user, role_name(caller_.role));
+    }
+    return found->second.run(caller_, arguments...);
+  }
+
+ private:
+  static std::string bearer_token(const flight::ServerCallContext& context) {
+    constexpr std::string_view kScheme = "Bearer ";
+    auto header = context.incoming_headers().find("authorization");
+    if (header == context.incoming_headers().end() || !header->second.starts_with(kScheme)) {
+      fail(Fault::kDenied, "the call has no credential; send the header 'authorization: Bearer TOKEN'");
+    }
+    return std::string(header->second.substr(kScheme.size()));
+  }
+
+  std::shared_ptr<const Service> service_;
+  std::string token_;
+  Caller caller_;
+};
+
+class DownloadStream : public flight::FlightDataStream {
+ public:
+  DownloadStream(Session session, std::unique_ptr<Download> download)
+      : session_(std::move(session)), download_(std::move(download)) {
+    pull();
+    schema_ = batch_->schema();
+  }
+
+  std::shared_ptr<arrow::Schema> schema() override { return schema_; }
+
+  arrow::Result<flight::FlightPayload> GetSchemaPayload() override {
+    flight::FlightPayload payload;
+    ARROW_RETURN_NOT_OK(arrow::ipc::GetSchemaPayload(*schema_, arrow::ipc::IpcWriteOptions::Defaults(),
+                                                     arrow::ipc::DictionaryFieldMapper(*schema_),
+                                                     &payload.ipc_message));
+    return payload;
+  }
+
+  // A payload without a message ends the stream.
+  arrow::Result<flight::FlightPayload> Next() override {
+    flight::FlightPayload payload;
+    ARROW_RETURN_NOT_OK(guarded([&] {
+      if (!batch_ && !pull()) return arrow::Status::OK();
+      if (!note_.is_null()) payload.app_metadata = arrow::Buffer::FromString(to_text(note_));
+      return arrow::ipc::GetRecordBatchPayload(*std::exchange(batch_, nullptr),
+                                               arrow::ipc::IpcWriteOptions::Defaults(), &payload.ipc_message);
+    }));
+    return payload;
+  }
+
+ private:
+  bool pull() {
+    session_.renew();
+    std::optional<Batch> next = download_->next();
+    if (!next) return false;
+    batch_ = to_arrow(std::move(next->table), next->raw);
+    note_ = std::move(next->note);
+    return true;
+  }
+
+  Session session_;
+  std::unique_ptr<Download> download_;
+  std::shared_ptr<arrow::Schema> schema_;
+  std::shared_ptr<arrow::RecordBatch> batch_;  // Pulled, and not yet sent.
+  Json note_;
+};
+
+class UploadStream {
+ public:
+  UploadStream(const Session& session, flight::FlightMessageReader& reader)
+      : session_(session), reader_(reader) {}
+
+  std::optional<Batch> operator()() {
+    if (ended_) return std::nullopt;
+    arrow::Result<flight::FlightStreamChunk> chunk = reader_.Next();
+    session_.renew();
+    if (chunk.ok() && chunk->data) {
+      Batch batch = from_arrow(chunk->data, rows_);
+      rows_ += batch.table.rows;
+      return batch;
+    }
+    if (!chunk.ok() || !chunk->app_metadata)
+      fail(Fault::kRetry, "the upload was cut off before its end marker");
+    ended_ = parse_request(std::string_view(*chunk->app_metadata)).value("end", false);
+    if (!ended_) fail(Fault::kInput, R"(an upload's only message without rows is {{"end": true}})");
+    return std::nullopt;
+  }
+
+ private:
+  const Session& session_;
+  flight::FlightMessageReader& reader_;
+  uint64_t rows_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace
+
+class FlightServer::Server : public flight::FlightServerBase {
+ public:
+  std::atomic<std::shared_ptr<const Service>> service;
+
+  arrow::Status DoAction(const flight::ServerCallContext& context, const flight::Action& action,
+                         std::unique_ptr<flight::ResultStream>* results) override {
+    return guarded([&] {
+      Session session(service, context);
+      Json answer = session.run(session.api().actions, action.type,
+                                parse_request(action.body ? std::string_view(*action.body) : ""));
+      *results = std::make_unique<flight::SimpleResultStream>(
+          std::vector{flight::Result(arrow::Buffer::FromString(to_text(answer)))});
+      return arrow::Status::OK();
+    });
+  }
+
+  arrow::Status DoPut(const flight::ServerCallContext& context,
+                      std::unique_ptr<flight::FlightMessageReader> reader,
+                      std::unique_ptr<flight::FlightMetadataWriter> writer) override {
+    return guarded([&] {
+      Session session(service, context);
+      const Json request = parse_request(reader->descriptor().cmd);
+      Json answer = session.run(session.api().uploads, request.at("op").get<std::string>(), request,
+                                Upload(UploadStream(session, *reader)));
+      return writer->WriteMetadata(*arrow::Buffer::FromString(to_text(answer)));
+    });
+  }
+
+  arrow::Status DoGet(const flight::ServerCallContext& context, const flight::Ticket& ticket,
+                      std::unique_ptr<flight::FlightDataStream>* stream) override {
+    return guarded([&] {
+      Session session(service, context);
+      const Json request = parse_request(ticket.ticket);
+      auto download = session.run(session.api().downloads, request.at("op").get<std::string>(), request);
+      *stream = std::make_unique<DownloadStream>(std::move(session), std::move(download));
+      return arrow::Status::OK();
+    });
+  }
+};
+
+FlightServer::FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials,
+                           Service service)
+    : server_(std::make_unique<Server>()) {
+  offer(std::move(service));
+  flight::FlightServerOptions options(
+      flight::Location::Parse("grpc+tls://" + endpoint(listen, port)).ValueOrDie());
+  options.tls_certificates = {{credentials.certificate, credentials.key}};
+  options.builder_hook = [](void* builder) {
+    static_cast<grpc::ServerBuilder*>(builder)
+        ->SetMaxReceiveMessageSize(kMaxBatchBytes)
+        .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 16)
+        .AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0)
+        // Clients ping often to notice a paused node; the node pings to free what a vanished client holds.
+        .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
+        .AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1)
+        .AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60000);
+  };
+  if (arrow::Status status = server_->Init(options); !status.ok()) {
+    fail(Fault::kInput, "can't listen on {}: {}", endpoint(listen, port), status.message());
+  }
+}
+
+FlightServer::~FlightServer() {
+  const auto now = std::chrono::system_clock::now();
+  server_->Shutdown(&now).Warn();
+}
+
+void FlightServer::offer(Service service) {
+  server_->service = std::make_shared<const Service>(std::move(service));
+}
+
+}  // namespace corrow
