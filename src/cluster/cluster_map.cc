@@ -1,0 +1,79 @@
+#include "cluster/cluster_map.h"
+
+namespace corrow::cluster {
+
+ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
+    : self_(self), catalog_(catalog), directory_(directory) {
+  const auto follow = [this](std::string_view prefix, std::function<void(const std::string&)> changed) {
+    subscriptions_.push_back(catalog_.subscribe(std::string(prefix), std::move(changed)));
+  };
+  follow(kAlivePrefix, [this](const std::string&) { roster_stale_ = true; });
+  follow(kMemberPrefix, [this](const std::string& key) {
+    if (const auto member = catalog_.view().get<Member>(key)) note_member(key, *member);
+  });
+  follow(kVolumePrefix,
+         [this](const std::string& key) { note_volume(volume_id(key), volume(volume_id(key)).get()); });
+
+  const CatalogView view = catalog_.view();
+  view.scan<Member>(kMemberPrefix, [this](auto key, const auto& member) { note_member(key, *member); });
+  scan_volumes(view, [this](uint64_t id, const VolumePtr& volume) { note_volume(id, volume.get()); });
+}
+
+void ClusterMap::note_member(std::string_view key, const Member& member) {
+  directory_.add({.id = static_cast<NodeId>(std::stoul(std::string(key.substr(kMemberPrefix.size())))),
+                  .host = member.host(),
+                  .rack = member.rack(),
+                  .client_port = static_cast<uint16_t>(member.client_port()),
+                  .peer_port = static_cast<uint16_t>(member.peer_port()),
+                  .etcd_client_port = static_cast<uint16_t>(member.etcd_client_port()),
+                  .etcd_peer_port = static_cast<uint16_t>(member.etcd_peer_port())});
+  roster_stale_ = true;
+}
+
+void ClusterMap::note_volume(uint64_t id, const Volume* volume) {
+  std::lock_guard lock(holdings_mutex_);
+  if (volume && (slot_of(*volume, self_) || slot_inherited_by(*volume, self_))) {
+    holdings_.insert(id);
+  } else {
+    holdings_.erase(id);
+  }
+}
+
+std::shared_ptr<const Roster> ClusterMap::roster() {
+  std::lock_guard lock(roster_mutex_);
+  if (!roster_stale_.exchange(false)) return roster_;
+  auto fresh = std::make_shared<Roster>();
+  const std::vector<NodeAddress> addresses = directory_.all();
+  const CatalogView view = catalog_.view();
+  for (const NodeAddress& address : addresses) {
+    const auto member = view.get<Member>(member_key(address.id));
+    if (member && member->removed()) continue;
+    NodeState state = state_of(member.get(), view.get<Heartbeat>(alive_key(address.id)).get());
+    const bool was_down = roster_->nodes.contains(address.id) && !(*roster_)[address.id].up;
+    state.down_since = was_down ? (*roster_)[address.id].down_since : Clock::now();
+    fresh->nodes[address.id] = std::move(state);
+  }
+  return roster_ = std::move(fresh);
+}
+
+std::set<uint64_t> ClusterMap::holdings() const {
+  std::lock_guard lock(holdings_mutex_);
+  return holdings_;
+}
+
+uint64_t ClusterMap::total_bytes() const {
+  uint64_t total = 0;
+  scan_volumes(catalog_.view(), [&](uint64_t, const VolumePtr& volume) {
+    total += volume->slot_bytes() * volume->data_fragments();
+  });
+  return total;
+}
+
+std::shared_ptr<void> ClusterMap::watch_volumes(std::function<void(const Volume&)> changed) {
+  return catalog_.subscribe(std::string(kVolumePrefix),
+                            [this, changed = std::move(changed)](const std::string& key) {
+                              if (const VolumePtr now = volume(volume_id(key))) changed(*now);
+                            });
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <set>
+
+#include "cluster/roster.h"
+
+namespace corrow::cluster {
+
+// What storage keeps at hand from the catalog, so that routine work never scans it. It also enters members'
+// addresses in the directory. Call nothing here inside a transaction or while holding a view.
+// Safe to use from many threads.
+class ClusterMap {
+ public:
+  ClusterMap(NodeId self, Catalog& catalog, Directory& directory);
+
+  // Null if the catalog, which may lag, has none.
+  VolumePtr volume(uint64_t id) const { return catalog_.view().get<Volume>(volume_key(id)); }
+  // The same object until a node changes.
+  std::shared_ptr<const Roster> roster();
+  // The volumes where this node holds or inherits a slot.
+  std::set<uint64_t> holdings() const;
+  // About how much all volumes hold, without their redundancy.
+  uint64_t total_bytes() const;
+
+  // Calls `changed` after each change of a volume, as Catalog::subscribe does.
+  [[nodiscard]] std::shared_ptr<void> watch_volumes(std::function<void(const Volume&)> changed);
+
+ private:
+  void note_member(std::string_view key, const Member& member);
+  void note_volume(uint64_t id, const Volume* volume);
+
+  const NodeId self_;
+  Catalog& catalog_;
+  Directory& directory_;
+
+  mutable std::mutex holdings_mutex_;
+  std::set<uint64_t> holdings_;
+
+  std::mutex roster_mutex_;
+  std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();
+  std::atomic<bool> roster_stale_ = true;
+
+  std::vector<std::shared_ptr<void>> subscriptions_;
+};
+
+}  // namespace corrow::cluster

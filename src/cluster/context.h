@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/counters.h"
+#include "cluster/cluster_map.h"
+#include "cluster/peers.h"
+#include "cluster/storage_options.h"
+#include "store/fragment_store.h"
+
+namespace corrow::cluster {
+
+// What the parts of one node's storage share.
+struct Context {
+  NodeId self;
+  const StorageOptions& options;
+  Catalog& catalog;
+  ClusterMap& map;
+  Peers& peers;
+  FragmentStore& store;
+  Counters& counters;
+};
+
+}  // namespace corrow::cluster

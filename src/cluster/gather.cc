@@ -1,0 +1,222 @@
+#include "cluster/gather.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "store/erasure.h"
+#include "store/plain.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr Duration kCallTimeout = 4s;
+constexpr Duration kTick = 2ms;
+constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
+
+uint32_t bit(int slot) { return uint32_t{1} << slot; }
+
+}  // namespace
+
+Gather::Gather(ReadState& state, std::span<Want> wants)
+    : state_(state), wants_(wants), roster_(state.context.map.roster()), progress_(wants.size()) {}
+
+bool Gather::run() {
+  for (size_t want = 0; want < wants_.size(); ++want) {
+    unfilled_ += wants_[want].outcome == kUnreadable;
+    plan(want);
+  }
+  while (unfilled_ > 0) {
+    send();
+    if (!local_.empty()) {
+      read_locally();
+      continue;
+    }
+    if (under_way_ == 0) break;
+    const std::vector<Calls::Answer> answers = calls_->wait(kTick);
+    slow_.clear();
+    for (const Calls::Answer& answer : answers) receive(answer);
+    // Only when nothing has arrived, or the time taken here would count against the holders.
+    if (answers.empty()) hedge();
+  }
+  return unfilled_ == 0;
+}
+
+bool Gather::is_direct(const Ask& ask) const {
+  const Want& want = wants_[ask.want];
+  return fragment_in_slot(*want.volume, ask.slot) == want.range.id.index;
+}
+
+Range Gather::range_for(const Ask& ask) const {
+  Range range = wants_[ask.want].range;
+  if (!is_direct(ask)) {
+    range.id.index = ask.slot;
+    if (range.purpose == Range::kRecord) range.purpose = Range::kRebuild;
+  }
+  return range;
+}
+
+Gather::Standing Gather::standing(const Ask& ask) {
+  const Want& want = wants_[ask.want];
+  const Slot& slot = want.volume->slots(ask.slot);
+  if (contains(slot.missing(), want.range.id.object)) return Standing::kUnlikely;
+  if (slot.node() == state_.context.self) return Standing::kLocal;
+  if (!(*roster_)[slot.node()].up) return Standing::kUnlikely;
+  auto [slow, fresh] = slow_.try_emplace(slot.node());
+  if (fresh) slow->second = state_.context.peers.stalled(slot.node()) || state_.shunned.contains(slot.node());
+  return slow->second ? Standing::kSlow : Standing::kSound;
+}
+
+// Among equals the order depends on the object alone, so that just one holder caches its pages.
+std::vector<std::pair<Gather::Standing, Gather::Ask>> Gather::untried(size_t want) {
+  const FragmentId& id = wants_[want].range.id;
+  const int slots = wants_[want].volume->slots_size();
+  const uint64_t first = (id.volume + id.object) * kOddMixer >> 32;
+  std::vector<std::pair<Standing, Ask>> sources;
+  for (int i = 0; i < slots; ++i) {
+    const Ask ask{want, static_cast<int>((first + i) % slots)};
+    if (!(progress_[want].asked & bit(ask.slot))) sources.emplace_back(standing(ask), ask);
+  }
+  std::ranges::stable_sort(sources, {}, [](const auto& source) { return source.first; });
+  return sources;
+}
+
+// Asks for whatever more the want needs if no late call is ever answered.
+void Gather::plan(size_t want) {
+  if (wants_[want].outcome != kUnreadable) return;
+  const Volume& volume = *wants_[want].volume;
+  const Progress& progress = progress_[want];
+  const Slots expected = progress.awaited & ~progress.late;
+  const size_t in_hand = progress.shares.size() + std::popcount(expected);
+  const bool direct_expected = volume.data_fragments() > 1 && expected & bit(wants_[want].range.id.index);
+  if (direct_expected || in_hand >= volume.data_fragments()) return;
+
+  auto sources = untried(want);
+  const size_t needed = volume.data_fragments() - in_hand;
+  const auto direct = std::ranges::find_if(sources, [&](const auto& at) { return is_direct(at.second); });
+  if (direct != sources.end()) {
+    const auto [standing, ask] = *direct;
+    sources.erase(direct);
+    // Rebuilding reads k times the bytes, so it must get around a holder in trouble.
+    if (sources.size() < needed || standing <= std::max(Standing::kSound, sources[needed - 1].first)) {
+      return enqueue(ask);
+    }
+  }
+  for (const auto& [standing, ask] : sources | std::views::take(needed)) enqueue(ask);
+}
+
+void Gather::enqueue(const Ask& ask) {
+  progress_[ask.want].asked |= bit(ask.slot);
+  progress_[ask.want].awaited |= bit(ask.slot);
+  const NodeId node = wants_[ask.want].volume->slots(ask.slot).node();
+  (node == state_.context.self ? local_ : unsent_[node]).push_back(ask);
+}
+
+void Gather::send() {
+  for (const auto& [node, asks] : std::exchange(unsent_, {})) {
+    for (auto next = asks.begin(); next != asks.end();) {
+      Call call{.node = node, .sent = Clock::now()};
+      std::vector<Range> ranges;
+      do {
+        call.asks.push_back(*next);
+        ranges.push_back(range_for(*next++));
+        call.bytes += ranges.back().length + sizeof(Range);
+      } while (next != asks.end() && call.bytes + wants_[next->want].range.length <= kCallBytes);
+      if (!calls_) calls_.emplace(state_.context.peers);
+      calls_->start(sent_.size(), node, kReadMethod, Bytes(bytes_of(std::span(ranges))), kCallTimeout);
+      sent_.push_back(std::move(call));
+      ++under_way_;
+    }
+  }
+}
+
+void Gather::read_locally() {
+  std::optional<FragmentFile> last;
+  Bytes share;
+  for (const Ask& ask : std::exchange(local_, {})) {
+    const Want& want = wants_[ask.want];
+    if (want.outcome != kUnreadable) continue;
+    if (!is_direct(ask)) share.resize(want.out.size());
+    const std::span<char> out = is_direct(ask) ? want.out : share;
+    settle(ask, state_.holder.read(range_for(ask), out, last), bytes_of(out));
+  }
+}
+
+void Gather::receive(const Calls::Answer& answer) {
+  Call& call = sent_[answer.tag];
+  call.on_time = false;
+  --under_way_;
+  std::vector<Outcome> outcomes(call.asks.size(), kUnreadable);
+  const std::span<char> room = room_in(std::span(outcomes));
+  const size_t payload = call.bytes - call.asks.size() * sizeof(Range);
+  std::string_view bytes;
+  if (answer.reply && answer.reply->size() == payload + room.size()) {
+    bytes = *answer.reply;
+    bytes.copy(room.data(), room.size(), payload);
+    state_.hedging.learn(call.bytes, answer.arrived - call.sent);
+  }
+  for (const auto& [ask, sent_outcome] : std::views::zip(call.asks, outcomes)) {
+    const Range range = range_for(ask);
+    const std::string_view piece = bytes.substr(0, range.length);
+    bytes.remove_prefix(piece.size());
+    const bool good =
+        sent_outcome >= 0 && (range.purpose != Range::kRecord || checksum(piece) == range.checksum);
+    settle(ask, good ? sent_outcome : kUnreadable, piece);
+  }
+}
+
+void Gather::hedge() {
+  for (Call& call : sent_) {
+    if (!call.on_time) continue;
+    const Duration waited = Clock::now() - call.sent;
+    if (!state_.context.peers.stalled(call.node)) {
+      size_t cost = 0;
+      for (const Ask& ask : call.asks) {
+        const Want& want = wants_[ask.want];
+        cost += want.out.size() * (is_direct(ask) ? want.volume->data_fragments() : 1);
+      }
+      if (!state_.hedging.grant(call.bytes, waited, cost)) continue;
+      // Going around a holder of copies is free. Going around a coded one is not, unless it is really stuck.
+      if (cost < call.bytes || waited > kCallTimeout / 8) state_.shunned.add(call.node, 4 * waited);
+    }
+    call.on_time = false;
+    state_.hedged_bytes += call.bytes;
+    for (const Ask& ask : call.asks) {
+      progress_[ask.want].late |= bit(ask.slot);
+      plan(ask.want);
+    }
+  }
+}
+
+void Gather::settle(const Ask& ask, Outcome outcome, std::string_view bytes) {
+  Want& want = wants_[ask.want];
+  Progress& progress = progress_[ask.want];
+  progress.awaited &= ~bit(ask.slot);
+  if (want.outcome != kUnreadable) return;
+  if (outcome == kUnreadable) return plan(ask.want);
+  if (is_direct(ask)) {
+    if (bytes.data() != want.out.data()) bytes.copy(want.out.data(), bytes.size());
+    want.outcome = outcome;
+    --unfilled_;
+  } else {
+    progress.shares.push_back({ask.slot, Bytes(bytes), outcome});
+    if (progress.shares.size() == want.volume->data_fragments()) rebuild(ask.want);
+  }
+}
+
+void Gather::rebuild(size_t index) {
+  Want& want = wants_[index];
+  const auto shares = std::exchange(progress_[index].shares, {});
+  std::vector<KnownFragment> known;
+  for (const auto& share : shares) known.emplace_back(share.slot, share.bytes);
+  derive_fragments(known, std::array{WantedFragment{want.range.id.index, want.out}});
+  state_.rebuilt_bytes += want.out.size();
+  if (want.range.purpose == Range::kRecord && checksum(bytes_of(want.out)) != want.range.checksum) {
+    return plan(index);
+  }
+  // Parity is as long as the longest data fragment, and any k fragments include one of the two.
+  want.outcome = std::ranges::max(shares | std::views::transform(&Progress::Share::length));
+  --unfilled_;
+}
+
+}  // namespace corrow::cluster

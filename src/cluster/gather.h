@@ -1,0 +1,92 @@
+#pragma once
+
+#include "cluster/calls.h"
+#include "cluster/hedging.h"
+#include "cluster/holder.h"
+#include "cluster/shunned.h"
+
+namespace corrow::cluster {
+
+// A range of one fragment, to be had from wherever it can be.
+struct Want {
+  Range range;
+  VolumePtr volume;
+  std::span<char> out;
+  // Once it is not kUnreadable, `out` is filled. A rebuilt fragment's length counts the padding.
+  Outcome outcome = kUnreadable;
+};
+
+// What one node's reads have learned, and where they count.
+struct ReadState {
+  Context context;
+  Holder& holder;
+  Hedging hedging;
+  Shunned shunned;
+  Counter& hedged_bytes = context.counters["hedged_bytes"];
+  Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
+};
+
+// One try at a set of wants. It asks each slot at most once for each want: the best placed first, and more
+// as those fail or run late, until it has the range itself or the same range of k other fragments.
+class Gather {
+ public:
+  Gather(ReadState& state, std::span<Want> wants);
+  // Whether every want is filled.
+  bool run();
+
+ private:
+  // Sets of slots, a bit each.
+  using Slots = uint32_t;
+  struct Progress {
+    Slots asked = 0;
+    Slots awaited = 0;  // Under way, late or not.
+    Slots late = 0;
+    struct Share {
+      int slot;
+      Bytes bytes;
+      Outcome length;
+    };
+    std::vector<Share> shares;  // Of other fragments.
+  };
+  struct Ask {
+    size_t want;
+    int slot;
+  };
+  struct Call {
+    NodeId node = 0;
+    std::vector<Ask> asks;
+    size_t bytes = 0;
+    Clock::time_point sent;
+    bool on_time = true;  // Under way, and not yet hedged.
+  };
+  // Of a slot as a source; the best first.
+  enum class Standing { kLocal, kSound, kSlow, kUnlikely };
+
+  bool is_direct(const Ask& ask) const;
+  Range range_for(const Ask& ask) const;
+  Standing standing(const Ask& ask);
+  std::vector<std::pair<Standing, Ask>> untried(size_t want);
+  void plan(size_t want);
+  void enqueue(const Ask& ask);
+
+  void send();
+  void read_locally();
+  void receive(const Calls::Answer& answer);
+  void hedge();
+  void settle(const Ask& ask, Outcome outcome, std::string_view bytes);
+  void rebuild(size_t want);
+
+  ReadState& state_;
+  const std::span<Want> wants_;
+  const std::shared_ptr<const Roster> roster_;
+  std::vector<Progress> progress_;
+  size_t unfilled_ = 0;
+  std::map<NodeId, bool> slow_;  // Looked up once between waits.
+  std::map<NodeId, std::vector<Ask>> unsent_;
+  std::vector<Ask> local_;
+  std::vector<Call> sent_;
+  size_t under_way_ = 0;
+  std::optional<Calls> calls_;  // Most reads of the index need none.
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <thread>
+
+#include "cluster/context.h"
+
+namespace corrow::cluster {
+
+// This incarnation's entry in the catalog.
+class Membership {
+ public:
+  // Registers a new incarnation, which counts as down until come_up(). Then seals the node's open volumes,
+  // so that nothing which its disk may have lost can still be committed. Throws kRetry.
+  Membership(Context context, Kv& kv);
+
+  // Starts the heartbeat, and keeps the catalog told whether the disk takes writes. Throws kRetry.
+  void come_up();
+
+ private:
+  void enrol();
+  void fence_volumes();
+  Duration lifetime();
+  void beat();
+  void report_disk();
+
+  Context context_;
+  Kv& kv_;
+  const uint64_t incarnation_ = random_id();
+  Clock::time_point next_beat_;
+  Clock::time_point next_probe_;
+  std::jthread heartbeat_;
+  std::jthread disk_watch_;
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+
+#include "cluster/context.h"
+#include "cluster/pack.h"
+#include "cluster/placement.h"
+#include "cluster/shunned.h"
+
+namespace corrow::cluster {
+
+// The volumes of one tier that this node writes to, in turn. No one else knows their next object number, so
+// each has one writer ever; those that it forgets are sealed by their holders. Safe to use from many threads.
+class OpenVolumes {
+ public:
+  struct Place {
+    ObjectId object;
+    std::vector<NodeId> nodes;  // By slot.
+  };
+
+  OpenVolumes(Context context, Tier tier, const Shunned& shunned)
+      : context_(context), tier_(tier), shunned_(shunned) {}
+
+  // The nodes to write to now: those that seem well, and all that take data if fewer than `needed` do.
+  std::vector<NodeId> candidates(size_t needed) const;
+  // A name never given before, for an object of `bytes`. Opens a volume if need be, or throws kRetry.
+  Place reserve(Code code, size_t bytes);
+
+ private:
+  struct Open {
+    Place next;
+    Code code;
+    int64_t room;  // Bytes.
+  };
+
+  std::optional<Place> reuse(Code code, size_t bytes, const std::vector<NodeId>& candidates);
+  Place take(std::list<Open>::iterator volume, size_t bytes);
+  size_t lanes() const;
+  int64_t capacity() const;
+  uint64_t create(Code code, const std::vector<NodeId>& nodes);
+
+  Context context_;
+  const Tier tier_;
+  const Shunned& shunned_;
+
+  std::mutex mutex_;
+  std::list<Open> open_;  // The least lately used first.
+  size_t opening_ = 0;
+  uint64_t written_ = 0;
+  Dealer dealer_;
+};
+
+}  // namespace corrow::cluster

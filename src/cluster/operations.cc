@@ -1,0 +1,128 @@
+#include "cluster/operations.h"
+
+namespace corrow::cluster {
+namespace {
+
+// Three copies, and two failures.
+constexpr size_t kFewestNodes = 5;
+
+// What the volumes with live objects add up to.
+struct Census {
+  std::map<NodeId, int64_t> volumes_of;
+  int64_t volumes = 0;
+  int64_t degraded_volumes = 0;
+  uint64_t degraded_bytes = 0;
+  std::optional<int> tolerates;
+  size_t widest = 0;
+};
+
+Census take_census(const CatalogView& view, const Roster& roster) {
+  Census census;
+  scan_volumes(view, [&](uint64_t, const VolumePtr& volume) {
+    if (!has_live_objects(*volume)) return;
+    const int tolerance = roster.tolerance(*volume);
+    ++census.volumes;
+    census.tolerates = std::min(tolerance, census.tolerates.value_or(tolerance));
+    census.widest = std::max<size_t>(census.widest, volume->slots_size());
+    for (const Slot& slot : volume->slots()) ++census.volumes_of[slot.node()];
+    if (tolerance + static_cast<int>(volume->data_fragments()) < volume->slots_size()) {
+      ++census.degraded_volumes;
+      census.degraded_bytes += volume->slot_bytes() * volume->data_fragments();
+    }
+  });
+  return census;
+}
+
+std::string_view name_of(const NodeState& state) {
+  if (!state.up) return "down";
+  if (state.draining) return "draining";
+  return state.unwritable ? "unwritable" : "up";
+}
+
+NodeId node_in(const Json& request) {
+  const Json& node = request.at("node");
+  if (!node.is_number_integer() || node < 0 || node > std::numeric_limits<NodeId>::max()) {
+    fail(Fault::kInput, "`node` is {}; give a node's id, as `corrow status` lists them", node.dump());
+  }
+  return node.get<NodeId>();
+}
+
+Member member_of(Transaction& transaction, NodeId node) {
+  const auto member = transaction.get<Member>(member_key(node));
+  if (!member) fail(Fault::kInput, "node {} has never joined this cluster", node);
+  return *member;
+}
+
+// Depends on every member, so that two nodes can't each drain in the belief that the other stays.
+void require_enough_without(Transaction& transaction, NodeId node) {
+  size_t staying = 0;
+  transaction.unguarded().scan<Member>(kMemberPrefix, [&](const std::string& key, const auto&) {
+    staying += key != member_key(node) && !transaction.get<Member>(key)->draining();
+  });
+  const size_t needed = std::max(kFewestNodes, take_census(transaction.unguarded(), {}).widest + 2);
+  if (staying < needed) {
+    fail(Fault::kConflict, "without node {} there would be {} nodes, and the data needs {}; add a node first",
+         node, staying, needed);
+  }
+}
+
+void drain(Transaction& transaction, NodeId node, bool draining) {
+  Member member = member_of(transaction, node);
+  if (member.draining() == draining) return;
+  if (member.removed()) fail(Fault::kConflict, "node {} was removed; start it to bring it back", node);
+  if (draining) require_enough_without(transaction, node);
+  member.set_draining(draining);
+  transaction.put(member_key(node), std::move(member));
+}
+
+void remove_node(Transaction& transaction, NodeId node) {
+  Member member = member_of(transaction, node);
+  if (member.removed()) return;
+  if (const int64_t held = take_census(transaction.unguarded(), {}).volumes_of[node]; held > 0) {
+    fail(Fault::kConflict, "node {} still holds {} volumes; drain it, and wait until it holds none", node,
+         held);
+  }
+  if (state_of(transaction, node).up) fail(Fault::kConflict, "node {} is still up; stop it first", node);
+  if (!member.draining()) require_enough_without(transaction, node);
+  member.set_draining(true);
+  member.set_removed(true);
+  transaction.put(member_key(node), std::move(member));
+}
+
+}  // namespace
+
+Json storage_status(Context context, const Directory& directory) {
+  const auto roster = context.map.roster();
+  Census census = take_census(context.catalog.view(), *roster);
+  Json nodes = Json::array();
+  for (const auto& [id, state] : roster->nodes) {
+    const NodeAddress address = directory.find(id).value();
+    nodes.push_back({{"id", id},
+                     {"address", std::format("{}:{}", address.host, address.client_port)},
+                     {"rack", address.rack},
+                     {"state", name_of(state)},
+                     {"volumes", census.volumes_of[id]}});
+  }
+  return {{"nodes", std::move(nodes)},
+          {"redundancy",
+           {{"tolerates", census.tolerates.value_or(2)},
+            {"volumes", census.volumes},
+            {"degraded_volumes", census.degraded_volumes},
+            {"degraded_bytes", census.degraded_bytes}}}};
+}
+
+void add_node_operations(Context context, Api& api) {
+  api.actions["drain"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
+                            const NodeId node = node_in(request);
+                            const bool draining = !request.value("undo", false);
+                            context.catalog.transact([&](Transaction& in) { drain(in, node, draining); });
+                            return Json::object();
+                          }};
+  api.actions["remove_node"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
+                                  const NodeId node = node_in(request);
+                                  context.catalog.transact([&](Transaction& in) { remove_node(in, node); });
+                                  return Json::object();
+                                }};
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/api.h"
+#include "cluster/context.h"
+
+namespace corrow::cluster {
+
+// The keys "nodes" and "redundancy" of the status in docs/protocol.md.
+Json storage_status(Context context, const Directory& directory);
+
+// The actions `drain` and `remove_node`.
+void add_node_operations(Context context, Api& api);
+
+}  // namespace corrow::cluster

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <random>
+
+#include "cluster/roster.h"
+
+namespace corrow::cluster {
+
+// Chooses the nodes of one writer's new volumes as if dealing cards: each node has its turn before any has
+// another, and one volume's nodes are not the next one's. Distinct racks come before either.
+class Dealer {
+ public:
+  // `count` of `candidates`, which has at least that many, in random order.
+  std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count);
+
+ private:
+  std::mt19937_64 random_{random_id()};
+  std::map<NodeId, uint64_t> turns_;
+  uint64_t most_turns_ = 0;
+  std::vector<NodeId> last_hand_;
+};
+
+// The nodes that could take over `slot`, the first choice first. Every node works out the
+// same order (rendezvous hashing), and it differs from volume to volume, which spreads repair with no leader.
+std::vector<NodeId> successors(const Roster& roster, uint64_t id, const Volume& volume, int slot);
+
+}  // namespace corrow::cluster

@@ -1,0 +1,87 @@
+#include "cluster/reader.h"
+
+#include <algorithm>
+
+namespace corrow::cluster {
+namespace {
+
+constexpr int kTries = 3;
+constexpr Duration kLatestRetry = 5s;
+
+}  // namespace
+
+const Want* Reader::find_volumes(std::span<Want> wants) {
+  const CatalogView view = state_.context.catalog.view();
+  std::map<uint64_t, VolumePtr> found;
+  for (Want& want : wants) {
+    const FragmentId& id = want.range.id;
+    const auto [at, fresh] = found.try_emplace(id.volume);
+    if (fresh) at->second = view.get<Volume>(volume_key(id.volume));
+    if (!at->second || !contains(at->second->committed(), id.object)) return &want;
+    want.volume = at->second;
+  }
+  return nullptr;
+}
+
+bool Reader::gather(std::span<Want> wants) {
+  const auto start = Clock::now();
+  for (int tries = 1; !Gather(state_, wants).run(); ++tries) {
+    if (tries == kTries || Clock::now() - start > kLatestRetry) return false;
+    state_.context.catalog.sync();
+    if (find_volumes(wants)) return false;
+  }
+  return true;
+}
+
+void Reader::read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) {
+  check(addresses.size() == out.size(), "each address has its room");
+  std::vector<Want> wants;
+  wants.reserve(addresses.size());
+  for (const auto& [address, room] : std::views::zip(addresses, out)) {
+    check(room.size() >= address.length, "each address has its room");
+    const FragmentId id{address.volume, address.object, address.fragment};
+    wants.push_back(
+        {.range = {id, address.offset, address.length, address.checksum}, .out = room.first(address.length)});
+  }
+  const Want* unknown = find_volumes(wants);
+  if (unknown) {
+    state_.context.catalog.sync();
+    unknown = find_volumes(wants);
+  }
+  if (unknown || std::ranges::any_of(wants, [](const Want& want) {
+        return want.range.id.index >= want.volume->data_fragments();
+      })) {
+    fail(Fault::kInput,
+         "an address names nothing that this cluster stores; take addresses from its searches");
+  }
+  if (gather(wants)) return;
+  const FragmentId& lost = std::ranges::find(wants, kUnreadable, &Want::outcome)->range.id;
+  fail(Fault::kRetry,
+       "object {} of volume {:016x} is out of reach: too many of its holders are down or lack it",
+       lost.object, lost.volume);
+}
+
+void Reader::read(const Address& address, std::span<char> out) {
+  try {
+    read_many({&address, 1}, {&out, 1});
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput) throw;
+    fail(Fault::kRetry, "object {} of volume {:016x} is no longer stored", address.object, address.volume);
+  }
+}
+
+std::vector<std::vector<NodeId>> Reader::holders(std::span<const uint64_t> volumes) {
+  const auto roster = state_.context.map.roster();
+  const CatalogView view = state_.context.catalog.view();
+  std::vector<std::vector<NodeId>> all(volumes.size());
+  for (auto [id, nodes] : std::views::zip(volumes, all)) {
+    const VolumePtr volume = view.get<Volume>(volume_key(id));
+    if (!volume) continue;
+    for (const Slot& slot : volume->slots()) {
+      if (roster->is_whole(*volume, slot)) nodes.push_back(slot.node());
+    }
+  }
+  return all;
+}
+
+}  // namespace corrow::cluster

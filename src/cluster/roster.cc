@@ -1,0 +1,50 @@
+#include "cluster/roster.h"
+
+#include <algorithm>
+
+namespace corrow::cluster {
+
+NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
+  if (!member) return {};
+  return {.rack = member->rack(),
+          .up = heartbeat && heartbeat->incarnation() == member->incarnation(),
+          .unwritable = member->unwritable(),
+          .draining = member->draining()};
+}
+
+NodeState state_of(Transaction& transaction, NodeId node) {
+  return state_of(transaction.get<Member>(member_key(node)).get(),
+                  transaction.get<Heartbeat>(alive_key(node)).get());
+}
+
+const NodeState& Roster::operator[](NodeId node) const {
+  static const NodeState kUnknown;
+  const auto found = nodes.find(node);
+  return found == nodes.end() ? kUnknown : found->second;
+}
+
+size_t Roster::staying() const {
+  return std::ranges::count(nodes | std::views::values, false, &NodeState::draining);
+}
+
+bool Roster::is_whole(const Volume& volume, const Slot& slot) const {
+  return (*this)[slot.node()].up && is_empty(missing_objects(volume, slot));
+}
+
+int Roster::tolerance(const Volume& volume) const {
+  const auto whole =
+      std::ranges::count_if(volume.slots(), [&](const Slot& slot) { return is_whole(volume, slot); });
+  return static_cast<int>(whole) - static_cast<int>(volume.data_fragments());
+}
+
+int Roster::rack_mates(const Volume& volume, int slot, NodeId node) const {
+  const std::string& rack = (*this)[node].rack;
+  int mates = 0;
+  for (int i = 0; i < volume.slots_size() && !rack.empty(); ++i) {
+    const Slot& other = volume.slots(i);
+    mates += i != slot && (*this)[other.has_heir() ? other.heir() : other.node()].rack == rack;
+  }
+  return mates;
+}
+
+}  // namespace corrow::cluster

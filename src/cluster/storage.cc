@@ -1,0 +1,76 @@
+#include "cluster/storage.h"
+
+#include "cluster/inspector.h"
+#include "cluster/membership.h"
+#include "cluster/operations.h"
+#include "cluster/reader.h"
+#include "cluster/writer.h"
+#include "store/erasure.h"
+
+namespace corrow {
+namespace {
+
+StorageOptions checked(StorageOptions options) {
+  const uint64_t data = options.raw_data_fragments;
+  if (data < 1 || options.raw_parity_fragments < 2 || data + options.raw_parity_fragments > kMostFragments) {
+    fail(Fault::kInput, "raw records need at least 1 data and 2 parity fragments, and at most {} in all",
+         kMostFragments);
+  }
+  if (options.repair_bytes_per_second == 0 || options.scrub_bytes_per_second == 0 ||
+      std::min({options.down_after, options.sweep_grace, options.scrub_pause, options.rebalance_pause}) <=
+          0s) {
+    fail(Fault::kInput, "storage's rates and periods must be more than 0");
+  }
+  return options;
+}
+
+FragmentStore::OnResize count_in(Counters& counters) {
+  return [stored = std::array{&counters["index_bytes_stored"], &counters["raw_bytes_stored"]}](
+             uint64_t volume, int64_t change) { *stored[cluster::tier_of(volume)] += change; };
+}
+
+}  // namespace
+
+// The members come to life in this order, which is the order in which a node may be trusted.
+struct Storage::State {
+  const StorageOptions options;
+  FileSystem& files;
+  Kv& kv;
+  Catalog& catalog;
+  Peers& peers;
+  Directory& directory;
+  Counters& counters;
+
+  FragmentStore store{files, options.directory,
+                      std::format("cluster-{}-node-{}", options.cluster_id, options.self.id),
+                      count_in(counters)};
+  cluster::ClusterMap map{options.self.id, catalog, directory};
+  cluster::Context context{options.self.id, options, catalog, map, peers, store, counters};
+  cluster::Membership membership{context, kv};
+  cluster::Inspector inspector{context};
+  cluster::Holder holder{context, std::bind_front(&cluster::Inspector::suspect, &inspector)};
+  cluster::Reader reader{context, holder};
+  cluster::Writer writer{context};
+};
+
+Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
+                 Directory& directory, Counters& counters) {
+  // An earlier try may have counted them.
+  counters["index_bytes_stored"] = counters["raw_bytes_stored"] = 0;
+  state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
+  state_->inspector.take_inventory();
+  state_->membership.come_up();
+  // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
+  state_->holder.serve();
+  state_->inspector.start();
+}
+
+Storage::~Storage() = default;
+
+ObjectWriter& Storage::writer() { return state_->writer; }
+ObjectReader& Storage::reader() { return state_->reader; }
+
+void Storage::add_operations(Api& api) { cluster::add_node_operations(state_->context, api); }
+Json Storage::status() const { return cluster::storage_status(state_->context, state_->directory); }
+
+}  // namespace corrow

@@ -1,0 +1,65 @@
+#include "cluster/upload.h"
+
+#include <algorithm>
+
+#include "cluster/calls.h"
+#include "cluster/holder.h"
+#include "store/plain.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr size_t kPartsAtOnce = 3;
+constexpr Duration kTick = 10ms;
+
+// One fragment on its way to one node.
+struct Stream {
+  NodeId node;
+  FragmentId id;
+  std::string_view bytes;
+  size_t sent = 0;  // Parts.
+  size_t synced = 0;
+  Clock::time_point last_alive = Clock::now();
+
+  size_t parts() const { return std::max<size_t>(1, (bytes.size() + kCallBytes - 1) / kCallBytes); }
+  bool done() const { return synced == parts(); }
+  // The last part makes the fragment readable, so it waits for all others.
+  bool may_send() const { return sent < parts() && sent - synced < (sent + 1 == parts() ? 1 : kPartsAtOnce); }
+
+  Bytes next_part() {
+    const PutHeader header{id, static_cast<uint32_t>(bytes.size()),
+                           static_cast<uint32_t>(sent++ * kCallBytes)};
+    Bytes request(bytes_of(std::span(&header, 1)));
+    request += bytes.substr(header.offset, kCallBytes);
+    return request;
+  }
+};
+
+}  // namespace
+
+std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
+                                    std::span<const std::string_view> fragments, Duration patience) {
+  std::vector<Stream> streams;
+  for (uint32_t slot = 0; slot < nodes.size(); ++slot) {
+    const uint32_t index = fragments.size() == 1 ? 0 : slot;
+    streams.push_back({nodes[slot], {object.volume, object.number, index}, fragments[index]});
+  }
+  Calls calls(peers);
+  while (!std::ranges::all_of(streams, &Stream::done)) {
+    for (size_t slot = 0; slot < streams.size(); ++slot) {
+      Stream& stream = streams[slot];
+      while (stream.may_send()) calls.start(slot, stream.node, kPutMethod, stream.next_part(), 10 * patience);
+      if (stream.done() || !peers.stalled(stream.node)) stream.last_alive = Clock::now();
+      if (Clock::now() - stream.last_alive > patience)
+        return UploadFailure{stream.node, "it does not answer"};
+    }
+    for (const Calls::Answer& answer : calls.wait(kTick)) {
+      Stream& stream = streams[answer.tag];
+      if (!answer.reply) return UploadFailure{stream.node, answer.reply.error().what()};
+      ++stream.synced;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/number_set.h"
+#include "cluster/objects.h"
+#include "store/fragment_file.h"
+
+namespace corrow::cluster {
+
+using VolumePtr = std::shared_ptr<const Volume>;
+
+// It is the lowest bit of a volume's id, so that a disk can account for its bytes without the catalog.
+enum Tier { kIndex = 0, kRaw = 1 };
+inline Tier tier_of(uint64_t volume) { return static_cast<Tier>(volume & 1); }
+
+inline constexpr std::string_view kVolumePrefix = "volume/";
+std::string volume_key(uint64_t volume);
+uint64_t volume_id(std::string_view key);
+
+// Calls visit(id, VolumePtr) for every volume.
+template <class Visit>
+void scan_volumes(const CatalogView& view, Visit visit) {
+  view.scan<Volume>(kVolumePrefix,
+                    [&](std::string_view key, const VolumePtr& volume) { visit(volume_id(key), volume); });
+}
+
+// Lets `edit` change a copy of the volume, if there is one, and writes the copy if it returns true.
+void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool(Volume&)>& edit);
+
+// The objects that must be kept: committed and not released.
+inline NumberSet live_objects(const Volume& volume) { return volume.committed() - volume.released(); }
+bool has_live_objects(const Volume& volume);
+// The live objects that the slot's node lacks.
+NumberSet missing_objects(const Volume& volume, const Slot& slot);
+
+std::optional<int> slot_of(const Volume& volume, NodeId node);
+std::optional<int> slot_inherited_by(const Volume& volume, NodeId node);
+
+inline uint32_t fragment_in_slot(const Volume& volume, int slot) {
+  return volume.data_fragments() == 1 ? 0 : slot;
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,69 @@
+#include "cluster/writer.h"
+
+#include <thread>
+
+#include "cluster/upload.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr Duration kFirstPatience = 300ms;
+constexpr Duration kLatestTry = 8s;
+constexpr int kMostTries = 8;
+constexpr Duration kShunFor = 3s;
+
+// Patience grows, so that a write gets through in the end when every node is slow.
+template <class Attempt>
+auto persist(Attempt attempt) {
+  const auto start = Clock::now();
+  for (int tries = 1;; ++tries) {
+    try {
+      return attempt(tries * kFirstPatience);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry || tries == kMostTries || Clock::now() - start > kLatestTry) throw;
+    }
+    std::this_thread::sleep_for((tries - 1) * 10ms);
+  }
+}
+
+}  // namespace
+
+ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
+                       Duration patience) {
+  const auto [object, nodes] = volumes.reserve(code, fragments.back().size() * code.data);
+  if (const auto failure = upload(context_.peers, object, nodes, fragments, patience)) {
+    shunned_.add(failure->node, kShunFor);
+    ++context_.counters["writes_moved"];
+    fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
+  }
+  return object;
+}
+
+// Copies also serve while too few nodes are well for the code: they survive two failures as well.
+Code Writer::raw_code() const {
+  const Code code{context_.options.raw_data_fragments, context_.options.raw_parity_fragments};
+  const bool fits = code.data > 1 && context_.map.roster()->staying() >= code.width() + 3 &&
+                    packs_.candidates(0).size() >= code.width();
+  return fits ? code : Code();
+}
+
+ObjectId Writer::write_segment(std::string_view bytes) {
+  check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
+  return persist([&](Duration patience) { return write(segments_, Code(), {&bytes, 1}, patience); });
+}
+
+ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records) {
+  return persist([&](Duration patience) {
+    const Code code = raw_code();
+    PackLayout layout = lay_out_pack(records, code);
+    const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
+    const ObjectId object = write(packs_, code, fragments, patience);
+    for (Address& address : layout.addresses) {
+      address.volume = object.volume;
+      address.object = object.number;
+    }
+    return Pack{object, std::move(layout.addresses)};
+  });
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,113 @@
+#include "cluster/holder.h"
+#include "test_cluster.h"
+
+namespace corrow::cluster {
+namespace {
+
+int64_t bytes_in(const std::vector<Saved>& saved, Tier tier) {
+  int64_t bytes = 0;
+  for (const Saved& one : saved) bytes += tier_of(one.address.volume) == tier ? one.bytes.size() : 0;
+  return bytes;
+}
+
+TEST(ReadWrite, EveryNodeReadsWhatAnyWrote) {
+  TestCluster cluster(5);
+  for (const NodeId node : cluster.running()) cluster.fill(node, 2);
+  for (const NodeId node : cluster.running()) EXPECT_TRUE(cluster.read_back(node));
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 2);
+  EXPECT_GE(cluster.total("raw_bytes_stored"), 3 * bytes_in(cluster.saved, kRaw));
+  EXPECT_GE(cluster.total("index_bytes_stored"), 3 * bytes_in(cluster.saved, kIndex));
+}
+
+TEST(ReadWrite, AReadTouchesJustItsOwnBytes) {
+  TestCluster cluster(5);
+  cluster.fill(0, 1);
+  const Saved& record = cluster.saved.back();
+  EXPECT_TRUE(cluster.read_back(cluster.nodes_of(record.address.volume)[1], {record}));
+  EXPECT_EQ(cluster.total("raw_bytes_read"), record.bytes.size());
+  EXPECT_EQ(cluster.total("raw_records_read"), 1);
+}
+
+TEST(ReadWrite, ALargeSegmentCrossesInParts) {
+  TestCluster cluster(5);
+  cluster.saved = {cluster.write_segment(0, 2 * kCallBytes + 5), cluster.write_segment(0, 0)};
+  for (const Saved& one : cluster.saved) ASSERT_EQ(cluster.commit(one.object()), Commit::kDone);
+  for (const NodeId node : cluster.running()) EXPECT_TRUE(cluster.read_back(node));
+}
+
+TEST(ReadWrite, WhatWasWrittenSurvivesAPowerCutEverywhereAndTwoDisks) {
+  TestCluster cluster(5);
+  cluster.fill(0, 5);
+  for (NodeId node = 0; node < 5; ++node) cluster.crash(node);
+  for (NodeId node = 2; node < 5; ++node) cluster.start(node);
+  EXPECT_TRUE(cluster.read_back(2));
+}
+
+TEST(ReadWrite, BothGoOnPastTwoSilentNodesThatTheCatalogTakesToBeUp) {
+  for (const NodeId nodes : {5, 12}) {
+    TestCluster cluster(nodes);
+    cluster.fill(0, 5);
+    cluster.network.isolate(1, true);
+    cluster.network.isolate(2, true);
+    cluster.fill(0, 5);
+    EXPECT_TRUE(cluster.read_back(3));
+  }
+}
+
+TEST(ReadWrite, AWriteIsRefusedRatherThanMadeWithLessRedundancy) {
+  TestCluster cluster(5);
+  for (const NodeId node : {2, 3, 4}) cluster.crash(node);
+  EXPECT_EQ(fault_of([&] { cluster.write_segment(0, 10); }), Fault::kRetry);
+}
+
+TEST(ReadWrite, TwelveNodesCodeRawRecordsAndSurviveThreeLosses) {
+  TestCluster cluster(12);
+  cluster.saved = cluster.write_pack(0, 1000, 4000);
+  ASSERT_EQ(cluster.commit(cluster.saved[0].object()), Commit::kDone);
+  EXPECT_LT(cluster.total("raw_bytes_stored"), 1.52 * bytes_in(cluster.saved, kRaw));
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 3);
+
+  const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
+  for (const int slot : {0, 3, 7}) cluster.destroy(nodes[slot]);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+  cluster.destroy(nodes[1]);
+  EXPECT_EQ(fault_of([&] { cluster.read_back(cluster.any()); }), Fault::kRetry);
+}
+
+TEST(ReadWrite, ARebuildPassesOverARottenFragment) {
+  TestCluster cluster(12);
+  cluster.saved = cluster.write_pack(0, 60, 4000);
+  const ObjectId pack = cluster.saved[0].object();
+  ASSERT_EQ(cluster.commit(pack), Commit::kDone);
+  const auto nodes = cluster.nodes_of(pack.volume);
+  cluster.destroy(nodes[0]);
+  for (const int slot : {1, 6}) {
+    cluster.disks[nodes[slot]].damage(*cluster.file_of(nodes[slot], pack),
+                                      [](Bytes& file) { file[99] ^= 1; });
+  }
+  EXPECT_TRUE(cluster.read_back(nodes[6]));
+}
+
+TEST(ReadWrite, AnAddressMustNameCommittedBytes) {
+  TestCluster cluster(5);
+  Saved record = cluster.write_segment(0, 100);
+  EXPECT_EQ(fault_of([&] { cluster.read_back(1, {record}); }), Fault::kInput);
+  ASSERT_EQ(cluster.commit(record.object()), Commit::kDone);
+  record.address.fragment = 1;
+  EXPECT_EQ(fault_of([&] { cluster.read_back(1, {record}); }), Fault::kInput);
+  record.address.fragment = 0;
+  record.address.checksum ^= 1;
+  EXPECT_EQ(fault_of([&] { cluster.read_back(1, {record}); }), Fault::kRetry);
+}
+
+TEST(ReadWrite, AReaderNeedsNoCatalogQuorum) {
+  TestCluster cluster(5);
+  cluster.fill(0, 5);
+  cluster.sync();
+  cluster[0].kv.cut(true);
+  cluster.crash(1);
+  EXPECT_TRUE(cluster.read_back(0));
+}
+
+}  // namespace
+}  // namespace corrow::cluster

@@ -1,0 +1,200 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "cluster/roster.h"
+#include "cluster/storage.h"
+#include "support/lossy_network.h"
+#include "support/memory_file_system.h"
+#include "support/memory_kv.h"
+
+namespace corrow::cluster {
+
+inline Bytes random_bytes(size_t size, uint64_t seed = random_id()) {
+  std::mt19937_64 random(seed);
+  Bytes bytes(size, 0);
+  for (char& byte : bytes) byte = static_cast<char>(random());
+  return bytes;
+}
+
+template <class Condition>
+bool eventually(Condition holds) {
+  const auto deadline = Clock::now() + 60s;
+  while (!holds()) {
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(5ms);
+  }
+  return true;
+}
+
+template <class Action>
+std::optional<Fault> fault_of(Action action) {
+  try {
+    action();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.fault();
+  }
+}
+
+// Bytes that were written, and where.
+struct Saved {
+  Address address;
+  Bytes bytes;
+  ObjectId object() const { return {address.volume, address.object}; }
+};
+
+// The storage of several nodes in one process. For one thread at a time.
+class TestCluster {
+ public:
+  struct Process {
+    Process(TestCluster& cluster, const StorageOptions& options, FileSystem& disk)
+        : kv(cluster.kv),
+          transport(cluster.network.attach(options.self.id)),
+          peers(options.self.id, *transport),
+          storage(options, disk, kv, catalog, peers, directory, counters) {}
+    ~Process() { peers.close(); }
+
+    KvLink kv;
+    Catalog catalog{kv};
+    std::unique_ptr<Transport> transport;
+    Peers peers;
+    Directory directory;
+    Counters counters;
+    Storage storage;
+  };
+
+  // Nothing is repaired, swept, scrubbed or moved unless a test asks for it.
+  static StorageOptions quiet() {
+    return {.cluster_id = "test",
+            .directory = "data/objects",
+            .down_after = 1s,
+            .repair_delay = 1h,
+            .sweep_grace = 1h,
+            .scrub_pause = 1h,
+            .rebalance_pause = 1h};
+  }
+
+  explicit TestCluster(NodeId count, StorageOptions options = quiet(), NodeId racks = 0)
+      : options(std::move(options)), racks_(racks) {
+    for (NodeId node = 0; node < count; ++node) start(node);
+  }
+
+  void start(NodeId node) {
+    StorageOptions own = options;
+    own.self = {.id = node, .host = "memory", .rack = racks_ ? std::to_string(node % racks_) : ""};
+    processes_[node] = std::make_unique<Process>(*this, own, disks[node]);
+    sync();
+  }
+  void crash(NodeId node) {
+    processes_.erase(node);
+    disks[node].cut_power();
+  }
+  void destroy(NodeId node) {
+    crash(node);
+    disks[node].wipe();
+  }
+  void sync() {
+    for (auto& [node, process] : processes_) fault_of([&] { process->catalog.sync(); });
+  }
+
+  Process& operator[](NodeId node) { return *processes_.at(node); }
+  NodeId any() const { return processes_.begin()->first; }
+  std::vector<NodeId> running() const { return {std::from_range, processes_ | std::views::keys}; }
+
+  Saved write_segment(NodeId via, size_t size) {
+    Bytes bytes = random_bytes(size);
+    const ObjectId object = (*this)[via].storage.writer().write_segment(bytes);
+    return {{object.volume, object.number, 0, 0, static_cast<uint32_t>(size), checksum(bytes)}, bytes};
+  }
+  std::vector<Saved> write_pack(NodeId via, size_t count, size_t largest) {
+    std::vector<Bytes> records;
+    for (size_t i = 0; i < count; ++i) records.push_back(random_bytes(random_id() % (largest + 1)));
+    const auto pack =
+        (*this)[via].storage.writer().write_pack(std::vector<std::string_view>(std::from_range, records));
+    std::vector<Saved> written;
+    for (size_t i = 0; i < count; ++i) written.push_back({pack.addresses[i], records[i]});
+    return written;
+  }
+  Commit commit(ObjectId object) {
+    Commit outcome{};
+    catalog.transact([&](Transaction& transaction) { outcome = commit_object(transaction, object); });
+    return outcome;
+  }
+  void release(ObjectId object) {
+    catalog.transact([&](Transaction& transaction) { release_object(transaction, object); });
+  }
+
+  // Writes and commits this many segments and packs, which read_back() then expects.
+  void fill(NodeId via, int count) {
+    for (int i = 0; i < 2 * count;) {
+      const auto written = i % 2 ? write_pack(via, 14, 9000) : std::vector{write_segment(via, 20'000)};
+      if (commit(written.front().object()) == Commit::kSealed) continue;
+      saved.append_range(written);
+      ++i;
+    }
+  }
+  // Whether all that was saved reads as it was written. Throws what the reader throws.
+  bool read_back(NodeId via) { return read_back(via, saved); }
+  bool read_back(NodeId via, const std::vector<Saved>& wanted) {
+    std::vector<Address> addresses;
+    std::vector<Bytes> got;
+    for (const Saved& one : wanted) {
+      addresses.push_back(one.address);
+      got.emplace_back(one.bytes.size(), '?');
+    }
+    (*this)[via].storage.reader().read_many(addresses, std::vector<std::span<char>>(std::from_range, got));
+    return std::ranges::equal(got, wanted, {}, {}, &Saved::bytes);
+  }
+
+  VolumePtr volume(uint64_t id) {
+    catalog.sync();
+    return catalog.view().get<Volume>(volume_key(id));
+  }
+  std::vector<NodeId> nodes_of(uint64_t id) {
+    const VolumePtr record = volume(id);
+    return {std::from_range, record->slots() | std::views::transform(&Slot::node)};
+  }
+  Json status() {
+    (*this)[any()].catalog.sync();
+    return (*this)[any()].storage.status();
+  }
+  // Every stopped node shows as down, and all data is whole again.
+  bool healed() {
+    const Json now = status();
+    return now["redundancy"]["degraded_volumes"] == 0 &&
+           std::ranges::all_of(now["nodes"], [&](const Json& node) {
+             return (node["state"] != "down") == processes_.contains(node["id"]);
+           });
+  }
+  int64_t total(const std::string& counter) {
+    int64_t sum = 0;
+    for (auto& [node, process] : processes_) sum += process->counters[counter];
+    return sum;
+  }
+  // The path of the node's fragment of the object, if it has one.
+  std::optional<std::string> file_of(NodeId node, ObjectId object) {
+    for (const auto& [path, size] : disks[node].files()) {
+      if (path.contains(std::format("{:016x}/{}.", object.volume, object.number))) return path;
+    }
+    return std::nullopt;
+  }
+  int copies_of(ObjectId object) {
+    return std::ranges::count_if(disks, [&](auto& disk) { return file_of(disk.first, object).has_value(); });
+  }
+
+  StorageOptions options;
+  MemoryKv kv;
+  Catalog catalog{kv};  // The test's own.
+  LossyNetwork network;
+  std::map<NodeId, MemoryFileSystem> disks;
+  std::vector<Saved> saved;
+
+ private:
+  NodeId racks_;
+  std::map<NodeId, std::unique_ptr<Process>> processes_;
+};
+
+}  // namespace corrow::cluster
