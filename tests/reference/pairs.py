@@ -18,7 +18,7 @@ def instant(value):
     return value if isinstance(value, int) else int(np.datetime64(value.removesuffix("Z"), "ns").astype(int))
 
 
-def in_scope(spec, run, time):
+def in_scope(spec, run, event, time):
     keep = np.ones(len(run), dtype=bool)
     if "runs" in spec:
         ranges = [[int(end) for end in str(each).split("-")] for each in spec["runs"]]
@@ -26,6 +26,9 @@ def in_scope(spec, run, time):
     if "times" in spec:
         inside = ((time >= instant(start)) & (time < instant(end)) for start, end in spec["times"])
         keep &= sum(inside, np.zeros(len(run))) > 0
+    if "events" in spec:
+        picked = {tuple(each) for each in spec["events"]}
+        keep &= np.array([each in picked for each in zip(run.tolist(), event.tolist(), strict=True)], bool)
     return keep
 
 
@@ -77,7 +80,7 @@ class Pairs:
     def _combinations(self):
         events, spec = self.events, self.spec
         prompts = events.passing(spec.get("prompt"))
-        prompts = prompts[in_scope(spec, events.columns["run"][prompts], events.time[prompts])]
+        prompts = prompts[in_scope(spec, *(events.columns[name][prompts] for name in ["run", "event", "time"]))]
         if "window" not in spec:
             return {"prompt": prompts}
         start, end = (events.time[prompts] + constant(each) for each in spec["window"])
