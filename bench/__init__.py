@@ -1,0 +1,1 @@
+"""Benchmarks, one to a module, and the demo. `./dev bench --help` lists them."""

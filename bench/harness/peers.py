@@ -1,0 +1,104 @@
+"""The engines that Corrow is timed against and checked by. Each has the events in memory before it is timed."""
+
+import ctypes
+import shutil
+from abc import ABC, abstractmethod
+from collections.abc import Iterable
+from pathlib import Path
+
+import duckdb
+import numpy as np
+import polars as pl
+import pyarrow as pa
+
+from bench.harness import setup
+from bench.harness.answers import Times, times_of
+from bench.harness.searches import Cuts, Search
+from bench.harness.sql_plan import Step, plan
+
+
+def frame_of(batches: Iterable[pa.RecordBatch]) -> pl.DataFrame:
+    """Events in event order, as the SQL engines need them: both would rank NaN above every number."""
+    parts = [
+        pl.DataFrame(batch).drop("run", "event", "raw", strict=False).fill_nan(None) for batch in batches
+    ]
+    return pl.concat(parts, rechunk=True).with_row_index("nth")
+
+
+class SqlEngine(ABC):
+    """`formulation` counts up to `formulations`. Which is fastest depends on the search, so try them all."""
+
+    name: str
+    formulations: int
+
+    def __init__(self, events: pl.DataFrame) -> None:
+        self._columns = events.columns
+
+    def count(self, search: Search, formulation: int = 0) -> int:
+        return int(self._answer(search, True, formulation)[0][0].as_py())
+
+    def times(self, search: Search, formulation: int = 0) -> Times:
+        return times_of(self._answer(search, False, formulation))
+
+    def _answer(self, search: Search, count: bool, formulation: int) -> pa.Table:
+        return self._execute(plan(search, self._columns, count, formulation % 2 == 1), formulation // 2)
+
+    @abstractmethod
+    def _execute(self, steps: list[Step], variant: int) -> pa.Table: ...
+
+
+class DuckDb(SqlEngine):
+    """Variant 1 leaves it to DuckDB which steps to materialize."""
+
+    name = "DuckDB"
+    formulations = 4
+
+    def __init__(self, events: pl.DataFrame) -> None:
+        super().__init__(events)
+        self._connection = duckdb.connect(config={"threads": setup.cores()})
+        self._connection.execute("SET enable_progress_bar = false")
+        self._connection.from_arrow(events.to_arrow()).create("events")
+        self._connection.execute("CREATE TABLE shifts AS SELECT range AS shift FROM range(2)")
+
+    def _execute(self, steps: list[Step], variant: int) -> pa.Table:
+        kept = "" if variant else "MATERIALIZED"
+        named = (f"{step.name} AS {kept if step.kept else 'NOT MATERIALIZED'} ({step.sql})" for step in steps[:-1])
+        return self._connection.sql(f"WITH {', '.join(named)} {steps[-1].sql}").to_arrow_table()
+
+
+class Polars(SqlEngine):
+    """Variant 0 is the streaming engine, and variant 1 the in-memory one."""
+
+    name = "Polars"
+    formulations = 4
+
+    def __init__(self, events: pl.DataFrame) -> None:
+        super().__init__(events)
+        self._events = events
+
+    def _execute(self, steps: list[Step], variant: int) -> pa.Table:
+        def collect(rows: pl.LazyFrame) -> pl.DataFrame:
+            return rows.collect(engine="in-memory" if variant else "streaming")
+
+        context = pl.SQLContext(events=self._events, shifts=pl.DataFrame({"shift": [0, 1]}))
+        for step in steps:
+            rows = context.execute(step.sql)
+            context.register(step.name, collect(rows) if step.kept else rows)
+        return collect(rows).to_arrow()
+
+
+class EventLoop:
+    """The threaded C++ loop of bench/event_loop.cc. It knows neither vetoes nor a volume cut."""
+
+    name = "C++ loop"
+
+    def __init__(self, events: pl.DataFrame) -> None:
+        library = ctypes.CDLL(Path(shutil.which("corrow-sim") or "").with_name("libevent_loop.so"))
+        self._count_pairs = library.count_pairs
+        self._count_pairs.restype = ctypes.c_uint64
+        self._columns = [events[name].to_numpy() for name in ("time", "energy", "x", "y", "z")]
+
+    def count(self, cuts: Cuts) -> int:
+        limits = np.array([*cuts.prompt, *cuts.delayed, *cuts.window, cuts.distance], np.float64)
+        arrays = (array.ctypes.data_as(ctypes.c_void_p) for array in (*self._columns, limits))
+        return int(self._count_pairs(*arrays, ctypes.c_size_t(len(self._columns[0])), setup.cores()))

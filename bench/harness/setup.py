@@ -1,0 +1,59 @@
+"""The options that all benchmarks share, and the machine and cluster that they run on."""
+
+import os
+import random
+import tempfile
+from argparse import ArgumentParser, Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from bench.harness.detector import Detector
+from corrow import Database
+from corrow.local import LocalCluster
+
+
+def add_arguments(parser: ArgumentParser, cores: int, entries: float | None = None) -> None:
+    parser.add_argument("--cores", type=int, default=cores, help="how many everything shares, clients too")
+    parser.add_argument("--nodes", type=int, default=7, help="in the cluster")
+    parser.add_argument("--seed", type=int, default=random.randrange(2**31), help="fresh each time")
+    parser.add_argument("--dirt", type=float, default=1, help="multiplies the detector's radioactivity")
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=NUMBER", help="a node setting")
+    if entries is not None:
+        parser.add_argument("--entries", type=float, default=entries, help="in the index, such as 3e8")
+
+
+def detector(options: Namespace, **changes: Any) -> Detector:
+    return Detector(seed=options.seed, dirt=options.dirt, **changes)
+
+
+def settings(options: Namespace) -> dict[str, float]:
+    pairs = (setting.split("=") for setting in options.set)
+    return {name: int(value) if value.isdigit() else float(value) for name, value in pairs}
+
+
+@contextmanager
+def machine(options: Namespace) -> Iterator[Path]:
+    """Confines this process and its children to `--cores` cores, and gives a folder under $TMPDIR."""
+    cores = sorted(os.sched_getaffinity(0))[-options.cores :]
+    for thread in os.listdir("/proc/self/task"):
+        os.sched_setaffinity(int(thread), cores)
+    print(f"{len(cores)} cores, load average {os.getloadavg()[0]:.1f}, seed {options.seed}", flush=True)
+    with tempfile.TemporaryDirectory(prefix="corrow-bench-") as folder:
+        yield Path(folder)
+
+
+@contextmanager
+def cluster(options: Namespace) -> Iterator[LocalCluster]:
+    with machine(options) as folder, LocalCluster.up(folder, options.nodes, settings(options)) as started:
+        yield started
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def counter(db: Database, name: str) -> int:
+    """The sum over the nodes that answer."""
+    return sum(node["counters"].get(name, 0) for node in db.status()["nodes"] if node["counters"])

@@ -1,0 +1,148 @@
+// corrow-sim: writes the synthetic detector's runs to files, to standard output, or into a cluster.
+
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <iostream>
+#include <print>
+
+#include "base/threads.h"
+#include "sim/program/files.h"
+#include "sim/program/uploader.h"
+
+namespace corrow::sim {
+namespace {
+
+struct Options {
+  Detector detector;
+  uint32_t first_run = 1;
+  uint32_t run_count = 1;
+  size_t raw_bytes = 0;
+  unsigned threads = core_count();
+  std::filesystem::path parquet;
+  std::filesystem::path truth;
+  bool stream = false;
+  std::filesystem::path config;
+  std::string dataset = "main";
+  bool reprocess = false;
+  unsigned timeout_seconds = 120;
+
+  std::vector<uint32_t> runs() const {
+    return std::views::iota(first_run, first_run + run_count) | std::ranges::to<std::vector>();
+  }
+};
+
+void declare_detector(CLI::App& app, Detector& detector) {
+  app.option_defaults()->group("Detector");
+  app.add_option("--seed", detector.seed);
+  app.add_option("--run-seconds", detector.run_seconds, "From one run's start to the next")
+      ->check(CLI::Range(1, 10'000'000));
+  app.add_option("--gap-seconds", detector.gap_seconds, "The detector is off at the end of each run")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--low-energy-hz", detector.low_energy_hz, "Background below 0.7 MeV")
+      ->check(CLI::Range(0., 1e7));
+  app.add_option("--dirt", detector.dirt, "Multiplies radioactivity, Bi-Po and failed fits")
+      ->check(CLI::Range(0., 1e3));
+  app.add_option("--reactor-per-day", detector.reactor_per_day)->check(CLI::Range(0., 1e10));
+  app.add_option("--source-burst", detector.source_bursts, "Seconds after the start of run 1");
+  app.add_option("--shower", detector.showers, "Seconds after the start of run 1");
+  app.add_option("--burst-seconds", detector.burst_seconds)->check(CLI::NonNegativeNumber);
+  app.add_option("--burst-hz", detector.burst_hz)->check(CLI::Range(0., 1e7));
+  app.add_option("--calibration", detector.calibration, "2 and up shift energies and positions")
+      ->check(CLI::Range(1, 100));
+  app.add_flag("--user-columns", detector.user_columns, "Add the columns module and cleaning");
+}
+
+void declare(CLI::App& app, Options& options) {
+  app.option_defaults()->always_capture_default();
+  app.add_option("--first-run", options.first_run)->check(CLI::Range(1, 1 << 23));
+  app.add_option("--runs", options.run_count, "How many")->check(CLI::Range(1, 1 << 23));
+  app.add_option("--raw-bytes", options.raw_bytes, "Mean size of a raw record; 0 leaves them out")
+      ->check(CLI::Range(0, 1 << 23));
+  app.add_option("--threads", options.threads, "Runs made at once")->check(CLI::PositiveNumber);
+  app.add_option("--dataset", options.dataset);
+  app.add_flag("--reprocess", options.reprocess, "Swap the runs instead of loading them");
+  app.add_option("--timeout", options.timeout_seconds, "Seconds to go on retrying a run");
+  auto* outputs = app.add_option_group("Outputs")->require_option();
+  outputs->add_option("--parquet", options.parquet, "Write runNNNNNN.parquet files in this folder");
+  outputs->add_option("--config", options.config, "Load into the cluster of this client.toml");
+  outputs->add_flag("--stream", options.stream, "Write an Arrow IPC stream to standard output");
+  outputs->add_option("--truth", options.truth, "Write the planted pairs to this Parquet file");
+  declare_detector(app, options.detector);
+}
+
+// Starts no more runs after one has failed.
+void for_each_run(const Options& options, const std::function<void(uint32_t)>& make) {
+  std::atomic<bool> failed = false;
+  ThreadPool pool(options.threads);
+  std::vector<std::future<void>> results;
+  for (const uint32_t run : options.runs()) {
+    results.push_back(pool.submit([&, run] {
+      try {
+        if (!failed) make(run);
+      } catch (...) {
+        failed = true;
+        throw;
+      }
+    }));
+  }
+  for (auto& result : results) result.get();
+}
+
+void load(const Options& options, uint32_t run) {
+  const Interval recorded = options.detector.recorded(run);
+  const Json request = {{"op", options.reprocess ? "reprocess" : "load"},
+                        {"dataset", options.dataset},
+                        {"request", std::format("{:016x}", random_id())},
+                        {"live", Json::array({{recorded.start, recorded.end}})}};
+  Uploader(options.config, run, std::chrono::seconds(options.timeout_seconds)).upload(request, [&] {
+    return event_batches(options.detector, run, options.raw_bytes);
+  });
+}
+
+Batches all_runs(const Options& options) {
+  for (const uint32_t run : options.runs())
+    co_yield std::ranges::elements_of(event_batches(options.detector, run, options.raw_bytes));
+}
+
+void generate(const Options& options) {
+  const Detector& detector = options.detector;
+  if (int64_t{options.first_run + options.run_count} * detector.run_seconds > 200LL * 365 * 86'400)
+    fail(Fault::kInput, "the runs would end more than 200 years after the first: ask for fewer or shorter");
+  if (detector.gap_seconds >= detector.run_seconds)
+    fail(Fault::kInput, "--gap-seconds must be less than --run-seconds");
+  if (!options.truth.empty()) write_parquet(options.truth, truth_batches(detector, options.runs()));
+  if (options.stream) write_stream(all_runs(options));
+  if (!options.parquet.empty()) {
+    std::filesystem::create_directories(options.parquet);
+    for_each_run(options, [&](uint32_t run) {
+      write_parquet(options.parquet / std::format("run{:06}.parquet", run),
+                    event_batches(detector, run, options.raw_bytes));
+    });
+  }
+  if (!options.config.empty()) for_each_run(options, [&](uint32_t run) { load(options, run); });
+}
+
+}  // namespace
+}  // namespace corrow::sim
+
+int main(int argc, char** argv) {
+  using namespace corrow;
+  spdlog::set_default_logger(spdlog::stderr_color_mt("corrow-sim"));
+  CLI::App app("A seeded synthetic neutrino detector.");
+  sim::Options options;
+  sim::declare(app, options);
+  try {
+    app.parse(argc, argv);
+    sim::generate(options);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  } catch (...) {
+    const Error error = current_error();
+    std::println(std::cerr, "corrow-sim: {}", error.what());
+    return error.fault() == Fault::kInput ? 2 : error.fault() == Fault::kRetry ? 75 : 1;
+  }
+}
