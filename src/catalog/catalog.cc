@@ -159,8 +159,8 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
     const bool synced = tries > 0;
     try {
       if (synced) sync();
-    } catch (const Error&) {
-      if (Clock::now() > deadline) throw;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry || Clock::now() > deadline) throw;
       back_off(tries);
       continue;
     }

@@ -25,6 +25,8 @@ class LossyNetwork {
     loss_ = loss;
     delay_ = delay;
   }
+  // No call waits longer, so that a lost message costs a test little time.
+  void cap_timeouts(Duration longest) { longest_timeout_ = longest; }
   // While a node is isolated, all messages between it and others vanish, as if it were paused.
   void isolate(NodeId node, bool isolated) {
     std::lock_guard lock(mutex_);
@@ -60,6 +62,7 @@ class LossyNetwork {
     void call(NodeId to, std::string_view method, Bytes request, Duration timeout, std::stop_token cancel,
               OnReply done) override {
       if (!network_.enter(*host_)) return done(refusal("this node is closing"));
+      timeout = std::min(timeout, network_.longest_timeout_.load());
       auto call = std::make_shared<Call>();
       network_.threads_.post([&network = network_, from = self_, to, call, method = std::string(method),
                               request = std::move(request)]() mutable {
@@ -158,6 +161,7 @@ class LossyNetwork {
   std::mt19937_64 random_;
   double loss_ = 0;
   Duration delay_{};
+  std::atomic<Duration> longest_timeout_ = Duration::max();
   ThreadPool threads_{4096};
 };
 

@@ -97,6 +97,8 @@ class KvLink : public Kv {
 
   // While cut, calls fail and the watch falls behind.
   void cut(bool cut) { cut_ = cut; }
+  // Calls fail for good, and not as retryable, so that a node whose machine has died stops at once.
+  void sever() { severed_ = true; }
   // This share of commits time out: half of them before they land, and half after.
   void lose_commits(double share) { loss_ = share; }
 
@@ -126,6 +128,7 @@ class KvLink : public Kv {
 
  private:
   Kv& reach() {
+    if (severed_) fail(Fault::kDenied, "the machine is dead");
     if (cut_) fail(Fault::kRetry, "the catalog is out of reach");
     return store_;
   }
@@ -136,6 +139,7 @@ class KvLink : public Kv {
 
   Kv& store_;
   std::atomic<bool> cut_ = false;
+  std::atomic<bool> severed_ = false;
   std::atomic<double> loss_ = 0;
   std::mutex mutex_;
   std::mt19937_64 random_;
