@@ -9,7 +9,8 @@
 namespace corrow::expr {
 
 // The `--set 'NAME = EXPRESSION'` steps of one load. They apply in order, each seeing the file's columns and
-// the earlier steps'. `row` numbers the rows of the upload from 0, unless the file has such a column.
+// the earlier steps'. `row` numbers the rows of the upload from 0; if the file has such a column, only in
+// exactly `event = row`.
 //
 // Integers and decimal constants are exact fractions throughout, so `time = ticks * 2.5 ns` loses nothing.
 // A time that falls between nanoseconds is rounded down, or if it came from a float, to the nearest.
@@ -35,8 +36,11 @@ class Derivation {
     double coarsest = 0;  // The largest step between neighbouring source floats so far, in ns.
     bool rounded = false;
   };
+  Column compute(Step& step, const Table& batch);
+
   std::vector<Step> steps_;
   uint64_t rows_seen_ = 0;
+  bool ignored_row_column_ = false;
 };
 
 }  // namespace corrow::expr

@@ -50,6 +50,8 @@ struct Input {
   static Input dt(Subject to = Subject::kDelayed, Subject from = Subject::kPrompt) {
     return {Source::kDt, to, from};
   }
+  // The columns that this is computed from, or itself if it is supplied.
+  std::vector<Input> supplied() const;
   auto operator<=>(const Input&) const = default;
 };
 
@@ -61,6 +63,7 @@ enum class Op : uint8_t {
   kAdd, kSubtract, kMultiply, kDivide, kFloorDivide, kModulo, kPower, kNegate,
   kBitAnd, kBitOr, kBitNot, kShiftLeft, kShiftRight,
   kSqrt, kAbs, kMin, kMax, kIsNan,
+  kExp, kLog, kLog10, kSin, kCos, kAtan2,
   kLineDistance,  // A point, a point on the line and its direction: nine operands.
 };
 // clang-format on
@@ -88,8 +91,9 @@ using NodePtr = std::shared_ptr<const Node>;
 struct Node {
   Op op = Op::kAnd;
   std::vector<NodePtr> operands;
-  Number number;  // Of kNumber, in ns, mm and MeV.
-  Input input;    // Of kInput.
+  Number number;                                                // Of kNumber, in ns, mm and MeV.
+  Input input;                                                  // Of kInput.
+  std::shared_ptr<const std::vector<std::string>> class_names;  // What an unknown column may have meant.
   Kind kind;
   Span span;
   size_t size = 1;  // Nodes in this tree.
@@ -136,11 +140,17 @@ struct Scope {
   std::optional<Subject> member;  // What `member` means, given `around`.
   // The cut on kEvent that a class name stands for; nullopt if the name is no class.
   std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_class;
+  std::shared_ptr<const std::vector<std::string>> class_names;
   std::map<std::string, Kind, std::less<>> near_outputs;
 };
 
 // These throw kInput, with the place, the cause and the fix. A blank cut passes everything.
 Expression parse_cut(Text text, const Scope& scope);
 Expression parse_value(Text text, const Scope& scope);
+// A value without names, such as "-2 ms", that could be compared with one of `kind`.
+Number parse_constant(Text text, const Kind& kind);
+
+// Whether `name` could be given to a class or a near: one word that the language has no other use for.
+bool is_free_name(std::string_view name);
 
 }  // namespace corrow::expr

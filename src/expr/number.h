@@ -9,6 +9,23 @@ namespace corrow::expr {
 // Holds every int64 and uint64, and their sums and products.
 using Wide = __int128;
 
+// Nullopt on overflow.
+std::optional<Wide> checked_add(Wide left, Wide right);
+std::optional<Wide> checked_subtract(Wide left, Wide right);
+std::optional<Wide> checked_multiply(Wide left, Wide right);
+
+// The quotient rounded down, and what it leaves, as in Python. `divisor` is not 0, and the quotient fits.
+template <class Integer>
+Integer floor_divide(Integer dividend, Integer divisor) {
+  Integer quotient = dividend / divisor;
+  return quotient * divisor != dividend && (dividend < 0) != (divisor < 0) ? quotient - 1 : quotient;
+}
+template <class Integer>
+Integer floor_modulo(Integer dividend, Integer divisor) {
+  Integer rest = dividend % divisor;
+  return rest != 0 && (rest < 0) != (divisor < 0) ? rest + divisor : rest;
+}
+
 // A fraction in lowest terms, with a positive denominator.
 struct Fraction {
   Wide numerator = 0;
@@ -26,7 +43,11 @@ struct Number {
   Wide whole() const { return exact->numerator; }
 };
 
-// The decimal `digits` (such as "1.5e3") times ten to the `shift`, rounded once. Nullopt if out of range.
+// Every integer of smaller magnitude is a float64.
+inline constexpr double kExactInFloat = 0x1p53;
+
+// The decimal `digits` (such as "1.5e3") times `factor` times ten to the `shift`, rounded once. Not marked as
+// an integer. Nullopt if it is out of float64's range.
 std::optional<Number> scaled_decimal(std::string_view digits, int shift, int factor);
 
 }  // namespace corrow::expr

@@ -29,6 +29,8 @@ struct Values {
   const uint8_t* valid = nullptr;  // Near outputs only: indexed like `data`, 0 for null. A null acts as NaN.
 };
 
+struct Code;
+
 // An expression compiled for some column types. Works a column at a time, so give it many rows at once.
 // Evaluating never depends on the other rows given. Safe to use from many threads.
 class Program {
@@ -50,7 +52,8 @@ class Program {
   // An unnamed column of type(). Throws kInput if an integer doesn't fit it.
   Column evaluate(std::span<const Values> inputs, size_t rows) const;
 
-  struct Code;
+  // The value of an expression that has no inputs; NaN for null.
+  static Number constant(const Expression& expression);
 
  private:
   std::shared_ptr<const Code> code_;

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace corrow::expr {
 
@@ -40,7 +41,7 @@ struct Unit {
 };
 // Null if there is no such unit.
 const Unit* find_unit(std::string_view name);
-// Lists the units, for messages.
-std::string unit_names();
+
+std::vector<std::string> unit_names();
 
 }  // namespace corrow::expr

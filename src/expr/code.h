@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <cstring>
+
+#include "expr/program.h"
+
+// The compiled form of an expression: a list of loops, each over one chunk of rows.
+namespace corrow::expr {
+
+// How values are held between steps. An integer takes the first that holds all its possible values.
+enum class Rep : uint8_t { kBool, kInt, kUInt, kWide, kReal };
+
+// Calls `visitor` with a value of the C++ type that holds `rep`.
+template <class Visitor>
+decltype(auto) visit_rep(Rep rep, Visitor&& visitor) {
+  switch (rep) {
+    case Rep::kBool:
+      return visitor(uint8_t{});
+    case Rep::kInt:
+      return visitor(int64_t{});
+    case Rep::kUInt:
+      return visitor(uint64_t{});
+    case Rep::kWide:
+      return visitor(Wide{});
+    case Rep::kReal:
+      return visitor(double{});
+  }
+  std::unreachable();
+}
+
+// A chunk of values: constants, which the code owns, or a step's output, in the thread's scratch memory.
+struct Slot {
+  uint32_t offset = 0;  // In bytes per row of a chunk.
+  bool constant = false;
+};
+
+// One chunk's evaluation.
+struct Frame {
+  const Values* inputs;
+  const std::byte* constants;
+  std::byte* scratch;
+  size_t chunk;  // The most rows that a slot holds.
+  size_t first;  // The chunk's place among the inputs' rows.
+  size_t rows;
+
+  template <class T>
+  const T* read(Slot slot) const {
+    return reinterpret_cast<const T*>((slot.constant ? constants : scratch) + slot.offset * chunk);
+  }
+  template <class T>
+  T* write(Slot slot) const {
+    return reinterpret_cast<T*>(scratch + slot.offset * chunk);
+  }
+};
+
+struct Step;
+using Kernel = void (*)(const Step&, const Frame&);
+
+struct Step {
+  Kernel kernel = nullptr;
+  Slot out;
+  uint32_t input = 0;  // What a load reads.
+  std::array<Slot, 9> operands;
+};
+
+struct alignas(64) CacheLine {
+  std::array<std::byte, 64> bytes;
+};
+
+struct Code {
+  std::vector<Input> inputs;
+  std::vector<Step> steps;
+  size_t chunk = 0;
+  std::vector<CacheLine> constants;
+  size_t scratch_lines = 0;
+
+  Slot result;
+  Rep rep = Rep::kBool;
+  std::optional<Slot> valid;  // 0 where the result is null.
+  Type type = Type::kBool;
+  Span span;
+};
+
+Code compile(const Expression& expression, const Layout& layout);
+
+}  // namespace corrow::expr

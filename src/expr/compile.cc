@@ -1,0 +1,242 @@
+// What each operator means, for each type of operand.
+#include <algorithm>
+#include <cmath>
+#include <format>
+#include <ranges>
+
+#include "base/error.h"
+#include "expr/emitter.h"
+#include "expr/suggest.h"
+
+namespace corrow::expr {
+namespace {
+
+constexpr Bounds kShiftCounts{0, 63};
+constexpr Bounds kConstantShiftCounts{0, 126};
+
+// Whether comparing `value` as a float64 is exact, whatever it is compared with.
+bool is_small(const Operand& value) {
+  constexpr auto kMost = static_cast<Wide>(kExactInFloat) - 1;
+  if (!value.real()) return value.bounds.within({-kMost, kMost});
+  return value.constant && std::abs(value.constant->real) < kExactInFloat;
+}
+
+class Compiler {
+ public:
+  Compiler(const Expression& expression, const Layout& layout)
+      : layout_(layout), emitter_(expression.inputs()) {}
+
+  Code finish(const Node& root) && {
+    Operand result = value(root);
+    Code code = std::move(emitter_).finish(result);
+    bool needs_unsigned = result.bounds.low >= 0 && result.bounds.rep() != Rep::kInt;
+    code.type = result.real()              ? Type::kFloat64
+                : result.rep == Rep::kBool ? Type::kBool
+                : needs_unsigned           ? Type::kUInt64
+                                           : Type::kInt64;
+    code.span = root.span;
+    return code;
+  }
+
+ private:
+  // The middle of a chained comparison is one node in two places.
+  Operand value(const Node& node) {
+    if (auto known = values_.find(&node); known != values_.end()) return known->second;
+    std::vector<Operand> operands;
+    for (const NodePtr& operand : node.operands) operands.push_back(value(*operand));
+    return values_[&node] = apply(node, operands);
+  }
+
+  Operand apply(const Node& node, const std::vector<Operand>& operands) {
+    using enum Op;
+    switch (node.op) {
+      case kNumber:
+        return Operand::of(node.number);
+      case kInput:
+        return input(node);
+      case kAnd:
+      case kOr:
+        return std::ranges::fold_left_first(
+                   operands, [&](const Operand& a, const Operand& b) { return logic(node.op, {a, b}); })
+            .value_or(Operand::truth(node.op == kAnd));
+      case kNot:
+        return logic(kNot, operands);
+      case kLess:
+      case kLessEqual:
+      case kEqual:
+      case kNotEqual:
+        return compare(node.op, operands[0], operands[1]);
+      case kIsNan:
+        return compare(kNotEqual, operands[0], operands[0]);
+      case kAdd:
+      case kSubtract:
+      case kMultiply:
+      case kMin:
+      case kMax:
+        return arithmetic(node.op, operands[0], operands[1]);
+      case kFloorDivide:
+      case kModulo:
+        return divide_down(node.op, operands[0], operands[1]);
+      case kPower:
+        return raise(operands[0], operands[1]);
+      case kNegate:
+      case kAbs:
+        return change_sign(node.op, operands[0]);
+      case kBitAnd:
+      case kBitOr:
+      case kBitNot:
+      case kShiftLeft:
+      case kShiftRight:
+        return bits(node, operands);
+      default:
+        return on_reals(node.op, operands);
+    }
+  }
+
+  Operand input(const Node& node) {
+    std::vector<Operand> parts;
+    for (const Input& part : node.input.supplied())
+      parts.push_back(emitter_.input(part, type_of(part, node)));
+    switch (node.input.source) {
+      case Source::kR:
+      case Source::kRho:
+      case Source::kDistance:
+        return emitter_.emit(kernels_.length(node.input.source), parts, Rep::kReal, Rep::kReal);
+      case Source::kDt:  // Both events lie in a window, so the difference fits.
+        return emitter_.emit(kernels_.apply(Op::kSubtract, Rep::kInt), parts, Rep::kInt, Rep::kInt,
+                             Bounds::of(Type::kInt64));
+      default:
+        return parts.front();
+    }
+  }
+
+  Type type_of(const Input& input, const Node& use) const {
+    if (input.source == Source::kClass) return Type::kBool;
+    const Schema* schema =
+        input.source == Source::kNear ? layout_.near : layout_.schemas[std::to_underlying(input.subject)];
+    check(schema != nullptr, "the layout covers every subject that the expression uses");
+    std::vector<std::string> known;
+    for (const Field& field : *schema) {
+      if (field.type == Type::kAddress) continue;
+      if (field.name == input.name) return field.type;
+      known.push_back(field.name);
+    }
+    std::string lacks = std::format("{} has no column {}", layout_.origin, quote(input.name));
+    if (use.input != input)
+      use.span.refuse(std::format("{}, which {} needs.", lacks, quote(use.span.text())));
+    if (input.name == "dt" || input.name == "distance")
+      use.span.refuse(lacks + ". That of a pair is seen only by `where`: move the comparison there.");
+    if (use.class_names) known.append_range(*use.class_names);
+    use.span.refuse(std::format("{}. {}", lacks, suggest(input.name, known, "names")));
+  }
+
+  Operand logic(Op op, const std::vector<Operand>& operands) {
+    return emitter_.emit(kernels_.apply(op, Rep::kBool), operands, Rep::kBool, Rep::kBool);
+  }
+
+  Operand on_reals(Op op, const std::vector<Operand>& operands) {
+    return emitter_.emit(kernels_.apply(op, Rep::kReal), operands, Rep::kReal, Rep::kReal);
+  }
+
+  // Never null: a null fails every comparison but `!=`.
+  Operand compare(Op op, Operand left, Operand right) {
+    if (left.real() != right.real() && !is_small(left) && !is_small(right)) {
+      Operand zero = Operand::of(Number::of(0.0));
+      std::tie(left, right) = right.real() ? std::pair(emitter_.order(left, right), zero)
+                                           : std::pair(zero, emitter_.order(right, left));
+    }
+    Bounds both = left.bounds.joined(right.bounds);
+    bool flags = both.within({0, 1}) && (left.rep == Rep::kBool || right.rep == Rep::kBool);
+    Rep rep = left.real() || right.real() ? Rep::kReal : flags ? Rep::kBool : both.rep();
+    Operand result = emitter_.emit(kernels_.apply(op, rep), {left, right}, rep, Rep::kBool);
+    if (!result.valid) return result;
+    Operand valid = Emitter::validity(result);
+    result.valid.reset();
+    return op == Op::kNotEqual ? logic(Op::kOr, {result, logic(Op::kNot, {valid})})
+                               : logic(Op::kAnd, {result, valid});
+  }
+
+  Operand on_integers(Op op, const Operand& left, const Operand& right, const Bounds& bounds) {
+    Rep rep = bounds.joined(left.bounds).joined(right.bounds).rep();
+    return emitter_.emit(kernels_.apply(op, rep), {left, right}, rep, rep, bounds);
+  }
+
+  Operand arithmetic(Op op, const Operand& left, const Operand& right) {
+    if (!left.real() && !right.real())
+      if (std::optional<Bounds> bounds = result_bounds(op, left.bounds, right.bounds))
+        return on_integers(op, left, right, *bounds);
+    return on_reals(op, {left, right});
+  }
+
+  Operand divide_down(Op op, const Operand& left, const Operand& right) {
+    Operand result = arithmetic(op, left, right);
+    if (result.real() || !right.bounds.holds(0)) return result;
+    return emitter_.restricted(result, compare(Op::kNotEqual, right, Operand::of(0)));
+  }
+
+  Operand change_sign(Op op, const Operand& operand) {
+    if (operand.real()) return on_reals(op, {operand});
+    Operand negated = arithmetic(Op::kSubtract, Operand::of(0), operand);
+    return op == Op::kNegate ? negated : arithmetic(Op::kMax, operand, negated);
+  }
+
+  Operand raise(const Operand& base, const Operand& exponent) {
+    if (!base.real() && !exponent.real() && exponent.constant && exponent.bounds.within({0, 127})) {
+      std::optional<Bounds> bounds = Bounds{1, 1};
+      for (Wide i = 0; bounds && i < exponent.bounds.low; ++i)
+        bounds = result_bounds(Op::kMultiply, *bounds, base.bounds);
+      if (bounds) return raise_integer(base, static_cast<int>(exponent.bounds.low));
+    }
+    if (exponent.constant && exponent.constant->real == 2) return on_reals(Op::kMultiply, {base, base});
+    return on_reals(Op::kPower, {base, exponent});
+  }
+
+  Operand raise_integer(const Operand& base, int exponent) {
+    if (exponent == 0) return Operand::of(1);
+    Operand half = raise_integer(base, exponent / 2);
+    Operand even = exponent == 1 ? half : arithmetic(Op::kMultiply, half, half);
+    return exponent % 2 == 1 ? arithmetic(Op::kMultiply, even, base) : even;
+  }
+
+  // As on Python's integers: a negative number has endless ones to its left.
+  Operand bits(const Node& node, const std::vector<Operand>& operands) {
+    for (size_t i = 0; i < operands.size(); ++i) {
+      const Span& span = node.operands[i]->span;
+      if (operands[i].real())
+        span.refuse(std::format("{} is a float{}, and a bit operator needs integers.", quote(span.text()),
+                                operands[i].input ? " in " + layout_.origin : ""));
+    }
+    if (node.op == Op::kShiftLeft || node.op == Op::kShiftRight) return shift(node, operands[0], operands[1]);
+    if (std::ranges::all_of(operands, [](const Operand& operand) { return operand.rep == Rep::kBool; }))
+      return logic(node.op == Op::kBitAnd ? Op::kAnd : node.op == Op::kBitOr ? Op::kOr : Op::kNot, operands);
+    if (node.op == Op::kBitNot) return arithmetic(Op::kSubtract, Operand::of(-1), operands[0]);
+    return arithmetic(node.op, operands[0], operands[1]);
+  }
+
+  Operand shift(const Node& node, const Operand& value, Operand count) {
+    if (count.constant && !count.bounds.within(kConstantShiftCounts))
+      node.operands[1]->span.refuse("shift by 0 to 126 bits.");
+    if (!count.constant && !count.bounds.within(kShiftCounts)) {
+      count = emitter_.restricted(
+          count, logic(Op::kAnd, {compare(Op::kLessEqual, Operand::of(kShiftCounts.low), count),
+                                  compare(Op::kLessEqual, count, Operand::of(kShiftCounts.high))}));
+      count.bounds = kShiftCounts;
+    }
+    std::optional<Bounds> bounds = result_bounds(node.op, value.bounds, count.bounds);
+    if (!bounds) node.span.refuse("this shift may not fit in 128 bits. Mask the value first.");
+    return on_integers(node.op, value, count, *bounds);
+  }
+
+  const Layout& layout_;
+  const Kernels& kernels_ = Kernels::best();
+  Emitter emitter_;
+  std::map<const Node*, Operand> values_;
+};
+
+}  // namespace
+
+Code compile(const Expression& expression, const Layout& layout) {
+  return Compiler(expression, layout).finish(expression.root());
+}
+
+}  // namespace corrow::expr

@@ -1,0 +1,169 @@
+#include "expr/derive.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "base/error.h"
+#include "expr/exact.h"
+#include "expr/program.h"
+#include "expr/suggest.h"
+
+namespace corrow::expr {
+namespace {
+
+constexpr size_t kMaxSteps = 256;
+
+bool is_float(Type type) { return type == Type::kFloat32 || type == Type::kFloat64; }
+
+std::string trimmed(std::string_view text, std::string_view padding) {
+  size_t first = text.find_first_not_of(padding);
+  return first == std::string_view::npos
+             ? ""
+             : std::string(text.substr(first, text.find_last_not_of(padding) + 1 - first));
+}
+
+Column row_numbers(uint64_t first, size_t rows) {
+  Column column{{"row", Type::kInt64}, Bytes(rows * sizeof(int64_t), 0)};
+  std::ranges::iota(column.values<int64_t>(), first);
+  return column;
+}
+
+// Null floats become NaN.
+Column without_nulls(Column column, uint64_t first_row) {
+  for (size_t row = column.valid.find('\0'); row != Bytes::npos; row = column.valid.find('\0', row + 1)) {
+    if (column.field.type == Type::kFloat32)
+      column.values<float>()[row] = NAN;
+    else if (column.field.type == Type::kFloat64)
+      column.values<double>()[row] = NAN;
+    else
+      fail(Fault::kInput,
+           "column {} has no value in row {}, and an integer can't be null. Fill it in, or drop the row.",
+           quote(column.field.name), first_row + row);
+  }
+  column.valid.clear();
+  return column;
+}
+
+// What `value` reads from `batch`, and the type that it has in a cut.
+std::pair<Table, Type> sources(const Expression& value, const Table& batch, uint64_t first_row) {
+  Schema schema = batch.schema();
+  if (!batch.find("row")) schema.push_back({"row", Type::kInt64});
+  Program program(value, Layout::of(schema, "the file"));
+  Table table{batch.rows};
+  for (const Input& input : program.inputs()) {
+    const Column* column = batch.find(input.name);
+    table.columns.push_back(column ? without_nulls(*column, first_row) : row_numbers(first_row, batch.rows));
+  }
+  return {std::move(table), program.type()};
+}
+
+// Nullopt if the column keeps the type of what it is made from.
+std::optional<Type> fixed_type(std::string_view name, Type source) {
+  if (name == "time") return Type::kInt64;
+  if (name == "run") return Type::kUInt32;
+  if (name == "event") return Type::kUInt64;
+  if (!column_kind(name).unknown && !is_float(source)) return Type::kFloat64;
+  return std::nullopt;
+}
+
+template <class T>
+Column to_column(const std::vector<Wide>& values, Type type, const Span& span, uint64_t first_row) {
+  Column column{{"", type}, Bytes(values.size() * sizeof(T), 0)};
+  for (size_t row = 0; row < values.size(); ++row) {
+    if (!std::in_range<T>(values[row]))
+      span.refuse(
+          std::format("this is {} in row {}, which doesn't fit in {}. Check the numbers and their units.",
+                      values[row], first_row + row, type_name(type)));
+    column.values<T>()[row] = static_cast<T>(values[row]);
+  }
+  return column;
+}
+
+}  // namespace
+
+Derivation::Derivation(const std::vector<std::string>& steps) {
+  if (steps.size() > kMaxSteps)
+    fail(Fault::kInput, "set: there are {} steps, and the limit is {}.", steps.size(), kMaxSteps);
+  for (std::string_view step : steps) {
+    size_t equals = step.find('=');
+    std::string name = trimmed(step.substr(0, equals), " \t\r\n`");
+    if (equals == std::string_view::npos || name.empty() || name.find_first_of("<>!") != std::string::npos)
+      fail(Fault::kInput, "set: {} is not `NAME = EXPRESSION`, such as `time = sec * 1 s + nsec * 1 ns`.",
+           quote(step));
+    if (name == "raw" || name == "address")
+      fail(Fault::kInput, "set: `{}` holds bytes, and can't be computed.", name);
+    Expression value = parse_value({"set " + quote(name), trimmed(step.substr(equals + 1), " \t\r\n")},
+                                   {.context = Context::kLoad});
+    Kind wanted = column_kind(name);
+    const Kind& kind = value.root().kind;
+    if (!wanted.unknown && !kind.unknown && kind != kPlain && kind != wanted)
+      value.root().span.refuse(
+          std::format("this is {}, but `{}` is {}. Multiply the file's column by the unit that it is in, as "
+                      "in `x_cm * 1 cm`.",
+                      describe(kind), name, describe(wanted)));
+    steps_.push_back({name, value});
+  }
+}
+
+void Derivation::apply(Table& batch) {
+  for (Step& step : steps_) {
+    bool numbers_rows = step.name == "event" && step.value.text() == "row";
+    ignored_row_column_ |= numbers_rows && batch.find("row") != nullptr;
+    Column column = numbers_rows ? compute(step, Table{batch.rows}) : compute(step, batch);
+    column.field.name = step.name;
+    if (Column* old = batch.find(step.name))
+      *old = std::move(column);
+    else
+      batch.columns.push_back(std::move(column));
+  }
+  rows_seen_ += batch.rows;
+}
+
+Column Derivation::compute(Step& step, const Table& batch) {
+  auto [table, natural] = sources(step.value, batch, rows_seen_);
+  const Node& root = step.value.root();
+  std::optional<Type> fixed = fixed_type(step.name, natural);
+  if (root.op == Op::kInput && (!fixed || fixed == table.columns[0].field.type))
+    return std::move(table.columns[0]);
+
+  Type type = fixed.value_or(natural);
+  if (type == Type::kBool) return evaluate_plainly(step.value, table);
+  if (type == Type::kFloat64) {
+    std::vector<double> reals = evaluate_reals(step.value, {table, rows_seen_});
+    return {{"", type}, Bytes(reinterpret_cast<const char*>(reals.data()), reals.size() * sizeof(double))};
+  }
+  Integers integers = evaluate_integers(step.value, {table, rows_seen_});
+  if (step.name == "time") {
+    step.coarsest = std::max(step.coarsest, integers.coarsest);
+    step.rounded |= integers.first_rounded.has_value();
+  } else if (integers.first_rounded) {
+    root.span.refuse(std::format("this is not a whole number in row {}. Round it down with `//`.",
+                                 rows_seen_ + *integers.first_rounded));
+  }
+  auto convert = type == Type::kUInt32   ? to_column<uint32_t>
+                 : type == Type::kUInt64 ? to_column<uint64_t>
+                                         : to_column<int64_t>;
+  return convert(integers.values, type, root.span, rows_seen_);
+}
+
+std::vector<std::string> Derivation::notes() const {
+  std::vector<std::string> notes;
+  for (const Step& step : steps_) {
+    if (step.coarsest > 0)
+      notes.push_back(
+          std::format("`{}` comes from floats, so its precision is {} ns: they step by that much. It was "
+                      "rounded to the nearest nanosecond.",
+                      step.name,
+                      step.coarsest >= 100 ? std::format("{:.0f}", step.coarsest)
+                                           : std::format("{:.2g}", step.coarsest)));
+    else if (step.rounded)
+      notes.push_back(std::format("`{}` was rounded to whole nanoseconds.", step.name));
+  }
+  if (ignored_row_column_)
+    notes.emplace_back(
+        "`event = row` numbered the rows from 0. For the file's column of that name, write event = `row`, "
+        "with the backticks.");
+  return notes;
+}
+
+}  // namespace corrow::expr

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/table.h"
+#include "expr/expression.h"
+
+// Arithmetic for loading, where a time must come out right to the nanosecond. Sums, products and division by
+// constants are done on 128-bit fractions; other operators work as in a cut.
+namespace corrow::expr {
+
+struct ExactRows {
+  const Table& table;  // The columns that the expression uses, without nulls.
+  uint64_t first_row;  // For messages.
+};
+
+struct Integers {
+  std::vector<Wide> values;  // Rounded down, or if they came from floats, to the nearest.
+  std::optional<size_t> first_rounded;
+  double coarsest = 0;  // The largest step that the floats they came from allow; 0 if there were none.
+};
+
+// These throw kInput, naming the row, on overflow; the first also for NaN.
+Integers evaluate_integers(const Expression& expression, const ExactRows& rows);
+std::vector<double> evaluate_reals(const Expression& expression, const ExactRows& rows);
+
+// `expression` as in a cut.
+Column evaluate_plainly(const Expression& expression, const Table& table);
+
+}  // namespace corrow::expr

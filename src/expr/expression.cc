@@ -1,0 +1,114 @@
+#include "expr/expression.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+
+namespace corrow::expr {
+namespace {
+
+constexpr size_t kShownAround = 60;  // Bytes of a long text that a message shows on each side of a fault.
+
+bool starts_character(char byte) { return (byte & 0xC0) != 0x80; }
+
+size_t characters(std::string_view text) { return std::ranges::count_if(text, starts_character); }
+
+void add_conjuncts(const NodePtr& node, std::vector<Expression>& conjuncts) {
+  if (node->op != Op::kAnd) return conjuncts.push_back(Expression(node));
+  for (const NodePtr& operand : node->operands) add_conjuncts(operand, conjuncts);
+}
+
+void add_inputs(const Node& node, std::set<Input>& inputs) {
+  for (const NodePtr& operand : node.operands) add_inputs(*operand, inputs);
+  if (node.op == Op::kInput) inputs.insert_range(node.input.supplied());
+}
+
+NodePtr replace_subject(const Node& node, Subject from, Subject to) {
+  auto copy = std::make_shared<Node>(node);
+  for (NodePtr& operand : copy->operands) operand = replace_subject(*operand, from, to);
+  Input& input = copy->input;
+  if (node.op != Op::kInput || input.source == Source::kNear) return copy;
+  if (input.subject == from) input.subject = to;
+  if (input.from == from && (input.source == Source::kDistance || input.source == Source::kDt))
+    input.from = to;
+  return copy;
+}
+
+}  // namespace
+
+std::vector<Input> Input::supplied() const {
+  switch (source) {
+    case Source::kR:
+      return {column("x", subject), column("y", subject), column("z", subject)};
+    case Source::kRho:
+      return {column("x", subject), column("y", subject)};
+    case Source::kDistance:
+      return {column("x", subject), column("y", subject), column("z", subject),
+              column("x", from),    column("y", from),    column("z", from)};
+    case Source::kDt:
+      return {column("time", subject), column("time", from)};
+    default:
+      return {*this};
+  }
+}
+
+std::string_view Span::text() const {
+  return source ? std::string_view(source->text).substr(begin, end - begin) : std::string_view();
+}
+
+void Span::refuse(std::string_view message) const {
+  if (!source) fail(Fault::kInput, "{}", message);
+  std::string text = source->text;
+  std::ranges::replace_if(text, [](unsigned char byte) { return byte < ' '; }, ' ');
+  size_t first = begin > kShownAround ? begin - kShownAround : 0;
+  size_t last = std::min(text.size(), begin + 2 * kShownAround);
+  while (first > 0 && !starts_character(text[first])) --first;
+  while (last < text.size() && !starts_character(text[last])) ++last;
+
+  std::string_view all = text;
+  std::string_view cut_before = first > 0 ? "..." : "";
+  std::string indent(cut_before.size() + characters(all.substr(first, begin - first)), ' ');
+  std::string marks(std::max<size_t>(1, characters(all.substr(begin, std::min<size_t>(end, last) - begin))),
+                    '^');
+  fail(Fault::kInput, "{}, column {}: {}\n    {}{}{}\n    {}{}", source->place,
+       characters(all.substr(0, begin)) + 1, message, cut_before, all.substr(first, last - first),
+       last < text.size() ? "..." : "", indent, marks);
+}
+
+Expression::Expression() : root_(std::make_shared<Node>()) {}
+
+Expression Expression::all_of(const std::vector<Expression>& cuts) {
+  auto all = std::make_shared<Node>();
+  for (const Expression& cut : cuts) {
+    if (cut.passes_everything()) continue;
+    all->operands.push_back(cut.root_);
+    all->size += cut.root_->size;
+    all->depth = std::max(all->depth, cut.root_->depth + 1);
+  }
+  return Expression(all->operands.size() == 1 ? all->operands.front() : all);
+}
+
+std::vector<Expression> Expression::conjuncts() const {
+  std::vector<Expression> conjuncts;
+  add_conjuncts(root_, conjuncts);
+  return conjuncts;
+}
+
+std::vector<Input> Expression::inputs() const {
+  std::set<Input> inputs;
+  add_inputs(*root_, inputs);
+  return {inputs.begin(), inputs.end()};
+}
+
+bool Expression::uses(Subject subject) const {
+  return std::ranges::any_of(inputs(), [&](const Input& input) {
+    return input.source != Source::kNear && input.subject == subject;
+  });
+}
+
+Expression Expression::with_subject(Subject from, Subject to) const {
+  return Expression(replace_subject(*root_, from, to));
+}
+
+}  // namespace corrow::expr

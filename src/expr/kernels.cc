@@ -1,0 +1,224 @@
+// Highway compiles this file once for each instruction set, and picks one when the program runs.
+#include "expr/kernels.h"
+
+#include <cmath>
+#include <type_traits>
+
+#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "expr/kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace corrow::expr::HWY_NAMESPACE {
+namespace {
+
+template <class Out, class Function, class... In>
+HWY_INLINE void map_rows(Out* __restrict out, size_t rows, Function function, const In* __restrict... in) {
+  for (size_t i = 0; i < rows; ++i) out[i] = function(in[i]...);
+}
+
+// The kernel that applies `Function` to `kCount` operands of type `In`. A bool comes out as a byte.
+template <class In, size_t kCount, class Function>
+Kernel each_row(Function) {
+  return [](const Step& step, const Frame& frame) {
+    [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
+      using Result = decltype(Function{}(*frame.read<In>(step.operands[kIndex])...));
+      using Out = std::conditional_t<std::is_same_v<Result, bool>, uint8_t, Result>;
+      map_rows(frame.write<Out>(step.out), frame.rows, Function{}, frame.read<In>(step.operands[kIndex])...);
+    }(std::make_index_sequence<kCount>());
+  };
+}
+
+template <class Stored, class Out>
+HWY_INLINE void read_values(const Stored* __restrict data, const Values& values, const Frame& frame,
+                            Out* __restrict out) {
+  const size_t rows = frame.rows;
+  if (values.repeated) {
+    for (size_t i = 0; i < rows; ++i) out[i] = static_cast<Out>(data[0]);
+  } else if (values.rows) {
+    const uint32_t* __restrict indices = values.rows + frame.first;
+    for (size_t i = 0; i < rows; ++i) out[i] = static_cast<Out>(data[indices[i]]);
+  } else {
+    data += frame.first;
+    for (size_t i = 0; i < rows; ++i) out[i] = static_cast<Out>(data[i]);
+  }
+}
+
+template <class Stored, class Out>
+void load_values(const Step& step, const Frame& frame) {
+  const Values& values = frame.inputs[step.input];
+  read_values(static_cast<const Stored*>(values.data), values, frame, frame.write<Out>(step.out));
+}
+
+void load_validity(const Step& step, const Frame& frame) {
+  const Values& values = frame.inputs[step.input];
+  auto* out = frame.write<uint8_t>(step.out);
+  if (values.valid)
+    read_values(values.valid, values, frame, out);
+  else
+    std::memset(out, 1, frame.rows);
+}
+
+void order_exactly(const Step& step, const Frame& frame) {
+  auto order = [](Wide integer, double real) -> double {
+    // Rounding keeps order, so only a tie needs a closer look, and then `real` is whole.
+    auto rounded = static_cast<double>(integer);
+    if (rounded != real) return rounded < real ? -1 : rounded > real ? 1 : NAN;
+    if (real == 0x1p127) return -1;
+    auto whole = static_cast<Wide>(real);
+    return integer < whole ? -1 : integer > whole ? 1 : 0;
+  };
+  map_rows(frame.write<double>(step.out), frame.rows, order, frame.read<Wide>(step.operands[0]),
+           frame.read<double>(step.operands[1]));
+}
+
+double real_modulo(double a, double b) {
+  double rest = std::fmod(a, b);
+  return rest != 0 && (rest < 0) != (b < 0) ? rest + b : rest;
+}
+
+double line_distance(double px, double py, double pz, double x, double y, double z, double ux, double uy,
+                     double uz) {
+  double dx = px - x, dy = py - y, dz = pz - z;
+  double cx = dy * uz - dz * uy, cy = dz * ux - dx * uz, cz = dx * uy - dy * ux;
+  return std::sqrt(cx * cx + cy * cy + cz * cz) / std::sqrt(ux * ux + uy * uy + uz * uz);
+}
+
+// clang-format off
+template <class T>
+Kernel comparison_kernel(Op op) {
+  switch (op) {
+    case Op::kLess: return each_row<T, 2>([](T a, T b) { return a < b; });
+    case Op::kLessEqual: return each_row<T, 2>([](T a, T b) { return a <= b; });
+    case Op::kEqual: return each_row<T, 2>([](T a, T b) { return a == b; });
+    case Op::kNotEqual: return each_row<T, 2>([](T a, T b) { return a != b; });
+    default: return nullptr;
+  }
+}
+
+Kernel operator_kernel(Op op, uint8_t) {
+  using T = uint8_t;
+  switch (op) {
+    case Op::kAnd: return each_row<T, 2>([](T a, T b) -> T { return a & b; });
+    case Op::kOr: return each_row<T, 2>([](T a, T b) -> T { return a | b; });
+    case Op::kNot: return each_row<T, 1>([](T a) -> T { return a ^ 1; });
+    default: return comparison_kernel<T>(op);
+  }
+}
+
+Kernel operator_kernel(Op op, double) {
+  using T = double;
+  switch (op) {
+    case Op::kAdd: return each_row<T, 2>([](T a, T b) { return a + b; });
+    case Op::kSubtract: return each_row<T, 2>([](T a, T b) { return a - b; });
+    case Op::kMultiply: return each_row<T, 2>([](T a, T b) { return a * b; });
+    case Op::kDivide: return each_row<T, 2>([](T a, T b) { return a / b; });
+    case Op::kFloorDivide:
+      return each_row<T, 2>([](T a, T b) { return b == 0 ? a / b : std::round((a - real_modulo(a, b)) / b); });
+    case Op::kModulo: return each_row<T, 2>([](T a, T b) { return real_modulo(a, b); });
+    case Op::kPower: return each_row<T, 2>([](T a, T b) { return std::pow(a, b); });
+    case Op::kNegate: return each_row<T, 1>([](T a) { return -a; });
+    case Op::kSqrt: return each_row<T, 1>([](T a) { return std::sqrt(a); });
+    case Op::kAbs: return each_row<T, 1>([](T a) { return std::abs(a); });
+    case Op::kMin: return each_row<T, 2>([](T a, T b) { return a < b || std::isnan(a) ? a : b; });
+    case Op::kMax: return each_row<T, 2>([](T a, T b) { return a > b || std::isnan(a) ? a : b; });
+    case Op::kExp: return each_row<T, 1>([](T a) { return std::exp(a); });
+    case Op::kLog: return each_row<T, 1>([](T a) { return std::log(a); });
+    case Op::kLog10: return each_row<T, 1>([](T a) { return std::log10(a); });
+    case Op::kSin: return each_row<T, 1>([](T a) { return std::sin(a); });
+    case Op::kCos: return each_row<T, 1>([](T a) { return std::cos(a); });
+    case Op::kAtan2: return each_row<T, 2>([](T a, T b) { return std::atan2(a, b); });
+    case Op::kLineDistance: return each_row<T, 9>([](auto... values) { return line_distance(values...); });
+    default: return comparison_kernel<T>(op);
+  }
+}
+
+// Wraps, since a null's value may lie outside the range that the compiler allowed for.
+template <class T>
+Kernel operator_kernel(Op op, T) {
+  using U = std::make_unsigned_t<T>;
+  static constexpr U kBits = 8 * sizeof(T);
+  static constexpr auto kIsMinusOne = [](T b) { return std::is_signed_v<T> && b == T(-1); };
+  switch (op) {
+    case Op::kAdd: return each_row<T, 2>([](T a, T b) { return T(U(a) + U(b)); });
+    case Op::kSubtract: return each_row<T, 2>([](T a, T b) { return T(U(a) - U(b)); });
+    case Op::kMultiply: return each_row<T, 2>([](T a, T b) { return T(U(a) * U(b)); });
+    case Op::kFloorDivide:
+      return each_row<T, 2>([](T a, T b) { return b == 0 ? 0 : kIsMinusOne(b) ? T(-U(a)) : floor_divide(a, b); });
+    case Op::kModulo: return each_row<T, 2>([](T a, T b) { return b == 0 || kIsMinusOne(b) ? 0 : floor_modulo(a, b); });
+    case Op::kMin: return each_row<T, 2>([](T a, T b) { return a < b ? a : b; });
+    case Op::kMax: return each_row<T, 2>([](T a, T b) { return a > b ? a : b; });
+    case Op::kBitAnd: return each_row<T, 2>([](T a, T b) { return a & b; });
+    case Op::kBitOr: return each_row<T, 2>([](T a, T b) { return a | b; });
+    case Op::kShiftLeft: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? T(U(a) << b) : 0; });
+    case Op::kShiftRight: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? a >> b : a >> (kBits - 1) >> 1; });
+    default: return comparison_kernel<T>(op);
+  }
+}
+// clang-format on
+
+class TargetKernels final : public Kernels {
+ public:
+  Kernel load(Type type, Rep rep) const override {
+    return visit_type(type, [&]<class Stored>(Stored) -> Kernel {
+      if constexpr (std::is_floating_point_v<Stored>) {
+        return load_values<Stored, double>;
+      } else if constexpr (std::is_integral_v<Stored>) {
+        using Read = std::conditional_t<std::is_same_v<Stored, bool>, uint8_t, Stored>;
+        return visit_rep(rep, []<class Out>(Out) -> Kernel { return load_values<Read, Out>; });
+      } else {
+        return nullptr;
+      }
+    });
+  }
+
+  Kernel load_valid() const override { return load_validity; }
+
+  Kernel convert(Rep from, Rep to) const override {
+    return visit_rep(from, [&]<class From>(From) {
+      return visit_rep(
+          to, []<class To>(To) { return each_row<From, 1>([](From a) { return static_cast<To>(a); }); });
+    });
+  }
+
+  Kernel apply(Op op, Rep rep) const override {
+    return visit_rep(rep, [&](auto value) { return operator_kernel(op, value); });
+  }
+
+  Kernel order() const override { return order_exactly; }
+
+  Kernel length(Source source) const override {
+    using T = double;
+    if (source == Source::kRho) return each_row<T, 2>([](T x, T y) { return std::sqrt(x * x + y * y); });
+    if (source == Source::kR)
+      return each_row<T, 3>([](T x, T y, T z) { return std::sqrt(x * x + y * y + z * z); });
+    return each_row<T, 6>([](T x, T y, T z, T from_x, T from_y, T from_z) {
+      T dx = x - from_x, dy = y - from_y, dz = z - from_z;
+      return std::sqrt(dx * dx + dy * dy + dz * dz);
+    });
+  }
+};
+
+const Kernels* target_kernels() {
+  static const TargetKernels kernels;
+  return &kernels;
+}
+
+}  // namespace
+}  // namespace corrow::expr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace corrow::expr {
+
+HWY_EXPORT(target_kernels);
+
+const Kernels& Kernels::best() {
+  static const Kernels* const kernels = HWY_DYNAMIC_DISPATCH(target_kernels)();
+  return *kernels;
+}
+
+}  // namespace corrow::expr
+#endif

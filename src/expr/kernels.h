@@ -1,0 +1,27 @@
+#pragma once
+
+#include "expr/code.h"
+
+namespace corrow::expr {
+
+// The loops that compiled code is made of. None branches on a value or fails, whatever the values are.
+class Kernels {
+ public:
+  // Those for this processor's widest vectors. All give the same results.
+  static const Kernels& best();
+  virtual ~Kernels() = default;
+
+  // Reads an input that is stored as `type`; `rep` must hold its values.
+  virtual Kernel load(Type type, Rep rep) const = 0;
+  // Reads which of an input's rows are not null.
+  virtual Kernel load_valid() const = 0;
+  virtual Kernel convert(Rep from, Rep to) const = 0;
+  // `op` on operands of `rep`. Integer arithmetic wraps, and dividing an integer by 0 gives 0.
+  virtual Kernel apply(Op op, Rep rep) const = 0;
+  // -1, 0, 1 or NaN, as a kWide is less than a kReal, equal, greater or unordered.
+  virtual Kernel order() const = 0;
+  // kR, kRho or kDistance, from the kReal values of Input::supplied().
+  virtual Kernel length(Source source) const = 0;
+};
+
+}  // namespace corrow::expr

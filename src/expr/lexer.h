@@ -1,0 +1,20 @@
+#pragma once
+
+#include "expr/expression.h"
+
+namespace corrow::expr {
+
+struct Token {
+  enum class Sort { kNumber, kName, kQuotedName, kSymbol, kEnd };
+  Sort sort = Sort::kEnd;
+  std::string_view text;  // Without backticks; `&&`, `||` and `!` read as the symbols `and`, `or` and `not`.
+  Span span;
+
+  bool is(std::string_view symbol) const { return sort == Sort::kSymbol && text == symbol; }
+  bool is_name() const { return sort == Sort::kName || sort == Sort::kQuotedName; }
+};
+
+// The last token is kEnd. Throws kInput for what is no part of the language.
+std::vector<Token> tokenize(const std::shared_ptr<const Text>& source);
+
+}  // namespace corrow::expr

@@ -1,0 +1,239 @@
+#include "search/spec.h"
+
+#include <algorithm>
+#include <cmath>
+#include <format>
+
+#include "expr/suggest.h"
+#include "search/spec_classes.h"
+#include "search/spec_scope.h"
+
+namespace corrow {
+namespace {
+
+using expr::Context;
+using expr::quote;
+using expr::Subject;
+
+constexpr size_t kMaxVetoes = 128;
+constexpr size_t kMaxNear = 32;
+constexpr size_t kMaxNearColumns = 64;
+constexpr size_t kMaxBins = 1 << 20;
+constexpr uint64_t kMaxProbes = 100'000'000;
+constexpr Nanos kOffTime = 1'000'000;  // A window that starts this late is taken for an off-time one.
+
+Offsets read_pair_window(const SpecEntry& entry) {
+  Offsets window = entry.offsets();
+  if (window.low > window.high) entry.refuse("this is reversed. Write the smaller time first.");
+  if (window.low < 0)
+    entry.refuse(
+        "this is negative, but the delayed event always comes after the prompt. Start at \"0 ns\" or later, "
+        "and to look back in time, swap `prompt` and `delayed`.");
+  return window;
+}
+
+std::vector<double> read_edges(const SpecEntry& axis, const expr::Kind& kind) {
+  auto limit = [&](const SpecEntry& entry) {
+    return entry.json().is_number() ? entry.json().get<double>()
+                                    : expr::parse_constant(entry.expression(), kind).real;
+  };
+  std::vector<double> edges;
+  if (axis["edges"].given()) {
+    if (axis["bins"].given() || axis["range"].given())
+      axis.refuse("give `edges`, or `bins` and `range`, but not both.");
+    for (const SpecEntry& edge : axis["edges"].items(kMaxBins)) edges.push_back(limit(edge));
+  } else {
+    uint64_t bins = axis["bins"].whole(1, kMaxBins);
+    auto [from, to] = axis["range"].two(R"([0, 12] or ["0 m", "2 m"])");
+    double low = limit(from), high = limit(to);
+    // As NumPy's linspace, so that the bins are those of a histogram made from the rows.
+    for (uint64_t i = 0; i < bins; ++i)
+      edges.push_back(static_cast<double>(i) * ((high - low) / static_cast<double>(bins)) + low);
+    edges.push_back(high);
+  }
+  if (edges.size() < 2 || !std::ranges::all_of(edges, [](double edge) { return std::isfinite(edge); }) ||
+      std::ranges::adjacent_find(edges, std::greater_equal()) != edges.end())
+    axis.refuse("an axis needs two or more finite edges, each above the last.");
+  return edges;
+}
+
+class SearchReader {
+ public:
+  explicit SearchReader(const SpecEntry& search) : classes_(checked(search)["classes"], spec_) {
+    if (search["window"].given())
+      spec_.window = read_pair_window(search["window"]);
+    else if (search["delayed"].given())
+      search.refuse(
+          R"(`delayed` needs a `window`, such as ["0 ns", "1 ms"]. For single events, give neither.)");
+    spec_.prompt = search["prompt"].cut(scope(Context::kEvent));
+    spec_.delayed = search["delayed"].cut(scope(Context::kEvent));
+    for (const SpecEntry& veto : search["vetoes"].items(kMaxVetoes)) read_veto(veto);
+    for (const auto& [name, near] : search["near"].members(kMaxNear)) read_near(name, near);
+    spec_.where = search["where"].cut(scope(Context::kPair));
+    read_scope(search, spec_);
+  }
+
+  std::vector<AxisSpec> read_axes(const SpecEntry& entry) {
+    std::vector<AxisSpec> axes;
+    size_t bins = 1;
+    for (const SpecEntry& axis : entry.items(2)) {
+      axis.allow({"of", "bins", "range", "edges"});
+      expr::Expression of = expr::parse_value(axis["of"].expression(), scope(Context::kPair));
+      axes.push_back({of, read_edges(axis, of.root().kind)});
+      bins *= axes.back().edges.size() - 1;
+    }
+    if (axes.empty())
+      entry.refuse(
+          R"(a histogram needs one axis or two, such as {"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}.)");
+    if (bins > kMaxBins)
+      entry.refuse(std::format("this makes {} bins, and the limit is {}.", bins, kMaxBins));
+    return axes;
+  }
+
+  SearchSpec spec() && { return std::move(spec_); }
+
+ private:
+  static const SpecEntry& checked(const SpecEntry& search) {
+    search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
+                  "events", "gap_margin"});
+    return search;
+  }
+
+  expr::Scope scope(Context context, std::optional<Subject> member = std::nullopt) {
+    expr::Scope scope = classes_.scope(context);
+    scope.has_delayed = spec_.window.has_value();
+    scope.member = member;
+    if (context == Context::kPair) scope.near_outputs = near_outputs_;
+    return scope;
+  }
+
+  // Whom `member` means.
+  std::optional<Subject> read_around(const SpecEntry& entry, LookSpec& look) const {
+    if (!entry.given()) return std::nullopt;
+    entry.choice({"either", "both", "prompt", "delayed"});
+    std::string around = entry.text();
+    if (around == "delayed") return delayed_member(entry);
+    if (around == "prompt" || !spec_.window) return Subject::kPrompt;
+    look.around = around == "both" ? Around::kBoth : Around::kEither;
+    return Subject::kMember;
+  }
+
+  Subject delayed_member(const SpecEntry& entry) const {
+    if (!spec_.window)
+      entry.refuse(
+          "a search for single events has no `delayed`. Write `prompt`, or give the search a `window`.");
+    return Subject::kDelayed;
+  }
+
+  WindowEnd read_window_end(const SpecEntry& entry, std::optional<Subject> member) const {
+    std::string text = entry.json().is_string() ? entry.text() : "";
+    text.erase(0, text.find_first_not_of(' '));
+    std::string anchor = text.substr(0, text.find_first_of(" +-"));
+    if (anchor.empty() || std::string_view("0123456789.(").contains(anchor[0])) {
+      if (!member && spec_.window)
+        entry.refuse(
+            R"(say what this is measured from, as in "prompt - 1 ms" or "delayed", or add around = "either".)");
+      return {member.value_or(Subject::kPrompt), entry.offset()};
+    }
+    std::vector<std::string> anchors =
+        member ? std::vector<std::string>{"member"} : std::vector<std::string>{"prompt", "delayed"};
+    if (member && (anchor == "prompt" || anchor == "delayed"))
+      entry.refuse(
+          R"(with `around`, the window is measured from each member. Write just the offset, as in "-1 ms", or remove `around`.)");
+    if (!std::ranges::contains(anchors, anchor))
+      entry.refuse(
+          std::format("{} is no anchor here. {}", quote(anchor), expr::suggest(anchor, anchors, "anchors")));
+
+    WindowEnd end{member ? *member : anchor == "prompt" ? Subject::kPrompt : delayed_member(entry)};
+    size_t sign = text.find_first_not_of(' ', anchor.size());
+    if (sign == std::string::npos) return end;
+    if (text[sign] != '+' && text[sign] != '-')
+      entry.refuse(std::format("write `{0} + TIME` or `{0} - TIME`.", anchor));
+    end.offset = SpecEntry(Json(text.substr(sign)), entry.place()).offset();
+    return end;
+  }
+
+  LookSpec read_look(std::string name, const SpecEntry& entry) {
+    LookSpec look{std::move(name), entry["events"].cut(scope(Context::kEvent))};
+    std::optional<Subject> member = read_around(entry["around"], look);
+    auto [from, to] = entry["window"].two(member ? R"(["-1 ms", "0 ns"])" : R"(["prompt - 1 ms", "prompt"])");
+    look.from = read_window_end(from, member);
+    look.to = read_window_end(to, member);
+    look.where = entry["where"].cut(scope(Context::kVeto, member));
+    if (look.from.anchor == look.to.anchor && look.from.offset > look.to.offset)
+      spec_.warnings.push_back(
+          std::format("{}.window ends before it starts, so it holds no event.", entry.place()));
+    return look;
+  }
+
+  void read_veto(const SpecEntry& entry) {
+    entry.allow({"name", "events", "window", "around", "where"});
+    LookSpec veto = read_look(
+        entry["name"].given() ? entry["name"].text() : std::format("veto {}", spec_.vetoes.size() + 1),
+        entry);
+    if (veto.from.anchor == Subject::kPrompt && veto.to.anchor == Subject::kDelayed &&
+        spec_.window->low >= kOffTime)
+      spec_.warnings.push_back(
+          std::format("The veto {} spans both members of an off-time pair, which are at least {} s apart, so "
+                      "it may drop nearly every pair. "
+                      "To veto around each member, use around = \"either\".",
+                      quote(veto.name), static_cast<double>(spec_.window->low) / 1e9));
+    spec_.vetoes.push_back(std::move(veto));
+  }
+
+  void read_near(const std::string& name, const SpecEntry& entry) {
+    entry.allow({"events", "window", "around", "where", "pick", "columns"});
+    NearSpec near{read_look(name, entry)};
+    near.pick_last = !entry["pick"].given() || entry["pick"].choice({"first", "last"}) == 1;
+    add_near_output(name + "_count", expr::kPlain, entry);
+    for (const auto& [column, text] : entry["columns"].members(kMaxNearColumns)) {
+      expr::Expression value = expr::parse_value(text.expression(), scope(Context::kVeto));
+      near.outputs.push_back({name + "_" + column, value});
+      add_near_output(near.outputs.back().name, value.root().kind, text);
+    }
+    spec_.near.push_back(std::move(near));
+  }
+
+  void add_near_output(const std::string& name, const expr::Kind& kind, const SpecEntry& entry) {
+    if (!expr::is_free_name(name))
+      entry.refuse(std::format(
+          "{} can't name a column. Use letters, digits and `_`, and start with a letter.", quote(name)));
+    if (name.starts_with("prompt_") || name.starts_with("delayed_"))
+      entry.refuse(
+          std::format("{} would look like a member's column. Choose a name that doesn't start with `prompt` "
+                      "or `delayed`.",
+                      quote(name)));
+    if (!near_outputs_.emplace(name, kind).second)
+      entry.refuse(std::format("the result already has a column {}. Choose another name.", quote(name)));
+  }
+
+  SearchSpec spec_;
+  ClassTable classes_;
+  std::map<std::string, expr::Kind, std::less<>> near_outputs_;
+};
+
+}  // namespace
+
+SearchSpec parse_search(const Json& search) { return SearchReader({search, ""}).spec(); }
+
+SearchRequest parse_search_request(const Json& json) {
+  SpecEntry entry(json, "");
+  SearchReader reader({entry["search"].json(), ""});
+  SearchRequest request;
+  if (entry["output"].given())
+    request.output = static_cast<SearchOutput>(
+        entry["output"].choice({"rows", "count", "cut_flow", "histogram", "live_time", "explain"}));
+  if (SpecEntry skims = entry["skims"]; skims.given()) {
+    if (!skims.json().is_boolean()) skims.refuse_sort("true or false");
+    request.skims = skims.json().get<bool>();
+  }
+  SpecEntry options = entry["options"];
+  if (options.given()) options.allow({"axes", "probes", "seed"});
+  if (request.output == SearchOutput::kHistogram) request.axes = reader.read_axes(options["axes"]);
+  if (options["probes"].given()) request.probes = options["probes"].whole(1, kMaxProbes);
+  if (options["seed"].given()) request.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
+  request.search = std::move(reader).spec();
+  return request;
+}
+
+}  // namespace corrow

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+
+namespace corrow {
+
+// A set of times: intervals that ascend, and neither touch nor are empty.
+using TimeSet = std::vector<Interval>;
+
+// The union of `intervals`, which may come in any order, overlap or be empty.
+TimeSet united(std::vector<Interval> intervals);
+// The arguments of these ascend and don't overlap.
+TimeSet common_times(std::span<const Interval> left, std::span<const Interval> right);
+TimeSet times_without(std::span<const Interval> times, std::span<const Interval> removed);
+Nanos total_time(std::span<const Interval> times);
+
+}  // namespace corrow
