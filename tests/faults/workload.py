@@ -17,12 +17,13 @@ from .traffic import MS, ORIGIN, SPACING
 BATCH_SPAN = 20 * MS
 RUN_SPAN = 150 * MS
 FIRST_LIVE_RUN = 1_000_000
-WRITER_TIMEOUT = 300  # Writers outwait every fault, so the record has no write whose fate is unknown.
 READER_TIMEOUT = 8
 
 
 class Workload:
-    def __init__(self, config, directory, seed, raw_bytes=300, readers=3):
+    def __init__(self, config, directory, seed, raw_bytes=300, readers=3, patience=300):
+        """Writers wait `patience` seconds, which should outlast every fault. One that gives up stops."""
+        self.patience, self.batches_saved = patience, 0
         self.config, self.seed, self.raw_bytes, self.readers = config, seed, raw_bytes, readers
         self.dataset = f"faults-{uuid.uuid4().hex[:8]}"
         self.record = Recorder(directory)
@@ -80,7 +81,7 @@ class Workload:
 
     def open_run(self, run):
         with self.record.call("open_run", run=run) as answer:
-            writer = self.connect(WRITER_TIMEOUT).open_run(run)
+            writer = self.connect(self.patience).open_run(run)
             answer["watermark"] = writer.watermark
         return writer
 
@@ -94,6 +95,7 @@ class Workload:
                 table = traffic.events(rng, run, range(count - size, count), since, until, 0, self.raw_bytes)
                 batches.append((table, until))
                 self.append("append", writer, run, table, until)
+                self.batches_saved += 1
                 self.started.set()
                 writer = self.misbehave(rng, writer, run, batches)
                 if self.stopping.wait(0.05):
@@ -131,7 +133,7 @@ class Workload:
         return writer
 
     def write_whole_runs(self, rng):
-        db, loaded, versions = self.connect(WRITER_TIMEOUT), 0, {}
+        db, loaded, versions = self.connect(self.patience), 0, {}
         while not self.stopping.wait(0.3):
             if loaded < 3 or rng.random() < 0.15:
                 loaded += 1
@@ -199,7 +201,7 @@ class Workload:
 
     def audit(self, rng):
         """Reads every event and raw record of the latest snapshot, and of a few old ones."""
-        db = self.connect(WRITER_TIMEOUT)
+        db = self.connect(self.patience)
         with self.record.call("audit"):
             fetched = set()
             for name in [None, *(str(name) for name in rng.choice(self.names, 3) if self.names)]:

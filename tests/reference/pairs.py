@@ -80,7 +80,9 @@ class Pairs:
     def _combinations(self):
         events, spec = self.events, self.spec
         prompts = events.passing(spec.get("prompt"))
-        prompts = prompts[in_scope(spec, *(events.columns[name][prompts] for name in ["run", "event", "time"]))]
+        prompts = prompts[
+            in_scope(spec, *(events.columns[name][prompts] for name in ["run", "event", "time"]))
+        ]
         if "window" not in spec:
             return {"prompt": prompts}
         start, end = (events.time[prompts] + constant(each) for each in spec["window"])

@@ -70,7 +70,9 @@ def check_histogram(snapshot, spec, expected):
         axes.append({"of": "dt", "edges": [duration(edge) for edge in [0, 1, end // 2, end]]})
     counts = np.zeros([len(axis["edges"]) + 1 for axis in axes])
     bins = [
-        np.searchsorted([*map(constant, axis["edges"])], real(evaluate(axis["of"], expected.scope())), "right")
+        np.searchsorted(
+            [*map(constant, axis["edges"])], real(evaluate(axis["of"], expected.scope())), "right"
+        )
         for axis in axes
     ]
     np.add.at(counts, tuple(bins), 1)

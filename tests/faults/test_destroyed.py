@@ -1,0 +1,85 @@
+"""Machines that never come back, each time on a fresh cluster of seven under load."""
+
+import itertools
+import signal
+import time
+from collections import defaultdict
+
+import pytest
+from corrow.local.node import end_all
+
+from . import checker
+from .machines import SETTINGS, wait_for_redundancy
+from .record import Record
+from .workload import Workload
+
+
+def destroy(cluster, ids):
+    end_all([cluster.nodes[each] for each in ids], signal.SIGKILL)
+    for each in ids:
+        cluster.nodes[each].wipe()
+
+
+def await_writes(workload, batches=10):
+    """Waits until ingest has gone on for a while."""
+    target, deadline = workload.batches_saved + batches, time.monotonic() + 120
+    while workload.batches_saved < target:
+        assert time.monotonic() < deadline, "ingest has stopped"
+        time.sleep(0.05)
+
+
+def assert_none(violations):
+    assert not violations, "\n".join(map(str, violations[:20]))
+
+
+@pytest.mark.parametrize("pair", itertools.combinations(range(7), 2), ids=str)
+def test_any_two(make_cluster, tmp_path, pair):
+    cluster = make_cluster(7, segment_rows=50)
+    workload = Workload(cluster.config, tmp_path, seed=7 * pair[0] + pair[1])
+
+    def strike():
+        await_writes(workload, 20)
+        destroy(cluster, pair)
+        await_writes(workload)
+
+    workload.run(strike)
+    assert_none(checker.check(tmp_path))
+
+
+def test_two_more_after_repair(make_cluster, tmp_path):
+    cluster = make_cluster(7, **SETTINGS)
+    workload = Workload(cluster.config, tmp_path, seed=0)
+
+    def strike():
+        await_writes(workload, 40)
+        destroy(cluster, [0, 3])
+        wait_for_redundancy(cluster, [1, 2, 4, 5, 6])
+        destroy(cluster, [1, 6])
+        await_writes(workload)
+
+    workload.run(strike)
+    assert_none(checker.check(tmp_path))
+
+
+@pytest.mark.parametrize("tier", ["index", "raw", "catalog"])
+def test_beyond_redundancy_every_answer_is_right_or_an_error(make_cluster, tmp_path, tier):
+    cluster = make_cluster(7, **SETTINGS)
+    workload = Workload(cluster.config, tmp_path, seed=0, patience=8)
+
+    def strike():
+        await_writes(workload, 40)
+        holders = defaultdict(set)
+        for node in cluster.nodes:
+            for fragment in node.data.glob("**/owner-*/*/*"):
+                holders[int(fragment.parent.name, 16)].add(node.id)
+        volumes = [
+            volume for volume in holders if volume % 2 == (tier == "raw") and len(holders[volume]) == 3
+        ]
+        destroy(cluster, range(4) if tier == "catalog" else holders[volumes[0]])
+        time.sleep(6)
+
+    workload.run(strike)
+    refused = [
+        call for call in Record(tmp_path).calls if call.get("error", {}).get("kind") == "RetryableError"
+    ]
+    assert_none([each for each in checker.check(tmp_path) if each.call not in refused])
