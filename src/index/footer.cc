@@ -117,7 +117,7 @@ Footer parse_footer(std::string_view bytes, const SegmentInfo& segment) {
     Layer layer = parse_layer(in, footer.schema.size());
     require_well_formed(footer.layer(layer.kind) == nullptr, "no layer comes twice");
     validate(layer, footer, segment);
-    if (layer.kind <= LayerKind::kHighBand) band_rows += layer.rows;
+    if (is_band(layer.kind)) band_rows += layer.rows;
     footer.layers[std::to_underlying(layer.kind)] = std::move(layer);
   }
   require_well_formed(band_rows == segment.rows, "the bands hold every row");

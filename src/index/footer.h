@@ -27,6 +27,8 @@ enum class LayerKind : uint8_t {
   kFlagged = 4,
 };
 constexpr size_t kLayerKinds = 5;
+constexpr std::array kBands = {LayerKind::kLowBand, LayerKind::kHighBand};
+constexpr bool is_band(LayerKind kind) { return kind <= LayerKind::kHighBand; }
 
 // What holds for one column over a set of rows.
 struct ColumnSummary {

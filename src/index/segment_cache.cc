@@ -75,6 +75,8 @@ struct SegmentCache::State {
   size_t capacity;
   Counter& bytes_held;
   Counter& bytes_read;
+  Counter& band_rows;
+  Counter& skim_rows;
   std::array<Shard, 32> shards;
 
   Shard& shard(const Address& address) { return shards[(AddressHash()(address) >> 40) % shards.size()]; }
@@ -86,7 +88,7 @@ struct SegmentCache::State {
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters)
     : state_(std::make_unique<State>(source, capacity, counters["index_cache_bytes"],
-                                     counters["index_bytes_searched"])) {}
+                                     counters["index_bytes_searched"], counters["band_rows_searched"], counters["skim_rows_searched"])) {}
 
 SegmentCache::~SegmentCache() = default;
 
@@ -107,8 +109,12 @@ std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece) {
     return std::static_pointer_cast<const Buffer>(std::move(found));
   auto values = std::make_shared<const Buffer>(read_piece(state_->source, piece));
   if (piece.footer.small_body.empty()) state_->bytes_read += address.length;
-  if (kept) state_->keep(address, values, values->size(), layer.kind <= LayerKind::kHighBand ? kBand : kSkim);
+  if (kept) state_->keep(address, values, values->size(), is_band(layer.kind) ? kBand : kSkim);
   return values;
+}
+
+void SegmentCache::count_rows(const Layer& layer, size_t rows) {
+  (is_band(layer.kind) ? state_->band_rows : state_->skim_rows) += rows;
 }
 
 }  // namespace corrow

@@ -21,6 +21,9 @@ class SegmentCache {
   std::shared_ptr<const Footer> footer(const SegmentInfo& segment);
   std::shared_ptr<const Buffer> piece(const PieceId& piece);
 
+  // Counts rows that a search has tested.
+  void count_rows(const Layer& layer, size_t rows);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

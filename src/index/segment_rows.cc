@@ -8,8 +8,6 @@
 namespace corrow {
 namespace {
 
-constexpr std::array kBands = {LayerKind::kLowBand, LayerKind::kHighBand};
-
 // Copies those of a block's rows that belong in `table`, which starts at row `first`. Returns how many.
 size_t scatter_block(ByteSource& source, const Footer& footer, const Layer& layer, size_t block,
                      uint32_t first, Table& table) {
@@ -47,19 +45,24 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
 }
 
 uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time) {
+  Counters unreported;
+  SegmentCache nothing_kept(source, 0, unreported);
+  return rows_before(nothing_kept, segment, time);
+}
+
+uint32_t rows_before(SegmentCache& cache, const SegmentInfo& segment, Nanos time) {
   if (time <= segment.first_time) return 0;
   if (time > segment.last_time) return segment.rows;
-  Footer footer = read_footer(source, segment);
+  std::shared_ptr<const Footer> footer = cache.footer(segment);
   size_t count = 0;
   for (LayerKind kind : kBands) {
-    const Layer* band = footer.layer(kind);
+    const Layer* band = footer->layer(kind);
     if (!band) continue;
-    size_t block =
-        std::ranges::lower_bound(band->blocks, time, {}, &BlockBounds::last_time) - band->blocks.begin();
+    size_t block = std::ranges::lower_bound(band->blocks, time, {}, &BlockBounds::last_time) - band->blocks.begin();
     count += std::min<size_t>(block * kBlockRows, band->rows);
     if (block == band->blocks.size()) continue;
-    Buffer values = read_piece(source, {footer, *band, block, kTimeColumn});
-    std::span<const Nanos> times = values.as<Nanos>();
+    std::shared_ptr<const Buffer> values = cache.piece({*footer, *band, block, kTimeColumn});
+    std::span<const Nanos> times = values->as<Nanos>();
     count += std::ranges::lower_bound(times, time) - times.begin();
   }
   return count;

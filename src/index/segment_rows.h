@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/table.h"
+#include "index/segment_cache.h"
 #include "index/timeline.h"
 
 namespace corrow {
@@ -10,5 +11,6 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
 
 // How many of the segment's rows lie before `time`.
 uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time);
+uint32_t rows_before(SegmentCache& cache, const SegmentInfo& segment, Nanos time);
 
 }  // namespace corrow

@@ -60,8 +60,8 @@ class Search {
   Json report(const Tally& total) const;
 
  private:
-  struct Plan;
-  std::unique_ptr<const Plan> plan_;
+  struct State;
+  std::unique_ptr<const State> state_;
 };
 
 }  // namespace corrow

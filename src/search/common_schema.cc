@@ -1,0 +1,101 @@
+#include "search/common_schema.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "search/reach.h"
+
+namespace corrow {
+namespace {
+
+using Variants = std::vector<CommonSchema::Variant>;
+
+bool is_float(Type type) { return type == Type::kFloat32 || type == Type::kFloat64; }
+bool is_signed(Type type) { return type >= Type::kInt8 && type <= Type::kInt64; }
+
+Type common_type(Type a, Type b) {
+  if (a == b) return a;
+  if (is_float(a) || is_float(b)) return Type::kFloat64;
+  if (is_signed(a) == is_signed(b) || std::min(a, b) == Type::kBool) return std::max(a, b);
+  return std::max(a, b) == Type::kUInt64 ? Type::kUInt64 : Type::kInt64;
+}
+
+void add_variant(Variants& variants, const Timeline::Run& run) {
+  auto same = [&](const CommonSchema::Variant& known) {
+    return known.schema == run.schema.get() || *known.schema == *run.schema;
+  };
+  if (run.rows > 0 && std::ranges::none_of(variants, same)) variants.push_back({run.schema.get(), run.number});
+}
+
+Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope, Offsets reach) {
+  std::vector<Interval> spans(timeline.runs.size(), {kAllTime.end, kAllTime.start});
+  for (const Timeline::Segment& segment : timeline.segments) {
+    Interval& span = spans[segment.run];
+    span = {std::min(span.start, segment.stored.first_time), shifted(segment.stored.last_time, 1)};
+  }
+  std::vector<Interval> reached;
+  for (size_t run = 0; run < spans.size(); ++run) {
+    for (Interval times : scope[run]) {
+      times = {std::max(times.start, spans[run].start), std::min(times.end, spans[run].end)};
+      if (times.start < times.end) reached.push_back({shifted(times.start, reach.low), shifted(times.end, reach.high)});
+    }
+  }
+  Variants variants;
+  for (size_t run = 0; run < spans.size(); ++run) {
+    auto next = std::ranges::upper_bound(reached, spans[run].start, {}, &Interval::end);
+    if (next != reached.end() && next->start < spans[run].end) add_variant(variants, timeline.runs[run]);
+  }
+  return variants;
+}
+
+}  // namespace
+
+CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope, Offsets reach) {
+  CommonSchema common;
+  for (const Timeline::Run& run : timeline.runs) add_variant(common.variants, run);
+  bool nothing_in_reach = false;
+  if (common.variants.size() > 1 && !scope.empty()) {
+    Variants reached = variants_in_reach(timeline, scope, reach);
+    nothing_in_reach = reached.empty();
+    if (!nothing_in_reach) common.variants = std::move(reached);
+  }
+
+  common.schema = {{"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}, {"address", Type::kAddress}};
+  for (const CommonSchema::Variant& variant : common.variants) {
+    for (const Field& field : *variant.schema) {
+      auto known = std::ranges::find(common.schema, field.name, &Field::name);
+      if (known == common.schema.end())
+        common.schema.insert(known - 1, field);
+      else
+        known->type = common_type(known->type, field.type);
+    }
+  }
+  if (nothing_in_reach) common.variants.clear();
+  return common;
+}
+
+Buffer convert_values(const Buffer& values, Type from, const Field& to) {
+  size_t count = values.size() / width(from);
+  Buffer converted(count * width(to.type));
+  visit_type(from, [&]<class From>(From) {
+    visit_type(to.type, [&]<class To>(To) {
+      if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
+        std::ranges::transform(values.as<From>(), converted.as<To>().begin(), [&](From value) {
+          // A long double holds every 64-bit integer.
+          if (std::is_integral_v<From> && sizeof(To) == 8 &&
+              static_cast<long double>(static_cast<To>(value)) != static_cast<long double>(value))
+            fail(Fault::kInput,
+                 "column '{}' is {} in some runs and {} in others, which can't hold {}: "
+                 "search those runs apart, or reprocess them with one type",
+                 to.name, type_name(from), type_name(to.type), value);
+          return static_cast<To>(value);
+        });
+      } else {
+        check(false, "only numbers differ in type between runs");
+      }
+    });
+  });
+  return converted;
+}
+
+}  // namespace corrow

@@ -1,0 +1,100 @@
+#include "search/events.h"
+
+#include <algorithm>
+
+#include "search/looks.h"
+
+namespace corrow {
+
+Events Events::take(std::span<const uint32_t> indices) const {
+  std::vector<Place> places(indices.size());
+  std::ranges::transform(indices, places.begin(), [this](uint32_t index) { return places_[index]; });
+  return {*reader_, std::move(places)};
+}
+
+template <class Make>
+const Buffer& Events::remembered(Kind kind, size_t index, Make make) const {
+  for (const Gathered& known : gathered_)
+    if (known.kind == kind && known.index == index) return known.values;
+  return gathered_.emplace_back(kind, index, make()).values;
+}
+
+void Events::gather(size_t column, void* out) const {
+  visit_type(reader_->plan().schema()[column].type, [&]<class T>(T) {
+    std::ranges::transform(places_, static_cast<T*>(out), [reader = reader_, column](Place place) {
+      return reader->values<T>(place / kBlockRows, column)[place % kBlockRows];
+    });
+  });
+}
+
+const void* Events::values(size_t column) const {
+  auto make = [&] {
+    Buffer values(size() * width(reader_->plan().schema()[column].type));
+    gather(column, values.as<char>().data());
+    return values;
+  };
+  return remembered(Kind::kColumn, column, make).data();
+}
+
+std::span<const int64_t> Events::rows() const {
+  auto make = [&] {
+    Buffer rows(size() * sizeof(int64_t));
+    std::ranges::transform(places_, rows.as<int64_t>().begin(), [reader = reader_](Place place) { return reader->row(place); });
+    return rows;
+  };
+  return remembered(Kind::kRows, 0, make).as<int64_t>();
+}
+
+const uint8_t* Events::in_class(size_t index) const {
+  auto make = [&] {
+    Buffer flags(size());
+    std::ranges::fill(flags.as<uint8_t>(), 0);
+    Tuples all(expr::Subject::kEvent, {*reader_, places_});
+    for (uint32_t member : class_members(all, reader_->plan().classes[index])) flags.as<uint8_t>()[member] = 1;
+    return flags;
+  };
+  return remembered(Kind::kClass, index, make).as<uint8_t>().data();
+}
+
+void Events::append_to(Column& out, size_t column) const {
+  size_t start = out.data.size();
+  out.data.resize_and_overwrite(start + size() * width(out.field.type), [&](char* data, size_t end) {
+    gather(column, data + start);
+    return end;
+  });
+  if (reader_->plan().columns.variants.size() == 1) return;
+  for (Place place : places_) out.valid.push_back(static_cast<char>(reader_->has_column(place / kBlockRows, column)));
+}
+
+Tuples Tuples::take(std::span<const uint32_t> indices) const {
+  Tuples taken(indices.size());
+  for (size_t part = 0; part < parts_.size(); ++part)
+    if (parts_[part]) taken.parts_[part] = parts_[part]->take(indices);
+  taken.near = near.take(indices);
+  return taken;
+}
+
+std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {
+  std::vector<expr::Values> bound;
+  for (const expr::Input& input : program.inputs()) {
+    if (input.source == expr::Source::kNear) {
+      const Column& column = *near.find(input.name);
+      bound.push_back({.data = column.data.data(),
+                       .valid = column.valid.empty() ? nullptr : reinterpret_cast<const uint8_t*>(column.valid.data())});
+      continue;
+    }
+    const Events& events = (*this)[input.subject];
+    const Plan& plan = events.reader().plan();
+    bound.push_back({input.source == expr::Source::kClass ? events.in_class(index_of(plan.classes, input.name))
+                                                          : events.values(index_of(plan.schema(), input.name))});
+  }
+  return bound;
+}
+
+Indices Tuples::select(const expr::Program& cut) const {
+  Indices passed;
+  if (size_ > 0) cut.select(bind(cut), size_, passed);
+  return passed;
+}
+
+}  // namespace corrow

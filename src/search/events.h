@@ -1,0 +1,82 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "search/reader.h"
+
+namespace corrow {
+
+using Indices = std::vector<uint32_t>;
+
+// A list of events. It holds only their places, and gathers a column when that is first asked for, so a
+// column is read only for the events that got far enough to need it.
+class Events {
+ public:
+  Events(Reader& reader, std::vector<Place> places) : reader_(&reader), places_(std::move(places)) {}
+
+  Reader& reader() const { return *reader_; }
+  size_t size() const { return places_.size(); }
+  uint64_t row(size_t index) const { return reader_->row(places_[index]); }
+  Events take(std::span<const uint32_t> indices) const;
+
+  // These stay valid as long as the list does.
+  const void* values(size_t column) const;
+  std::span<const Nanos> times() const { return {static_cast<const Nanos*>(values(kTimeColumn)), size()}; }
+  std::span<const int64_t> rows() const;
+  const uint8_t* in_class(size_t index) const;
+
+  // Appends to `out`, of the column's type, with nulls where an event's run lacks the column.
+  void append_to(Column& out, size_t column) const;
+
+ private:
+  enum class Kind { kColumn, kRows, kClass };
+  struct Gathered {
+    Kind kind;
+    size_t index;
+    Buffer values;
+  };
+
+  template <class Make>
+  const Buffer& remembered(Kind kind, size_t index, Make make) const;
+  void gather(size_t column, void* out) const;
+
+  Reader* reader_;
+  std::vector<Place> places_;
+  mutable std::list<Gathered> gathered_;
+};
+
+// Rows made of events in named parts, such as a prompt with its delayed event: what expressions are about.
+class Tuples {
+ public:
+  Tuples(expr::Subject subject, Events events) : size_(events.size()) { add(subject, std::move(events)); }
+
+  size_t size() const { return size_; }
+  bool has(expr::Subject subject) const { return parts_[std::to_underlying(subject)].has_value(); }
+  const Events& operator[](expr::Subject subject) const { return *parts_[std::to_underlying(subject)]; }
+  void add(expr::Subject subject, Events events) { parts_[std::to_underlying(subject)] = std::move(events); }
+  Tuples take(std::span<const uint32_t> indices) const;
+
+  // The inputs of `program` for these rows.
+  std::vector<expr::Values> bind(const expr::Program& program) const;
+  // The rows that pass `cut`.
+  Indices select(const expr::Program& cut) const;
+
+  Table near;  // Has the plan's near schema once it is computed, and no columns before.
+
+ private:
+  explicit Tuples(size_t size) : size_(size) {}
+
+  size_t size_;
+  std::array<std::optional<Events>, expr::kSubjects> parts_;
+};
+
+// The index of the field or class called `name`, which exists.
+template <class Named>
+size_t index_of(const std::vector<Named>& all, std::string_view name) {
+  return std::ranges::find(all, name, &Named::name) - all.begin();
+}
+
+}  // namespace corrow

@@ -1,0 +1,71 @@
+#include <algorithm>
+
+#include "search/layer_choice.h"
+#include "search/output.h"
+#include "search/prompt_rows.h"
+
+namespace corrow {
+namespace {
+
+constexpr std::array kLayerNames = {"low band", "high band", "neighbours", "high-band neighbours", "flagged"};
+static_assert(kLayerNames.size() == kLayerKinds);
+
+// Reads footers only. Tallies, for each role, the rows of each kind of layer that would serve it.
+class Explain : public Output {
+ public:
+  explicit Explain(const Plan& plan) : plan_(plan) {}
+
+  Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
+    Page page;
+    const Timeline::Segment& segment = segment_of(*plan_.timeline, slice.from.prompt);
+    auto footer = reader.cache().footer(segment.stored);
+    for (RowRange range : prompt_rows(reader, {slice.from.prompt, slice.end})) {
+      page.tally[kEntriesKey] += range.end - range.first;
+      // Shares of the layer that add up to the whole, however the segment is sliced.
+      auto before = [&](const Layer* layer, uint64_t row) { return (row - segment.first_row) * layer->rows / segment.stored.rows; };
+      for (size_t role = 0; role < plan_.roles.size(); ++role)
+        for (const Layer* layer : choose_layers(plan_, role, *footer))
+          page.tally[key(role, std::to_underlying(layer->kind))] += before(layer, range.end) - before(layer, range.first);
+    }
+    return page;
+  }
+
+  void report(const Tally& total, Json& report) const override {
+    Json roles = Json::array();
+    int64_t scanned = 0;
+    for (size_t role = 0; role < plan_.roles.size(); ++role) {
+      roles.push_back(describe(role, total));
+      if (role == Plan::kPromptRole || (role == Plan::kDelayedRole && plan_.search().window))
+        scanned += roles.back()["rows"].get<int64_t>();
+    }
+    report["explain"] = {{"roles", roles}, {"rows", scanned}};
+  }
+
+ private:
+  static uint64_t key(size_t role, size_t kind) { return kFirstOutputKey + role * kLayerKinds + kind; }
+
+  Json describe(size_t role, const Tally& total) const {
+    Json layers = Json::object();
+    Json skim;
+    int64_t rows = 0;
+    int64_t most = -1;
+    for (size_t kind = 0; kind < kLayerKinds; ++kind) {
+      auto found = total.find(key(role, kind));
+      if (found == total.end()) continue;
+      layers[kLayerNames[kind]] = found->second;
+      rows += found->second;
+      if (is_band(static_cast<LayerKind>(kind)) || found->second <= most) continue;
+      skim = kLayerNames[kind];
+      most = found->second;
+    }
+    return {{"role", plan_.roles[role].name}, {"skim", skim}, {"why", "every search reads both bands"}, {"rows", rows}, {"layers", layers}};
+  }
+
+  const Plan& plan_;
+};
+
+}  // namespace
+
+std::unique_ptr<Output> explain_output(const Plan& plan) { return std::make_unique<Explain>(plan); }
+
+}  // namespace corrow

@@ -1,0 +1,182 @@
+#include "search/looks.h"
+
+#include <algorithm>
+
+#include "search/scan.h"
+#include "search/window.h"
+
+namespace corrow {
+namespace {
+
+using expr::Subject;
+
+constexpr size_t kBatch = 8192;
+constexpr int64_t kNoRow = -1;
+
+// Calls `visit(events, spans)` for each chunk of the events in the anchors' windows, while it returns true.
+template <class Visit>
+void for_each_chunk(const Tuples& anchors, const Look& look, Visit visit) {
+  if (anchors.size() == 0) return;
+  Reader& reader = anchors[look.from.anchor].reader();
+  Windows windows = Windows::of(anchors, look.from, look.to);
+  for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
+    Reader::Scope scope(reader);
+    Events events = scan.next(kWindowChunk);
+    if (events.size() > 0 && !visit(events, locate(events, windows))) return;
+  }
+}
+
+// An anchor's own events never count for it.
+class OwnEvents {
+ public:
+  explicit OwnEvents(const Tuples& anchors) {
+    for (Subject subject : {Subject::kEvent, Subject::kPrompt, Subject::kDelayed})
+      if (anchors.has(subject)) rows_.push_back(anchors[subject].rows());
+  }
+  bool include(size_t anchor, int64_t row) const {
+    return std::ranges::any_of(rows_, [&](std::span<const int64_t> own) { return own[anchor] == row; });
+  }
+  // How many of the anchor's own events are among `ascending`.
+  size_t count_in(size_t anchor, std::span<const int64_t> ascending) const {
+    return std::ranges::count_if(rows_, [&](std::span<const int64_t> own) {
+      return own[anchor] <= ascending.back() && std::ranges::binary_search(ascending, own[anchor]);
+    });
+  }
+
+ private:
+  std::vector<std::span<const int64_t>> rows_;
+};
+
+// Calls `visit(anchor, event)` for each match in `spans`.
+template <class Visit>
+void for_each_match(const Tuples& anchors, const Events& events, const Spans& spans, const Look& look, Visit visit) {
+  OwnEvents own(anchors);
+  for (Matcher matcher(anchors, events, spans, look.condition); !matcher.done();) {
+    Matches matches = matcher.next(kBatch);
+    std::span<const int64_t> rows = matches.size() > 0 ? events.rows() : std::span<const int64_t>();
+    for (size_t i = 0; i < matches.size(); ++i)
+      if (!own.include(matches.anchors[i], rows[matches.events[i]])) visit(matches.anchors[i], matches.events[i]);
+  }
+}
+
+// One match settles an anchor, so its span is tried in rounds of growing length.
+void mark_matched(const Tuples& anchors, const Events& events, Spans left, const Look& look, std::vector<uint8_t>& matched) {
+  for (uint32_t length = look.condition.program ? 16 : 3;; length *= 4) {
+    Spans round = left;
+    for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
+      left.first[anchor] += matched[anchor] ? 0 : std::min<size_t>(length, left.length(anchor));
+      round.end[anchor] = left.first[anchor];
+    }
+    if (round.total(anchors.size()) == 0) return;
+    for_each_match(anchors, events, round, look, [&](uint32_t anchor, uint32_t) { matched[anchor] = 1; });
+  }
+}
+
+// What one chunk holds for each anchor: how many matches, and the first or last of them.
+struct ChunkMatches {
+  std::vector<uint32_t> count;
+  Indices pick;
+};
+
+ChunkMatches count_matches(const Tuples& pairs, const Events& events, const Spans& spans, const Look& look, bool last) {
+  ChunkMatches found{std::vector<uint32_t>(pairs.size()), Indices(pairs.size())};
+  if (look.condition.program) {
+    for_each_match(pairs, events, spans, look, [&](uint32_t pair, uint32_t event) {
+      if (found.count[pair]++ == 0 || last) found.pick[pair] = event;
+    });
+    return found;
+  }
+  OwnEvents own(pairs);
+  std::span<const int64_t> rows = events.rows();
+  for (size_t pair = 0; pair < pairs.size(); ++pair) {
+    size_t length = spans.length(pair);
+    if (length > 0) found.count[pair] = length - own.count_in(pair, rows.subspan(spans.first[pair], length));
+    if (found.count[pair] == 0) continue;
+    uint32_t& pick = found.pick[pair] = last ? spans.end[pair] - 1 : spans.first[pair];
+    while (own.include(pair, rows[pick])) pick += last ? -1 : 1;
+  }
+  return found;
+}
+
+// Sets the outputs of the pairs in `picks` from their picked events.
+void write_outputs(const Tuples& pairs, const Events& events, const Matches& picks, const NearPlan& near, std::span<Column> outputs) {
+  if (picks.size() == 0) return;
+  Tuples picked = joined(pairs, events, picks, Subject::kEvent);
+  for (size_t k = 0; k < near.outputs.size(); ++k) {
+    Column values = near.outputs[k].evaluate(picked.bind(near.outputs[k]), picked.size());
+    visit_type(outputs[k].field.type, [&]<class T>(T) {
+      for (size_t i = 0; i < picks.size(); ++i) outputs[k].values<T>()[picks.anchors[i]] = values.values<T>()[i];
+    });
+    for (uint32_t pair : picks.anchors) outputs[k].valid[pair] = 1;
+  }
+}
+
+// `columns` are the near's count and outputs.
+void compute_near(const Tuples& pairs, const NearPlan& near, std::span<Column> columns) {
+  std::span<int64_t> counts = columns.front().values<int64_t>();
+  std::span<Column> outputs = columns.subspan(1);
+  for (Column& output : outputs) output.valid.assign(pairs.size(), '\0');
+  std::vector<int64_t> picked_rows(pairs.size(), kNoRow);
+  for (const Look& look : near.looks) {
+    for_each_chunk(pairs, look, [&](const Events& events, const Spans& spans) {
+      ChunkMatches found = count_matches(pairs, events, spans, look, near.pick_last);
+      std::span<const int64_t> rows = events.rows();
+      Matches better;
+      for (uint32_t pair = 0; pair < pairs.size(); ++pair) {
+        if (found.count[pair] == 0) continue;
+        counts[pair] += found.count[pair];
+        int64_t row = rows[found.pick[pair]];
+        if (picked_rows[pair] != kNoRow && (row > picked_rows[pair]) != near.pick_last) continue;
+        picked_rows[pair] = row;
+        better.anchors.push_back(pair);
+        better.events.push_back(found.pick[pair]);
+      }
+      write_outputs(pairs, events, better, near, outputs);
+      return true;
+    });
+  }
+  if (!near.overlap) return;
+  for_each_chunk(pairs, *near.overlap, [&](const Events& events, const Spans& spans) {
+    std::ranges::transform(counts, count_matches(pairs, events, spans, *near.overlap, false).count, counts.begin(), std::minus());
+    return true;
+  });
+}
+
+}  // namespace
+
+Indices anchors_where(const Tuples& anchors, const Look& look, bool matched) {
+  std::vector<uint8_t> marks(anchors.size());
+  for_each_chunk(anchors, look, [&](const Events& events, Spans spans) {
+    mark_matched(anchors, events, std::move(spans), look, marks);
+    return std::ranges::contains(marks, 0);
+  });
+  Indices indices;
+  for (uint32_t anchor = 0; anchor < marks.size(); ++anchor)
+    if (marks[anchor] == matched) indices.push_back(anchor);
+  return indices;
+}
+
+Indices class_members(const Tuples& events, const ClassPlan& plan) {
+  Indices candidates = events.select(plan.events);
+  Indices members = anchors_where(events.take(candidates), plan.look, true);
+  for (uint32_t& member : members) member = candidates[member];
+  return members;
+}
+
+Tuples apply_veto(Tuples pairs, const VetoPlan& veto) {
+  for (const Look& look : veto.looks)
+    if (Indices left = anchors_where(pairs, look, false); left.size() < pairs.size()) pairs = pairs.take(left);
+  return pairs;
+}
+
+Table near_columns(const Tuples& pairs, const Plan& plan) {
+  Table table = Table::zeros(plan.near_schema, pairs.size());
+  std::span<Column> columns = table.columns;
+  for (const NearPlan& near : plan.near) {
+    compute_near(pairs, near, columns.first(1 + near.outputs.size()));
+    columns = columns.subspan(1 + near.outputs.size());
+  }
+  return table;
+}
+
+}  // namespace corrow

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "search/events.h"
+#include "search/search.h"
+
+namespace corrow {
+
+// The keys of a Tally.
+inline constexpr uint64_t kCountKey = 0;
+inline constexpr uint64_t kEntriesKey = 1;
+inline constexpr uint64_t kWindowStepKey = 2;  // The steps of the cut flow; each veto's follows.
+inline constexpr uint64_t kWhereStepKey = 3;
+inline constexpr uint64_t kFirstVetoStepKey = 4;
+inline constexpr uint64_t kFirstOutputKey = uint64_t{1} << 32;  // From here on, each Output's own.
+
+// What a search makes of its pairs: one for each `output` of the request. Safe to use from many threads.
+class Output {
+ public:
+  virtual ~Output() = default;
+
+  // The columns of the rows that add() appends.
+  virtual Schema schema() const { return {}; }
+  // Whether add() reads the pairs' near columns.
+  virtual bool needs_near() const { return false; }
+
+  // Adds pairs of the result to a page. They are in order, and already counted.
+  virtual void add(const Tuples& /*pairs*/, Page& /*page*/) const {}
+
+  // Finds the slice's pairs and gives them to add(), unless this output has no use for pairs.
+  virtual Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const;
+
+  // Adds its own keys to the report.
+  virtual void report(const Tally& /*total*/, Json& /*report*/) const {}
+};
+
+std::unique_ptr<Output> rows_output(const Plan& plan);
+std::unique_ptr<Output> cut_flow_output(const Plan& plan);
+std::unique_ptr<Output> explain_output(const Plan& plan);
+
+inline int64_t tallied(const Tally& tally, uint64_t key) {
+  auto found = tally.find(key);
+  return found == tally.end() ? 0 : found->second;
+}
+
+}  // namespace corrow

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "expr/program.h"
+#include "search/common_schema.h"
+#include "search/spec.h"
+
+namespace corrow {
+
+// The events that play one part in a search: its prompts, its delayed events, those of a veto, and so on.
+struct Role {
+  std::string name;
+  expr::Expression cut;
+  std::optional<expr::Program> own_cut;    // The part that the event's own columns decide.
+  std::optional<expr::Program> class_cut;  // The part that needs other events.
+};
+
+// What an event in an anchor's window must satisfy to match it.
+struct Condition {
+  expr::Subject visitor = expr::Subject::kEvent;  // What `program` calls that event.
+  std::optional<expr::Program> program;
+};
+
+// For each anchor, the events of a role that lie in a window and meet a condition, the anchor's own aside.
+struct Look {
+  size_t role = 0;  // Index into Plan::roles.
+  WindowEnd from;
+  WindowEnd to;
+  Condition condition;
+};
+
+struct ClassPlan {
+  std::string name;
+  expr::Program events;
+  Look look;
+};
+
+struct VetoPlan {
+  std::string name;
+  std::vector<Look> looks;  // A match in any drops the pair.
+};
+
+struct NearPlan {
+  std::vector<Look> looks;     // It sees the events that any of them matches.
+  std::optional<Look> overlap;  // The events that two of them match.
+  bool pick_last = true;
+  std::vector<expr::Program> outputs;
+};
+
+// A search request, compiled for the runs in its reach. Immutable.
+struct Plan {
+  static constexpr size_t kPromptRole = 0;
+  static constexpr size_t kDelayedRole = 1;  // Unless the search is for single events.
+
+  // Throws kInput if the request is refused.
+  Plan(const Json& json, std::shared_ptr<const Timeline> snapshot);
+
+  // Throws kInput if some run in reach lacks a column that `expression` uses.
+  expr::Program compile(const expr::Expression& expression) const;
+
+  const SearchSpec& search() const { return request.search; }
+  const Schema& schema() const { return columns.schema; }
+  // The times at which the events of timeline->runs[run] may be prompts.
+  std::span<const Interval> prompt_times(size_t run) const;
+
+  std::shared_ptr<const Timeline> timeline;
+  SearchRequest request;
+  std::vector<std::vector<Interval>> scope;  // By run; empty if nothing restricts the prompts' times.
+  Offsets reach;
+  CommonSchema columns;
+  std::optional<std::array<size_t, 3>> position_columns;
+
+  std::vector<Role> roles;
+  std::vector<ClassPlan> classes;
+  std::vector<VetoPlan> vetoes;
+  std::vector<NearPlan> near;
+  Schema near_schema;  // For each near, its count and then its outputs.
+
+  Condition pair_condition;                 // The part of `where` that needs no near output.
+  std::optional<expr::Program> near_where;  // The rest.
+};
+
+}  // namespace corrow

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "index/segment_cache.h"
+#include "search/plan.h"
+
+namespace corrow {
+
+// An event, as the number of its open block times kBlockRows, plus its index there.
+using Place = uint32_t;
+
+// One thread's view of a snapshot for one page of a search: the blocks that it has open, with their columns
+// in the plan's schema. A column is read when it is first asked for.
+class Reader {
+ public:
+  // Closes the blocks opened during its life, which ends all Places in them.
+  class Scope {
+   public:
+    explicit Scope(Reader& reader) : reader_(reader), open_(reader.open_blocks()) {}
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+    ~Scope() { reader_.close_from(open_); }
+
+   private:
+    Reader& reader_;
+    size_t open_;
+  };
+
+  Reader(const Plan& plan, SegmentCache& cache) : plan_(plan), cache_(cache), stride_(plan.schema().size() + 1) {}
+
+  const Plan& plan() const { return plan_; }
+  SegmentCache& cache() { return cache_; }
+
+  // Returns the block's number among the open ones.
+  uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer, const Layer& layer,
+                size_t block);
+  size_t open_blocks() const { return blocks_.size(); }
+  void close_from(size_t block);
+
+  // A column that the block's run lacks reads as NaN, or as 0.
+  template <class T>
+  const T* values(uint32_t block, size_t column) {
+    const void* data = data_[block * stride_ + column];
+    return static_cast<const T*>(data ? data : load(block, column));
+  }
+  bool has_column(uint32_t block, size_t column) const;
+
+  // The events' row numbers within their segment.
+  const uint32_t* local_rows(uint32_t block) { return values<uint32_t>(block, stride_ - 1); }
+  // The event's row in the snapshot.
+  uint64_t row(Place place) {
+    return blocks_[place / kBlockRows].segment->first_row + local_rows(place / kBlockRows)[place % kBlockRows];
+  }
+
+ private:
+  struct Block {
+    const Timeline::Segment* segment;
+    std::shared_ptr<const Footer> footer;
+    const Layer* layer;
+    size_t index;
+    std::vector<std::shared_ptr<const Buffer>> pieces;
+  };
+
+  const void* load(uint32_t block, size_t column);
+
+  const Plan& plan_;
+  SegmentCache& cache_;
+  size_t stride_;
+  std::vector<Block> blocks_;
+  std::vector<const void*> data_;  // By block, then column; null until it is read.
+};
+
+}  // namespace corrow

@@ -1,0 +1,206 @@
+#include "search/scan.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "search/layer_choice.h"
+
+namespace corrow {
+namespace {
+
+// Finding a window in a block costs about as much as testing this many rows.
+constexpr size_t kRowsPerLookup = 48;
+
+uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
+
+// The first index from `first` to `end` whose value is at least `key`.
+template <class T>
+uint32_t first_at_least(const T* values, uint32_t first, uint32_t end, T key) {
+  return std::lower_bound(values + first, values + end, key) - values;
+}
+
+}  // namespace
+
+std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_t run, uint64_t min_event,
+                                      uint64_t max_event) {
+  auto first = std::ranges::lower_bound(picks, EventId{run, min_event});
+  return {first, std::upper_bound(first, picks.end(), EventId{run, max_event})};
+}
+
+Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows)
+    : reader_(reader), role_(role), all_times_(std::move(times)), times_(all_times_), rows_(rows) {}
+
+Events Scan::next(const ChunkLimits& limits) {
+  std::vector<Place> places;
+  size_t kept = 0;
+  for (size_t seen = 0; seek(); ++seen) {
+    if (places.size() >= limits.events || kept >= limits.blocks_kept || seen >= limits.blocks_seen) break;
+    size_t open = reader_.open_blocks();
+    size_t found = places.size();
+    read_stretch(places);
+    if (places.size() == found) reader_.close_from(open);
+    // A short block, as of a small segment, holds next to no memory.
+    if (reader_.open_blocks() > open && segment_->rows >= kBlockRows / 8) ++kept;
+  }
+  Events events(reader_, std::move(places));
+  const Role& role = reader_.plan().roles[role_];
+  if (!role.class_cut) return events;
+  Tuples candidates(expr::Subject::kEvent, std::move(events));
+  return candidates[expr::Subject::kEvent].take(candidates.select(*role.class_cut));
+}
+
+// Moves on to the next blocks that may hold a wanted event. False at the end.
+bool Scan::seek() {
+  while (!done_ && !(segment_ && seek_in_segment())) {
+    if (segment_) rows_.first = std::max(rows_.first, end_row(*segment_));
+    done_ = !enter_segment();
+  }
+  return !done_;
+}
+
+bool Scan::enter_segment() {
+  std::span<const Timeline::Segment> rest = reader_.plan().timeline->segments;
+  if (segment_) rest = rest.subspan(segment_ - rest.data() + 1);
+  while (!times_.empty() && rows_.first < rows_.end) {
+    auto next = std::ranges::partition_point(rest, [&](const Timeline::Segment& segment) {
+      return end_row(segment) <= rows_.first || segment.stored.last_time < times_.front().start;
+    });
+    if (next == rest.end() || next->first_row >= rows_.end) break;
+    if (next->stored.first_time >= times_.front().end) {
+      times_ = {std::ranges::upper_bound(times_, next->stored.first_time, {}, &Interval::end), times_.end()};
+      continue;
+    }
+    segment_ = &*next;
+    rows_.first = std::max(rows_.first, segment_->first_row);
+    footer_ = reader_.cache().footer(segment_->stored);
+    tracks_.clear();
+    for (const Layer* layer : choose_layers(reader_.plan(), role_, *footer_)) tracks_.push_back({layer, 0});
+    return true;
+  }
+  return false;
+}
+
+bool Scan::seek_in_segment() {
+  uint64_t first = rows_.first - segment_->first_row;
+  uint64_t end = std::min(rows_.end, end_row(*segment_)) - segment_->first_row;
+  while (!times_.empty() && first < end) {
+    for (Track& track : tracks_) {
+      std::span<const BlockBounds> blocks = track.layer->blocks;
+      auto passed = [&](const BlockBounds& block) { return block.last_row < first || block.last_time < times_.front().start; };
+      track.block = std::ranges::partition_point(blocks.subspan(track.block), passed) - blocks.begin();
+    }
+    std::erase_if(tracks_, [&](const Track& track) {
+      return track.block == track.layer->blocks.size() || track.bounds().first_row >= end;
+    });
+    if (tracks_.empty()) break;
+    Nanos earliest = kAllTime.end;
+    for (const Track& track : tracks_) earliest = std::min(earliest, track.bounds().first_time);
+    time_ = std::max(time_, earliest);
+    if (times_.front().end > time_) return true;
+    times_ = {std::ranges::upper_bound(times_, time_, {}, &Interval::end), times_.end()};
+  }
+  return false;
+}
+
+// Reads up to the first end of a current block, and interleaves the layers by row.
+void Scan::read_stretch(std::vector<Place>& out) {
+  const BlockBounds& shortest =
+      std::ranges::min(tracks_, {}, [](const Track& track) { return track.bounds().last_row; }).bounds();
+  uint64_t base = segment_->first_row;
+  uint32_t end = std::min({base + shortest.last_row + 1, end_row(*segment_), rows_.end}) - base;
+  size_t start = out.size();
+  for (const Track& track : tracks_) {
+    size_t middle = out.size();
+    if (track.bounds().first_row < end) read_block(track, rows_.first - base, end, out);
+    std::ranges::inplace_merge(std::span(out).subspan(start), std::span(out).begin() + middle, {}, [this](Place place) {
+      return reader_.local_rows(place / kBlockRows)[place % kBlockRows];
+    });
+  }
+  rows_.first = base + end;
+  if (end > shortest.last_row) time_ = std::max(time_, shortest.last_time);
+}
+
+void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, std::vector<Place>& out) {
+  const Plan& plan = reader_.plan();
+  const BlockBounds& bounds = track.bounds();
+  std::span<const EventId> picks;
+  if (role_ == Plan::kPromptRole && plan.search().events) {
+    picks = picks_within(*plan.search().events, plan.timeline->runs[segment_->run].number, bounds.min_event, bounds.max_event);
+    if (picks.empty()) return;
+  }
+  uint32_t block = reader_.open(*segment_, footer_, *track.layer, track.block);
+  Stretch stretch{0, track.layer->block_rows(track.block)};
+  if (first_row > bounds.first_row) stretch.first = first_at_least(reader_.local_rows(block), 0, stretch.end, first_row);
+  if (end_row <= bounds.last_row) stretch.end = first_at_least(reader_.local_rows(block), stretch.first, stretch.end, end_row);
+
+  Indices among = picks.empty() ? rows_in_times(block, bounds, stretch) : picked(block, picks, stretch);
+  if (among.empty() && (!picks.empty() || stretch.first == stretch.end)) return;
+  reader_.cache().count_rows(*track.layer, among.empty() ? stretch.end - stretch.first : among.size());
+  apply_cut(block, stretch, among.empty() ? nullptr : &among, out);
+}
+
+// Narrows `stretch` to the wanted times. Where those leave wide gaps in it, also returns the rows in them.
+Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& stretch) {
+  auto first = std::ranges::upper_bound(times_, bounds.first_time, {}, &Interval::end);
+  std::span wanted(first, std::ranges::upper_bound(first, times_.end(), bounds.last_time, {}, &Interval::start));
+  if (wanted.empty()) {
+    stretch.end = stretch.first;
+    return {};
+  }
+  auto find = [&](uint32_t from, Nanos time) {
+    return first_at_least(reader_.values<Nanos>(block, kTimeColumn), from, stretch.end, time);
+  };
+  if (wanted.front().start > bounds.first_time) stretch.first = find(stretch.first, wanted.front().start);
+  if (wanted.back().end <= bounds.last_time) stretch.end = find(stretch.first, wanted.back().end);
+  size_t rows = stretch.end - stretch.first;
+  if (wanted.size() == 1 || wanted.size() * kRowsPerLookup > rows) return {};
+
+  Indices among;
+  uint32_t at = stretch.first;
+  for (const Interval& times : wanted) {
+    at = find(at, times.start);
+    for (uint32_t end = find(at, times.end); at < end; ++at) among.push_back(at);
+    if (among.size() * 2 > rows) return {};
+  }
+  if (among.empty()) stretch.end = stretch.first;
+  return among;
+}
+
+Indices Scan::picked(uint32_t block, std::span<const EventId> picks, Stretch stretch) {
+  const auto* events = reader_.values<uint64_t>(block, kEventColumn);
+  Indices among;
+  if (std::is_sorted(events + stretch.first, events + stretch.end)) {
+    for (const EventId& pick : picks) {
+      stretch.first = first_at_least(events, stretch.first, stretch.end, pick.event);
+      if (stretch.first < stretch.end && events[stretch.first] == pick.event) among.push_back(stretch.first);
+    }
+    return among;
+  }
+  for (uint32_t at = stretch.first; at < stretch.end; ++at)
+    if (std::ranges::binary_search(picks, events[at], {}, &EventId::event)) among.push_back(at);
+  return among;
+}
+
+// Appends the rows of `among`, or else of `stretch`, that pass the role's own cut.
+void Scan::apply_cut(uint32_t block, Stretch stretch, const Indices* among, std::vector<Place>& out) {
+  const Plan& plan = reader_.plan();
+  size_t rows = among ? among->size() : stretch.end - stretch.first;
+  uint32_t offset = among ? 0 : stretch.first;
+  Indices passed;
+  if (const auto& cut = plan.roles[role_].own_cut) {
+    std::vector<expr::Values> inputs;
+    for (const expr::Input& input : cut->inputs()) {
+      size_t column = index_of(plan.schema(), input.name);
+      const char* data = reader_.values<char>(block, column) + offset * width(plan.schema()[column].type);
+      inputs.push_back({data, among ? among->data() : nullptr});
+    }
+    cut->select(inputs, rows, passed);
+  } else {
+    passed.resize(rows);
+    std::ranges::iota(passed, 0);
+  }
+  for (uint32_t& index : passed) index = block * kBlockRows + (among ? (*among)[index] : offset + index);
+  out.insert(out.end(), passed.begin(), passed.end());
+}
+
+}  // namespace corrow

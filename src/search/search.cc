@@ -1,0 +1,71 @@
+#include "search/search.h"
+
+#include <algorithm>
+
+#include "search/output.h"
+#include "search/prompt_rows.h"
+
+namespace corrow {
+namespace {
+
+std::unique_ptr<Output> make_output(const Plan& plan) {
+  switch (plan.request.output) {
+    case SearchOutput::kRows:
+      return rows_output(plan);
+    case SearchOutput::kCount:
+      return std::make_unique<Output>();
+    case SearchOutput::kCutFlow:
+      return cut_flow_output(plan);
+    case SearchOutput::kExplain:
+      return explain_output(plan);
+    case SearchOutput::kHistogram:
+    case SearchOutput::kLiveTime:
+      fail(Fault::kInput, "output: this release computes no histograms or live time");
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+struct Search::State {
+  Plan plan;
+  std::unique_ptr<Output> output = make_output(plan);
+  Schema schema = output->schema();
+};
+
+Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline)
+    : state_(new State{{request, std::move(timeline)}}) {}
+
+Search::~Search() = default;
+
+const Schema& Search::schema() const { return state_->schema; }
+
+std::vector<Slice> Search::slices(Cursor from) const {
+  const Plan& plan = state_->plan;
+  std::vector<Slice> slices;
+  for (const Timeline::Segment& segment : plan.timeline->segments) {
+    uint64_t end = segment.first_row + segment.rows;
+    if (from.prompt < end && may_hold_prompts(plan, segment)) slices.push_back({std::max(from, {segment.first_row}), end});
+  }
+  return slices;
+}
+
+Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
+  if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
+  Reader reader(state_->plan, cache);
+  return state_->output->run(slice, limits, reader);
+}
+
+Json Search::report(const Tally& total) const {
+  const Plan& plan = state_->plan;
+  const auto& picks = plan.search().events;
+  Json report = {{"count", tallied(total, kCountKey)},
+                 {"entries", picks ? std::ssize(*picks) : tallied(total, kEntriesKey)},
+                 {"watermark", plan.timeline->watermark},
+                 {"final_until", shifted(plan.timeline->watermark, -plan.reach.high)},
+                 {"warnings", plan.search().warnings}};
+  state_->output->report(total, report);
+  return report;
+}
+
+}  // namespace corrow
