@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -43,6 +44,10 @@ struct Timeline {
   std::vector<Segment> segments;  // They tile the rows exactly; none is empty.
 
   uint64_t rows() const { return segments.empty() ? 0 : segments.back().first_row + segments.back().rows; }
+  // The index of the segment that holds `row`, which is below rows().
+  size_t segment_of(uint64_t row) const {
+    return std::ranges::upper_bound(segments, row, {}, &Segment::first_row) - segments.begin() - 1;
+  }
 };
 
 }  // namespace corrow

@@ -17,7 +17,7 @@ class Explain : public Output {
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
     Page page;
-    const Timeline::Segment& segment = segment_of(*plan_.timeline, slice.from.prompt);
+    const Timeline::Segment& segment = plan_.timeline->segments[plan_.timeline->segment_of(slice.from.prompt)];
     auto footer = reader.cache().footer(segment.stored);
     for (RowRange range : prompt_rows(reader, {slice.from.prompt, slice.end})) {
       page.tally[kEntriesKey] += range.end - range.first;

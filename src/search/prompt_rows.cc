@@ -15,11 +15,6 @@ std::span<const Interval> times_within(const Plan& plan, const Timeline::Segment
 
 }  // namespace
 
-const Timeline::Segment& segment_of(const Timeline& timeline, uint64_t row) {
-  check(row < timeline.rows(), "a slice starts within its snapshot");
-  return *std::prev(std::ranges::upper_bound(timeline.segments, row, {}, &Timeline::Segment::first_row));
-}
-
 bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment) {
   if (times_within(plan, segment).empty()) return false;
   const auto& picks = plan.search().events;
@@ -28,7 +23,8 @@ bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment) {
 }
 
 std::vector<RowRange> prompt_rows(Reader& reader, RowRange rows) {
-  const Timeline::Segment& segment = segment_of(*reader.plan().timeline, rows.first);
+  const Timeline& timeline = *reader.plan().timeline;
+  const Timeline::Segment& segment = timeline.segments[timeline.segment_of(rows.first)];
   check(rows.end <= segment.first_row + segment.rows, "a slice's prompts lie in one segment");
   auto row_at = [&](Nanos time) {
     return std::clamp(segment.first_row + rows_before(reader.cache(), segment.stored, time), rows.first, rows.end);

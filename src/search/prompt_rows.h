@@ -4,8 +4,6 @@
 
 namespace corrow {
 
-const Timeline::Segment& segment_of(const Timeline& timeline, uint64_t row);
-
 // False if the catalog's record of the segment shows that none of its events is in the search's scope.
 bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment);
 

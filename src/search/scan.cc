@@ -34,13 +34,12 @@ Events Scan::next(const ChunkLimits& limits) {
   std::vector<Place> places;
   size_t kept = 0;
   for (size_t seen = 0; seek(); ++seen) {
-    if (places.size() >= limits.events || kept >= limits.blocks_kept || seen >= limits.blocks_seen) break;
+    if (places.size() >= limits.events || kept >= limits.blocks_kept * kBlockRows || seen >= limits.blocks_seen) break;
     size_t open = reader_.open_blocks();
     size_t found = places.size();
     read_stretch(places);
     if (places.size() == found) reader_.close_from(open);
-    // A short block, as of a small segment, holds next to no memory.
-    if (reader_.open_blocks() > open && segment_->rows >= kBlockRows / 8) ++kept;
+    if (reader_.open_blocks() > open) kept += std::min(segment_->stored.rows, kBlockRows);
   }
   Events events(reader_, std::move(places));
   const Role& role = reader_.plan().roles[role_];
