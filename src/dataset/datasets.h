@@ -13,6 +13,12 @@ namespace corrow {
 struct DatasetOptions {
   NodeId self = 0;
   uint32_t segment_rows = 1 << 22;
+  // Rows of one run that a load sorts in memory, unless a segment has more.
+  uint32_t sort_rows = 1 << 20;
+  // How often the node compacts, and reclaims what loads have left behind.
+  Duration upkeep_period = 500ms;
+  // A load whose gateway gives no sign of life for this long is abandoned.
+  Duration abandon_after = 10min;
 };
 
 // One node's part in keeping datasets: loads, the live run, snapshots, tags and compaction.

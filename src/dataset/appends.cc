@@ -1,0 +1,247 @@
+#include "dataset/appends.h"
+
+#include <algorithm>
+
+#include "dataset/compaction.h"
+#include "dataset/digest.h"
+#include "dataset/event_numbers.h"
+#include "dataset/events.h"
+#include "dataset/snapshots.h"
+#include "dataset/task_window.h"
+#include "dataset/write_limits.h"
+#include "dataset/writing.h"
+#include "index/segment_rows.h"
+
+namespace corrow::dataset {
+
+// The live run as one view of the catalog has it.
+struct Appends::Saved {
+  VersionId id;
+  std::shared_ptr<const pb::Version> version;
+  std::vector<SegmentInfo> segments;
+
+  std::optional<Nanos> watermark() const {
+    return version->live().has_span() ? std::optional(version->live().span().end()) : std::nullopt;
+  }
+};
+
+namespace {
+
+constexpr Duration kLongestWaitForPredecessor = 5s;
+constexpr size_t kParallelWrites = 8;
+// A batch commits in one transaction, however small the setting makes segments.
+constexpr size_t kMostSegmentsInBatch = 1000;
+constexpr size_t kSegmentsInTask = 8;
+
+size_t rows_before(const Table& events, Nanos time) {
+  return events.rows == 0 ? 0 : std::ranges::lower_bound(times_of(events), time) - times_of(events).begin();
+}
+
+// The batch's rows [first, first + count), as they would be stored.
+Table rows_to_store(const LiveBatch& batch, const pb::Version& version, size_t first, size_t count) {
+  Table rows = batch.events.slice(first, count);
+  if (count == 0) return rows;
+  if (version.rows() > 0) rows = conform(std::move(rows), schema_of(version));
+  addresses_of(rows);
+  return rows;
+}
+
+// Throws kConflict unless the batch's first `count` rows are all that is saved for their stretch of time.
+void compare_resent(ByteSource& source, const LiveBatch& batch, size_t count, const pb::Version& version,
+                    std::span<const SegmentInfo> segments) {
+  const Nanos end = std::min(batch.until, version.live().span().end());
+  const Nanos start = batch.since.value_or(count > 0 ? times_of(batch.events).front() : end);
+  if (start >= end) return;
+  Table resent = rows_to_store(batch, version, 0, count);
+  if (count > 0 && !batch.records.empty())
+    describe_records(RawRecords(batch.records).first(count), addresses_of(resent));
+  // The saved rows' count and digests, less the resent rows'.
+  uint64_t rows = -count;
+  uint64_t fields = -fields_digest(resent);
+  uint64_t raw = -raw_digest(resent);
+  for (const SegmentInfo& segment : segments) {
+    if (segment.last_time < start || segment.first_time >= end) continue;
+    const uint32_t first = rows_before(source, segment, start);
+    const Table stored = read_rows(source, segment, first, rows_before(source, segment, end) - first);
+    rows += stored.rows;
+    fields += fields_digest(stored);
+    raw += raw_digest(stored);
+  }
+  if (rows == 0 && fields == 0 && raw == 0) return;
+  const std::string difference = rows != 0
+                                     ? std::format("{} events are saved, and it has {}", rows + count, count)
+                                 : fields != 0 ? "the events' values differ"
+                                               : "the raw records differ";
+  fail(Fault::kConflict,
+       "run {} is saved up to its watermark {}, and the batch differs from it in [{}, {}): {}", batch.who.run,
+       version.live().span().end(), start, end, difference);
+}
+
+// The time that the batch adds to the run.
+Interval step_of(const LiveBatch& batch, std::optional<Nanos> watermark) {
+  if (batch.since) return {std::max(*batch.since, watermark.value_or(*batch.since)), batch.until};
+  const Nanos start =
+      watermark.value_or(batch.events.rows > 0 ? times_of(batch.events).front() : batch.until);
+  if (static_cast<uint64_t>(batch.until) - static_cast<uint64_t>(start) > kLongestImpliedStep) {
+    fail(
+        Fault::kInput,
+        "the batch would cover over an hour, from {} until {}; if 'until' is right, give 'since' to say when "
+        "the detector came on",
+        start, batch.until);
+  }
+  return {start, batch.until};
+}
+
+void add_step(pb::Version& version, Interval step, uint64_t process) {
+  pb::Version::Live& live = *version.mutable_live();
+  if (!live.has_span()) live.mutable_span()->set_start(step.start);
+  live.mutable_span()->set_end(step.end);
+  if (!version.recorded().empty() && version.recorded().rbegin()->end() == step.start) {
+    version.mutable_recorded()->rbegin()->set_end(step.end);
+  } else if (step.start < step.end) {
+    if (std::cmp_equal(version.recorded_size(), kMaxRecordedIntervals)) {
+      fail(Fault::kInput, "a run may have {} gaps; close it and open the next", kMaxRecordedIntervals - 1);
+    }
+    *version.add_recorded() = to_record(step);
+  }
+  if (!std::ranges::contains(live.appenders(), process, &pb::Version::Appender::process)) {
+    pb::Version::Appender& appender = *live.add_appenders();
+    appender.set_process(process);
+    appender.set_first_until(step.end);
+  }
+}
+
+void check_is_latest(const RunTable& table, uint32_t run, Interval first_step) {
+  if (first_step.start >= table.watermark && first_step.end > table.watermark) return;
+  fail(Fault::kConflict,
+       "run {} would start at {} and so overlap or precede the saved runs, whose watermark is {}; the live "
+       "run "
+       "must be the latest",
+       run, first_step.start, table.watermark);
+}
+
+// Stores the raw records, fills in the rows' addresses, and then stores the rows.
+std::vector<ObjectId> store_rows(Context& context, ThreadPool& pool, Table& rows, RawRecords records,
+                                 std::vector<SegmentInfo>& segments) {
+  std::vector<ObjectId> objects;
+  segments.clear();
+  if (rows.rows == 0) return objects;
+  TaskWindow window(pool, kParallelWrites, kMaxAppendBytes);
+  const std::span<Address> addresses = addresses_of(rows);
+  for (const auto [first, end] : pack_ranges(records)) {
+    window.submit(
+        0,
+        [=, &context] {
+          return write_pack(context, records.subspan(first, end - first), addresses.subspan(first));
+        },
+        [&](std::optional<ObjectId> pack) {
+          if (pack) objects.push_back(*pack);
+        });
+  }
+  window.drain();
+  const size_t segment_rows =
+      std::max(full_segment_rows(context, rows.schema()), rows.rows / kMostSegmentsInBatch + 1);
+  const size_t step = segment_rows * kSegmentsInTask;
+  for (size_t first = 0; first < rows.rows; first += step) {
+    window.submit(
+        0,
+        [=, &context, &rows] {
+          Table part = rows.slice(first, std::min(step, rows.rows - first));
+          return write_segments(context, part, segment_rows);
+        },
+        [&](const std::vector<SegmentInfo>& stored) { segments.append_range(stored); });
+  }
+  window.drain();
+  objects.append_range(objects_of(segments));
+  return objects;
+}
+
+}  // namespace
+
+Appends::Appends(Context& context)
+    : context_(context),
+      subscription_(context.catalog.subscribe(std::string(key::kVersions), [this](const auto&) {
+        std::lock_guard lock(mutex_);
+        version_changed_.notify_all();
+      })) {}
+
+Appends::Saved Appends::read_saved(const LiveWriter& who) {
+  const CatalogView view = context_.catalog.view();
+  auto [id, version] = own_live_run(view, *context_.tables.latest(view, who.dataset), who);
+  return {id, std::move(version), segments_of(view, id)};
+}
+
+void Appends::wait_for_predecessor(const LiveBatch& batch) {
+  const auto deadline = Clock::now() + kLongestWaitForPredecessor;
+  std::unique_lock lock(mutex_);
+  while (read_saved(batch.who).watermark() < batch.after) {
+    if (version_changed_.wait_until(lock, deadline) == std::cv_status::timeout) {
+      fail(Fault::kRetry,
+           "run {} has not reached {}, where the batch before this one ends; send that one first",
+           batch.who.run, *batch.after);
+    }
+  }
+}
+
+bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row) {
+  const Interval step = step_of(batch, saved.watermark());
+  Table rows = rows_to_store(batch, *saved.version, first_new_row, batch.events.rows - first_new_row);
+  if (rows.rows > 0) {
+    const auto twice = EventNumbers(rows).find_any(context_.reader, saved.segments);
+    if (twice) fail_duplicate(Fault::kConflict, batch.who.run, *twice);
+  }
+  pb::Version next = *saved.version;
+  add_step(next, step, process_);
+  if (next.rows() == 0 && rows.rows > 0) set_schema(next, rows.schema());
+  next.set_rows(next.rows() + rows.rows);
+  next.set_fields_digest(next.fields_digest() + fields_digest(rows));
+
+  const RawRecords records =
+      batch.records.empty() ? RawRecords() : RawRecords(batch.records).subspan(first_new_row);
+  std::vector<SegmentInfo> segments;
+  const auto write = [&] {
+    std::vector<ObjectId> objects = store_rows(context_, pool_, rows, records, segments);
+    next.set_raw_digest(saved.version->raw_digest() + raw_digest(rows));
+    return objects;
+  };
+  bool committed = false;
+  write_and_commit(context_, write, [&](Transaction& transaction) {
+    // Loads go on beside appends: only a run's first batch depends on the other runs.
+    const auto table = saved.watermark() ? context_.tables.latest(transaction.unguarded(), batch.who.dataset)
+                                         : context_.tables.latest(transaction, batch.who.dataset);
+    const auto [id, version] = own_live_run(transaction.unguarded(), *table, batch.who);
+    committed = id == saved.id && Saved{id, version}.watermark() == saved.watermark();
+    if (!committed) return false;
+    if (!saved.watermark()) check_is_latest(*table, batch.who.run, step);
+    transaction.put(key::version(id), next);
+    uint64_t first_row = version->rows();
+    for (const SegmentInfo& segment : segments) {
+      transaction.put(key::segment(id, first_row), to_record(segment, first_row));
+      first_row += segment.rows;
+    }
+    claim_compaction(transaction, batch.who.dataset, id, context_.options.self);
+    return true;
+  });
+  if (committed) context_.counters["rows_appended"] += static_cast<int64_t>(rows.rows);
+  return committed;
+}
+
+Json Appends::run(const Json& request, const Upload& upload) {
+  const LiveBatch batch(request, upload);
+  context_.catalog.sync();
+  if (batch.after) wait_for_predecessor(batch);
+  // Another try of this batch, here or on another node, may commit first. Then this one is a resend.
+  while (true) {
+    const Saved saved = read_saved(batch.who);
+    size_t resent = 0;
+    if (const std::optional<Nanos> watermark = saved.watermark()) {
+      resent = rows_before(batch.events, *watermark);
+      compare_resent(context_.reader, batch, resent, *saved.version, saved.segments);
+      if (batch.until <= *watermark) break;
+    }
+    if (extend(batch, saved, resent)) break;
+  }
+  return written(context_, batch.who.dataset);
+}
+
+}  // namespace corrow::dataset

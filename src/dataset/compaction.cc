@@ -1,0 +1,133 @@
+#include "dataset/compaction.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "dataset/events.h"
+#include "dataset/writing.h"
+#include "index/segment_rows.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr size_t kLeastInMerge = 8;
+constexpr size_t kMostInMerge = 512;
+// In a live run a row is rewritten only into a segment this many times as big, which bounds how often it is.
+constexpr size_t kLeastGrowth = 3;
+
+VersionId version_id(const pb::Untidy& job) { return {job.write(), job.run()}; }
+
+void count_merge(Context& context, Transaction& transaction, const pb::Untidy& job) {
+  const auto saved = transaction.get<pb::Layout>(key::layout(job.dataset()));
+  pb::Layout layout = saved ? *saved : pb::Layout();
+  const auto table = context.tables.latest(transaction, job.dataset());
+  if (table->live && table->live->id == version_id(job)) {
+    layout.set_live_merges(layout.live_merges() + 1);
+  } else {
+    layout.set_closed_merges(layout.closed_merges() + 1);
+  }
+  transaction.put(key::layout(job.dataset()), std::move(layout));
+}
+
+void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row) {
+  Table rows;
+  for (const SegmentInfo& input : inputs) append_to(rows, read_rows(context.reader, input, 0, input.rows));
+  std::vector<SegmentInfo> merged;
+  const auto write = [&] { return objects_of(merged = write_segments(context, rows, rows.rows)); };
+  write_and_commit(context, write, [&](Transaction& transaction) {
+    std::vector<std::string> keys;
+    uint64_t row = first_row;
+    for (const SegmentInfo& input : inputs) {
+      const auto saved = transaction.get<pb::Segment>(keys.emplace_back(key::segment(version_id(job), row)));
+      if (!saved || from_record(*saved).footer != input.footer) return false;
+      row += input.rows;
+    }
+    for (const std::string& key : keys) transaction.erase(key);
+    for (const SegmentInfo& input : inputs) release_object(transaction, object_of(input));
+    transaction.put(keys.front(), to_record(merged.front(), first_row));
+    count_merge(context, transaction, job);
+    return true;
+  });
+  context.counters["segments_compacted"] += std::ssize(inputs);
+  context.counters["rows_compacted"] += static_cast<int64_t>(rows.rows);
+}
+
+// False if nothing more is due.
+bool compact_once(Context& context, const pb::Untidy& job) {
+  std::vector<SegmentInfo> segments;
+  size_t full_rows = 0;
+  bool live = false;
+  {
+    const CatalogView view = context.catalog.view();
+    segments = segments_of(view, version_id(job));
+    full_rows = full_segment_rows(context, schema_of(*version_of(view, version_id(job))));
+    const auto table = context.tables.latest(view, job.dataset());
+    live = table->live && table->live->id == version_id(job);
+  }
+  const auto rows = segments | std::views::transform(&SegmentInfo::rows) | std::ranges::to<std::vector>();
+  if (const auto chosen = choose_merge(rows, full_rows, live)) {
+    const auto [first, end] = *chosen;
+    merge(context, job, std::span(segments).subspan(first, end - first),
+          std::accumulate(rows.begin(), rows.begin() + first, uint64_t{0}));
+    return true;
+  }
+  if (!live) {
+    context.catalog.transact(
+        [&](Transaction& transaction) { transaction.erase(key::untidy(version_id(job))); });
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<std::pair<size_t, size_t>> choose_merge(std::span<const uint32_t> rows, size_t full_rows,
+                                                      bool live) {
+  for (size_t first = 0; first < rows.size(); ++first) {
+    size_t end = first;
+    size_t total = 0;
+    size_t largest = 0;
+    for (; end < rows.size() && end - first < kMostInMerge && total + rows[end] <= full_rows; ++end) {
+      total += rows[end];
+      largest = std::max<size_t>(largest, rows[end]);
+    }
+    const size_t count = end - first;
+    const bool can_grow = live && (end == rows.size() || count == kMostInMerge);
+    if (can_grow ? count >= kLeastInMerge && total >= largest * kLeastGrowth : count >= 2)
+      return {{first, end}};
+  }
+  return std::nullopt;
+}
+
+void claim_compaction(Transaction& transaction, const std::string& dataset, VersionId id, NodeId node) {
+  const auto saved = transaction.get<pb::Untidy>(key::untidy(id));
+  if (saved && saved->node() == node) return;
+  pb::Untidy job;
+  job.set_dataset(dataset);
+  job.set_write(id.write);
+  job.set_run(id.run);
+  job.set_node(node);
+  transaction.put(key::untidy(id), std::move(job));
+}
+
+void compact(Context& context, const std::stop_token& stop) {
+  for (bool more = true; more && !stop.stop_requested();) {
+    std::vector<std::shared_ptr<const pb::Untidy>> jobs;
+    context.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
+      if (job->node() == context.options.self) jobs.push_back(job);
+    });
+    more = false;
+    // One run whose segments are out of reach does not hold up the others.
+    std::exception_ptr failure;
+    for (const auto& job : jobs) {
+      try {
+        more |= compact_once(context, *job);
+      } catch (const Error&) {
+        failure = std::current_exception();
+      }
+    }
+    if (failure && !more) std::rethrow_exception(failure);
+  }
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,61 @@
+#include "dataset/datasets.h"
+
+#include "dataset/appends.h"
+#include "dataset/compaction.h"
+#include "dataset/loads.h"
+#include "dataset/publication.h"
+#include "dataset/snapshots.h"
+
+namespace corrow {
+
+struct Datasets::State {
+  State(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
+        Counters& counters)
+      : context{options, catalog, writer, reader, counters} {}
+
+  dataset::Context context;
+  dataset::Snapshots snapshots{context};
+  dataset::Stagings stagings{context};
+  dataset::Loads loads{context, stagings};
+  dataset::Appends appends{context};
+  std::jthread reclaimer = run_periodically("reclaiming loads", context.options.upkeep_period,
+                                            [this](const std::stop_token&) { stagings.upkeep(); });
+  std::jthread compactor =
+      run_periodically("compaction", context.options.upkeep_period,
+                       [this](const std::stop_token& stop) { dataset::compact(context, stop); });
+};
+
+Datasets::Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
+                   Counters& counters)
+    : state_(std::make_unique<State>(options, catalog, writer, reader, counters)) {}
+
+Datasets::~Datasets() = default;
+
+void Datasets::add_operations(Api& api) {
+  State& state = *state_;
+  const auto action = [&](const char* name, Role needs, auto run, auto& part) {
+    api.actions[name] = {
+        needs, [run, &part](const Caller&, const Json& request) { return std::invoke(run, part, request); }};
+  };
+  action("snapshot", Role::kRead, &dataset::Snapshots::describe, state.snapshots);
+  action("runs", Role::kRead, &dataset::Snapshots::runs, state.snapshots);
+  action("tags", Role::kRead, &dataset::Snapshots::tags, state.snapshots);
+  action("tag", Role::kWrite, &dataset::Snapshots::tag, state.snapshots);
+  action("revert", Role::kWrite, &dataset::revert, state.context);
+  action("open_run", Role::kWrite, &dataset::open_run, state.context);
+  action("close_run", Role::kWrite, &dataset::close_run, state.context);
+
+  api.uploads["load"] = {Role::kWrite, std::bind_front(&dataset::Loads::load, &state.loads)};
+  api.uploads["reprocess"] = {Role::kWrite, std::bind_front(&dataset::Loads::reprocess, &state.loads)};
+  api.uploads["append"] = {Role::kWrite, [&state](const Caller&, const Json& request, const Upload& upload) {
+                             return state.appends.run(request, upload);
+                           }};
+}
+
+std::shared_ptr<const Timeline> Datasets::resolve(const std::string& dataset, const std::string& snapshot) {
+  return state_->snapshots.resolve(dataset, snapshot).timeline;
+}
+
+Json Datasets::status() const { return state_->snapshots.status(); }
+
+}  // namespace corrow

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+
+#include "base/error.h"
+#include "index/timeline.h"
+
+namespace corrow::dataset {
+
+// The event numbers of some rows of one run, for finding the same events in stored segments.
+class EventNumbers {
+ public:
+  // `events` has rows. Throws kInput if a number appears twice.
+  explicit EventNumbers(const Table& events);
+
+  // A number that the segments hold too, if there is one.
+  std::optional<uint64_t> find_any(ByteSource& source, std::span<const SegmentInfo> segments) const;
+
+  // Gives each row the address that the segments hold for its event, if they hold one.
+  void copy_addresses(ByteSource& source, std::span<const SegmentInfo> segments, std::span<Address> to) const;
+
+ private:
+  // Calls found(row, stored, stored_row) for each event that the segments hold too. Reads only the segments
+  // whose range of numbers holds one of these.
+  template <class Found>
+  void match(ByteSource& source, std::span<const SegmentInfo> segments, Found found) const;
+
+  std::vector<std::pair<uint64_t, uint32_t>> rows_;  // Number and row, by number.
+};
+
+[[noreturn]] void fail_duplicate(Fault fault, uint32_t run, uint64_t event);
+
+}  // namespace corrow::dataset

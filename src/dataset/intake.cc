@@ -1,0 +1,137 @@
+#include "dataset/intake.h"
+
+#include <algorithm>
+
+#include "dataset/digest.h"
+#include "dataset/write_limits.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr size_t kBatchTasks = 8;
+constexpr size_t kBatchBytes = 96 << 20;
+constexpr size_t kSegmentTasks = 16;
+constexpr size_t kSegmentBytesForEachCore = 160 << 20;
+constexpr size_t kMostSegmentBytes = 640 << 20;
+
+// What the runs that the upload seems to have moved on from may hold in memory together.
+constexpr size_t kIdleBufferBytes = 96 << 20;
+
+}  // namespace
+
+Intake::Intake(Context& context, ThreadPool& pool, Staging* staging, const RunTable* replaced)
+    : context_(context),
+      staging_(staging),
+      replaced_(replaced),
+      segments_(pool, kSegmentTasks, std::min(kSegmentBytesForEachCore * core_count(), kMostSegmentBytes)),
+      batches_(pool, kBatchTasks, kBatchBytes) {}
+
+void Intake::add(Batch batch) {
+  if (batch.table.rows == 0) return;
+  if (rows_ == 0) {
+    given_ = batch.table.schema();
+    uploaded_.has_raw = batch.raw.has_value();
+  } else if (batch.table.schema() != given_ || batch.raw.has_value() != uploaded_.has_raw) {
+    fail(Fault::kInput, "the upload's columns change at row {}; load runs with other columns separately",
+         rows_);
+  }
+  if (!batch.raw) return submit(std::move(batch.table), std::nullopt);
+  const RawRecords records = batch.raw->records;
+  for (const auto [first, end] : pack_ranges(records)) {
+    submit(batch.table.slice(first, end - first),
+           RawColumn{{records.begin() + first, records.begin() + end}, batch.raw->owner});
+  }
+}
+
+void Intake::submit(Table table, std::optional<RawColumn> raw) {
+  const size_t bytes = table.bytes() + (raw ? raw_bytes(raw->records) : 0);
+  const uint64_t first_row = std::exchange(rows_, rows_ + table.rows);
+  batches_.submit(
+      bytes,
+      [this, table = std::move(table), raw = std::move(raw), first_row]() mutable {
+        return prepare(std::move(table), raw, first_row);
+      },
+      [this](std::vector<Part> parts) {
+        for (Part& part : parts) gather(std::move(part));
+      });
+}
+
+std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawColumn>& raw,
+                                          uint64_t first_row) const {
+  Table events = to_events(std::move(table), raw, first_row);
+  if (raw) {
+    const std::span<Address> addresses = addresses_of(events);
+    if (staging_ != nullptr) {
+      staging_->store_pack(raw->records, runs_of(events), addresses);
+    } else {
+      describe_records(raw->records, addresses);
+    }
+  }
+  std::vector<Part> parts;
+  for (Table& of_run : split_by_run(std::move(events))) {
+    sort_events(of_run);
+    UploadedRun summary{.number = runs_of(of_run)[0],
+                        .rows = of_run.rows,
+                        .events = {times_of(of_run).front(), times_of(of_run).back() + 1},
+                        .fields_digest = fields_digest(of_run)};
+    parts.push_back({std::move(of_run), std::move(summary)});
+  }
+  return parts;
+}
+
+Intake::Run& Intake::run_for(uint32_t number) {
+  if (const auto found = runs_.find(number); found != runs_.end()) return found->second;
+  if (runs_.size() == kMaxRunsInLoad) {
+    fail(Fault::kInput, "the upload has over {} runs; split it, or check its column 'run'", kMaxRunsInLoad);
+  }
+  std::vector<SegmentInfo> inherited;
+  const RunTable::Entry* old = replaced_ != nullptr ? replaced_->find(number) : nullptr;
+  if (old != nullptr && !uploaded_.has_raw) {
+    const CatalogView view = context_.catalog.view();
+    if (version_of(view, old->id)->raw_digest() != 0) inherited = segments_of(view, old->id);
+  }
+  RunWriter writer({context_, staging_, segments_}, number, std::move(inherited));
+  return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
+}
+
+void Intake::gather(Part part) {
+  if (uploaded_.schema.empty()) {
+    Table sample = part.events.slice(0, 0);
+    addresses_of(sample);
+    uploaded_.schema = sample.schema();
+  }
+  if (staging_ == nullptr) ranges_.add(part.events);
+  Run& run = run_for(part.summary.number);
+  run.summary.rows += part.summary.rows;
+  run.summary.fields_digest += part.summary.fields_digest;
+  run.summary.events = {std::min(run.summary.events.start, part.summary.events.start),
+                        std::max(run.summary.events.end, part.summary.events.end)};
+
+  buffered_bytes_ -= run.writer.buffered_bytes();
+  if (run.buffering) buffering_.erase(*run.buffering);
+  while (buffered_bytes_ > kIdleBufferBytes) {
+    Run& idle = *buffering_.front();
+    buffering_.pop_front();
+    idle.buffering.reset();
+    buffered_bytes_ -= idle.writer.buffered_bytes();
+    idle.writer.flush();
+  }
+  run.writer.add(std::move(part.events));
+  run.buffering = buffering_.insert(buffering_.end(), &run);
+  buffered_bytes_ += run.writer.buffered_bytes();
+}
+
+Uploaded Intake::finish() {
+  batches_.drain();
+  if (runs_.empty()) fail(Fault::kInput, "there are no events to load");
+  for (auto& [number, run] : runs_) run.writer.flush();
+  for (auto& [number, run] : runs_) {
+    run.summary.segments = run.writer.finish();
+    run.summary.raw_digest = run.writer.raw_digest();
+    uploaded_.runs.push_back(std::move(run.summary));
+  }
+  std::ranges::stable_sort(uploaded_.runs, {}, &UploadedRun::events);
+  return std::move(uploaded_);
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <list>
+
+#include "dataset/column_ranges.h"
+#include "dataset/run_writer.h"
+
+namespace corrow::dataset {
+
+// One run of an upload, stored but not yet published.
+struct UploadedRun {
+  uint32_t number = 0;
+  uint64_t rows = 0;
+  Interval events{std::numeric_limits<Nanos>::max(), kNoWatermark};  // From the first to just after the last.
+  uint64_t fields_digest = 0;
+  uint64_t raw_digest = 0;
+  std::vector<SegmentInfo> segments;
+};
+
+struct Uploaded {
+  Schema schema;  // As stored, with the address.
+  bool has_raw = false;
+  std::vector<UploadedRun> runs;  // In order of time.
+};
+
+// Takes the batches of one load through a pipeline. Workers check each batch and store its raw records; the
+// calling thread gathers the rows by run; and workers encode and store the segments. Not thread-safe.
+class Intake {
+ public:
+  // A dry run has no `staging`. Runs that are in `replaced`, if it is given, keep their raw records when
+  // the upload has none.
+  Intake(Context& context, ThreadPool& pool, Staging* staging, const RunTable* replaced);
+
+  // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
+  void add(Batch batch);
+  Uploaded finish();
+
+  // Only for a dry run.
+  const ColumnRanges& ranges() const { return ranges_; }
+
+ private:
+  // The rows of one run in one batch.
+  struct Part {
+    Table events;
+    UploadedRun summary;
+  };
+  struct Run {
+    UploadedRun summary;
+    RunWriter writer;
+    std::optional<std::list<Run*>::iterator> buffering;
+  };
+
+  void submit(Table table, std::optional<RawColumn> raw);
+  std::vector<Part> prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const;
+  void gather(Part part);
+  Run& run_for(uint32_t number);
+
+  Context& context_;
+  Staging* staging_;
+  const RunTable* replaced_;
+  uint64_t rows_ = 0;
+  Schema given_;  // Of the batches as they arrive.
+  Uploaded uploaded_;
+  ColumnRanges ranges_;
+  std::map<uint32_t, Run> runs_;
+  std::list<Run*> buffering_;  // Those with rows in memory, the least recently added to first.
+  size_t buffered_bytes_ = 0;
+  // Last, so that their tasks end first.
+  TaskWindow segments_;
+  TaskWindow batches_;
+};
+
+}  // namespace corrow::dataset

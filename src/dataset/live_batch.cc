@@ -1,0 +1,76 @@
+#include "dataset/live_batch.h"
+
+#include <algorithm>
+
+#include "dataset/events.h"
+#include "dataset/request.h"
+#include "dataset/write_limits.h"
+#include "dataset/writing.h"
+#include "expr/derive.h"
+
+namespace corrow::dataset {
+namespace {
+
+void add_run_column(Table& table, uint32_t run) {
+  Column column{{"run", Type::kUInt32}, Bytes(table.rows * sizeof(run), 0)};
+  std::ranges::fill(column.values<uint32_t>(), run);
+  table.columns.push_back(std::move(column));
+}
+
+}  // namespace
+
+LiveBatch::LiveBatch(const Json& request, const Upload& upload)
+    : who(request),
+      until(time_of(request, "until")),
+      since(optional_time_of(request, "since")),
+      after(optional_time_of(request, "after")) {
+  if (since && *since > until) fail(Fault::kInput, "'since' ({}) is later than 'until' ({})", *since, until);
+  receive(request, upload);
+  if (events.rows == 0) return;
+  const auto other = std::ranges::find_if(runs_of(events), [&](uint32_t run) { return run != who.run; });
+  if (other != runs_of(events).end()) {
+    fail(Fault::kInput, "the batch has an event of run {}, but the live run is {}", *other, who.run);
+  }
+  sort();
+  if (const Nanos last = times_of(events).back(); last >= until) {
+    fail(Fault::kInput, "'until' ({}) must be later than every time in the batch, but one is {}", until,
+         last);
+  }
+  if (const Nanos first = times_of(events).front(); since && first < *since) {
+    fail(Fault::kInput, "'since' ({}) is later than a time in the batch, {}", *since, first);
+  }
+}
+
+void LiveBatch::receive(const Json& request, const Upload& upload) {
+  expr::Derivation derivation(set_steps_of(request));
+  size_t bytes = 0;
+  while (std::optional<Batch> batch = upload()) {
+    if (batch->table.rows == 0) continue;
+    bytes += batch->table.bytes() + (batch->raw ? raw_bytes(batch->raw->records) : 0);
+    if (bytes > kMaxAppendBytes) {
+      fail(Fault::kInput, "the batch has over {} MiB; append it in shorter steps of time",
+           kMaxAppendBytes >> 20);
+    }
+    derivation.apply(batch->table);
+    if (batch->table.find("run") == nullptr) add_run_column(batch->table, who.run);
+    Table part = to_events(std::move(batch->table), batch->raw, events.rows);
+    if (batch->raw) {
+      records.resize(events.rows);
+      records.append_range(batch->raw->records);
+      owners_.push_back(batch->raw->owner);
+    }
+    append_to(events, events.rows == 0 ? std::move(part) : conform(std::move(part), events.schema()));
+  }
+  if (!records.empty()) records.resize(events.rows);
+}
+
+void LiveBatch::sort() {
+  const std::optional<std::vector<uint32_t>> order = event_order(events);
+  if (!order) return;
+  events = events.take(*order);
+  if (records.empty()) return;
+  const auto unsorted = records;
+  std::ranges::transform(*order, records.begin(), [&](uint32_t row) { return unsorted[row]; });
+}
+
+}  // namespace corrow::dataset

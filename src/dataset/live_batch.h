@@ -1,0 +1,27 @@
+#pragma once
+
+#include "dataset/live_run.h"
+
+namespace corrow::dataset {
+
+// One upload to the live run, whole and in event order.
+struct LiveBatch {
+  // Throws kInput if the request or the events break a rule that needs no knowledge of the run.
+  LiveBatch(const Json& request, const Upload& upload);
+
+  LiveWriter who;
+  Nanos until;
+  std::optional<Nanos> since;
+  std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
+
+  Table events;  // Without addresses. It has no columns if it has no rows.
+  std::vector<std::optional<std::string_view>> records;  // One for each row, or none at all.
+
+ private:
+  void receive(const Json& request, const Upload& upload);
+  void sort();
+
+  std::vector<std::shared_ptr<const void>> owners_;
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,55 @@
+#include "dataset/loads.h"
+
+#include "dataset/publication.h"
+#include "dataset/request.h"
+#include "dataset/snapshots.h"
+#include "expr/derive.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr Duration kLongestWaitForSlot = 5s;
+
+struct Release {
+  void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
+};
+
+}  // namespace
+
+Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess) {
+  const std::string dataset = dataset_of(request);
+  const LoadRequest load{dataset, key::receipt(dataset, request_id_of(request)), reprocess,
+                         live_intervals_of(request)};
+  expr::Derivation derivation(set_steps_of(request));
+  const bool dry_run = has(request, "dry_run") && request["dry_run"].get<bool>();
+  if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
+  const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);
+
+  context_.catalog.sync();
+  const auto base = context_.tables.latest(context_.catalog.view(), load.dataset);
+  Staging staging(stagings_);
+  if (!dry_run) staging.open(load.receipt);
+  Intake intake(context_, pool_, dry_run ? nullptr : &staging, reprocess ? base.get() : nullptr);
+  while (std::optional<Batch> batch = upload()) {
+    derivation.apply(batch->table);
+    intake.add(*std::move(batch));
+  }
+  const Uploaded uploaded = intake.finish();
+  if (caller.cancelled.stop_requested()) fail(Fault::kRetry, "the load was cancelled");
+
+  Publication publication(context_, load, *base, uploaded);
+  Json answer;
+  if (dry_run) {
+    answer = {{"runs", publication.rehearse()}, {"columns", intake.ranges().report()}};
+  } else {
+    Json runs = publication.publish(staging);
+    answer = written(context_, load.dataset);
+    answer["runs"] = std::move(runs);
+    for (const UploadedRun& run : uploaded.runs)
+      context_.counters["rows_loaded"] += static_cast<int64_t>(run.rows);
+  }
+  answer["notes"] = derivation.notes();
+  return answer;
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,62 @@
+#include "dataset/merge.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "dataset/events.h"
+#include "index/segment_rows.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Reads a sequence from its start.
+struct Reader {
+  std::span<const SegmentInfo> unread;
+  uint32_t next_row = 0;  // In the first of them.
+  Table held;
+
+  void fill(ByteSource& source, size_t rows) {
+    while (!unread.empty() && held.rows < rows) {
+      const auto count = static_cast<uint32_t>(std::min<size_t>(rows, unread.front().rows - next_row));
+      append_to(held, read_rows(source, unread.front(), next_row, count));
+      next_row += count;
+      if (next_row < unread.front().rows) continue;
+      unread = unread.subspan(1);
+      next_row = 0;
+    }
+  }
+
+  size_t rows_up_to(const EventKey& bound) const {
+    const auto rows = std::views::iota(size_t{0}, held.rows);
+    return std::ranges::upper_bound(rows, bound, {}, [&](size_t row) { return key_of(held, row); }) -
+           rows.begin();
+  }
+};
+
+}  // namespace
+
+void merge_sequences(ByteSource& source, std::span<const Sequence> sequences, size_t memory_rows,
+                     const std::function<void(Table)>& emit) {
+  std::vector<Reader> readers;
+  for (const Sequence& sequence : sequences) readers.push_back({sequence});
+  while (!readers.empty()) {
+    // No row that is still unread comes before `bound`.
+    std::optional<EventKey> bound;
+    for (Reader& reader : readers) {
+      reader.fill(source, memory_rows / readers.size() + 1);
+      const EventKey last = key_of(reader.held, reader.held.rows - 1);
+      if (!reader.unread.empty()) bound = std::min(bound.value_or(last), last);
+    }
+    Table ready;
+    for (Reader& reader : readers) {
+      const size_t count = bound ? reader.rows_up_to(*bound) : reader.held.rows;
+      if (count > 0) append_to(ready, split_front(reader.held, count));
+    }
+    sort_events(ready);
+    emit(std::move(ready));
+    std::erase_if(readers,
+                  [](const Reader& reader) { return reader.unread.empty() && reader.held.rows == 0; });
+  }
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "index/timeline.h"
+
+namespace corrow::dataset {
+
+// Consecutive segments whose rows are in event order.
+using Sequence = std::vector<SegmentInfo>;
+
+// Passes all rows of one run's sequences to `emit` in event order, holding about `memory_rows` at a time.
+void merge_sequences(ByteSource& source, std::span<const Sequence> sequences, size_t memory_rows,
+                     const std::function<void(Table)>& emit);
+
+}  // namespace corrow::dataset

@@ -1,0 +1,185 @@
+#include "dataset/publication.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "dataset/recorded.h"
+#include "dataset/request.h"
+#include "dataset/snapshots.h"
+
+namespace corrow::dataset {
+namespace {
+
+template <class Range, class Span, class Number>
+void check_disjoint(const Range& runs, Span span, Number number) {
+  for (const auto& [earlier, later] : runs | std::views::pairwise) {
+    const Interval a = std::invoke(span, earlier);
+    const Interval b = std::invoke(span, later);
+    if (a.end <= b.start) continue;
+    fail(Fault::kInput, "runs {} and {} overlap in time: they cover [{}, {}) and [{}, {})",
+         std::invoke(number, earlier), std::invoke(number, later), a.start, a.end, b.start, b.end);
+  }
+}
+
+Json report_run(const UploadedRun& run, uint32_t version, bool changed) {
+  return {{"run", run.number}, {"version", version}, {"rows", run.rows}, {"changed", changed}};
+}
+
+// The change that first made this version of a closed run.
+pb::Change::Run find_version(const CatalogView& view, const std::string& dataset, uint32_t run,
+                             uint32_t version) {
+  std::optional<pb::Change::Run> found;
+  view.scan<pb::Change>(key::changes(dataset), [&](const std::string&, const auto& change) {
+    for (const pb::Change::Run& entry : change->runs()) {
+      if (entry.run() == run && entry.version() == version && entry.has_span()) found = entry;
+    }
+  });
+  check(found.has_value(), "a run's history has each of its versions");
+  return *found;
+}
+
+}  // namespace
+
+Publication::Publication(Context& context, const LoadRequest& request, const RunTable& base,
+                         const Uploaded& uploaded)
+    : context_(context), request_(request), base_(base), has_raw_(uploaded.has_raw) {
+  check_disjoint(uploaded.runs, &UploadedRun::events, &UploadedRun::number);
+  std::vector<std::vector<Interval>> shares;
+  if (request.live) shares = share_recorded(*request.live, uploaded.runs);
+  const CatalogView view = context.catalog.view();
+  for (const auto& [index, run] : std::views::enumerate(uploaded.runs)) {
+    std::optional<std::vector<Interval>> declared;
+    if (request.live) {
+      declared = std::move(shares[index]);
+    } else if (const RunTable::Entry* old = base.find(run.number)) {
+      const auto replaced = version_of(view, old->id);
+      if (replaced->declared()) declared = inherit_recorded(recorded_of(*replaced), run.events);
+    }
+    const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
+    pb::Version version;
+    version.set_rows(run.rows);
+    set_schema(version, uploaded.schema);
+    for (const Interval& on : recorded) *version.add_recorded() = to_record(on);
+    version.set_declared(declared.has_value());
+    version.set_fields_digest(run.fields_digest);
+    version.set_raw_digest(run.raw_digest);
+    const Interval span{std::min(run.events.start, recorded.front().start),
+                        std::max(run.events.end, recorded.back().end)};
+    candidates_.push_back({run, std::move(version), span});
+  }
+  check_disjoint(candidates_, &Candidate::span,
+                 [](const Candidate& candidate) { return candidate.run.number; });
+}
+
+// What the upload leaves out, its raw records or its recorded time, is no difference.
+bool Publication::is_current(const Candidate& candidate, const pb::Version& saved) const {
+  const pb::Version& given = candidate.version;
+  return given.rows() == saved.rows() && given.fields_digest() == saved.fields_digest() &&
+         (!has_raw_ || given.raw_digest() == saved.raw_digest()) &&
+         (!request_.live || recorded_of(given) == recorded_of(saved));
+}
+
+void Publication::check_replaceable(uint32_t run, const RunTable::Entry* saved) const {
+  if (!request_.reprocess) {
+    if (saved == nullptr) return;
+    fail(Fault::kConflict, "run {} is already loaded, with different content; use reprocess to replace it",
+         run);
+  }
+  if (saved == nullptr) {
+    fail(Fault::kInput, "dataset '{}' has no run {} to reprocess; use load for a new run", request_.dataset,
+         run);
+  }
+  const RunTable::Entry* expected = base_.find(run);
+  if (expected == nullptr || expected->changed != saved->changed) {
+    fail(Fault::kConflict, "run {} became version {} during this upload; reprocess it again to replace that",
+         run, saved->version);
+  }
+}
+
+Publication::Plan Publication::plan(Transaction& transaction, const RunTable& table, uint64_t write) const {
+  Plan plan;
+  for (const Candidate& candidate : candidates_) {
+    const uint32_t run = candidate.run.number;
+    if (table.is_live(run)) {
+      fail(Fault::kConflict, "run {} is live, so it can't be loaded or reprocessed; close it first", run);
+    }
+    const RunTable::Entry* saved = table.find(run);
+    if (saved != nullptr && is_current(candidate, *version_of(transaction.unguarded(), saved->id))) {
+      plan.report.push_back(report_run(candidate.run, saved->version, false));
+      continue;
+    }
+    check_replaceable(run, saved);
+    const uint32_t version = saved != nullptr ? saved->versions + 1 : 1;
+    plan.changes.push_back(run_change({write, run}, version, candidate.span));
+    plan.report.push_back(report_run(candidate.run, version, true));
+  }
+  check_placement(transaction, table, plan.changes);
+  return plan;
+}
+
+Json Publication::report_done(const RunTable& table, uint64_t write) const {
+  Json report = Json::array();
+  for (const Candidate& candidate : candidates_) {
+    const RunTable::Entry* saved = table.find(candidate.run.number);
+    if (saved == nullptr)
+      fail(Fault::kInput, "this 'request' was used for another upload; pick a new one for each");
+    report.push_back(report_run(candidate.run, saved->version, saved->id.write == write));
+  }
+  return report;
+}
+
+Json Publication::rehearse() {
+  Json report;
+  context_.catalog.transact([&](Transaction& transaction) {
+    report = plan(transaction, *context_.tables.latest(transaction, request_.dataset), 0).report;
+  });
+  return report;
+}
+
+Json Publication::publish(Staging& staging) {
+  std::vector<Staging::Run> runs;
+  for (const Candidate& candidate : candidates_) {
+    runs.push_back({candidate.run.number, &candidate.version, candidate.run.segments});
+  }
+  staging.record(runs);
+  Json report;
+  context_.catalog.transact([&](Transaction& transaction) {
+    const auto table = context_.tables.latest(transaction, request_.dataset);
+    if (const auto receipt = transaction.get<pb::Receipt>(request_.receipt)) {
+      report = report_done(*table, receipt->write());
+      return;
+    }
+    Plan decided = plan(transaction, *table, staging.write());
+    staging.publish(transaction, decided.changes);
+    if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, decided.changes);
+    put_receipt(transaction, request_.receipt, staging.write());
+    report = std::move(decided.report);
+  });
+  return report;
+}
+
+Json revert(Context& context, const Json& request) {
+  const std::string dataset = dataset_of(request);
+  const uint32_t run = number_of(request, "run");
+  const uint32_t version = number_of(request, "version");
+  const std::string receipt_key = key::receipt(dataset, request_id_of(request));
+  context.catalog.transact([&](Transaction& transaction) {
+    if (transaction.get<pb::Receipt>(receipt_key)) return;
+    const auto table = context.tables.latest(transaction, dataset);
+    if (table->is_live(run)) fail(Fault::kConflict, "run {} is live, and has no other version", run);
+    const RunTable::Entry* saved = table->find(run);
+    if (saved == nullptr) fail(Fault::kInput, "dataset '{}' has no run {}", dataset, run);
+    if (version == 0 || version > saved->versions) {
+      fail(Fault::kInput, "run {} has no version {}; its versions are 1 to {}", run, version,
+           saved->versions);
+    }
+    const std::vector changes{find_version(transaction.unguarded(), dataset, run, version)};
+    put_receipt(transaction, receipt_key, changes[0].write());
+    if (version == saved->version) return;
+    check_placement(transaction, *table, changes);
+    put_change(transaction, dataset, *table, changes);
+  });
+  return written(context, dataset);
+}
+
+}  // namespace corrow::dataset

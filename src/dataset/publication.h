@@ -1,0 +1,50 @@
+#pragma once
+
+#include "dataset/intake.h"
+
+namespace corrow::dataset {
+
+struct LoadRequest {
+  std::string dataset;
+  std::string receipt;  // A key, the same for every try.
+  bool reprocess = false;
+  std::optional<std::vector<Interval>> live;
+};
+
+// Decides what an upload does to the run table, and makes that one change.
+class Publication {
+ public:
+  // `base` is the table that the upload began on. Throws kInput if the upload's runs overlap each other.
+  Publication(Context& context, const LoadRequest& request, const RunTable& base, const Uploaded& uploaded);
+
+  // Each returns the key "runs" of the answer, or throws kConflict or kInput and changes nothing.
+  Json rehearse();
+  Json publish(Staging& staging);
+
+ private:
+  struct Candidate {
+    const UploadedRun& run;
+    pb::Version version;
+    Interval span;
+  };
+  struct Plan {
+    std::vector<pb::Change::Run> changes;
+    Json report = Json::array();
+  };
+
+  Plan plan(Transaction& transaction, const RunTable& table, uint64_t write) const;
+  bool is_current(const Candidate& candidate, const pb::Version& saved) const;
+  void check_replaceable(uint32_t run, const RunTable::Entry* saved) const;
+  Json report_done(const RunTable& table, uint64_t write) const;
+
+  Context& context_;
+  const LoadRequest& request_;
+  const RunTable& base_;
+  bool has_raw_;
+  std::vector<Candidate> candidates_;  // In order of time.
+};
+
+// The action "revert".
+Json revert(Context& context, const Json& request);
+
+}  // namespace corrow::dataset

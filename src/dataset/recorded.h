@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+
+#include "dataset/intake.h"
+
+// When the detector was on during loaded runs.
+namespace corrow::dataset {
+
+// Shares the intervals that a load declares among its runs, which are in order of time and don't overlap. An
+// interval that holds events of several runs is cut at each one's first event. Throws kInput if a run gets
+// nothing, or an interval's run can't be told.
+std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> declared,
+                                                  std::span<const UploadedRun> runs);
+
+// What an earlier version declared, stretched at its ends to hold the new version's events. nullopt if the
+// events have moved away from it altogether.
+std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared, Interval events);
+
+}  // namespace corrow::dataset

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "catalog/catalog.h"
+#include "cluster/objects.h"
+#include "dataset.pb.h"
+#include "index/timeline.h"
+
+// The catalog keys of datasets, and conversions to and from their records. See docs/formats/datasets.md.
+namespace corrow::dataset {
+
+inline constexpr uint32_t kFormat = 1;
+
+// A version of a run is named by the load or the open_run that made it, before it has a number.
+struct VersionId {
+  uint64_t write = 0;
+  uint32_t run = 0;
+  auto operator<=>(const VersionId&) const = default;
+};
+
+namespace key {
+
+inline constexpr std::string_view kHeads = "dataset/";
+inline constexpr std::string_view kStagings = "staging/";
+inline constexpr std::string_view kUntidy = "untidy/";
+inline constexpr std::string_view kVersions = "version/";
+
+std::string head(std::string_view dataset);
+std::string layout(std::string_view dataset);
+std::string changes(std::string_view dataset);
+std::string change(std::string_view dataset, uint64_t revision);
+std::string tags(std::string_view dataset);
+std::string receipt(std::string_view dataset, uint64_t request);
+std::string versions(uint64_t write);
+std::string version(VersionId version);
+std::string segments(uint64_t write);
+std::string segments(VersionId version);
+std::string segment(VersionId version, uint64_t first_row);
+std::string untidy(VersionId version);
+std::string staging(uint64_t write);
+std::string staged(uint64_t write);
+
+}  // namespace key
+
+pb::Interval to_record(Interval interval);
+Interval from_record(const pb::Interval& interval);
+pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row);
+SegmentInfo from_record(const pb::Segment& segment);
+
+void set_schema(pb::Version& version, const Schema& schema);
+Schema schema_of(const pb::Version& version);
+std::vector<Interval> recorded_of(const pb::Version& version);
+
+// Only for a version that the same view's run table names.
+std::shared_ptr<const pb::Version> version_of(const CatalogView& view, VersionId version);
+// In row order.
+std::vector<SegmentInfo> segments_of(const CatalogView& view, VersionId version);
+
+inline ObjectId object_of(const SegmentInfo& segment) {
+  return {segment.footer.volume, segment.footer.object};
+}
+
+void put_receipt(Transaction& transaction, const std::string& key, uint64_t write);
+
+// Stored, so it never changes.
+uint64_t hash_bytes(std::string_view bytes, uint64_t seed = 0);
+
+}  // namespace corrow::dataset

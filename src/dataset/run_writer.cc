@@ -1,0 +1,107 @@
+#include "dataset/run_writer.h"
+
+#include <algorithm>
+
+#include "dataset/digest.h"
+#include "dataset/event_numbers.h"
+#include "index/segment_rows.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Tiny segments share a task and a commit.
+constexpr size_t kSegmentsInTask = 32;
+
+constexpr size_t kMostSortBytes = 128 << 20;
+
+}  // namespace
+
+void RunWriter::add(Table events) {
+  append_to(buffer_, std::move(events));
+  const size_t segment_rows = full_segment_rows(sink_.context, buffer_.schema());
+  const size_t sortable =
+      std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / (buffer_.bytes() / buffer_.rows));
+  const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
+  // The latest rows stay behind, so that rows which arrive a little late still find their place.
+  const size_t slack = unit / 16;
+  if (buffer_.rows > unit + slack) cut((buffer_.rows - slack) / unit * unit);
+}
+
+void RunWriter::flush() {
+  if (buffer_.rows > 0) cut(buffer_.rows);
+}
+
+void RunWriter::cut(size_t rows) {
+  sort_events(buffer_);
+  Table front = split_front(buffer_, rows);
+  scattered_ |= last_ && key_of(front, 0) < *last_;
+  last_ = key_of(front, rows - 1);
+  if (!inherited_.empty()) addresses_of(front);
+  // Scattered rows come this way again after the merge, when their event numbers lie closer together.
+  if (!scattered_ || sink_.staging == nullptr) {
+    const EventNumbers numbers(front);
+    if (!inherited_.empty()) numbers.copy_addresses(sink_.context.reader, inherited_, addresses_of(front));
+    raw_digest_ += dataset::raw_digest(front);
+  }
+  if (sink_.staging != nullptr) store(std::move(front));
+}
+
+void RunWriter::store(Table rows) {
+  const size_t segment_rows = full_segment_rows(sink_.context, rows.schema());
+  const size_t total = rows.rows;
+  const size_t step = segment_rows * kSegmentsInTask;
+  sequences_.emplace_back();
+  const auto submit = [&](Table part) {
+    const size_t bytes = part.bytes();
+    sink_.window.submit(
+        bytes,
+        [staging = sink_.staging, part = std::move(part), segment_rows]() mutable {
+          return staging->store_segments(part, segment_rows);
+        },
+        [this, sequence = sequences_.size() - 1](const Sequence& stored) {
+          sequences_[sequence].append_range(stored);
+        });
+  };
+  if (total <= step) return submit(std::move(rows));
+  for (size_t first = 0; first < total; first += step)
+    submit(rows.slice(first, std::min(step, total - first)));
+}
+
+std::vector<SegmentInfo> RunWriter::finish() {
+  sink_.window.drain();
+  if (scattered_ && sink_.staging != nullptr) {
+    const std::vector<Sequence> unmerged = std::exchange(sequences_, {});
+    last_.reset();
+    scattered_ = false;
+    raw_digest_ = 0;
+    merge_sequences(sink_.context.reader, unmerged, sink_.context.options.sort_rows,
+                    [this](Table events) { add(std::move(events)); });
+    flush();
+    sink_.window.drain();
+    ++sink_.context.counters["runs_merged"];
+  }
+  return join_sequences();
+}
+
+// Each sequence was checked by itself. Where event numbers rise with time, no two share a range of them, and
+// this reads nothing.
+std::vector<SegmentInfo> RunWriter::join_sequences() const {
+  std::vector<SegmentInfo> segments;
+  uint64_t highest = 0;
+  for (const Sequence& sequence : sequences_) {
+    Table suspects;
+    for (const SegmentInfo& segment : sequence) {
+      if (segments.empty() || segment.min_event > highest) continue;
+      append_to(suspects, read_rows(sink_.context.reader, segment, 0, segment.rows));
+    }
+    if (suspects.rows > 0) {
+      const auto twice = EventNumbers(suspects).find_any(sink_.context.reader, segments);
+      if (twice) fail_duplicate(Fault::kInput, run_, *twice);
+    }
+    for (const SegmentInfo& segment : sequence) highest = std::max(highest, segment.max_event);
+    segments.append_range(sequence);
+  }
+  return segments;
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "dataset/events.h"
+#include "dataset/merge.h"
+#include "dataset/staging.h"
+#include "dataset/task_window.h"
+
+namespace corrow::dataset {
+
+// Stores one run's rows, which may arrive in any order, as segments in event order, in bounded memory.
+//
+// It sorts a buffer of rows at a time, and stores it as a sequence. If each sequence follows the one before,
+// they are the run. Otherwise they are merged into new ones at the end.
+class RunWriter {
+ public:
+  struct Sink {
+    Context& context;
+    Staging* staging;  // Null for a dry run, which stores nothing, and so checks each buffer only by itself.
+    TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
+  };
+
+  // Events take the raw records that the segments `inherited` hold for them.
+  RunWriter(Sink sink, uint32_t run, std::vector<SegmentInfo> inherited)
+      : sink_(sink), run_(run), inherited_(std::move(inherited)) {}
+
+  // This and the next two throw kInput for a duplicate event.
+  void add(Table events);
+  // Frees the buffer.
+  void flush();
+  // Call once, after flush(). Returns the run's segments.
+  std::vector<SegmentInfo> finish();
+
+  size_t buffered_bytes() const { return buffer_.bytes(); }
+  // Valid after finish().
+  uint64_t raw_digest() const { return raw_digest_; }
+
+ private:
+  void cut(size_t rows);
+  void store(Table rows);
+  std::vector<SegmentInfo> join_sequences() const;
+
+  Sink sink_;
+  uint32_t run_;
+  std::vector<SegmentInfo> inherited_;
+  Table buffer_;
+  std::vector<Sequence> sequences_;
+  std::optional<EventKey> last_;  // Of the last sequence.
+  bool scattered_ = false;        // Some sequence does not follow the one before.
+  uint64_t raw_digest_ = 0;
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,163 @@
+#include "dataset/snapshots.h"
+
+#include <algorithm>
+
+#include "dataset/events.h"
+#include "dataset/request.h"
+#include "dataset/write_limits.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr std::string_view kLatest = "latest";
+
+void require_dataset(const CatalogView& view, const std::string& dataset) {
+  if (latest_revision(view, dataset) == 0) {
+    fail(Fault::kInput, "there is no dataset '{}'; its first load or open_run makes it", dataset);
+  }
+}
+
+void check_tag_name(const std::string& name) {
+  if (name.empty() || name.size() > kMaxNameBytes ||
+      std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
+    fail(Fault::kInput, "a tag has 1 to {} bytes and no control characters", kMaxNameBytes);
+  }
+  if (name == kLatest || SnapshotId::parse(name)) {
+    fail(Fault::kInput, "'{}' already names a snapshot, so it can't be a tag", name);
+  }
+}
+
+// Json's own insertion looks through all earlier keys.
+void add_new_key(Json& object, std::string key, Json value) {
+  object.get_ref<Json::object_t&>().emplace_back(std::move(key), std::move(value));
+}
+
+// nullopt for a live run before its first batch.
+std::optional<Interval> span_in(const Snapshot& snapshot, const Timeline::Run& run) {
+  if (const RunTable::Entry* entry = snapshot.table->find(run.number)) return entry->span;
+  if (run.recorded.empty()) return std::nullopt;
+  return Interval{run.recorded.front().start, snapshot.id.watermark};
+}
+
+Json describe_run(const Snapshot& snapshot, const Timeline::Run& run) {
+  const RunTable::Entry* closed = snapshot.table->find(run.number);
+  const std::optional<Interval> span = span_in(snapshot, run);
+  Json recorded = Json::array();
+  for (const Interval& on : run.recorded) recorded.push_back(Json::array({on.start, on.end}));
+  Json columns = Json::object();
+  for (const Field& field : *run.schema) {
+    if (field.name != kAddress) add_new_key(columns, field.name, type_name(field.type));
+  }
+  return {{"run", run.number},
+          {"version", run.version},
+          {"versions", closed ? closed->versions : 1},
+          {"rows", run.rows},
+          {"start", span ? Json(span->start) : Json()},
+          {"end", span ? Json(span->end) : Json()},
+          {"recorded", std::move(recorded)},
+          {"live", closed == nullptr},
+          {"columns", std::move(columns)}};
+}
+
+}  // namespace
+
+std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::string& dataset,
+                                        const std::string& name) {
+  std::optional<SnapshotId> id;
+  if (name == kLatest) {
+    id = current_snapshot(view, *context_.tables.latest(view, dataset));
+  } else {
+    const auto tag = view.get<pb::Tag>(key::tags(dataset) + name);
+    id = SnapshotId::parse(tag ? tag->snapshot() : name);
+  }
+  return id ? timelines_.find(view, dataset, *id) : std::nullopt;
+}
+
+Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name) {
+  check_dataset_name(dataset);
+  if (name != kLatest) {
+    if (auto known = find(context_.catalog.view(), dataset, name)) return *std::move(known);
+  }
+  context_.catalog.sync();
+  const CatalogView view = context_.catalog.view();
+  require_dataset(view, dataset);
+  if (auto found = find(view, dataset, name)) return *std::move(found);
+  if (!SnapshotId::parse(name)) {
+    fail(Fault::kInput, "dataset '{}' has no snapshot or tag {:.200?}", dataset, name);
+  }
+  fail(Fault::kInput,
+       "dataset '{}' has no snapshot {}: the id is mistyped, is from another dataset or cluster, or names "
+       "history that the catalog has lost",
+       dataset, name);
+}
+
+Json Snapshots::describe(const Json& request) {
+  const auto timeline = resolve(dataset_of(request), snapshot_of(request)).timeline;
+  Json answer = {{"id", timeline->snapshot}, {"watermark", timeline->watermark}, {"rows", timeline->rows()}};
+  if (has(request, "brief") && request["brief"].get<bool>()) return answer;
+  Json& runs = answer["runs"] = Json::object();
+  for (const Timeline::Run& run : timeline->runs) add_new_key(runs, std::to_string(run.number), run.version);
+  return answer;
+}
+
+Json Snapshots::runs(const Json& request) {
+  const Snapshot snapshot = resolve(dataset_of(request), snapshot_of(request));
+  Json runs = Json::array();
+  for (const Timeline::Run& run : snapshot.timeline->runs) runs.push_back(describe_run(snapshot, run));
+  return {{"runs", std::move(runs)}};
+}
+
+Json Snapshots::tag(const Json& request) {
+  const std::string dataset = dataset_of(request);
+  const std::string name = text_of(request, "name");
+  check_tag_name(name);
+  pb::Tag tag;
+  tag.set_snapshot(resolve(dataset, snapshot_of(request)).id.text());
+  context_.catalog.transact([&](Transaction& transaction) {
+    const auto saved = transaction.get<pb::Tag>(key::tags(dataset) + name);
+    if (!saved) {
+      transaction.put(key::tags(dataset) + name, tag);
+    } else if (saved->snapshot() != tag.snapshot()) {
+      fail(Fault::kConflict, "the tag '{}' already names snapshot {}, and a tag never moves", name,
+           saved->snapshot());
+    }
+  });
+  return Json::object();
+}
+
+Json Snapshots::tags(const Json& request) {
+  const std::string dataset = dataset_of(request);
+  context_.catalog.sync();
+  const CatalogView view = context_.catalog.view();
+  require_dataset(view, dataset);
+  const std::string prefix = key::tags(dataset);
+  Json tags = Json::object();
+  view.scan<pb::Tag>(prefix, [&](const std::string& key, const auto& tag) {
+    add_new_key(tags, key.substr(prefix.size()), tag->snapshot());
+  });
+  return {{"tags", std::move(tags)}};
+}
+
+Json Snapshots::status() {
+  Json datasets = Json::array();
+  const CatalogView view = context_.catalog.view();
+  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
+    const std::string name = key.substr(key::kHeads.size());
+    const Snapshot latest = find(view, name, std::string(kLatest)).value();
+    datasets.push_back({{"name", name},
+                        {"watermark", latest.timeline->watermark},
+                        {"runs", latest.timeline->runs.size()},
+                        {"rows", latest.timeline->rows()},
+                        {"segments", latest.timeline->segments.size()},
+                        {"live_run", latest.table->live ? Json(latest.table->live->id.run) : Json()}});
+  });
+  return datasets;
+}
+
+Json written(Context& context, const std::string& dataset) {
+  const CatalogView view = context.catalog.view();
+  const SnapshotId id = current_snapshot(view, *context.tables.latest(view, dataset));
+  return {{"snapshot", {{"id", id.text()}, {"watermark", id.shown_watermark()}}}};
+}
+
+}  // namespace corrow::dataset

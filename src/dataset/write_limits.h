@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/types.h"
+
+// What a write may hold. docs/loading.md states these.
+namespace corrow::dataset {
+
+inline constexpr size_t kMaxRecordBytes = 16 << 20;
+inline constexpr size_t kMaxAppendBytes = 512 << 20;
+inline constexpr size_t kMaxRunsInLoad = 50'000;
+inline constexpr size_t kMaxRecordedIntervals = 50'000;
+inline constexpr size_t kMaxColumns = 1000;
+inline constexpr size_t kMaxNameBytes = 128;
+
+// A live run's watermark moves at most this far, unless the batch says when it starts.
+inline constexpr Nanos kLongestImpliedStep = std::chrono::nanoseconds(1h).count();
+
+}  // namespace corrow::dataset

@@ -1,0 +1,111 @@
+#include "dataset/writing.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "dataset/events.h"
+#include "dataset/write_limits.h"
+#include "index/segment_writer.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr size_t kPackBytes = 8 << 20;
+static_assert(kPackBytes + kMaxRecordBytes <= ObjectWriter::kMaxPackBytes);
+
+constexpr size_t kMaxSegmentBytes = 400 << 20;
+constexpr int kMostWrites = 5;
+
+SegmentInfo write_segment(Context& context, const Table& rows) {
+  EncodedSegment segment = encode_segment(rows);
+  const ObjectId object = context.writer.write_segment(segment.bytes);
+  segment.info.footer.volume = object.volume;
+  segment.info.footer.object = object.number;
+  return segment.info;
+}
+
+}  // namespace
+
+size_t raw_bytes(RawRecords records) {
+  size_t bytes = 0;
+  for (const auto& record : records) bytes += record ? record->size() : 0;
+  return bytes;
+}
+
+std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records) {
+  std::vector<std::pair<size_t, size_t>> ranges;
+  size_t first = 0;
+  size_t bytes = 0;
+  for (size_t row = 0; row < records.size(); ++row) {
+    bytes += records[row] ? records[row]->size() : 0;
+    if (bytes < kPackBytes && row + 1 < records.size()) continue;
+    ranges.emplace_back(std::exchange(first, row + 1), row + 1);
+    bytes = 0;
+  }
+  return ranges;
+}
+
+std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses) {
+  std::vector<std::string_view> present;
+  for (const auto& record : records) {
+    if (record) present.push_back(*record);
+  }
+  if (present.empty()) return std::nullopt;
+  const ObjectWriter::Pack pack = context.writer.write_pack(present);
+  for (size_t row = 0, next = 0; row < records.size(); ++row) {
+    if (records[row]) addresses[row] = pack.addresses.at(next++);
+  }
+  return pack.object;
+}
+
+void describe_records(RawRecords records, std::span<Address> addresses) {
+  for (auto [record, address] : std::views::zip(records, addresses)) {
+    if (!record) continue;
+    address = {.volume = ~uint64_t{0},
+               .length = static_cast<uint32_t>(record->size()),
+               .checksum = checksum(*record)};
+  }
+}
+
+size_t full_segment_rows(const Context& context, const Schema& schema) {
+  size_t row_bytes = sizeof(Address);
+  for (const Field& field : schema) row_bytes += field.name == kAddress ? 0 : width(field.type);
+  return std::min<size_t>(context.options.segment_rows, kMaxSegmentBytes / row_bytes);
+}
+
+std::vector<SegmentInfo> write_segments(Context& context, Table& events, size_t segment_rows) {
+  addresses_of(events);
+  std::vector<SegmentInfo> segments;
+  for (size_t first = 0; first < events.rows; first += segment_rows) {
+    const size_t count = std::min(segment_rows, events.rows - first);
+    segments.push_back(count == events.rows ? write_segment(context, events)
+                                            : write_segment(context, events.slice(first, count)));
+  }
+  return segments;
+}
+
+std::vector<ObjectId> objects_of(std::span<const SegmentInfo> segments) {
+  return segments | std::views::transform(object_of) | std::ranges::to<std::vector>();
+}
+
+void write_and_commit(Context& context, const std::function<std::vector<ObjectId>()>& write,
+                      const std::function<bool(Transaction&)>& record) {
+  for (int writes = 1;; ++writes) {
+    const std::vector<ObjectId> objects = write();
+    bool sealed = false;
+    try {
+      return context.catalog.transact([&](Transaction& transaction) {
+        sealed = false;
+        if (!record(transaction)) return;
+        for (const ObjectId& object : objects) {
+          sealed = commit_object(transaction, object) == Commit::kSealed;
+          if (sealed) fail(Fault::kRetry, "storage kept moving while the data was written");
+        }
+      });
+    } catch (const Error&) {
+      if (!sealed || writes == kMostWrites) throw;
+    }
+  }
+}
+
+}  // namespace corrow::dataset

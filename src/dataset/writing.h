@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+
+#include "dataset/context.h"
+
+// Turns events into objects, and commits them.
+namespace corrow::dataset {
+
+using RawRecords = std::span<const std::optional<std::string_view>>;
+
+size_t raw_bytes(RawRecords records);
+
+// Consecutive ranges of rows [first, end) that each fill about one pack.
+std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records);
+
+// Stores the records as one pack, and fills in their addresses. nullopt if there is no record.
+std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses);
+
+// Fills in addresses that lead nowhere, but have the records' lengths and checksums, for a digest.
+void describe_records(RawRecords records, std::span<Address> addresses);
+
+// The rows of a full segment: fewer than the setting if the rows are very wide.
+size_t full_segment_rows(const Context& context, const Schema& schema);
+
+// Stores rows that are in event order, as segments of `segment_rows` and perhaps a shorter last one.
+// Adds the address column if it is missing.
+std::vector<SegmentInfo> write_segments(Context& context, Table& events, size_t segment_rows);
+
+std::vector<ObjectId> objects_of(std::span<const SegmentInfo> segments);
+
+// Commits the objects that `write` stores, in one transaction with what `record` writes about them. If a
+// volume is sealed in between, it calls `write` again. `record` follows the rules of Catalog::transact, and
+// returns false if there is nothing to do: an earlier try landed, or the objects are not wanted any more.
+void write_and_commit(Context& context, const std::function<std::vector<ObjectId>()>& write,
+                      const std::function<bool(Transaction&)>& record);
+
+}  // namespace corrow::dataset
