@@ -1,1 +1,1 @@
-corrow_library(dataset PROTOS dataset.proto LINKS corrow_catalog corrow_index PkgConfig::xxhash)
+corrow_library(dataset PROTOS dataset.proto LINKS corrow_cluster corrow_expr corrow_index PkgConfig::xxhash)
