@@ -88,7 +88,8 @@ struct SegmentCache::State {
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters)
     : state_(std::make_unique<State>(source, capacity, counters["index_cache_bytes"],
-                                     counters["index_bytes_searched"], counters["band_rows_searched"], counters["skim_rows_searched"])) {}
+                                     counters["index_bytes_searched"], counters["band_rows_searched"],
+                                     counters["skim_rows_searched"])) {}
 
 SegmentCache::~SegmentCache() = default;
 

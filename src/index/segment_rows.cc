@@ -58,7 +58,8 @@ uint32_t rows_before(SegmentCache& cache, const SegmentInfo& segment, Nanos time
   for (LayerKind kind : kBands) {
     const Layer* band = footer->layer(kind);
     if (!band) continue;
-    size_t block = std::ranges::lower_bound(band->blocks, time, {}, &BlockBounds::last_time) - band->blocks.begin();
+    size_t block =
+        std::ranges::lower_bound(band->blocks, time, {}, &BlockBounds::last_time) - band->blocks.begin();
     count += std::min<size_t>(block * kBlockRows, band->rows);
     if (block == band->blocks.size()) continue;
     std::shared_ptr<const Buffer> values = cache.piece({*footer, *band, block, kTimeColumn});

@@ -24,10 +24,12 @@ void add_variant(Variants& variants, const Timeline::Run& run) {
   auto same = [&](const CommonSchema::Variant& known) {
     return known.schema == run.schema.get() || *known.schema == *run.schema;
   };
-  if (run.rows > 0 && std::ranges::none_of(variants, same)) variants.push_back({run.schema.get(), run.number});
+  if (run.rows > 0 && std::ranges::none_of(variants, same))
+    variants.push_back({run.schema.get(), run.number});
 }
 
-Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope, Offsets reach) {
+Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope,
+                           Offsets reach) {
   std::vector<Interval> spans(timeline.runs.size(), {kAllTime.end, kAllTime.start});
   for (const Timeline::Segment& segment : timeline.segments) {
     Interval& span = spans[segment.run];
@@ -37,7 +39,8 @@ Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vect
   for (size_t run = 0; run < spans.size(); ++run) {
     for (Interval times : scope[run]) {
       times = {std::max(times.start, spans[run].start), std::min(times.end, spans[run].end)};
-      if (times.start < times.end) reached.push_back({shifted(times.start, reach.low), shifted(times.end, reach.high)});
+      if (times.start < times.end)
+        reached.push_back({shifted(times.start, reach.low), shifted(times.end, reach.high)});
     }
   }
   Variants variants;
@@ -50,7 +53,8 @@ Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vect
 
 }  // namespace
 
-CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope, Offsets reach) {
+CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope,
+                           Offsets reach) {
   CommonSchema common;
   for (const Timeline::Run& run : timeline.runs) add_variant(common.variants, run);
   bool nothing_in_reach = false;
@@ -60,7 +64,8 @@ CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vect
     if (!nothing_in_reach) common.variants = std::move(reached);
   }
 
-  common.schema = {{"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}, {"address", Type::kAddress}};
+  common.schema = {
+      {"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}, {"address", Type::kAddress}};
   for (const CommonSchema::Variant& variant : common.variants) {
     for (const Field& field : *variant.schema) {
       auto known = std::ranges::find(common.schema, field.name, &Field::name);

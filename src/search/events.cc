@@ -39,7 +39,8 @@ const void* Events::values(size_t column) const {
 std::span<const int64_t> Events::rows() const {
   auto make = [&] {
     Buffer rows(size() * sizeof(int64_t));
-    std::ranges::transform(places_, rows.as<int64_t>().begin(), [reader = reader_](Place place) { return reader->row(place); });
+    std::ranges::transform(places_, rows.as<int64_t>().begin(),
+                           [reader = reader_](Place place) { return reader->row(place); });
     return rows;
   };
   return remembered(Kind::kRows, 0, make).as<int64_t>();
@@ -50,7 +51,8 @@ const uint8_t* Events::in_class(size_t index) const {
     Buffer flags(size());
     std::ranges::fill(flags.as<uint8_t>(), 0);
     Tuples all(expr::Subject::kEvent, {*reader_, places_});
-    for (uint32_t member : class_members(all, reader_->plan().classes[index])) flags.as<uint8_t>()[member] = 1;
+    for (uint32_t member : class_members(all, reader_->plan().classes[index]))
+      flags.as<uint8_t>()[member] = 1;
     return flags;
   };
   return remembered(Kind::kClass, index, make).as<uint8_t>().data();
@@ -63,7 +65,8 @@ void Events::append_to(Column& out, size_t column) const {
     return end;
   });
   if (reader_->plan().columns.variants.size() == 1) return;
-  for (Place place : places_) out.valid.push_back(static_cast<char>(reader_->has_column(place / kBlockRows, column)));
+  for (Place place : places_)
+    out.valid.push_back(static_cast<char>(reader_->has_column(place / kBlockRows, column)));
 }
 
 Tuples Tuples::take(std::span<const uint32_t> indices) const {
@@ -79,14 +82,16 @@ std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {
   for (const expr::Input& input : program.inputs()) {
     if (input.source == expr::Source::kNear) {
       const Column& column = *near.find(input.name);
-      bound.push_back({.data = column.data.data(),
-                       .valid = column.valid.empty() ? nullptr : reinterpret_cast<const uint8_t*>(column.valid.data())});
+      bound.push_back(
+          {.data = column.data.data(),
+           .valid = column.valid.empty() ? nullptr : reinterpret_cast<const uint8_t*>(column.valid.data())});
       continue;
     }
     const Events& events = (*this)[input.subject];
     const Plan& plan = events.reader().plan();
-    bound.push_back({input.source == expr::Source::kClass ? events.in_class(index_of(plan.classes, input.name))
-                                                          : events.values(index_of(plan.schema(), input.name))});
+    bound.push_back({input.source == expr::Source::kClass
+                         ? events.in_class(index_of(plan.classes, input.name))
+                         : events.values(index_of(plan.schema(), input.name))});
   }
   return bound;
 }

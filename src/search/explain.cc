@@ -17,15 +17,19 @@ class Explain : public Output {
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
     Page page;
-    const Timeline::Segment& segment = plan_.timeline->segments[plan_.timeline->segment_of(slice.from.prompt)];
+    const Timeline::Segment& segment =
+        plan_.timeline->segments[plan_.timeline->segment_of(slice.from.prompt)];
     auto footer = reader.cache().footer(segment.stored);
     for (RowRange range : prompt_rows(reader, {slice.from.prompt, slice.end})) {
       page.tally[kEntriesKey] += range.end - range.first;
       // Shares of the layer that add up to the whole, however the segment is sliced.
-      auto before = [&](const Layer* layer, uint64_t row) { return (row - segment.first_row) * layer->rows / segment.stored.rows; };
+      auto before = [&](const Layer* layer, uint64_t row) {
+        return (row - segment.first_row) * layer->rows / segment.stored.rows;
+      };
       for (size_t role = 0; role < plan_.roles.size(); ++role)
         for (const Layer* layer : choose_layers(plan_, role, *footer))
-          page.tally[key(role, std::to_underlying(layer->kind))] += before(layer, range.end) - before(layer, range.first);
+          page.tally[key(role, std::to_underlying(layer->kind))] +=
+              before(layer, range.end) - before(layer, range.first);
     }
     return page;
   }
@@ -58,7 +62,11 @@ class Explain : public Output {
       skim = kLayerNames[kind];
       most = found->second;
     }
-    return {{"role", plan_.roles[role].name}, {"skim", skim}, {"why", "every search reads both bands"}, {"rows", rows}, {"layers", layers}};
+    return {{"role", plan_.roles[role].name},
+            {"skim", skim},
+            {"why", "every search reads both bands"},
+            {"rows", rows},
+            {"layers", layers}};
   }
 
   const Plan& plan_;

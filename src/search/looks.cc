@@ -49,18 +49,21 @@ class OwnEvents {
 
 // Calls `visit(anchor, event)` for each match in `spans`.
 template <class Visit>
-void for_each_match(const Tuples& anchors, const Events& events, const Spans& spans, const Look& look, Visit visit) {
+void for_each_match(const Tuples& anchors, const Events& events, const Spans& spans, const Look& look,
+                    Visit visit) {
   OwnEvents own(anchors);
   for (Matcher matcher(anchors, events, spans, look.condition); !matcher.done();) {
     Matches matches = matcher.next(kBatch);
     std::span<const int64_t> rows = matches.size() > 0 ? events.rows() : std::span<const int64_t>();
     for (size_t i = 0; i < matches.size(); ++i)
-      if (!own.include(matches.anchors[i], rows[matches.events[i]])) visit(matches.anchors[i], matches.events[i]);
+      if (!own.include(matches.anchors[i], rows[matches.events[i]]))
+        visit(matches.anchors[i], matches.events[i]);
   }
 }
 
 // One match settles an anchor, so its span is tried in rounds of growing length.
-void mark_matched(const Tuples& anchors, const Events& events, Spans left, const Look& look, std::vector<uint8_t>& matched) {
+void mark_matched(const Tuples& anchors, const Events& events, Spans left, const Look& look,
+                  std::vector<uint8_t>& matched) {
   for (uint32_t length = look.condition.program ? 16 : 3;; length *= 4) {
     Spans round = left;
     for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
@@ -78,7 +81,8 @@ struct ChunkMatches {
   Indices pick;
 };
 
-ChunkMatches count_matches(const Tuples& pairs, const Events& events, const Spans& spans, const Look& look, bool last) {
+ChunkMatches count_matches(const Tuples& pairs, const Events& events, const Spans& spans, const Look& look,
+                           bool last) {
   ChunkMatches found{std::vector<uint32_t>(pairs.size()), Indices(pairs.size())};
   if (look.condition.program) {
     for_each_match(pairs, events, spans, look, [&](uint32_t pair, uint32_t event) {
@@ -99,13 +103,15 @@ ChunkMatches count_matches(const Tuples& pairs, const Events& events, const Span
 }
 
 // Sets the outputs of the pairs in `picks` from their picked events.
-void write_outputs(const Tuples& pairs, const Events& events, const Matches& picks, const NearPlan& near, std::span<Column> outputs) {
+void write_outputs(const Tuples& pairs, const Events& events, const Matches& picks, const NearPlan& near,
+                   std::span<Column> outputs) {
   if (picks.size() == 0) return;
   Tuples picked = joined(pairs, events, picks, Subject::kEvent);
   for (size_t k = 0; k < near.outputs.size(); ++k) {
     Column values = near.outputs[k].evaluate(picked.bind(near.outputs[k]), picked.size());
     visit_type(outputs[k].field.type, [&]<class T>(T) {
-      for (size_t i = 0; i < picks.size(); ++i) outputs[k].values<T>()[picks.anchors[i]] = values.values<T>()[i];
+      for (size_t i = 0; i < picks.size(); ++i)
+        outputs[k].values<T>()[picks.anchors[i]] = values.values<T>()[i];
     });
     for (uint32_t pair : picks.anchors) outputs[k].valid[pair] = 1;
   }
@@ -137,7 +143,8 @@ void compute_near(const Tuples& pairs, const NearPlan& near, std::span<Column> c
   }
   if (!near.overlap) return;
   for_each_chunk(pairs, *near.overlap, [&](const Events& events, const Spans& spans) {
-    std::ranges::transform(counts, count_matches(pairs, events, spans, *near.overlap, false).count, counts.begin(), std::minus());
+    std::ranges::transform(counts, count_matches(pairs, events, spans, *near.overlap, false).count,
+                           counts.begin(), std::minus());
     return true;
   });
 }
@@ -165,7 +172,8 @@ Indices class_members(const Tuples& events, const ClassPlan& plan) {
 
 Tuples apply_veto(Tuples pairs, const VetoPlan& veto) {
   for (const Look& look : veto.looks)
-    if (Indices left = anchors_where(pairs, look, false); left.size() < pairs.size()) pairs = pairs.take(left);
+    if (Indices left = anchors_where(pairs, look, false); left.size() < pairs.size())
+      pairs = pairs.take(left);
   return pairs;
 }
 

@@ -10,7 +10,8 @@ using expr::Subject;
 class Rows : public Output {
  public:
   explicit Rows(const Plan& plan) : plan_(plan), columns_{kRunColumn, kEventColumn, kTimeColumn} {
-    for (size_t column = kFirstSelectionColumn; column < plan.schema().size(); ++column) columns_.push_back(column);
+    for (size_t column = kFirstSelectionColumn; column < plan.schema().size(); ++column)
+      columns_.push_back(column);
     add_member(Subject::kPrompt, "prompt_");
     if (plan.search().window) {
       add_member(Subject::kDelayed, "delayed_");
@@ -20,7 +21,8 @@ class Rows : public Output {
     schema_.append_range(plan.near_schema);
     for (const Field& field : plan.near_schema)
       if (std::ranges::count(schema_, field.name, &Field::name) > 1)
-        fail(Fault::kInput, "near: the result already has a column '{}': give the near another name", field.name);
+        fail(Fault::kInput, "near: the result already has a column '{}': give the near another name",
+             field.name);
   }
 
   Schema schema() const override { return schema_; }
@@ -32,7 +34,8 @@ class Rows : public Output {
     auto out = rows.columns.begin();
     for (Subject member : members_)
       for (size_t column : columns_) pairs[member].append_to(*out++, column);
-    for (const expr::Program& program : computed_) (out++)->data = program.evaluate(pairs.bind(program), pairs.size()).data;
+    for (const expr::Program& program : computed_)
+      (out++)->data = program.evaluate(pairs.bind(program), pairs.size()).data;
     std::ranges::copy(pairs.near.columns, out);
     for (Column& column : rows.columns)
       if (!column.valid.contains('\0')) column.valid.clear();
@@ -45,7 +48,8 @@ class Rows : public Output {
  private:
   void add_member(Subject member, const std::string& prefix) {
     members_.push_back(member);
-    for (size_t column : columns_) schema_.push_back({prefix + plan_.schema()[column].name, plan_.schema()[column].type});
+    for (size_t column : columns_)
+      schema_.push_back({prefix + plan_.schema()[column].name, plan_.schema()[column].type});
   }
 
   // Compiled for the common schema alone: a run without positions gives NaN, and is no reason to refuse.
@@ -73,7 +77,8 @@ class CutFlow : public Output {
     };
     add_step(plan_.search().window ? "window" : "prompt", kWindowStepKey);
     if (!plan_.search().where.passes_everything()) add_step("where", kWhereStepKey);
-    for (size_t veto = 0; veto < plan_.vetoes.size(); ++veto) add_step(plan_.vetoes[veto].name, kFirstVetoStepKey + veto);
+    for (size_t veto = 0; veto < plan_.vetoes.size(); ++veto)
+      add_step(plan_.vetoes[veto].name, kFirstVetoStepKey + veto);
   }
 
  private:

@@ -15,7 +15,8 @@ using expr::Subject;
 constexpr ChunkLimits kPromptChunk{1 << 15, 32, 128};
 constexpr size_t kLargestBatch = 1 << 16;
 
-// A page works at least this many times as long as it took to load its events, since the next loads them anew.
+// A page works at least this many times as long as it took to load its events, since the next loads them
+// anew.
 constexpr int kWorkPerLoad = 2;
 
 Tuples part_of(const Tuples& tuples, size_t first, size_t end) {
@@ -28,7 +29,12 @@ Tuples part_of(const Tuples& tuples, size_t first, size_t end) {
 class PairFinder {
  public:
   PairFinder(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output)
-      : slice_(slice), limits_(limits), reader_(reader), plan_(reader.plan()), output_(output), cursor_(slice.from) {
+      : slice_(slice),
+        limits_(limits),
+        reader_(reader),
+        plan_(reader.plan()),
+        output_(output),
+        cursor_(slice.from) {
     page_.rows = Table::zeros(output.schema());
     size_t row_bytes = 0;
     for (const Column& column : page_.rows.columns) row_bytes += width(column.field.type);
@@ -51,7 +57,8 @@ class PairFinder {
  private:
   bool full() const {
     bool has_rows = page_.rows.rows > 0;
-    return cursor_ > slice_.from && ((has_rows && page_.rows.bytes() >= limits_.bytes) || Clock::now() >= limits_.until);
+    return cursor_ > slice_.from &&
+           ((has_rows && page_.rows.bytes() >= limits_.bytes) || Clock::now() >= limits_.until);
   }
 
   // Works on the next chunk of prompts before row `end`.
@@ -91,7 +98,8 @@ class PairFinder {
     Events delayed = scan.next(kWindowChunk);
 
     // The prompts whose whole window is in the chunk. If there is none, the first goes as far as it can.
-    size_t covered = scan.done() ? prompts.size() : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
+    size_t covered = scan.done() ? prompts.size()
+                                 : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
     Spans spans = later_events(events, delayed, windows, std::max<size_t>(covered, 1));
     limits_.until = std::max(limits_.until, Clock::now() + kWorkPerLoad * (Clock::now() - started));
 
@@ -101,7 +109,8 @@ class PairFinder {
       if (matcher.done()) break;
       cursor_ = {events.row(matcher.anchor()), delayed.row(matcher.event())};
       if (!full()) continue;
-      page_.tally[kWindowStepKey] += spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()];
+      page_.tally[kWindowStepKey] +=
+          spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()];
       return 0;
     }
     page_.tally[kWindowStepKey] += spans.total(spans.first.size());
@@ -110,9 +119,11 @@ class PairFinder {
   }
 
   // For the first `count` prompts, the delayed events in its window that come after it in event order.
-  Spans later_events(const Events& prompts, const Events& delayed, const Windows& windows, size_t count) const {
+  Spans later_events(const Events& prompts, const Events& delayed, const Windows& windows,
+                     size_t count) const {
     Indices end = locate(delayed.times(), std::span(windows.end).first(count));
-    if (plan_.search().window->low > 0) return {locate(delayed.times(), std::span(windows.start).first(count)), end};
+    if (plan_.search().window->low > 0)
+      return {locate(delayed.times(), std::span(windows.start).first(count)), end};
     std::vector<int64_t> next_rows(std::from_range, prompts.rows().first(count));
     for (int64_t& row : next_rows) ++row;
     return {locate(delayed.rows(), next_rows), end};

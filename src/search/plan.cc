@@ -58,7 +58,9 @@ class Planner {
     return plan_.roles.size() - 1;
   }
 
-  Condition condition(const Expression& where, Subject visitor) const { return {visitor, compile_cut(where)}; }
+  Condition condition(const Expression& where, Subject visitor) const {
+    return {visitor, compile_cut(where)};
+  }
 
   void add_class(const ClassSpec& spec) {
     Look look{add_role("with of " + spec.name, spec.with),
@@ -77,11 +79,15 @@ class Planner {
 
   // The delayed event is the later, so the two windows overlap from its start to the prompt's end.
   Look around_both(const LookSpec& spec, size_t role) const {
-    Expression where = spec.where.passes_everything()
-                           ? spec.where
-                           : Expression::all_of({spec.where.with_subject(Subject::kMember, Subject::kPrompt),
-                                                 spec.where.with_subject(Subject::kMember, Subject::kDelayed)});
-    return {role, {Subject::kDelayed, spec.from.offset}, {Subject::kPrompt, spec.to.offset}, condition(where, Subject::kEvent)};
+    Expression where =
+        spec.where.passes_everything()
+            ? spec.where
+            : Expression::all_of({spec.where.with_subject(Subject::kMember, Subject::kPrompt),
+                                  spec.where.with_subject(Subject::kMember, Subject::kDelayed)});
+    return {role,
+            {Subject::kDelayed, spec.from.offset},
+            {Subject::kPrompt, spec.to.offset},
+            condition(where, Subject::kEvent)};
   }
 
   std::vector<Look> looks_of(const LookSpec& spec, size_t role) const {
@@ -124,7 +130,8 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
 
 expr::Program Plan::compile(const Expression& expression) const {
   auto in_run = [&](const CommonSchema::Variant& variant) {
-    return expr::Program(expression, expr::Layout::of(*variant.schema, std::format("run {}", variant.run), &near_schema));
+    return expr::Program(expression,
+                         expr::Layout::of(*variant.schema, std::format("run {}", variant.run), &near_schema));
   };
   if (columns.variants.size() == 1) return in_run(columns.variants.front());
   for (const CommonSchema::Variant& variant : columns.variants) in_run(variant);
@@ -133,7 +140,8 @@ expr::Program Plan::compile(const Expression& expression) const {
   Schema assumed = schema();
   if (timeline->segments.empty())
     for (const expr::Input& input : expression.inputs())
-      if (!std::ranges::contains(assumed, input.name, &Field::name)) assumed.push_back({input.name, Type::kInt64});
+      if (!std::ranges::contains(assumed, input.name, &Field::name))
+        assumed.push_back({input.name, Type::kInt64});
   return {expression, expr::Layout::of(assumed, "the runs in reach", &near_schema)};
 }
 

@@ -44,7 +44,7 @@ struct VetoPlan {
 };
 
 struct NearPlan {
-  std::vector<Look> looks;     // It sees the events that any of them matches.
+  std::vector<Look> looks;      // It sees the events that any of them matches.
   std::optional<Look> overlap;  // The events that two of them match.
   bool pick_last = true;
   std::vector<expr::Program> outputs;

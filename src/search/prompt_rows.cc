@@ -10,7 +10,8 @@ namespace {
 std::span<const Interval> times_within(const Plan& plan, const Timeline::Segment& segment) {
   std::span<const Interval> times = plan.prompt_times(segment.run);
   auto first = std::ranges::upper_bound(times, segment.stored.first_time, {}, &Interval::end);
-  return {first, std::ranges::upper_bound(first, times.end(), segment.stored.last_time, {}, &Interval::start)};
+  return {first,
+          std::ranges::upper_bound(first, times.end(), segment.stored.last_time, {}, &Interval::start)};
 }
 
 }  // namespace
@@ -27,11 +28,13 @@ std::vector<RowRange> prompt_rows(Reader& reader, RowRange rows) {
   const Timeline::Segment& segment = timeline.segments[timeline.segment_of(rows.first)];
   check(rows.end <= segment.first_row + segment.rows, "a slice's prompts lie in one segment");
   auto row_at = [&](Nanos time) {
-    return std::clamp(segment.first_row + rows_before(reader.cache(), segment.stored, time), rows.first, rows.end);
+    return std::clamp(segment.first_row + rows_before(reader.cache(), segment.stored, time), rows.first,
+                      rows.end);
   };
   std::vector<RowRange> ranges;
   for (const Interval& times : times_within(reader.plan(), segment))
-    if (RowRange range{row_at(times.start), row_at(times.end)}; range.first < range.end) ranges.push_back(range);
+    if (RowRange range{row_at(times.start), row_at(times.end)}; range.first < range.end)
+      ranges.push_back(range);
   return ranges;
 }
 

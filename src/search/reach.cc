@@ -44,7 +44,8 @@ Offsets reach_of(const SearchRequest& request) {
   const SearchSpec& search = request.search;
   Reaches reaches(search.classes);
   Offsets delayed = search.window.value_or(Offsets{});
-  Positions at = {{Subject::kPrompt, {}}, {Subject::kDelayed, delayed}, {Subject::kMember, {0, delayed.high}}};
+  Positions at = {
+      {Subject::kPrompt, {}}, {Subject::kDelayed, delayed}, {Subject::kMember, {0, delayed.high}}};
   Offsets reach = reaches.of(search.prompt, {{Subject::kEvent, {}}});
   reach = hull(reach, reaches.of(search.delayed, {{Subject::kEvent, delayed}}));
   auto add = [&](const expr::Expression& expression) { reach = hull(reach, reaches.of(expression, at)); };
@@ -52,7 +53,8 @@ Offsets reach_of(const SearchRequest& request) {
   for (const AxisSpec& axis : request.axes) add(axis.of);
 
   auto add_look = [&](const LookSpec& look) {
-    at[Subject::kEvent] = {at[look.from.anchor].low + look.from.offset, at[look.to.anchor].high + look.to.offset};
+    at[Subject::kEvent] = {at[look.from.anchor].low + look.from.offset,
+                           at[look.to.anchor].high + look.to.offset};
     add(look.events);
     add(look.where);
   };

@@ -15,10 +15,11 @@ Buffer absent_values(Type type, size_t rows) {
   return values;
 }
 
-std::shared_ptr<const Buffer> read_field(SegmentCache& cache, const Footer& footer, const Layer& layer, size_t block,
-                                         const Field& field) {
+std::shared_ptr<const Buffer> read_field(SegmentCache& cache, const Footer& footer, const Layer& layer,
+                                         size_t block, const Field& field) {
   auto stored = std::ranges::find(footer.schema, field.name, &Field::name);
-  if (stored == footer.schema.end()) return std::make_shared<Buffer>(absent_values(field.type, layer.block_rows(block)));
+  if (stored == footer.schema.end())
+    return std::make_shared<Buffer>(absent_values(field.type, layer.block_rows(block)));
   auto values = cache.piece({footer, layer, block, static_cast<size_t>(stored - footer.schema.begin())});
   if (stored->type == field.type) return values;
   return std::make_shared<Buffer>(convert_values(*values, stored->type, field));
@@ -48,8 +49,9 @@ bool Reader::has_column(uint32_t block, size_t column) const {
 
 const void* Reader::load(uint32_t block, size_t column) {
   auto& [segment, footer, layer, index, pieces] = blocks_[block];
-  pieces.push_back(column == stride_ - 1 ? cache_.piece({*footer, *layer, index, footer->row_column()})
-                                         : read_field(cache_, *footer, *layer, index, plan_.schema()[column]));
+  pieces.push_back(column == stride_ - 1
+                       ? cache_.piece({*footer, *layer, index, footer->row_column()})
+                       : read_field(cache_, *footer, *layer, index, plan_.schema()[column]));
   return data_[block * stride_ + column] = pieces.back()->data();
 }
 

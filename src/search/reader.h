@@ -28,14 +28,15 @@ class Reader {
     size_t open_;
   };
 
-  Reader(const Plan& plan, SegmentCache& cache) : plan_(plan), cache_(cache), stride_(plan.schema().size() + 1) {}
+  Reader(const Plan& plan, SegmentCache& cache)
+      : plan_(plan), cache_(cache), stride_(plan.schema().size() + 1) {}
 
   const Plan& plan() const { return plan_; }
   SegmentCache& cache() { return cache_; }
 
   // Returns the block's number among the open ones.
-  uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer, const Layer& layer,
-                size_t block);
+  uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
+                const Layer& layer, size_t block);
   size_t open_blocks() const { return blocks_.size(); }
   void close_from(size_t block);
 
@@ -51,7 +52,8 @@ class Reader {
   const uint32_t* local_rows(uint32_t block) { return values<uint32_t>(block, stride_ - 1); }
   // The event's row in the snapshot.
   uint64_t row(Place place) {
-    return blocks_[place / kBlockRows].segment->first_row + local_rows(place / kBlockRows)[place % kBlockRows];
+    return blocks_[place / kBlockRows].segment->first_row +
+           local_rows(place / kBlockRows)[place % kBlockRows];
   }
 
  private:

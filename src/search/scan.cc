@@ -34,7 +34,9 @@ Events Scan::next(const ChunkLimits& limits) {
   std::vector<Place> places;
   size_t kept = 0;
   for (size_t seen = 0; seek(); ++seen) {
-    if (places.size() >= limits.events || kept >= limits.blocks_kept * kBlockRows || seen >= limits.blocks_seen) break;
+    if (places.size() >= limits.events || kept >= limits.blocks_kept * kBlockRows ||
+        seen >= limits.blocks_seen)
+      break;
     size_t open = reader_.open_blocks();
     size_t found = places.size();
     read_stretch(places);
@@ -85,7 +87,9 @@ bool Scan::seek_in_segment() {
   while (!times_.empty() && first < end) {
     for (Track& track : tracks_) {
       std::span<const BlockBounds> blocks = track.layer->blocks;
-      auto passed = [&](const BlockBounds& block) { return block.last_row < first || block.last_time < times_.front().start; };
+      auto passed = [&](const BlockBounds& block) {
+        return block.last_row < first || block.last_time < times_.front().start;
+      };
       track.block = std::ranges::partition_point(blocks.subspan(track.block), passed) - blocks.begin();
     }
     std::erase_if(tracks_, [&](const Track& track) {
@@ -111,9 +115,9 @@ void Scan::read_stretch(std::vector<Place>& out) {
   for (const Track& track : tracks_) {
     size_t middle = out.size();
     if (track.bounds().first_row < end) read_block(track, rows_.first - base, end, out);
-    std::ranges::inplace_merge(std::span(out).subspan(start), std::span(out).begin() + middle, {}, [this](Place place) {
-      return reader_.local_rows(place / kBlockRows)[place % kBlockRows];
-    });
+    std::ranges::inplace_merge(
+        std::span(out).subspan(start), std::span(out).begin() + middle, {},
+        [this](Place place) { return reader_.local_rows(place / kBlockRows)[place % kBlockRows]; });
   }
   rows_.first = base + end;
   if (end > shortest.last_row) time_ = std::max(time_, shortest.last_time);
@@ -124,13 +128,16 @@ void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, 
   const BlockBounds& bounds = track.bounds();
   std::span<const EventId> picks;
   if (role_ == Plan::kPromptRole && plan.search().events) {
-    picks = picks_within(*plan.search().events, plan.timeline->runs[segment_->run].number, bounds.min_event, bounds.max_event);
+    picks = picks_within(*plan.search().events, plan.timeline->runs[segment_->run].number, bounds.min_event,
+                         bounds.max_event);
     if (picks.empty()) return;
   }
   uint32_t block = reader_.open(*segment_, footer_, *track.layer, track.block);
   Stretch stretch{0, track.layer->block_rows(track.block)};
-  if (first_row > bounds.first_row) stretch.first = first_at_least(reader_.local_rows(block), 0, stretch.end, first_row);
-  if (end_row <= bounds.last_row) stretch.end = first_at_least(reader_.local_rows(block), stretch.first, stretch.end, end_row);
+  if (first_row > bounds.first_row)
+    stretch.first = first_at_least(reader_.local_rows(block), 0, stretch.end, first_row);
+  if (end_row <= bounds.last_row)
+    stretch.end = first_at_least(reader_.local_rows(block), stretch.first, stretch.end, end_row);
 
   Indices among = picks.empty() ? rows_in_times(block, bounds, stretch) : picked(block, picks, stretch);
   if (among.empty() && (!picks.empty() || stretch.first == stretch.end)) return;
@@ -141,7 +148,8 @@ void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, 
 // Narrows `stretch` to the wanted times. Where those leave wide gaps in it, also returns the rows in them.
 Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& stretch) {
   auto first = std::ranges::upper_bound(times_, bounds.first_time, {}, &Interval::end);
-  std::span wanted(first, std::ranges::upper_bound(first, times_.end(), bounds.last_time, {}, &Interval::start));
+  std::span wanted(first,
+                   std::ranges::upper_bound(first, times_.end(), bounds.last_time, {}, &Interval::start));
   if (wanted.empty()) {
     stretch.end = stretch.first;
     return {};

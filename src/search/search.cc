@@ -45,7 +45,8 @@ std::vector<Slice> Search::slices(Cursor from) const {
   std::vector<Slice> slices;
   for (const Timeline::Segment& segment : plan.timeline->segments) {
     uint64_t end = segment.first_row + segment.rows;
-    if (from.prompt < end && may_hold_prompts(plan, segment)) slices.push_back({std::max(from, {segment.first_row}), end});
+    if (from.prompt < end && may_hold_prompts(plan, segment))
+      slices.push_back({std::max(from, {segment.first_row}), end});
   }
   return slices;
 }

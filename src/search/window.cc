@@ -24,7 +24,8 @@ void unite(std::vector<Interval>& united, Interval next) {
 }  // namespace
 
 Windows Windows::of(const Tuples& anchors, WindowEnd from, WindowEnd to) {
-  return {all_shifted(anchors[from.anchor].times(), from.offset), all_shifted(anchors[to.anchor].times(), to.offset + 1)};
+  return {all_shifted(anchors[from.anchor].times(), from.offset),
+          all_shifted(anchors[to.anchor].times(), to.offset + 1)};
 }
 
 std::vector<Interval> Windows::united() const {
@@ -56,7 +57,8 @@ Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys
   Indices found(keys.size());
   size_t at = 0;
   for (size_t i = 0; i < keys.size(); ++i) {
-    if (at > 0 && ascending[at - 1] >= keys[i]) at = std::ranges::lower_bound(ascending, keys[i]) - ascending.begin();
+    if (at > 0 && ascending[at - 1] >= keys[i])
+      at = std::ranges::lower_bound(ascending, keys[i]) - ascending.begin();
     while (at < ascending.size() && ascending[at] < keys[i]) ++at;
     found[i] = at;
   }

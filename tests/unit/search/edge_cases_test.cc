@@ -18,7 +18,8 @@ std::vector<TestEvent> events_of(const Json& listed) {
   auto real = [](const Json& value) { return value.is_null() ? NAN : value.get<float>(); };
   std::vector<TestEvent> events;
   for (const Json& e : listed)
-    events.push_back({e["time"], e["run"], e["event"], real(e["energy"]), real(e["x"]), real(e["y"]), real(e["z"]), e["flags"]});
+    events.push_back({e["time"], e["run"], e["event"], real(e["energy"]), real(e["x"]), real(e["y"]),
+                      real(e["z"]), e["flags"]});
   std::ranges::sort(events, {}, [](const TestEvent& e) { return std::tie(e.time, e.run, e.event); });
   return events;
 }
@@ -47,7 +48,8 @@ TEST(EdgeCases, HoldAtEverySegmentSize) {
                                      names[rows.find("delayed_event")->values<uint64_t>()[row]]}));
       EXPECT_EQ(pairs, edge["pairs"]);
       Json columns = edge.value("columns", Json::object());
-      for (const auto& [name, expected] : columns.items()) EXPECT_EQ(values_of(*rows.find(name)), expected) << name;
+      for (const auto& [name, expected] : columns.items())
+        EXPECT_EQ(values_of(*rows.find(name)), expected) << name;
     }
   }
 }
@@ -55,8 +57,10 @@ TEST(EdgeCases, HoldAtEverySegmentSize) {
 TEST(EdgeCases, WindowsHoldAtTheEndsOfTime) {
   constexpr Nanos kFirst = std::numeric_limits<Nanos>::min();
   constexpr Nanos kLast = std::numeric_limits<Nanos>::max() - 1;
-  TestSnapshot snapshot(runs_of({{kFirst, 1, 0}, {kFirst + 5, 1, 1}, {kLast - 5, 1, 2}, {kLast, 1, 3}}), [] { return 3; });
-  Json search = Json::parse(R"({"window": ["0 ns", "1 s"], "vetoes": [{"window": ["prompt - 1 s", "delayed + 1 s"]}]})");
+  TestSnapshot snapshot(runs_of({{kFirst, 1, 0}, {kFirst + 5, 1, 1}, {kLast - 5, 1, 2}, {kLast, 1, 3}}),
+                        [] { return 3; });
+  Json search = Json::parse(
+      R"({"window": ["0 ns", "1 s"], "vetoes": [{"window": ["prompt - 1 s", "delayed + 1 s"]}]})");
   EXPECT_EQ(values_of(*snapshot.search({{"search", search}}).rows.find("prompt_event")), Json({0, 2}));
 }
 
@@ -70,7 +74,8 @@ TEST(EdgeCases, FinalUntilAddsTheForwardReaches) {
 
 TEST(EdgeCases, AnEmptySnapshotHasNoPairs) {
   TestSnapshot snapshot({}, [] { return 1; });
-  Json search = {{"prompt", "energy > 1 and (flags & 1) == 0"}, {"window", {0, 10}}, {"where", "distance < 1 m"}};
+  Json search = {
+      {"prompt", "energy > 1 and (flags & 1) == 0"}, {"window", {0, 10}}, {"where", "distance < 1 m"}};
   EXPECT_EQ(snapshot.search({{"search", search}}).report["count"], 0);
 }
 
@@ -98,7 +103,8 @@ TEST_F(MixedSchemas, ACutNeedsItsColumnInEveryRunInReach) {
   Json search = {{"prompt", "flags == 4"}, {"window", {0, 999}}, {"runs", {1}}};
   EXPECT_EQ(snapshot.search({{"search", search}}).report["count"], 0);
   search["window"] = {0, 1000};
-  EXPECT_THAT([&] { snapshot.search({{"search", search}}); }, testing::ThrowsMessage<Error>(testing::HasSubstr("run 2")));
+  EXPECT_THAT([&] { snapshot.search({{"search", search}}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("run 2")));
 }
 
 }  // namespace

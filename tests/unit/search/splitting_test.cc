@@ -17,7 +17,9 @@ std::vector<TestEvent> random_events(Shape shape, uint64_t seed) {
   std::mt19937_64 random(seed);
   std::exponential_distribution<double> exponential;
   auto grid = static_cast<Nanos>(shape.mean_gap / 4);
-  auto place = [&] { return random() % 100 == 0 ? NAN : 500.0F * (random() % static_cast<int>(shape.size / 500)); };
+  auto place = [&] {
+    return random() % 100 == 0 ? NAN : 500.0F * (random() % static_cast<int>(shape.size / 500));
+  };
   std::vector<TestEvent> events;
   TestEvent event{.time = 1'700'000'000'000'000'000};
   for (size_t i = 0; i < shape.count; ++i) {
@@ -61,7 +63,8 @@ void expect_any_split_to_agree(Shape shape, uint64_t seed, size_t largest_segmen
   TestSnapshot split(runs_of(events), [&] { return 1 + random() % largest_segment; }, watermark);
   for (Json search : kSearches) {
     if (seed % 2 == 1)
-      search["times"] = {{events[5].time, events[shape.count / 3].time}, {events[shape.count / 2].time, watermark + 9}};
+      search["times"] = {{events[5].time, events[shape.count / 3].time},
+                         {events[shape.count / 2].time, watermark + 9}};
     SCOPED_TRACE(std::format("seed {}: {}", seed, search.dump()));
     Answer plain = whole.search({{"search", search}, {"skims", false}});
     Json flow = whole.search({{"search", search}, {"skims", false}, {"output", "cut_flow"}}).report;
@@ -81,7 +84,9 @@ TEST(Splitting, TinySegmentsGiveTheUnsplitAnswer) {
   for (uint64_t seed = 0; seed < 4; ++seed) expect_any_split_to_agree({400, 1e6, 12000}, seed, 1 + 20 * seed);
 }
 
-TEST(Splitting, ManyBlocksGiveTheUnsplitAnswer) { expect_any_split_to_agree({120'000, 1e6, 40000}, 1, 30000); }
+TEST(Splitting, ManyBlocksGiveTheUnsplitAnswer) {
+  expect_any_split_to_agree({120'000, 1e6, 40000}, 1, 30000);
+}
 
 TEST(Splitting, CrowdsGiveTheUnsplitAnswer) { expect_any_split_to_agree({2500, 2e4, 12000}, 2, 900); }
 
@@ -101,16 +106,20 @@ TEST(Splitting, PairsAndVetoesAgreeWithAPlainLoop) {
   std::vector<uint64_t> expected;
   for (size_t p = 0; p < events.size(); ++p)
     for (size_t d = p + 1; d < events.size() && events[d].time - events[p].time <= 1'000'000; ++d)
-      if (events[p].energy >= 0.5 && events[d].energy >= 3.25 && distance(events[p], events[d]) <= 1500 && !vetoed(p, d))
+      if (events[p].energy >= 0.5 && events[d].energy >= 3.25 && distance(events[p], events[d]) <= 1500 &&
+          !vetoed(p, d))
         expected.insert(expected.end(), {p, d});
 
   TestSnapshot snapshot(runs_of(events), [] { return 17'000; });
-  Table rows = snapshot.search(Json::parse(R"({"search": {
+  Table rows = snapshot
+                   .search(Json::parse(R"({"search": {
       "prompt": "energy >= 0.5", "delayed": "energy >= 3.25", "window": ["0 ns", "1 ms"], "where": "distance <= 1.5 m",
-      "vetoes": [{"events": "energy > 2", "window": ["prompt - 5 ms", "delayed"], "where": "distance(delayed) <= 4 m"}]}})")).rows;
+      "vetoes": [{"events": "energy > 2", "window": ["prompt - 5 ms", "delayed"], "where": "distance(delayed) <= 4 m"}]}})"))
+                   .rows;
   std::vector<uint64_t> found;
   for (size_t row = 0; row < rows.rows; ++row)
-    for (const char* name : {"prompt_event", "delayed_event"}) found.push_back(rows.find(name)->values<uint64_t>()[row]);
+    for (const char* name : {"prompt_event", "delayed_event"})
+      found.push_back(rows.find(name)->values<uint64_t>()[row]);
   EXPECT_GT(expected.size(), 100);
   EXPECT_EQ(found, expected);
 }
@@ -124,8 +133,10 @@ TEST(Splitting, AWindowMayExceedAChunk) {
   TestSnapshot snapshot(runs_of(events), [] { return 500'000; });
   Json pairs = Json::parse(R"({"output": "count", "search": {"prompt": "flags == 1", "window": [0, 1]}})");
   EXPECT_EQ(snapshot.search(pairs, {.hurried = true}).report["count"], (kCount - 2) + (kCount - 3));
-  Table rows = snapshot.search(Json::parse(R"({"search": {"prompt": "flags == 1",
-      "near": {"all": {"window": ["prompt", "prompt + 1 ns"], "pick": "last", "columns": {"id": "event"}}}}})")).rows;
+  Table rows = snapshot
+                   .search(Json::parse(R"({"search": {"prompt": "flags == 1",
+      "near": {"all": {"window": ["prompt", "prompt + 1 ns"], "pick": "last", "columns": {"id": "event"}}}}})"))
+                   .rows;
   EXPECT_EQ(rows.find("all_count")->values<int64_t>()[0], kCount - 1);
   EXPECT_EQ(rows.find("all_id")->values<uint64_t>()[1], kCount - 1);
 }
@@ -133,11 +144,13 @@ TEST(Splitting, AWindowMayExceedAChunk) {
 TEST(Splitting, PicksFindTheirEventsInAnyOrderOfNumbers) {
   std::vector<TestEvent> events(20'000);
   for (uint32_t i = 0; i < events.size(); ++i)
-    events[i] = {.time = i, .run = 1 + i / 10'000, .event = i < 10'000 ? i : 2 * (30'000 - i), .energy = i % 9 * 1.0F};
+    events[i] = {
+        .time = i, .run = 1 + i / 10'000, .event = i < 10'000 ? i : 2 * (30'000 - i), .energy = i % 9 * 1.0F};
   TestSnapshot snapshot(runs_of(events), [] { return 9000; });
   Json search = Json::parse(R"({"events": [[2, 20002], [1, 8], [1, 9999], [2, 20003], [2, 40000]]})");
   Table rows = snapshot.search({{"search", search}}).rows;
-  EXPECT_TRUE(std::ranges::equal(rows.find("prompt_time")->values<Nanos>(), std::array{8, 9999, 10'000, 19'999}));
+  EXPECT_TRUE(
+      std::ranges::equal(rows.find("prompt_time")->values<Nanos>(), std::array{8, 9999, 10'000, 19'999}));
 }
 
 }  // namespace
