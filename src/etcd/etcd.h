@@ -6,17 +6,9 @@
 #include "base/directory.h"
 #include "base/transport.h"
 #include "catalog/kv.h"
+#include "etcd/options.h"
 
 namespace corrow {
-
-struct EtcdOptions {
-  std::string cluster_id;
-  NodeId self = 0;
-  std::vector<NodeId> founders;  // The nodes that vote when the cluster is first made.
-  std::string directory;         // For this node's member, if it runs one; made if absent.
-  std::string program = "etcd";
-  TlsFiles tls;
-};
 
 // One node's part in running etcd: a client of it, and, on the nodes that vote, the supervisor of a member.
 // Close `transport` before destroying it.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/api.h"
+#include "etcd/client.h"
+
+namespace corrow::etcd {
+
+// An etcd snapshot with every commit that has returned so far, in pieces in the column `raw`.
+std::unique_ptr<Download> download_backup(Client& client);
+
+}  // namespace corrow::etcd

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "etcd/quorum.h"
+
+namespace corrow::etcd {
+
+// A voter that has not followed the leader for this long gives up its seat.
+constexpr Duration kDeadAfter = 5s;
+
+// What the leader's node knows about one seat.
+struct SeatHealth {
+  enum class State {
+    kFollowing,   // Its member runs and knows the leader.
+    kVacant,      // Its node answers but runs no member: it has restarted, so its disk is not trusted.
+    kStruggling,  // Its member runs but knows no leader.
+    kSilent,      // Its node does not answer.
+  };
+  Seat seat;
+  State state = State::kFollowing;
+  Duration ailing_for{};  // Since it was last following.
+};
+
+struct MemberChange {
+  enum class Kind { kAdmit, kPromote, kRemove };
+  Kind kind;
+  NodeId node;
+  bool operator==(const MemberChange&) const = default;
+};
+
+// The next single step towards `wanted` working voters, if there is one. `spares` are nodes that answer and
+// have no seat, the best first. A learner that runs gets `catch_up_time` to follow.
+//
+// Every quorum keeps more members than the failures tolerated, so a commit always survives them. Where two
+// are tolerated, a dead voter is dropped only while five remain, and a fifth only to be replaced at once.
+std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
+                                        const std::vector<NodeId>& spares, size_t wanted,
+                                        Duration catch_up_time);
+
+}  // namespace corrow::etcd

@@ -1,0 +1,182 @@
+#include "etcd/client.h"
+
+#include <grpcpp/grpcpp.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/error.h"
+#include "etcd/files.h"
+#include "etcd/names.h"
+
+namespace corrow::etcd {
+namespace {
+
+// A request that was forwarded to a dead leader is never answered, so a try must be short.
+constexpr Duration kShortestTry = 250ms;
+constexpr Duration kLongestTry = 2s;
+constexpr Duration kCallTimeout = 4s;
+constexpr Duration kTimePerByte = 200ns;
+constexpr Duration kPauseBetweenRounds = 25ms;
+constexpr Duration kLocalProbation = 2s;
+constexpr size_t kStrangersPerDiscovery = 8;
+
+std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
+                                       const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(-1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);  // Despite its name, the time to connect in.
+  // After a partition, a fresh connection is quicker than TCP's next retransmission.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
+  return grpc::CreateCustomChannel(host_and_port(node.host, node.etcd_client_port), credentials, arguments);
+}
+
+// Puts `self` first. Other nodes start at different voters, which spreads the load.
+std::vector<NodeId> in_order_of_preference(std::vector<NodeId> voters, NodeId self) {
+  check(!voters.empty(), "the catalog has a voter");
+  std::ranges::sort(voters);
+  auto own = std::ranges::find(voters, self);
+  std::ranges::rotate(voters, own != voters.end() ? own : voters.begin() + self % voters.size());
+  return voters;
+}
+
+}  // namespace
+
+Context::Context(Duration timeout) : Context() {
+  set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout / 1ns, GPR_TIMESPAN)));
+}
+
+void expect_ok(const grpc::Status& status) {
+  if (!status.ok()) throw Error(Fault::kRetry, status.error_message());
+}
+
+api::ResponseHeader read_current(Link& member, Context&& context) {
+  api::RangeRequest request;
+  request.set_key(kAllKeys);
+  api::RangeResponse response;
+  expect_ok(member.kv.Range(&context, request, &response));
+  return response.header();
+}
+
+Client::Client(const EtcdOptions& options, const Directory& directory)
+    : options_(options),
+      directory_(directory),
+      credentials_(grpc::SslCredentials({.pem_root_certs = read_file(options.tls.authority),
+                                         .pem_private_key = read_file(options.tls.key),
+                                         .pem_cert_chain = read_file(options.tls.certificate)})),
+      voters_(in_order_of_preference(options.founders, options.self)) {}
+
+void Client::call(const Try& attempt, size_t bytes) {
+  const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
+  const auto give_up = Clock::now() + kCallTimeout + transfer;
+  Duration patience = std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry);
+  for (size_t tries = 1;; ++tries) {
+    Link& member = best();
+    const auto start = Clock::now();
+    try {
+      identify(member, patience);
+      Context context(patience + transfer);
+      attempt(member, context);
+      usual_latency_ = (7 * usual_latency_.load() + std::min(Clock::now() - start, patience)) / 8;
+      return;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry) throw;
+      blame(member);
+      if (Clock::now() > give_up)
+        fail(Fault::kRetry, "the catalog has no quorum in reach ({})", error.what());
+    }
+    if (Clock::now() - start >= patience) patience = std::min(patience * 5 / 4, kLongestTry);
+    if (tries % options_.founders.size() == 0) std::this_thread::sleep_for(kPauseBetweenRounds);
+  }
+}
+
+Link& Client::best() {
+  std::unique_lock lock(mutex_);
+  const std::vector<NodeId> voters = voters_;
+  lock.unlock();
+  return link(std::ranges::min(voters, {}, [this](NodeId node) { return link(node).failed_at.load(); }));
+}
+
+Link& Client::link(NodeId node) {
+  std::lock_guard lock(mutex_);
+  if (auto found = links_.find(node); found != links_.end()) return found->second;
+  auto address = directory_.find(node);
+  if (!address) fail(Fault::kInput, "node {} is not in the list of nodes", node);
+  return links_.try_emplace(node, node, connect(*address, credentials_)).first->second;
+}
+
+void Client::identify(Link& link, Duration timeout) {
+  if (!link.identified) read_seats(link, timeout);
+}
+
+void Client::check_origin(const api::ResponseHeader& header) {
+  uint64_t known = 0;
+  if (!etcd_cluster_.compare_exchange_strong(known, header.cluster_id()) && known != header.cluster_id())
+    fail(Fault::kRetry, "this is not the catalog that the node started with; after a restore, restart it");
+}
+
+void Client::blame(Link& link) {
+  link.identified = false;
+  link.failed_at = Clock::now();
+}
+
+void Client::favour_local() {
+  Link& local = link(options_.self);
+  if (Clock::now() - local.failed_at.load() > kLocalProbation) local.failed_at = Clock::time_point();
+}
+
+std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
+  Context context(timeout);
+  api::MemberListResponse list;
+  expect_ok(link.cluster.MemberList(&context, {}, &list));
+  auto answering = std::ranges::find(list.members(), list.header().member_id(), &api::Member::id);
+  if (answering == list.members().end() || answering->name() != member_name(options_.cluster_id, link.node))
+    fail(Fault::kRetry, "the etcd at node {}'s port is not a member of this cluster", link.node);
+  check_origin(list.header());
+  link.identified = true;
+
+  std::vector<Seat> seats = seats_of(list.members());
+  std::vector<NodeId> voters;
+  for (const Seat& seat : seats) {
+    if (!seat.learner() && seat.node() != kUnknownNode) voters.push_back(seat.node());
+  }
+  std::lock_guard lock(mutex_);
+  if (!voters.empty()) voters_ = in_order_of_preference(std::move(voters), options_.self);
+  return seats;
+}
+
+bool Client::discover() {
+  auto answers = [this](Link& member) {
+    try {
+      read_seats(member, 2 * kShortestTry);
+      return true;
+    } catch (const Error&) {
+      blame(member);
+      return false;
+    }
+  };
+  if (answers(best())) return true;
+  const std::vector<NodeAddress> nodes = directory_.all();
+  for (size_t i = 0; i < std::min(nodes.size(), kStrangersPerDiscovery); ++i) {
+    if (answers(link(nodes[next_stranger_++ % nodes.size()].id))) return true;
+  }
+  return false;
+}
+
+std::vector<Seat> Client::seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const {
+  std::vector<Seat> seats;
+  for (const api::Member& member : members) {
+    Seat& seat = seats.emplace_back();
+    seat.set_member(member.id());
+    seat.set_node(node_at(directory_, member.peer_urls(0)));
+    seat.set_learner(member.is_learner());
+  }
+  std::ranges::sort(seats, {}, &Seat::node);
+  return seats;
+}
+
+}  // namespace corrow::etcd

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "etcd.grpc.pb.h"
+#include "etcd/options.h"
+#include "etcd_supervisor.pb.h"
+
+namespace corrow::etcd {
+
+namespace api = etcdserverpb;
+
+// As both ends of a range, this covers all keys. Alone, it is one key that does not exist.
+inline const std::string kAllKeys(1, '\0');
+
+// The connection to the member on one node, whether or not one runs there now.
+struct Link {
+  Link(NodeId node, const std::shared_ptr<grpc::Channel>& channel)
+      : node(node), kv(channel), watch(channel), lease(channel), cluster(channel), maintenance(channel) {}
+
+  const NodeId node;
+  api::KV::Stub kv;
+  api::Watch::Stub watch;
+  api::Lease::Stub lease;
+  api::Cluster::Stub cluster;
+  api::Maintenance::Stub maintenance;
+
+  std::atomic<Clock::time_point> failed_at{};
+  std::atomic<bool> identified = false;  // It has proved to be ours since it last failed.
+};
+
+// For one call, which a member that knows no leader refuses at once.
+struct Context : grpc::ClientContext {
+  Context() { AddMetadata("hasleader", "true"); }
+  explicit Context(Duration timeout);
+};
+
+// Throws kRetry unless `status` is OK.
+void expect_ok(const grpc::Status& status);
+
+// A linearizable read of nothing, after which the member has applied every commit so far. Throws kRetry.
+api::ResponseHeader read_current(Link& member, Context&& context);
+
+// Finds the members of this cluster's etcd, and sends each call to one that works. Safe to use from many
+// threads.
+class Client {
+ public:
+  // One try on one member. Throws kRetry to move on to the next.
+  using Try = std::function<void(Link&, Context&)>;
+
+  Client(const EtcdOptions& options, const Directory& directory);
+
+  // Makes short tries until one works; throws kRetry after a few seconds. `bytes` is how much a try may move.
+  void call(const Try& attempt, size_t bytes = 0);
+
+  // The voter to ask first: the one that failed longest ago, and among equals the local one.
+  Link& best();
+  Link& link(NodeId node);
+  // Throws kRetry unless the member behind `link` belongs to this cluster.
+  void identify(Link& link, Duration timeout);
+  // Throws kRetry if the answer came from another etcd than the one first identified.
+  void check_origin(const api::ResponseHeader& header);
+  void blame(Link& link);
+  // The local member works, so calls may return to it.
+  void favour_local();
+
+  // The membership as `link` knows it, which calls then follow. Throws kRetry.
+  std::vector<Seat> read_seats(Link& link, Duration timeout);
+  // Reads the membership from a known voter, or else from a few of the other nodes in turn. False if none
+  // of them has a leader.
+  bool discover();
+
+  std::vector<Seat> seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const;
+
+ private:
+  const EtcdOptions& options_;
+  const Directory& directory_;
+  const std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::atomic<uint64_t> etcd_cluster_ = 0;
+  std::atomic<Duration> usual_latency_{};
+  std::atomic<size_t> next_stranger_ = 0;
+
+  std::mutex mutex_;
+  std::map<NodeId, Link> links_;
+  std::vector<NodeId> voters_;  // In order of preference.
+};
+
+}  // namespace corrow::etcd

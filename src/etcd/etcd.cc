@@ -1,0 +1,136 @@
+#include "etcd/etcd.h"
+
+#include "base/threads.h"
+#include "etcd/backup.h"
+#include "etcd/etcd_kv.h"
+#include "etcd/member.h"
+#include "etcd/orders.h"
+#include "etcd/starter.h"
+#include "etcd/steward.h"
+
+namespace corrow {
+namespace {
+
+using namespace etcd;
+
+constexpr Duration kBusyPeriod = 50ms;  // While members start or change.
+constexpr Duration kCalmPeriod = 250ms;
+constexpr Duration kDiscoveryPeriod = 3s;
+constexpr Duration kStatusTimeout = 500ms;
+
+}  // namespace
+
+struct Etcd::State {
+  State(EtcdOptions given, Transport& transport, const Directory& directory)
+      : options(std::move(given)),
+        client(options, directory),
+        kv(client),
+        member(options, directory, client),
+        starter(options, directory, transport),
+        steward(options, directory, transport, client) {}
+
+  void supervise(const std::stop_token& stop) {
+    const Report own = member.report();
+    bool calm = true;
+    if (own.leader() != 0 && own.leader() == own.member()) {
+      calm = !steward.step(own);
+    } else {
+      steward.rest();
+      const bool has_a_part = own.has_log() || std::ranges::contains(options.founders, options.self);
+      if (own.leader() != 0) {
+        starter.rest();
+      } else if (has_a_part) {
+        calm = starter.step();
+      }
+    }
+    if (calm) sleep_for(kCalmPeriod, stop);
+  }
+
+  void poll(const std::stop_token& stop) {
+    if (member.poll()) sleep_for(kCalmPeriod, stop);
+  }
+
+  void discover(const std::stop_token& stop) {
+    if (!client.discover()) return;
+    member.mark_founded();
+    sleep_for(kDiscoveryPeriod, stop);
+  }
+
+  // Throws kRetry unless `voter` is part of a quorum.
+  Json describe(Link& voter) {
+    read_current(voter, Context(kStatusTimeout));
+    const std::vector<Seat> seats = client.read_seats(voter, kStatusTimeout);
+    Context context(kStatusTimeout);
+    api::StatusResponse status;
+    expect_ok(voter.maintenance.Status(&context, {}, &status));
+    Json json = {
+        {"quorum", true}, {"voters", Json::array()}, {"learners", Json::array()}, {"leader", nullptr}};
+    for (const Seat& seat : seats) {
+      json[seat.learner() ? "learners" : "voters"].push_back(seat.node());
+      if (seat.member() == status.leader()) json["leader"] = seat.node();
+    }
+    json["bytes"] = status.bytes();
+    return json;
+  }
+
+  const EtcdOptions options;
+  Client client;
+  EtcdKv kv;
+  Member member;
+  Starter starter;
+  Steward steward;
+  std::vector<std::jthread> threads;
+};
+
+Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory)
+    : state_(std::make_unique<State>(std::move(options), transport, directory)) {
+  State* state = state_.get();
+  transport.serve(std::string(kOrderMethod), [state](const Bytes& request, const std::stop_token&) {
+    Order order;
+    check(order.ParseFromString(request), "an order parses");
+    return state->member.obey(order).SerializeAsString();
+  });
+  auto& threads = state->threads;
+  threads.push_back(run_periodically("catalog member", kBusyPeriod, std::bind_front(&State::poll, state)));
+  threads.push_back(run_periodically("catalog", kBusyPeriod, std::bind_front(&State::supervise, state)));
+  threads.push_back(
+      run_periodically("catalog discovery", kCalmPeriod, std::bind_front(&State::discover, state)));
+}
+
+Etcd::~Etcd() {
+  for (std::jthread& thread : state_->threads) thread.request_stop();
+  state_->threads.clear();
+  const Report own = state_->member.report();
+  if (own.leader() != 0 && own.leader() == own.member()) state_->steward.hand_over(own.member());
+}
+
+Kv& Etcd::kv() { return state_->kv; }
+
+void Etcd::add_operations(Api& api) {
+  api.actions["declare_lost"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
+                                   state_->starter.declare_lost(request.at("nodes").get<std::set<NodeId>>());
+                                   return Json::object();
+                                 }};
+  api.downloads["backup"] = {Role::kAdmin,
+                             [this](const Caller&, const Json&) { return download_backup(state_->client); }};
+}
+
+Json Etcd::status() {
+  const auto give_up = Clock::now() + 3 * kStatusTimeout;
+  for (size_t tries = 0; tries < state_->options.founders.size() && Clock::now() < give_up; ++tries) {
+    Link& voter = state_->client.best();
+    try {
+      return state_->describe(voter);
+    } catch (const Error&) {
+      state_->client.blame(voter);
+    }
+  }
+  return {{"quorum", false},
+          {"voters", Json::array()},
+          {"learners", Json::array()},
+          {"leader", nullptr},
+          {"bytes", 0},
+          {"waiting", state_->starter.obstacle()}};
+}
+
+}  // namespace corrow

@@ -1,0 +1,159 @@
+#include "etcd/etcd_kv.h"
+
+#include "base/error.h"
+#include "etcd/seal.h"
+
+namespace corrow::etcd {
+namespace {
+
+// etcd walks all remaining keys for each page, so pages are long.
+constexpr int64_t kPageKeys = 8192;
+constexpr size_t kPageBytes = 16 << 20;  // A generous guess, which only sets the timeout.
+
+api::RequestOp::Put& add_put(api::TxnRequest& request, const std::string& key, const Bytes& value) {
+  auto& put = *request.add_success()->mutable_put();
+  put.set_key(key);
+  put.set_value(sealed(key, value));
+  return put;
+}
+
+}  // namespace
+
+Bytes EtcdKv::checked_value(const api::KeyValue& stored) {
+  std::optional<Bytes> value = unsealed(stored.key(), stored.value());
+  if (!value) fail(Fault::kRetry, "a member holds a damaged copy of the key {:?}", stored.key());
+  return std::move(*value);
+}
+
+Kv::Revision EtcdKv::note(const api::ResponseHeader& header) {
+  client_.check_origin(header);
+  Revision seen = latest_;
+  while (seen < header.revision() && !latest_.compare_exchange_weak(seen, header.revision())) {
+  }
+  return header.revision();
+}
+
+api::RangeResponse EtcdKv::read(const api::RangeRequest& request) {
+  api::RangeResponse response;
+  client_.call([&](Link& member, Context& context) {
+    expect_ok(member.kv.Range(&context, request, &response));
+    note(response.header());
+  });
+  return response;
+}
+
+std::optional<Kv::Revision> EtcdKv::write(const api::TxnRequest& request) {
+  api::TxnResponse response;
+  client_.call(
+      [&](Link& member, Context& context) {
+        expect_ok(member.kv.Txn(&context, request, &response));
+        note(response.header());
+      },
+      request.ByteSizeLong());
+  return response.succeeded() ? std::optional(response.header().revision()) : std::nullopt;
+}
+
+Kv::Revision EtcdKv::revision() {
+  Revision revision = 0;
+  client_.call(
+      [&](Link& member, Context& context) { revision = note(read_current(member, std::move(context))); });
+  return revision;
+}
+
+Kv::Listing EtcdKv::list() {
+  Listing listing{.revision = revision()};
+  api::RangeRequest request;
+  request.set_key(kAllKeys);
+  request.set_range_end(kAllKeys);
+  request.set_limit(kPageKeys);
+  request.set_revision(listing.revision);
+  for (bool more = true; more;) {
+    std::vector<Entry> page;
+    client_.call(
+        [&](Link& member, Context& context) {
+          api::RangeResponse response;
+          expect_ok(member.kv.Range(&context, request, &response));
+          note(response.header());
+          page.clear();
+          for (const auto& kv : response.kvs())
+            page.push_back({kv.key(), checked_value(kv), kv.mod_revision()});
+          more = response.more();
+        },
+        kPageBytes);
+    if (more) request.set_key(page.back().key + '\0');
+    listing.entries.append_range(page | std::views::as_rvalue);
+  }
+  return listing;
+}
+
+std::optional<Kv::Revision> EtcdKv::commit(const std::vector<Guard>& guards,
+                                           const std::vector<Change>& changes) {
+  api::TxnRequest request;
+  size_t bytes = 0;
+  for (const Guard& guard : guards) {
+    api::Compare& compare = *request.add_compare();
+    compare.set_target(api::Compare::MOD);
+    compare.set_key(guard.key);
+    compare.set_mod_revision(guard.changed);
+    bytes += guard.key.size();
+  }
+  for (const auto& [key, value] : changes) {
+    if (value) {
+      add_put(request, key, *value);
+    } else {
+      request.add_success()->mutable_erase()->set_key(key);
+    }
+    bytes += key.size() + (value ? value->size() : 0);
+  }
+  check(guards.size() <= kMaxOperations && changes.size() <= kMaxOperations && bytes <= kMaxCommitBytes,
+        "a commit is within the catalog's limits");
+  return write(request);
+}
+
+uint64_t EtcdKv::grant(Duration lifetime) {
+  api::LeaseGrantRequest request;
+  request.set_seconds(std::chrono::ceil<std::chrono::seconds>(lifetime).count());
+  api::LeaseResponse response;
+  client_.call([&](Link& member, Context& context) {
+    expect_ok(member.lease.LeaseGrant(&context, request, &response));
+    note(response.header());
+  });
+  return response.id();
+}
+
+bool EtcdKv::renew(uint64_t lease) {
+  api::IdRequest request;
+  request.set_id(lease);
+  api::LeaseResponse response;
+  client_.call([&](Link& member, Context& context) {
+    auto stream = member.lease.LeaseKeepAlive(&context);
+    stream->WriteLast(request, {});
+    const bool answered = stream->Read(&response);
+    expect_ok(stream->Finish());
+    if (!answered) fail(Fault::kRetry, "a lease's renewal got no answer");
+    note(response.header());
+  });
+  return response.seconds() > 0;
+}
+
+void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lifetime) {
+  std::unique_lock lock(mutex_);
+  uint64_t lease = leases_[{key, lifetime}];
+  lock.unlock();
+  if (lease == 0 || !renew(lease)) {
+    lease = grant(lifetime);
+    lock.lock();
+    leases_[{key, lifetime}] = lease;
+    lock.unlock();
+  }
+
+  api::RangeRequest lookup;
+  lookup.set_key(key);
+  const api::RangeResponse now = read(lookup);
+  if (!now.kvs().empty() && now.kvs(0).lease() == lease && now.kvs(0).value() == sealed(key, value)) return;
+  api::TxnRequest request;
+  add_put(request, key, value).set_lease(lease);
+  write(request);
+}
+
+}  // namespace corrow::etcd

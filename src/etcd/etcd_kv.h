@@ -1,0 +1,39 @@
+#pragma once
+
+#include "catalog/kv.h"
+#include "etcd/client.h"
+
+namespace corrow::etcd {
+
+class EtcdKv : public Kv {
+ public:
+  explicit EtcdKv(Client& client) : client_(client) {}
+
+  Revision revision() override;
+  Listing list() override;
+  std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                 const std::vector<Change>& changes) override;
+  void watch(Revision after, const std::stop_token& stop,
+             const std::function<void(Revision, std::vector<Change>)>& apply) override;
+  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) override;
+
+ private:
+  class Watch;
+
+  // Throws kRetry if the member's copy is damaged.
+  static Bytes checked_value(const api::KeyValue& stored);
+  // Every answer passes through here. Returns its revision.
+  Revision note(const api::ResponseHeader& header);
+  api::RangeResponse read(const api::RangeRequest& request);
+  std::optional<Revision> write(const api::TxnRequest& request);
+  uint64_t grant(Duration lifetime);
+  // False if the lease has expired.
+  bool renew(uint64_t lease);
+
+  Client& client_;
+  std::atomic<Revision> latest_ = 0;  // The highest that any member has shown.
+  std::mutex mutex_;
+  std::map<std::pair<std::string, Duration>, uint64_t> leases_;
+};
+
+}  // namespace corrow::etcd

@@ -1,0 +1,39 @@
+#include "etcd/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/error.h"
+
+namespace corrow::etcd {
+namespace {
+
+void sync(const std::filesystem::path& path) {
+  int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  bool synced = fsync(file) == 0;
+  close(file);
+  if (!synced) fail(Fault::kRetry, "can't sync {}", path.string());
+}
+
+}  // namespace
+
+Bytes read_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary | std::ios::ate);
+  Bytes content(file ? static_cast<size_t>(file.tellg()) : 0, '\0');
+  if (!file.seekg(0).read(content.data(), content.size()))
+    fail(Fault::kMissing, "can't read {}", path.string());
+  return content;
+}
+
+void write_file(const std::filesystem::path& path, std::string_view content) {
+  auto draft = std::filesystem::path(path) += ".new";
+  if (!(std::ofstream(draft, std::ios::binary) << content << std::flush))
+    fail(Fault::kRetry, "can't write {}", draft.string());
+  sync(draft);
+  std::filesystem::rename(draft, path);
+  sync(path.parent_path());
+}
+
+}  // namespace corrow::etcd

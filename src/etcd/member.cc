@@ -1,0 +1,166 @@
+#include "etcd/member.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/address.h"
+#include "base/error.h"
+#include "base/json.h"
+#include "etcd/files.h"
+#include "etcd/log_reader.h"
+#include "etcd/member_command.h"
+#include "etcd/seal.h"
+
+namespace corrow::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMarksVersion = 1;
+constexpr Duration kUnusableFor = 30s;
+
+}  // namespace
+
+Member::Member(const EtcdOptions& options, const Directory& directory, Client& client)
+    : options_(options),
+      directory_(directory),
+      client_(client),
+      data_(fs::path(options.directory) / "data"),
+      marks_(fs::path(options.directory) / "marks"),
+      backup_(fs::path(options.directory) / "restore.db") {
+  fs::create_directories(options.directory);
+  if (fs::exists(marks_)) load_marks();
+  if (fs::exists(backup_)) backup_checksum_ = checksum(read_file(backup_));
+}
+
+Report Member::obey(const Order& order) {
+  std::lock_guard lock(mutex_);
+  if (order.kind() == Order::REPORT) return make_report();
+  if (order.ticket() != ticket_) fail(Fault::kRetry, "node {} has since had another order", options_.self);
+  spdlog::info("catalog: ordered to {}", Order::Kind_Name(order.kind()));
+  stop();
+  if (order.kind() != Order::STOP) start(order);
+  return make_report();
+}
+
+bool Member::poll() {
+  std::unique_lock lock(mutex_);
+  if (process_ && !process_->running()) {
+    spdlog::warn("catalog: this node's member has ended");
+    if (!has_answered_) unusable_until_ = Clock::now() + kUnusableFor;
+    stop();
+  }
+  if (!process_) return true;
+  const uint64_t ticket = ticket_;
+  lock.unlock();
+
+  Context context(1s);
+  api::StatusResponse status;
+  const bool answered = client_.link(options_.self).maintenance.Status(&context, {}, &status).ok();
+
+  lock.lock();
+  if (ticket != ticket_) return false;
+  status_ = answered ? status : api::StatusResponse();
+  has_answered_ |= answered;
+  if (status_.leader() == 0) return false;
+  led_at_ = Clock::now();
+  log_is_current_ = false;
+  if (!status_.is_learner()) client_.favour_local();
+  return true;
+}
+
+void Member::mark_founded() {
+  std::lock_guard lock(mutex_);
+  if (!std::exchange(founded_, true)) save_marks();
+}
+
+void Member::stop() {
+  process_.reset();
+  status_.Clear();
+  log_is_current_ = false;
+  ticket_ = random_id();
+}
+
+void Member::start(const Order& order) {
+  const auto command = member_command(options_, directory_, data_, order);
+  if (order.kind() != Order::RESUME) erase_disk(order);
+  if (order.kind() == Order::RESTORE) {
+    if (!Process(restore_command(options_, directory_, data_, order, backup_), {}).wait())
+      fail(Fault::kRetry, "can't restore {}", backup_.string());
+  }
+  if (order.kind() != Order::RESUME) {
+    fs::remove(backup_);
+    backup_checksum_.reset();
+  }
+  process_.emplace(command, member_environment());
+  led_at_ = Clock::now();
+  unusable_until_ = {};
+  has_answered_ = false;
+}
+
+// The old log is gone before the new generation is recorded, so it can never pass for a newer one.
+void Member::erase_disk(const Order& order) {
+  const fs::path discarded = fs::path(data_) += ".old";
+  fs::remove_all(discarded);
+  if (fs::exists(data_)) fs::rename(data_, discarded);
+  generation_ = order.generation();
+  save_marks();
+  fs::remove_all(discarded);
+}
+
+void Member::load_marks() {
+  const Bytes stored = read_file(marks_);
+  const std::optional<Bytes> content = unsealed("", stored);
+  if (!content) {
+    spdlog::warn("catalog: {} is damaged", marks_.string());
+    founded_ = true;
+    return;
+  }
+  const Json marks = Json::parse(*content);
+  if (marks.at("version") != kMarksVersion)
+    fail(Fault::kInput, "{} is from a later release", marks_.string());
+  if (marks.at("cluster") != options_.cluster_id) {
+    fail(Fault::kInput, "{} belongs to the cluster {}, not to {}", options_.directory,
+         marks.at("cluster").get<std::string>(), options_.cluster_id);
+  }
+  generation_ = marks.at("generation");
+  founded_ = marks.at("founded");
+}
+
+void Member::save_marks() const {
+  const Json marks = {{"version", kMarksVersion},
+                      {"cluster", options_.cluster_id},
+                      {"generation", generation_},
+                      {"founded", founded_}};
+  write_file(marks_, sealed("", marks.dump()));
+}
+
+Report Member::make_report() {
+  Report report;
+  report.set_ticket(ticket_);
+  report.set_running(process_.has_value());
+  report.set_member(status_.header().member_id());
+  report.set_leader(status_.leader());
+  report.set_bytes(status_.bytes());
+  report.set_bytes_in_use(status_.bytes_in_use());
+  report.set_generation(generation_);
+  report.set_founded(founded_);
+  if (backup_checksum_) report.set_backup(*backup_checksum_);
+  if (report.leader() != 0) return report;
+
+  if (process_) report.set_leaderless_ms((Clock::now() - led_at_) / 1ms);
+  // A member that has just started may not have written its log yet.
+  if (!std::exchange(log_is_current_, true) || (process_ && !log_)) log_ = usable_log();
+  if (log_ && Clock::now() > unusable_until_) *report.mutable_log() = *log_;
+  return report;
+}
+
+std::optional<Log> Member::usable_log() const {
+  try {
+    return read_log(data_, directory_);
+  } catch (const std::exception& error) {
+    spdlog::warn("catalog: this node's log is unusable: {}", error.what());
+    return std::nullopt;
+  }
+}
+
+}  // namespace corrow::etcd

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+
+#include "etcd/client.h"
+#include "etcd/process.h"
+
+namespace corrow::etcd {
+
+// This node's member of etcd, and its disk. It decides nothing: in particular it starts only when ordered
+// to, because it can't know whether its own disk is current. Safe to use from many threads.
+class Member {
+ public:
+  // Throws kInput if the folder belongs to another cluster.
+  Member(const EtcdOptions& options, const Directory& directory, Client& client);
+
+  // Returns the report after the order. Throws kRetry if the order's ticket is stale, or if it failed.
+  Report obey(const Order& order);
+  Report report() { return obey({}); }
+
+  // Asks the running member how it is, for later reports, and notices its end. False while it
+  // runs without a leader.
+  bool poll();
+  // Records that the catalog has worked, after which this node objects to founding it again.
+  void mark_founded();
+
+ private:
+  void stop();
+  void start(const Order& order);
+  void erase_disk(const Order& order);
+  void load_marks();
+  void save_marks() const;
+  Report make_report();
+  std::optional<Log> usable_log() const;
+
+  const EtcdOptions& options_;
+  const Directory& directory_;
+  Client& client_;
+  const std::filesystem::path data_;
+  const std::filesystem::path marks_;
+  const std::filesystem::path backup_;
+
+  std::mutex mutex_;
+  uint64_t ticket_ = random_id();
+  uint32_t generation_ = 0;
+  bool founded_ = false;
+  std::optional<uint32_t> backup_checksum_;
+  std::optional<Process> process_;
+  api::StatusResponse status_;
+  Clock::time_point led_at_;          // When it last had a leader, or started.
+  Clock::time_point unusable_until_;  // It ended before it ever answered, so its disk may be at fault.
+  bool has_answered_ = false;
+  std::optional<Log> log_;
+  bool log_is_current_ = false;
+};
+
+}  // namespace corrow::etcd

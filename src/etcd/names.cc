@@ -1,0 +1,30 @@
+#include "etcd/names.h"
+
+#include "base/error.h"
+
+namespace corrow::etcd {
+
+std::string host_and_port(const std::string& host, uint16_t port) {
+  return host.contains(':') ? std::format("[{}]:{}", host, port) : std::format("{}:{}", host, port);
+}
+
+std::string url(const std::string& host, uint16_t port) { return "https://" + host_and_port(host, port); }
+
+std::string peer_url(const Directory& directory, NodeId node) {
+  auto address = directory.find(node);
+  if (!address) fail(Fault::kRetry, "a member of the catalog is missing from this node's list of nodes");
+  return url(address->host, address->etcd_peer_port);
+}
+
+NodeId node_at(const Directory& directory, const std::string& peer_url) {
+  for (const NodeAddress& node : directory.all()) {
+    if (url(node.host, node.etcd_peer_port) == peer_url) return node.id;
+  }
+  return kUnknownNode;
+}
+
+std::string member_name(const std::string& cluster_id, NodeId node) {
+  return std::format("{}-{}", cluster_id, node);
+}
+
+}  // namespace corrow::etcd

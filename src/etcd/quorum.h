@@ -1,0 +1,19 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "base/types.h"
+#include "etcd_supervisor.pb.h"
+
+namespace corrow::etcd {
+
+// From the nodes that answered.
+using Reports = std::map<NodeId, Report>;
+
+constexpr size_t quorum(size_t voters) { return voters / 2 + 1; }
+
+// How many machines may fail, by losing their disks or coming back on old ones, without loss of a commit.
+constexpr size_t failures_tolerated(size_t founders) { return std::min<size_t>(2, (founders - 1) / 2); }
+
+}  // namespace corrow::etcd

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <expected>
+#include <set>
+
+#include "etcd/quorum.h"
+
+namespace corrow::etcd {
+
+struct StartPlan {
+  Order::Kind kind = Order::RESUME;  // Or FOUND, or RESTORE.
+  std::set<NodeId> nodes;            // The others rejoin as learners, once these have a leader.
+  uint32_t generation = 0;
+  bool hears_all = true;   // No voter is absent.
+  bool under_way = false;  // A quorum already runs, and may just be slow to elect.
+};
+
+// Which members may start when there is no leader, or what must be waited for. An operator has declared
+// that the nodes in `lost` and their disks are gone.
+//
+// A commit is on a quorum of q disks, of which f may since have been wiped or replaced by old ones. Logs
+// ranked by last term and index put all its holders first. So with fewer than q - f voters absent, the first
+// q that answered include a holder. Even with the absent ones, fewer than q running members lack the commit,
+// so none of those can be elected.
+//
+// The plan is safe only if every member that answered stays stopped from its report until its order.
+std::expected<StartPlan, std::string> plan_start(const std::vector<NodeId>& founders, const Reports& reports,
+                                                 const std::set<NodeId>& lost = {});
+
+}  // namespace corrow::etcd

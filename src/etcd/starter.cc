@@ -1,0 +1,132 @@
+#include "etcd/starter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/orders.h"
+
+namespace corrow::etcd {
+namespace {
+
+constexpr Duration kTurn = 500ms;            // Nodes try in order of id, this far apart.
+constexpr Duration kWaitForAbsent = 1s;      // One that starts with the others need not rejoin.
+constexpr Duration kWaitForOrders = 1500ms;  // Another node's orders may still be arriving.
+constexpr Duration kQuietAtFirst = 3s;
+constexpr Duration kOrderTimeout = 10s;
+
+bool has_leader(const Reports& reports) {
+  return std::ranges::any_of(reports | std::views::values, &Report::leader);
+}
+
+}  // namespace
+
+bool Starter::step() {
+  const Reports reports = look_around();
+  if (has_leader(reports)) {
+    rest();
+    return true;
+  }
+  const auto plan = plan_start(options_.founders, reports);
+  if (!plan) {
+    possible_since_.reset();
+    if (Clock::now() - led_at_ > kQuietAtFirst &&
+        std::exchange(logged_obstacle_, plan.error()) != plan.error())
+      spdlog::warn("catalog: no quorum: {}", plan.error());
+    return false;
+  }
+  const Duration patience = plan->under_way ? election_patience_ : kWaitForOrders;
+  auto may_yet_elect = [&](const Report& report) {
+    return report.running() && report.leaderless_ms() * 1ms < patience;
+  };
+  if (std::ranges::any_of(reports | std::views::values, may_yet_elect)) {
+    possible_since_.reset();
+    return false;
+  }
+  if (!possible_since_) possible_since_ = Clock::now();
+  if (is_due(*plan, reports)) {
+    possible_since_.reset();
+    if (plan->under_way) election_patience_ *= 2;  // A large catalog takes long to open.
+    start(reports, {});
+  }
+  return false;
+}
+
+void Starter::rest() {
+  possible_since_.reset();
+  logged_obstacle_.clear();
+  led_at_ = Clock::now();
+  election_patience_ = kFirstElectionPatience;
+}
+
+void Starter::declare_lost(const std::set<NodeId>& lost) {
+  const Reports reports = look_around();
+  if (has_leader(reports)) return;  // The leader replaces dead members by itself.
+  for (NodeId node : lost) {
+    if (reports.contains(node)) fail(Fault::kConflict, "node {} answers, so it is not lost", node);
+  }
+  if (auto plan = plan_start(options_.founders, reports, lost); !plan)
+    throw Error(Fault::kConflict, plan.error());
+  spdlog::warn("catalog: {}", std::format("an operator has declared nodes {} lost", lost));
+  start(reports, lost);
+}
+
+std::string Starter::obstacle() {
+  const Reports reports = look_around();
+  if (has_leader(reports)) return "a member has a leader, but this node has not reached it yet";
+  return plan_start(options_.founders, reports).error_or("the members are starting");
+}
+
+// Asks the founders, then whoever votes according to their logs; and everyone, if they have no logs.
+Reports Starter::look_around() {
+  std::set<NodeId> asked;
+  std::set<NodeId> next(options_.founders.begin(), options_.founders.end());
+  next.insert(options_.self);
+  Reports reports;
+  while (!next.empty() && !has_leader(reports)) {
+    reports.merge(survey(transport_, next));
+    asked.merge(next);
+    next.clear();
+    for (const Report& report : reports | std::views::values) {
+      for (const Voters& voters : report.log().voters())
+        next.insert_range(voters.seats() | std::views::transform(&Seat::node));
+    }
+    auto wants_restore = std::ranges::any_of(reports | std::views::values, &Report::has_backup);
+    if (next.empty() || wants_restore)
+      next.insert_range(directory_.all() | std::views::transform(&NodeAddress::id));
+    std::erase_if(next, [&](NodeId node) { return asked.contains(node) || !directory_.find(node); });
+  }
+  return reports;
+}
+
+bool Starter::is_due(const StartPlan& plan, const Reports& reports) const {
+  const auto turn = std::distance(plan.nodes.begin(), plan.nodes.lower_bound(options_.self)) +
+                    (plan.nodes.contains(options_.self) ? 0 : std::ssize(reports));
+  return Clock::now() - *possible_since_ >= turn * kTurn + (plan.hears_all ? 0s : kWaitForAbsent);
+}
+
+void Starter::start(const Reports& reports, const std::set<NodeId>& lost) {
+  std::map<NodeId, Order> orders;
+  for (const auto& [node, report] : reports) {
+    orders[node].set_kind(Order::STOP);
+    orders[node].set_ticket(report.ticket());
+  }
+  const Reports stopped = send_orders(transport_, orders, kOrderTimeout);
+  const auto plan = plan_start(options_.founders, stopped, lost);
+  if (!plan) fail(Fault::kRetry, "the nodes changed while the catalog was being started: {}", plan.error());
+  spdlog::info("catalog: {}",
+               std::format("no leader; ordering nodes {} to {}", plan->nodes, Order::Kind_Name(plan->kind)));
+
+  Order order;
+  order.set_kind(plan->kind);
+  order.set_generation(plan->generation);
+  order.set_token(random_id());
+  for (NodeId node : plan->nodes) order.add_seats()->set_node(node);
+  orders.clear();
+  for (NodeId node : plan->nodes) {
+    order.set_ticket(stopped.at(node).ticket());
+    orders[node] = order;
+  }
+  if (send_orders(transport_, orders, kOrderTimeout).size() < orders.size())
+    fail(Fault::kRetry, "not every member of the catalog has started");
+}
+
+}  // namespace corrow::etcd

@@ -1,0 +1,181 @@
+#include "etcd/steward.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/names.h"
+#include "etcd/orders.h"
+
+namespace corrow::etcd {
+namespace {
+
+using State = SeatHealth::State;
+
+constexpr Duration kChangeTimeout = 2s;
+constexpr Duration kShunnedFor = 3s;
+constexpr size_t kCandidatesPerStep = 8;
+constexpr int64_t kWorthDefragmenting = 64 << 20;
+
+// etcd's start waits 10 s for each paused member, and then the database must cross the network.
+Duration catch_up_time(int64_t bytes) { return 30s + bytes * 200ns; }
+
+State state_of(const Seat& seat, const Reports& reports) {
+  auto found = reports.find(seat.node());
+  if (found == reports.end()) return State::kSilent;
+  const Report& report = found->second;
+  if (!report.running()) return State::kVacant;
+  return report.member() == seat.member() && report.leader() != 0 ? State::kFollowing : State::kStruggling;
+}
+
+api::IdRequest naming(uint64_t member) {
+  api::IdRequest request;
+  request.set_id(member);
+  return request;
+}
+
+}  // namespace
+
+Steward::Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client)
+    : options_(options),
+      directory_(directory),
+      transport_(transport),
+      client_(client),
+      eligible_(directory.all()) {}
+
+bool Steward::step(const Report& own) {
+  if (following_at_.empty()) seats_ = read_seats();
+  const bool wants_spares = !all_following_ || seats_.size() < options_.founders.size();
+  std::vector<NodeId> spares = wants_spares ? candidates(seats_) : std::vector<NodeId>();
+  std::set<NodeId> nodes(spares.begin(), spares.end());
+  nodes.insert_range(seats_ | std::views::transform(&Seat::node));
+  nodes.erase(kUnknownNode);
+  const Reports reports = survey(transport_, nodes);
+
+  // The membership must be no older than the reports, or a member that has just joined could be erased.
+  const std::vector<Seat> before = std::exchange(seats_, read_seats());
+  if (!std::ranges::equal(before, seats_, {}, &Seat::member, &Seat::member)) return true;
+  std::erase_if(spares, [&](NodeId node) {
+    if (!reports.contains(node)) failed_at_[node] = Clock::now();
+    return !reports.contains(node);
+  });
+
+  const std::vector<SeatHealth> health = assess(seats_, reports);
+  all_following_ = std::ranges::count(health, State::kFollowing, &SeatHealth::state) == std::ssize(health);
+  if (!all_following_ && !wants_spares) return true;  // Look for spares before deciding.
+  const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
+  if (!change) {
+    if (all_following_) defragment(seats_, reports);
+    return !all_following_;
+  }
+  if (change->kind == MemberChange::Kind::kAdmit) {
+    admit(change->node, reports.at(change->node), own.generation());
+  } else {
+    carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node));
+  }
+  seats_ = read_seats();
+  return true;
+}
+
+// Linearizable, which etcd 3.4's list of members alone is not.
+std::vector<Seat> Steward::read_seats() {
+  Link& local = client_.link(options_.self);
+  read_current(local, Context(kChangeTimeout));
+  return client_.read_seats(local, kChangeTimeout);
+}
+
+std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Reports& reports) {
+  const auto now = Clock::now();
+  std::map<uint64_t, Clock::time_point> following_at;
+  std::vector<SeatHealth> health;
+  for (const Seat& seat : seats) {
+    const State state = state_of(seat, reports);
+    const bool starts_afresh = state == State::kFollowing || !following_at_.contains(seat.member());
+    const auto since = following_at[seat.member()] = starts_afresh ? now : following_at_[seat.member()];
+    health.push_back({seat, state, now - since});
+  }
+  following_at_ = std::move(following_at);
+  return health;
+}
+
+// A few nodes without a seat: those that failed longest ago, then those in the racks with the fewest seats.
+std::vector<NodeId> Steward::candidates(const std::vector<Seat>& seats) {
+  std::map<std::string, int> seats_in_rack;
+  std::vector<NodeAddress> free;
+  for (const NodeAddress& node : eligible_) {
+    if (std::ranges::contains(seats, node.id, &Seat::node)) {
+      ++seats_in_rack[node.rack];
+    } else if (Clock::now() > shunned_until_[node.id]) {
+      free.push_back(node);
+    }
+  }
+  std::ranges::sort(free, {}, [&](const NodeAddress& node) {
+    return std::tuple(failed_at_[node.id], seats_in_rack[node.rack], node.id);
+  });
+  return free | std::views::take(kCandidatesPerStep) | std::views::transform(&NodeAddress::id) |
+         std::ranges::to<std::vector>();
+}
+
+void Steward::admit(NodeId node, const Report& report, uint32_t generation) {
+  api::MemberAddRequest request;
+  request.add_peer_urls(peer_url(directory_, node));
+  request.set_is_learner(true);
+  api::MemberAddResponse response;
+  Context context(kChangeTimeout);
+  expect_ok(client_.link(options_.self).cluster.MemberAdd(&context, request, &response));
+  spdlog::info("catalog: node {} joins as a learner", node);
+
+  Order order;
+  order.set_kind(Order::JOIN);
+  order.set_ticket(report.ticket());
+  order.set_generation(generation);
+  for (const Seat& seat : client_.seats_of(response.members())) *order.add_seats() = seat;
+  send_orders(transport_, {{node, order}}, kChangeTimeout);
+}
+
+void Steward::carry_out(const MemberChange& change, const Seat& seat) {
+  auto& cluster = client_.link(options_.self).cluster;
+  Context context(kChangeTimeout);
+  api::Nothing response;
+  if (change.kind == MemberChange::Kind::kPromote) {
+    const grpc::Status status = cluster.MemberPromote(&context, naming(seat.member()), &response);
+    if (status.error_code() == grpc::FAILED_PRECONDITION) return;  // It has not caught up yet.
+    expect_ok(status);
+    spdlog::info("catalog: node {} votes", seat.node());
+    return;
+  }
+  expect_ok(cluster.MemberRemove(&context, naming(seat.member()), &response));
+  spdlog::info("catalog: node {} gives up its seat", seat.node());
+  if (seat.learner()) {
+    failed_at_[seat.node()] = Clock::now();
+    shunned_until_[seat.node()] = Clock::now() + kShunnedFor;
+  }
+}
+
+// A member serves nothing while it defragments, so it is done to one follower at a time.
+void Steward::defragment(const std::vector<Seat>& seats, const Reports& reports) {
+  for (const Seat& seat : seats) {
+    const Report& report = reports.at(seat.node());
+    if (report.bytes() - report.bytes_in_use() < std::max(kWorthDefragmenting, report.bytes_in_use()))
+      continue;
+    if (seat.node() == options_.self && seats.size() > 1) return hand_over(seat.member());
+    spdlog::info("catalog: defragmenting the member on node {}", seat.node());
+    Context context(catch_up_time(report.bytes()));
+    api::Nothing response;
+    return expect_ok(client_.link(seat.node()).maintenance.Defragment(&context, {}, &response));
+  }
+}
+
+void Steward::hand_over(uint64_t own_member) {
+  auto others = seats_ | std::views::filter([&](const Seat& seat) {
+                  return !seat.learner() && seat.member() != own_member;
+                });
+  auto heir =
+      std::ranges::max_element(others, {}, [&](const Seat& seat) { return following_at_[seat.member()]; });
+  if (heir == others.end()) return;
+  Context context(options_.election_timeout);
+  api::Nothing response;
+  // If this fails, the cost is an election.
+  std::ignore =
+      client_.link(options_.self).maintenance.MoveLeader(&context, naming(heir->member()), &response);
+}
+
+}  // namespace corrow::etcd

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/transport.h"
+#include "etcd/change_plan.h"
+#include "etcd/client.h"
+
+namespace corrow::etcd {
+
+// Looks after the membership and the members' databases while this node's member leads. It keeps nothing
+// that the next leader's node would need. Call from one thread.
+class Steward {
+ public:
+  Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client);
+
+  // Makes at most one change. False if every seat is in order. `own` is this node's report.
+  bool step(const Report& own);
+  // This node's member does not lead.
+  void rest() { following_at_.clear(); }
+  // Passes the lead to another voter, which spares the catalog an election.
+  void hand_over(uint64_t own_member);
+
+ private:
+  std::vector<Seat> read_seats();
+  std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
+  std::vector<NodeId> candidates(const std::vector<Seat>& seats);
+  void admit(NodeId node, const Report& report, uint32_t generation);
+  void carry_out(const MemberChange& change, const Seat& seat);
+  void defragment(const std::vector<Seat>& seats, const Reports& reports);
+
+  const EtcdOptions& options_;
+  const Directory& directory_;
+  Transport& transport_;
+  Client& client_;
+  // Only the nodes of the configuration may vote: a cold start must find them without the catalog.
+  const std::vector<NodeAddress> eligible_;
+  std::vector<Seat> seats_;  // As of the last step.
+  bool all_following_ = false;
+  std::map<uint64_t, Clock::time_point> following_at_;  // By member.
+  std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
+  std::map<NodeId, Clock::time_point> shunned_until_;
+};
+
+}  // namespace corrow::etcd
