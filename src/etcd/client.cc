@@ -1,7 +1,5 @@
 #include "etcd/client.h"
 
-#include <grpcpp/grpcpp.h>
-
 #include <algorithm>
 #include <thread>
 

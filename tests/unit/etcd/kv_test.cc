@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "test_members.h"
+
+namespace corrow::etcd {
+namespace {
+
+using testing::ElementsAre;
+
+// Follows a watch in the background.
+class Follower {
+ public:
+  Follower(Kv& kv, Kv::Revision after) : revision_(after) {
+    thread_ = std::jthread([this, &kv, after](const std::stop_token& stop) {
+      kv.watch(after, stop, [this](Kv::Revision revision, const std::vector<Kv::Change>& changes) {
+        std::lock_guard lock(mutex_);
+        EXPECT_EQ(revision, std::exchange(revision_, revision) + 1);
+        for (const auto& [key, value] : changes) seen_.push_back(key + "=" + value.value_or("(erased)"));
+      });
+    });
+  }
+  std::vector<std::string> once_it_has(size_t changes) {
+    auto seen = [this] {
+      std::lock_guard lock(mutex_);
+      return seen_;
+    };
+    eventually([&] { return seen().size() >= changes; });
+    return seen();
+  }
+
+ private:
+  std::mutex mutex_;
+  Kv::Revision revision_;
+  std::vector<std::string> seen_;
+  std::jthread thread_;
+};
+
+class KvTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(members.settles_on(1, {0})); }
+  TestMembers members{1, 2};
+  Kv& kv = members[1].kv();
+};
+
+TEST_F(KvTest, CommitsOnlyWhileItsGuardsHold) {
+  Follower follower(kv, kv.revision());
+  const auto first = kv.commit({{"a", 0}}, {{"a", "1"}, {"b", ""}});
+  ASSERT_TRUE(first);
+  EXPECT_EQ(kv.commit({{"a", 0}}, {{"a", "2"}}), std::nullopt);
+  EXPECT_EQ(kv.commit({{"a", *first}}, {{"a", std::nullopt}}), *first + 1);
+  EXPECT_EQ(members[0].kv().revision(), *first + 1);
+  EXPECT_THAT(follower.once_it_has(3), ElementsAre("a=1", "b=", "a=(erased)"));
+}
+
+TEST_F(KvTest, TakesTheLargestCommitsAndListsThemInPages) {
+  const Bytes value(Kv::kMaxCommitBytes / Kv::kMaxOperations - 10, 'v');
+  for (size_t commit = 0; commit < 3; ++commit) {
+    std::vector<Kv::Guard> guards;
+    std::vector<Kv::Change> changes;
+    for (size_t i = 0; i < Kv::kMaxOperations; ++i) {
+      guards.push_back({std::format("{:05}", commit * Kv::kMaxOperations + i), 0});
+      changes.push_back({guards.back().key, value});
+    }
+    kv.commit(guards, changes);
+  }
+  const Kv::Listing listing = kv.list();
+  ASSERT_EQ(listing.entries.size(), 3 * Kv::kMaxOperations);
+  for (const auto& [i, entry] : listing.entries | std::views::enumerate) {
+    ASSERT_EQ(entry.key, std::format("{:05}", i));
+    ASSERT_EQ(entry.value, value);
+    ASSERT_EQ(entry.changed, 2 + i / Kv::kMaxOperations);
+  }
+}
+
+TEST_F(KvTest, KeyLivesWhileItIsKeptAlive) {
+  Follower follower(kv, kv.revision());
+  kv.keep_alive("long", "1", 1h);
+  const Kv::Revision revision = kv.revision();
+  kv.keep_alive("long", "1", 1h);
+  EXPECT_EQ(kv.revision(), revision);
+  kv.keep_alive("long", "2", 1h);
+  kv.keep_alive("short", "1", 1s);
+  EXPECT_THAT(follower.once_it_has(4), ElementsAre("long=1", "long=2", "short=1", "short=(erased)"));
+  kv.keep_alive("short", "1", 1s);
+  EXPECT_EQ(follower.once_it_has(5).at(4), "short=1");
+}
+
+TEST(Members, WatchAndCommitsOutliveEveryFounder) {
+  TestMembers members(3, 6);
+  ASSERT_TRUE(members.settles_on(5, {0, 1, 2}));
+  Kv& kv = members[5].kv();
+  Follower follower(kv, kv.revision());
+  for (NodeId node : {0, 1, 2}) {
+    members.stop(node);
+    kv.commit({{std::to_string(node), 0}}, {{std::to_string(node), "gone"}});
+    ASSERT_TRUE(members.settles_on(5, {node + 1, node + 2, node + 3}));
+  }
+  EXPECT_THAT(follower.once_it_has(3), ElementsAre("0=gone", "1=gone", "2=gone"));
+}
+
+}  // namespace
+}  // namespace corrow::etcd
