@@ -1,0 +1,32 @@
+#include "gateway/admission.h"
+
+#include <ranges>
+
+namespace corrow {
+
+Admission::Ticket Admission::admit(const std::string& user) {
+  std::lock_guard lock(mutex_);
+  if (calls_.count(user) >= limits_.each_user) {
+    fail(Fault::kRetry, "user '{}' already has {} {} running through this node", user, limits_.each_user,
+         kind_);
+  }
+  if (calls_.size() >= limits_.all)
+    fail(Fault::kRetry, "this node is already running {} {}", limits_.all, kind_);
+  auto entry = calls_.emplace(user, Call{std::format("{:016x}", random_id()), user, Clock::now()});
+  return {&entry->second, [this, entry](const Call*) {
+            std::lock_guard lock(mutex_);
+            calls_.erase(entry);
+          }};
+}
+
+size_t Admission::count() const {
+  std::lock_guard lock(mutex_);
+  return calls_.size();
+}
+
+std::vector<Admission::Call> Admission::calls() const {
+  std::lock_guard lock(mutex_);
+  return calls_ | std::views::values | std::ranges::to<std::vector>();
+}
+
+}  // namespace corrow

@@ -1,0 +1,99 @@
+#include "gateway/fetches.h"
+
+#include <cstring>
+
+#include "gateway/hex.h"
+
+namespace corrow {
+namespace {
+
+constexpr size_t kMaxAddresses = 65536;
+constexpr size_t kBatchBytes = 4 << 20;
+constexpr size_t kBatchesAhead = 4;
+
+std::vector<Address> parse_addresses(const Json& request, const Seal& seal) {
+  const std::optional<Bytes> bytes = from_hex(request.at("addresses").get_ref<const std::string&>());
+  if (!bytes || bytes->size() % sizeof(Address) != 0) {
+    fail(Fault::kInput, "addresses: each address is {} hexadecimal digits", 2 * sizeof(Address));
+  }
+  std::vector<Address> addresses(bytes->size() / sizeof(Address));
+  if (addresses.size() > kMaxAddresses) {
+    fail(Fault::kInput, "addresses: one request may have at most {}; ask in several", kMaxAddresses);
+  }
+  std::ranges::copy(*bytes, reinterpret_cast<char*>(addresses.data()));
+  for (size_t i = 0; i < addresses.size(); ++i) {
+    if (!seal.holds(addresses[i])) {
+      fail(Fault::kInput, "address {} was not issued by this cluster, or has been altered", i);
+    }
+  }
+  return addresses;
+}
+
+Batch empty_batch() { return {.table = Table::zeros({{"address", Type::kAddress}}), .raw = RawColumn()}; }
+
+Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes) {
+  Batch batch = empty_batch();
+  batch.table.rows = addresses.size();
+  batch.table.columns[0].data.assign(reinterpret_cast<const char*>(addresses.data()),
+                                     addresses.size() * sizeof(Address));
+  auto buffer = std::make_shared_for_overwrite<char[]>(bytes);
+  std::vector<std::span<char>> places;
+  char* next = buffer.get();
+  for (Address& address : addresses) {
+    address.seal = 0;
+    places.emplace_back(next, address.length);
+    batch.raw->records.emplace_back(std::string_view(next, address.length));
+    next += address.length;
+  }
+  reader.read_many(addresses, places);
+  batch.raw->owner = std::move(buffer);
+  return batch;
+}
+
+class Fetch : public Download {
+ public:
+  Fetch(std::vector<Address> addresses, ObjectReader& reader, ThreadPool& threads, Admission::Ticket ticket)
+      : addresses_(std::move(addresses)), reader_(reader), threads_(threads), ticket_(std::move(ticket)) {}
+
+  std::optional<Batch> next() override {
+    while (ahead_.size() < kBatchesAhead && asked_ < addresses_.size()) read_ahead();
+    // The first batch goes out at once, to show the client that this node is alive.
+    if (!std::exchange(started_, true)) return empty_batch();
+    if (ahead_.empty()) return std::nullopt;
+    if (ahead_.front().wait_for(kHeartbeat) != std::future_status::ready) return empty_batch();
+    Batch batch = ahead_.front().get();
+    ahead_.pop_front();
+    return batch;
+  }
+
+ private:
+  void read_ahead() {
+    std::vector<Address> addresses;
+    size_t bytes = 0;
+    while (asked_ < addresses_.size() && bytes < kBatchBytes) {
+      bytes += addresses.emplace_back(addresses_[asked_++]).length;
+    }
+    ahead_.push_back(threads_.submit([&reader = reader_, addresses = std::move(addresses), bytes]() mutable {
+      return read_batch(reader, std::move(addresses), bytes);
+    }));
+  }
+
+  const std::vector<Address> addresses_;
+  ObjectReader& reader_;
+  ThreadPool& threads_;
+  Admission::Ticket ticket_;
+  size_t asked_ = 0;
+  std::deque<std::future<Batch>> ahead_;
+  bool started_ = false;
+};
+
+}  // namespace
+
+void Fetches::add_operations(Api& api) {
+  api.downloads["fetch"] = {Role::kRead, [this](const Caller& caller, const Json& request) {
+                              return std::make_unique<Fetch>(parse_addresses(request, seal_), reader_,
+                                                             threads_, admission_.admit(caller.user));
+                            }};
+}
+
+}  // namespace corrow

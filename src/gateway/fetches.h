@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/api.h"
+#include "base/threads.h"
+#include "cluster/objects.h"
+#include "gateway/admission.h"
+#include "gateway/seal.h"
+
+namespace corrow {
+
+// The operation `fetch`: raw records by address, in the order asked, read a few batches ahead of the client.
+class Fetches {
+ public:
+  Fetches(ObjectReader& reader, Seal seal) : reader_(reader), seal_(seal) {}
+
+  void add_operations(Api& api);
+
+ private:
+  ObjectReader& reader_;
+  const Seal seal_;
+  Admission admission_{"fetches", {.each_user = 16, .all = 64}};
+  ThreadPool threads_{256};
+};
+
+}  // namespace corrow

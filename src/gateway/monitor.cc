@@ -1,0 +1,69 @@
+#include "gateway/monitor.h"
+
+#include <algorithm>
+
+#include "gateway/broadcast.h"
+
+namespace corrow {
+namespace {
+
+constexpr std::string_view kActivity = "activity";
+constexpr std::string_view kCancel = "cancel_search";
+
+}  // namespace
+
+Monitor::Monitor(NodeId self, const Admission& searches, const Counters& counters, Transport& transport,
+                 const Directory& directory)
+    : self_(self), searches_(searches), counters_(counters), transport_(transport), directory_(directory) {
+  transport.serve(std::string(kActivity),
+                  [this](const Bytes&, const std::stop_token&) { return activity().dump(); });
+  transport.serve(std::string(kCancel), [this](const Bytes& request, const std::stop_token&) {
+    return Bytes(cancel_here(Json::parse(request)) ? "cancelled" : "");
+  });
+}
+
+void Monitor::add_operations(Api& api) {
+  api.actions["cancel"] = {
+      Role::kRead, [this](const Caller& caller, const Json& request) {
+        const std::string id = request.at("id");
+        const Json order = {{"id", id}, {"user", caller.user}, {"any", caller.role == Role::kAdmin}};
+        if (std::ranges::all_of(broadcast(transport_, directory_, kCancel, order.dump()) | std::views::values,
+                                &Bytes::empty)) {
+          fail(Fault::kInput, "no search '{}' is running that user '{}' may cancel", id, caller.user);
+        }
+        return Json::object();
+      }};
+}
+
+void Monitor::add_activity(Json& status) {
+  const std::map<NodeId, Bytes> replies = broadcast(transport_, directory_, kActivity, {});
+  for (Json& node : status["nodes"]) {
+    auto reply = replies.find(node["id"]);
+    if (reply == replies.end()) continue;
+    Json activity = Json::parse(reply->second);
+    node["counters"] = std::move(activity["counters"]);
+    status["searches"].insert(status["searches"].end(), activity["searches"].begin(),
+                              activity["searches"].end());
+  }
+}
+
+Json Monitor::activity() const {
+  Json searches = Json::array();
+  for (const Admission::Call& call : searches_.calls()) {
+    const std::chrono::duration<double> age = Clock::now() - call.started;
+    searches.push_back({{"id", call.id}, {"user", call.user}, {"node", self_}, {"seconds", age.count()}});
+  }
+  return {{"counters", counters_.read()}, {"searches", searches}};
+}
+
+bool Monitor::cancel_here(const Json& request) const {
+  for (Admission::Call& call : searches_.calls()) {
+    if (request["id"] == call.id && (request["any"] || request["user"] == call.user)) {
+      call.cancel.request_stop();
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace corrow

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/api.h"
+#include "base/counters.h"
+#include "base/directory.h"
+#include "base/transport.h"
+#include "gateway/admission.h"
+
+namespace corrow {
+
+// Shows what every node is doing, and cancels searches wherever they run. Close `transport` before destroying
+// it.
+class Monitor {
+ public:
+  Monitor(NodeId self, const Admission& searches, const Counters& counters, Transport& transport,
+          const Directory& directory);
+
+  void add_operations(Api& api);
+
+  // Adds "searches", and each node's "counters", to a status of docs/protocol.md.
+  void add_activity(Json& status);
+
+ private:
+  Json activity() const;
+  bool cancel_here(const Json& request) const;
+
+  const NodeId self_;
+  const Admission& searches_;
+  const Counters& counters_;
+  Transport& transport_;
+  const Directory& directory_;
+};
+
+}  // namespace corrow

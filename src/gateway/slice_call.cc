@@ -1,0 +1,70 @@
+#include "gateway/slice_call.h"
+
+#include "base/error.h"
+#include "gateway.pb.h"
+
+namespace corrow {
+
+Bytes encode(const SliceCall& call) {
+  proto::SliceCall message;
+  message.set_user(call.query.user);
+  message.set_dataset(call.query.dataset);
+  message.set_snapshot(call.query.snapshot);
+  message.set_request(call.query.request);
+  message.set_long_running(call.long_running);
+  message.set_byte_budget(call.byte_budget);
+  for (const Slice& slice : call.slices) {
+    for (uint64_t number : {slice.from.prompt, slice.from.delayed, slice.end}) message.add_slices(number);
+  }
+  return message.SerializeAsString();
+}
+
+SliceCall decode_call(const Bytes& bytes) {
+  proto::SliceCall message;
+  check(message.ParseFromString(bytes) && message.slices_size() % 3 == 0, "a slice call parses");
+  SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request()},
+                 .long_running = message.long_running(),
+                 .byte_budget = message.byte_budget()};
+  for (int i = 0; i < message.slices_size(); i += 3) {
+    call.slices.push_back({{message.slices(i), message.slices(i + 1)}, message.slices(i + 2)});
+  }
+  return call;
+}
+
+Bytes encode(SliceReply reply) {
+  proto::SliceReply message;
+  for (const Span& span : reply.spans) {
+    for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
+      message.add_spans(number);
+  }
+  message.mutable_tally()->insert(reply.tally.begin(), reply.tally.end());
+  for (Column& column : reply.rows.columns) {
+    proto::SliceReply::Column& sent = *message.add_columns();
+    sent.set_data(std::move(column.data));
+    sent.set_valid(std::move(column.valid));
+  }
+  return message.SerializeAsString();
+}
+
+SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
+  proto::SliceReply message;
+  check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0, "a slice reply parses");
+  SliceReply reply{.tally = {message.tally().begin(), message.tally().end()}, .rows = Table::zeros(schema)};
+  for (int i = 0; i < message.spans_size(); i += 3) {
+    Span& span = reply.spans.emplace_back(Cursor{message.spans(i), message.spans(i + 1)});
+    if (message.spans(i + 2) > 0) span.rows = message.spans(i + 2) - 1;
+    reply.rows.rows += span.rows.value_or(0);
+  }
+  if (reply.rows.rows == 0) return reply;
+  check(std::cmp_equal(message.columns_size(), schema.size()), "a slice reply has the search's columns");
+  for (int c = 0; c < message.columns_size(); ++c) {
+    Column& column = reply.rows.columns[c];
+    column.data = std::move(*message.mutable_columns(c)->mutable_data());
+    column.valid = std::move(*message.mutable_columns(c)->mutable_valid());
+    check(column.data.size() == reply.rows.rows * width(column.field.type),
+          "a slice reply's columns are whole");
+  }
+  return reply;
+}
+
+}  // namespace corrow

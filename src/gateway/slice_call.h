@@ -1,0 +1,46 @@
+#pragma once
+
+#include "search/search.h"
+
+namespace corrow {
+
+// The call by which a gateway has another node work on a search, and its reply.
+inline constexpr std::string_view kSliceMethod = "slices";
+
+// A search as it travels between nodes.
+struct Query {
+  std::string user;
+  std::string dataset;
+  std::string snapshot;  // An id.
+  std::string request;   // The client's, in JSON.
+};
+
+struct SliceCall {
+  Query query;
+  bool long_running = false;
+  size_t byte_budget = 0;     // The node starts no more pages once it has this many bytes of rows.
+  std::vector<Slice> slices;  // Disjoint and in order.
+};
+
+// A part of a slice, which ends where the next span starts or where the slice does.
+struct Span {
+  Cursor from;
+  std::optional<uint64_t> rows;  // Unset if the span is still to do.
+};
+
+struct SliceReply {
+  std::vector<Span> spans;  // They tile the call's slices, in order.
+  Tally tally;              // Of the finished spans.
+  Table rows;               // Of the finished spans, in order.
+};
+
+Bytes encode(const SliceCall& call);
+Bytes encode(SliceReply reply);
+SliceCall decode_call(const Bytes& bytes);
+SliceReply decode_reply(const Bytes& bytes, const Schema& schema);
+
+inline void add(Tally& total, const Tally& part) {
+  for (const auto& [key, count] : part) total[key] += count;
+}
+
+}  // namespace corrow

@@ -1,0 +1,143 @@
+#include "gateway/slice_job.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace corrow {
+namespace {
+
+constexpr Duration kUnitTime = 3ms;
+// A call that has had this much work for each core is no short search.
+constexpr Duration kShortWork = 15ms;
+constexpr size_t kLeastPageBytes = 64 << 10;
+constexpr size_t kMostPageBytes = 4 << 20;
+
+// Up to one runner for each core takes pages from the front of `todo_`. A runner may still be waiting in the
+// scheduler after finish() has returned; it then finds the job closed, and touches nothing that was borrowed.
+class Job : public std::enable_shared_from_this<Job> {
+ public:
+  Job(const SliceCall& call, const Search& search, SegmentCache& cache, Scheduler& scheduler)
+      : call_(call), search_(search), cache_(cache), scheduler_(scheduler) {}
+
+  void start(const Timeline& timeline) {
+    std::lock_guard lock(mutex_);
+    for (Slice slice : call_.slices) {
+      check(slice.end <= timeline.rows(), "a slice lies within its snapshot");
+      while (slice.from.prompt < slice.end) {
+        const Timeline::Segment& segment = timeline.segments[timeline.segment_of(slice.from.prompt)];
+        const uint64_t end = std::min(slice.end, segment.first_row + segment.rows);
+        todo_[slice.from] = end;
+        slice.from = {end, 0};
+      }
+    }
+    page_bytes_ = std::clamp(call_.byte_budget / std::clamp<size_t>(todo_.size(), 1, scheduler_.cores()),
+                             kLeastPageBytes, kMostPageBytes);
+    add_runners();
+  }
+
+  SliceReply finish(const std::stop_token& abandoned) {
+    std::unique_lock lock(mutex_);
+    rested_.wait_for(lock, abandoned, kSliceCallTime, [this] { return running_ == 0 && !wants_work(); });
+    closed_ = true;
+    rested_.wait(lock, [this] { return running_ == 0; });
+    if (failure_) std::rethrow_exception(failure_);
+
+    SliceReply reply{.tally = std::move(tally_)};
+    std::vector<TableRange> ranges;
+    for (const auto& [from, rows] : done_) {
+      reply.spans.push_back({from, rows.rows});
+      if (rows.rows > 0) ranges.push_back({&rows, 0, rows.rows});
+    }
+    if (!ranges.empty()) reply.rows = concatenate(search_.schema(), ranges);
+    for (const auto& [from, end] : todo_) reply.spans.push_back({from});
+    std::ranges::sort(reply.spans, {}, &Span::from);
+    return reply;
+  }
+
+ private:
+  bool wants_work() const { return !closed_ && !failure_ && !todo_.empty() && bytes_ < call_.byte_budget; }
+
+  void add_runners() {
+    while (wants_work() && runners_ < std::min<size_t>(scheduler_.cores() + 1, running_ + todo_.size())) {
+      ++runners_;
+      scheduler_.post(call_.query.user, call_.long_running || work_ > kShortWork * scheduler_.cores(),
+                      [job = shared_from_this()] { job->run_unit(); });
+    }
+  }
+
+  void run_unit() {
+    std::unique_lock lock(mutex_);
+    const auto start = Clock::now();
+    while (wants_work() && Clock::now() < start + kUnitTime) {
+      const Slice slice{todo_.begin()->first, todo_.begin()->second};
+      todo_.erase(todo_.begin());
+      ++running_;
+      lock.unlock();
+      try {
+        Page page = search_.run(slice, {page_bytes_, Clock::now() + kUnitTime}, cache_);
+        lock.lock();
+        record(slice, std::move(page));
+      } catch (...) {
+        if (!lock) lock.lock();
+        failure_ = std::current_exception();
+      }
+      --running_;
+    }
+    work_ += Clock::now() - start;
+    --runners_;
+    add_runners();
+    if (running_ == 0 && !wants_work()) rested_.notify_all();
+  }
+
+  void record(const Slice& slice, Page page) {
+    const bool full = page.rows.bytes() >= page_bytes_;
+    bytes_ += page.rows.bytes();
+    add(tally_, page.tally);
+    done_[slice.from] = std::move(page.rows);
+    if (!page.resume || page.resume->prompt >= slice.end) return;
+    check(*page.resume > slice.from, "a page makes progress");
+
+    // What remains of a slow slice is shared out among the idle cores. A full page needs no help: the rows
+    // that follow it are wanted first.
+    const uint64_t covered = page.resume->prompt - slice.from.prompt + 1;
+    const uint64_t left = slice.end - page.resume->prompt;
+    const uint64_t idle = scheduler_.cores() - std::min<size_t>(scheduler_.cores(), running_ + todo_.size());
+    const uint64_t parts = full ? 1 : std::clamp<uint64_t>(left / covered, 1, idle + 1);
+    Cursor from = *page.resume;
+    for (uint64_t part = 1; part <= parts; ++part) {
+      const uint64_t end = page.resume->prompt + left * part / parts;
+      todo_[from] = end;
+      from = {end, 0};
+    }
+  }
+
+  const SliceCall& call_;
+  const Search& search_;
+  SegmentCache& cache_;
+  Scheduler& scheduler_;
+  size_t page_bytes_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any rested_;
+  std::map<Cursor, uint64_t> todo_;  // Slices: from, end.
+  std::map<Cursor, Table> done_;
+  Tally tally_;
+  size_t bytes_ = 0;
+  Duration work_{};
+  size_t runners_ = 0;  // Waiting in the scheduler, or running.
+  size_t running_ = 0;  // Inside a page.
+  bool closed_ = false;
+  std::exception_ptr failure_;
+};
+
+}  // namespace
+
+SliceReply run_slices(const SliceCall& call, const Search& search, const Timeline& timeline,
+                      SegmentCache& cache, Scheduler& scheduler, const std::stop_token& abandoned) {
+  auto job = std::make_shared<Job>(call, search, cache, scheduler);
+  job->start(timeline);
+  return job->finish(abandoned);
+}
+
+}  // namespace corrow

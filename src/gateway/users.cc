@@ -1,0 +1,120 @@
+#include "gateway/users.h"
+
+#include <openssl/sha.h>
+
+#include <regex>
+
+#include "gateway.pb.h"
+#include "gateway/broadcast.h"
+#include "gateway/hex.h"
+
+namespace corrow {
+namespace {
+
+constexpr std::string_view kAdmin = "admin";
+constexpr std::string_view kRefresh = "refresh_users";
+constexpr size_t kTokenDigits = 64;
+
+std::string sha256(std::string_view text) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return to_hex({reinterpret_cast<const char*>(digest.data()), digest.size()});
+}
+
+Role parse_role(std::string_view name) {
+  for (Role role : {Role::kRead, Role::kWrite, Role::kAdmin}) {
+    if (name == role_name(role)) return role;
+  }
+  fail(Fault::kInput, "role: '{}' is none of read, write and admin", name);
+}
+
+}  // namespace
+
+std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256) {
+  if (sha256(token) != admin_token_sha256) return std::nullopt;
+  return Caller{std::string(kAdmin), Role::kAdmin};
+}
+
+Users::Users(std::string admin_token_sha256, Catalog& catalog, Transport& transport,
+             const Directory& directory)
+    : admin_token_sha256_(std::move(admin_token_sha256)),
+      catalog_(catalog),
+      transport_(transport),
+      directory_(directory) {
+  transport.serve(std::string(kRefresh), [&catalog](const Bytes&, const std::stop_token&) {
+    catalog.sync();
+    return Bytes();
+  });
+}
+
+Caller Users::authenticate(std::string_view token) {
+  if (auto admin = find_admin(token, admin_token_sha256_)) return *admin;
+  const std::string key = "token/" + sha256(token);
+  auto user = catalog_.view().get<proto::User>(key);
+  if (!user) {
+    catalog_.sync();
+    user = catalog_.view().get<proto::User>(key);
+  }
+  if (!user) fail(Fault::kDenied, "the credential is wrong, or its user has been removed");
+  return {user->name(), static_cast<Role>(user->role())};
+}
+
+void Users::add(const std::string& name, const std::string& role, const std::string& token) {
+  if (name.size() > 64 || !std::regex_match(name, std::regex(R"([\w][\w.@-]*)"))) {
+    fail(Fault::kInput, "name: a user's name is up to 64 letters, digits and the signs _ . @ -");
+  }
+  if (token.size() != kTokenDigits || !from_hex(token)) {
+    fail(Fault::kInput, "token: it must be {} random hexadecimal digits", kTokenDigits);
+  }
+  proto::User user;
+  user.set_name(name);
+  user.set_role(std::to_underlying(parse_role(role)));
+  user.set_token_sha256(sha256(token));
+  catalog_.transact([&](Transaction& transaction) {
+    auto old = transaction.get<proto::User>("user/" + name);
+    if (old && old->SerializeAsString() == user.SerializeAsString()) return;
+    if (old || name == kAdmin) fail(Fault::kConflict, "user '{}' exists already", name);
+    if (transaction.get<proto::User>("token/" + user.token_sha256()))
+      fail(Fault::kConflict, "the token is in use");
+    transaction.put("user/" + name, user);
+    transaction.put("token/" + user.token_sha256(), user);
+  });
+}
+
+void Users::remove(const std::string& name) {
+  if (name == kAdmin)
+    fail(Fault::kInput, "the token of 'admin' is set in the nodes' configuration; change it there");
+  bool existed = false;
+  catalog_.transact([&](Transaction& transaction) {
+    auto user = transaction.get<proto::User>("user/" + name);
+    if (!user && !existed) fail(Fault::kInput, "there is no user '{}'", name);
+    existed = true;
+    if (!user) return;
+    transaction.erase("user/" + name);
+    transaction.erase("token/" + user->token_sha256());
+  });
+  broadcast(transport_, directory_, kRefresh, {});
+}
+
+Json Users::list() {
+  catalog_.sync();
+  Json users = {{kAdmin, role_name(Role::kAdmin)}};
+  catalog_.view().scan<proto::User>("user/", [&](const std::string&, const auto& user) {
+    users[user->name()] = role_name(static_cast<Role>(user->role()));
+  });
+  return {{"users", users}};
+}
+
+void Users::add_operations(Api& api) {
+  api.actions["add_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
+                               add(request.at("name"), request.at("role"), request.at("token"));
+                               return Json::object();
+                             }};
+  api.actions["remove_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
+                                  remove(request.at("name"));
+                                  return Json::object();
+                                }};
+  api.actions["users"] = {Role::kAdmin, [this](const Caller&, const Json&) { return list(); }};
+}
+
+}  // namespace corrow

@@ -1,0 +1,1 @@
+corrow_library(node LINKS corrow_gateway)

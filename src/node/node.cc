@@ -1,0 +1,38 @@
+#include "node/node.h"
+
+namespace corrow {
+
+Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, Directory& directory,
+           Counters& counters)
+    : peers_(peers),
+      catalog_(kv),
+      storage_(options.storage, files, kv, catalog_, peers, directory, counters),
+      datasets_(options.datasets, catalog_, storage_.writer(), storage_.reader(), counters),
+      cache_(storage_.reader(), options.cache_bytes, counters),
+      searches_(datasets_, storage_.reader(), cache_, peers, Seal(options.storage.cluster_id), options.cores,
+                counters),
+      fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
+      users_(options.admin_token_sha256, catalog_, peers, directory),
+      monitor_(peers.self(), searches_.running(), counters, peers, directory) {}
+
+Node::~Node() { peers_.close(); }
+
+void Node::add_operations(Api& api) {
+  storage_.add_operations(api);
+  datasets_.add_operations(api);
+  searches_.add_operations(api);
+  fetches_.add_operations(api);
+  users_.add_operations(api);
+  monitor_.add_operations(api);
+}
+
+Json Node::status(bool activity) {
+  Json status = storage_.status();
+  status["datasets"] = datasets_.status();
+  status["searches"] = Json::array();
+  for (Json& node : status["nodes"]) node["counters"] = nullptr;
+  if (activity) monitor_.add_activity(status);
+  return status;
+}
+
+}  // namespace corrow

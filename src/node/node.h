@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cluster/storage.h"
+#include "dataset/datasets.h"
+#include "gateway/fetches.h"
+#include "gateway/monitor.h"
+#include "gateway/searches.h"
+#include "gateway/users.h"
+#include "index/segment_cache.h"
+
+namespace corrow {
+
+struct NodeOptions {
+  StorageOptions storage;
+  DatasetOptions datasets;
+  std::string admin_token_sha256;
+  unsigned cores = core_count();
+  size_t cache_bytes = 512 << 20;
+};
+
+// Everything that a node does, on any file system, catalog store and transport.
+class Node {
+ public:
+  // Returns once the node may serve. Throws kRetry if the catalog is out of reach, and may then be tried
+  // again.
+  Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, Directory& directory,
+       Counters& counters);
+  // Closes `peers`.
+  ~Node();
+
+  // Every operation of docs/protocol.md but `status` and those on the catalog's members.
+  void add_operations(Api& api);
+  Caller authenticate(std::string_view token) { return users_.authenticate(token); }
+  // With `activity`, asks every node for its counters and searches.
+  Json status(bool activity);
+
+ private:
+  Peers& peers_;
+  Catalog catalog_;
+  Storage storage_;
+  Datasets datasets_;
+  SegmentCache cache_;
+  Searches searches_;
+  Fetches fetches_;
+  Users users_;
+  Monitor monitor_;
+};
+
+}  // namespace corrow

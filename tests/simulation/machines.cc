@@ -1,0 +1,93 @@
+#include "simulation/machines.h"
+
+namespace corrow {
+namespace {
+
+constexpr double kCommitLoss = 0.1;
+constexpr double kMessageLoss = 0.01;
+
+}  // namespace
+
+Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded) : seed_(seed), network_(seed) {
+  options_.cores = 2;
+  options_.cache_bytes = 16 << 10;
+  options_.datasets.segment_rows = segment_rows;
+  StorageOptions& storage = options_.storage;
+  storage.cluster_id = "simulated";
+  storage.directory = "/data";
+  storage.raw_data_fragments = coded ? 2 : 1;
+  storage.raw_parity_fragments = 2;
+  // So short that repair, sweeping and scrubbing race with the clients.
+  storage.down_after = 200ms;
+  storage.repair_delay = 100ms;
+  storage.sweep_grace = 300ms;
+  storage.scrub_pause = 200ms;
+  storage.rebalance_pause = 200ms;
+  for (NodeId id = 0; id < kCount; ++id)
+    addresses_.push_back({.id = id, .host = std::format("machine-{}", id)});
+  for (NodeId id = 0; id < kCount; ++id) start(id);
+}
+
+Machines::~Machines() {
+  for (NodeId id = 0; id < kCount; ++id) cut_power(id);
+}
+
+void Machines::start(NodeId id) {
+  if (life(id)) return;
+  auto fresh = std::make_shared<Life>(id, store_, network_, addresses_, seed_ * kCount + id);
+  if (disks_[id]) fresh->disk.restore(disks_[id]);
+  fresh->link.lose_commits(noisy_ ? kCommitLoss : 0);
+  network_.isolate(id, false);
+  NodeOptions options = options_;
+  options.storage.self = addresses_[id];
+  options.datasets.self = id;
+  try {
+    fresh->node = std::make_unique<Node>(options, fresh->disk, fresh->link, fresh->peers, fresh->directory,
+                                         fresh->counters);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kRetry) throw;
+    disks_[id] = fresh->disk.image();
+    return;
+  }
+  fresh->node->add_operations(fresh->api);
+  std::lock_guard lock(mutex_);
+  lives_[id] = std::move(fresh);
+}
+
+void Machines::cut_power(NodeId id) {
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Life> ended = std::move(lives_[id]);
+  lock.unlock();
+  if (!ended) return;
+  // The world stops hearing from the node before its disk is frozen, so it promises nothing that the disk
+  // lacks.
+  ended->dead = true;
+  network_.isolate(id, true);
+  ended->link.sever();
+  disks_[id] = ended->disk.image();
+  ended->peers.close();
+  network_.isolate(id, false);
+}
+
+void Machines::isolate(NodeId id, bool isolated) {
+  if (auto running = life(id)) {
+    network_.isolate(id, isolated);
+    running->link.cut(isolated);
+  }
+}
+
+void Machines::set_noisy(bool noisy) {
+  noisy_ = noisy;
+  network_.set_faults(noisy ? kMessageLoss : 0, noisy ? 5ms : 0ms);
+  network_.cap_timeouts(noisy ? 100ms : Duration::max());
+  for (NodeId id = 0; id < kCount; ++id) {
+    if (auto running = life(id)) running->link.lose_commits(noisy ? kCommitLoss : 0);
+  }
+}
+
+std::shared_ptr<Life> Machines::life(NodeId id) const {
+  std::lock_guard lock(mutex_);
+  return lives_[id];
+}
+
+}  // namespace corrow

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "node/node.h"
+#include "support/lossy_network.h"
+#include "support/memory_file_system.h"
+#include "support/memory_kv.h"
+
+namespace corrow {
+
+// One life of a node, from its start to a power cut.
+struct Life {
+  Life(NodeId id, Kv& store, LossyNetwork& network, const std::vector<NodeAddress>& nodes, uint64_t seed)
+      : directory(nodes), link(store, seed), transport(network.attach(id)), peers(id, *transport) {}
+
+  MemoryFileSystem disk;
+  Directory directory;
+  Counters counters;
+  KvLink link;
+  std::unique_ptr<Transport> transport;
+  Peers peers;
+  std::unique_ptr<Node> node;
+  Api api;
+  std::atomic<bool> dead = false;
+};
+
+// A cluster of real nodes in one process. One thread injects faults; any may call life().
+class Machines {
+ public:
+  static constexpr NodeId kCount = 7;
+
+  Machines(uint64_t seed, uint32_t segment_rows, bool coded);
+  ~Machines();
+
+  // Does nothing to a running node. A node that can't reach the catalog stays down.
+  void start(NodeId id);
+  // Whatever the node had not synced is gone.
+  void cut_power(NodeId id);
+  // What the disk of a stopped machine holds; null for an empty one.
+  MemoryFileSystem::Image& disk(NodeId id) { return disks_.at(id); }
+  void isolate(NodeId id, bool isolated);
+  // Loses and delays messages and catalog commits, or stops doing so.
+  void set_noisy(bool noisy);
+
+  // Null if the node is down.
+  std::shared_ptr<Life> life(NodeId id) const;
+
+ private:
+  const uint64_t seed_;
+  NodeOptions options_;
+  std::vector<NodeAddress> addresses_;
+  MemoryKv store_;
+  LossyNetwork network_;
+  bool noisy_ = false;
+  std::array<MemoryFileSystem::Image, kCount> disks_;
+  mutable std::mutex mutex_;
+  std::array<std::shared_ptr<Life>, kCount> lives_;
+};
+
+}  // namespace corrow

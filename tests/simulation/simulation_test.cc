@@ -1,0 +1,176 @@
+// Runs whole clusters in one process under seeded faults, and holds every answer against the model.
+// A seed fixes the data and the draws, but not how threads interleave.
+// CORROW_SEEDS=FIRST-LAST chooses other seeds; GTEST_TOTAL_SHARDS spreads them over processes.
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "simulation/client.h"
+#include "simulation/model.h"
+
+namespace corrow {
+namespace {
+
+constexpr int kFaults = 10;
+
+std::vector<model::Event> members(const Table& rows, const std::string& role) {
+  std::vector<model::Event> events;
+  for (size_t row = 0; row < rows.rows; ++row) {
+    events.push_back({rows.find(role + "_time")->values<Nanos>()[row],
+                      rows.find(role + "_run")->values<uint32_t>()[row],
+                      rows.find(role + "_event")->values<uint64_t>()[row],
+                      rows.find(role + "_energy")->values<double>()[row]});
+  }
+  return events;
+}
+
+class Simulation : public testing::TestWithParam<uint64_t> {
+ protected:
+  Simulation() { spdlog::set_level(spdlog::level::off); }
+
+  void swap(SimulatedClient& client, uint32_t version) {
+    // Every other version keeps the raw records of the one before.
+    const Batch rows = model::to_batch(model::swapped_run(seed_, version), version % 2 == 1);
+    const Json answer = client.upload(version == 1 ? "load" : "reprocess",
+                                      {{"request", std::format("swap-{}", version)}}, rows);
+    EXPECT_EQ(answer["runs"][0]["version"], version);
+    saved_version_ = version;
+  }
+
+  void append(SimulatedClient& client, int batch) {
+    client.upload("append", {{"run", model::kLiveRun}, {"writer", "daq"}, {"until", model::until(batch)}},
+                  model::to_batch(model::live_batch(seed_, batch), true));
+    saved_until_ = model::until(batch);
+  }
+
+  Json latest(SimulatedClient& client) {
+    const uint32_t version = saved_version_;
+    const Nanos until = saved_until_;
+    Json snapshot = client.action("snapshot", Json::object());
+    EXPECT_GE(snapshot["runs"]["1"], version) << "an acknowledged swap is missing";
+    EXPECT_GE(snapshot["watermark"], until) << "an acknowledged batch is missing";
+    return snapshot;
+  }
+
+  void verify(SimulatedClient& client, const Json& snapshot, const Json& search) {
+    const Table rows = client.search({{"snapshot", snapshot["id"]}, {"search", search}});
+    const std::vector<model::Event> prompts = members(rows, "prompt");
+    if (search.contains("window")) {
+      const auto found =
+          std::views::zip(prompts, members(rows, "delayed")) | std::ranges::to<std::vector<model::Pair>>();
+      EXPECT_TRUE(found == model::pairs(seed_, snapshot["runs"]["1"], snapshot["watermark"])) << snapshot;
+    } else {
+      EXPECT_EQ(snapshot["rows"], rows.rows);
+    }
+    EXPECT_TRUE(std::ranges::equal(client.fetch(rows.find("prompt_address")->values<Address>()), prompts, {},
+                                   {}, model::raw_record));
+  }
+
+  // Repeats `step` on a thread of its own.
+  std::jthread repeat(uint64_t client_number, std::function<void(SimulatedClient&)> step) {
+    return std::jthread([this, client_number, step = std::move(step)](const std::stop_token& stop) {
+      SimulatedClient client(machines_, seed_ * 10 + client_number);
+      try {
+        do step(client);
+        while (sleep_for(10ms, stop));
+      } catch (const std::exception& error) {
+        ADD_FAILURE() << "client " << client_number << ": " << error.what();
+      }
+    });
+  }
+
+  // Any machine may lose power or be cut off. Only the two victims lose what they had synced.
+  void inject_fault() {
+    const NodeId any = random_() % Machines::kCount;
+    const size_t which = random_() % victims_.size();
+    const NodeId victim = victims_[which];
+    auto pause = [&] { std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 150)); };
+    switch (random_() % 7) {
+      case 0:
+        machines_.cut_power(any);
+        break;
+      case 1:
+        machines_.isolate(any, true);
+        pause();
+        break;
+      case 2:
+        machines_.cut_power(victim);
+        machines_.disk(victim) = nullptr;
+        break;
+      case 3:
+        machines_.cut_power(victim);
+        std::swap(machines_.disk(victim), old_disks_[which]);
+        if (!machines_.disk(victim)) machines_.disk(victim) = old_disks_[which];
+        break;
+      case 4:
+        if (auto life = machines_.life(victim)) life->disk.fail_syncs(true);
+        break;
+      case 5:
+        for (NodeId id : victims_) machines_.cut_power(id);
+        break;
+      default:
+        for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);
+    }
+    pause();
+    machines_.isolate(any, false);
+    for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
+    pause();
+  }
+
+  const uint64_t seed_ = GetParam();
+  std::mt19937_64 random_{seed_};
+  const std::array<NodeId, 2> victims_{static_cast<NodeId>(seed_ % 7),
+                                       static_cast<NodeId>((seed_ + 1 + seed_ / 7 % 6) % 7)};
+  std::array<MemoryFileSystem::Image, 2> old_disks_;
+  Machines machines_{seed_, static_cast<uint32_t>(4 + random_() % 40), random_() % 2 == 0};
+  std::atomic<uint32_t> saved_version_ = 0;
+  std::atomic<Nanos> saved_until_ = 0;
+};
+
+TEST_P(Simulation, KeepsThePromises) {
+  SimulatedClient client(machines_, seed_);
+  swap(client, 1);
+  client.action("open_run", {{"run", model::kLiveRun}, {"writer", "daq"}});
+  append(client, 0);
+  std::vector<Json> snapshots = {latest(client)};
+
+  machines_.set_noisy(true);
+  {
+    std::array clients = {
+        repeat(1, [&, batch = 0](SimulatedClient& daq) mutable { append(daq, ++batch); }),
+        repeat(2, [&, version = 1U](SimulatedClient& reprocessor) mutable { swap(reprocessor, ++version); }),
+        repeat(3,
+               [&](SimulatedClient& analyst) {
+                 verify(analyst, snapshots.emplace_back(latest(analyst)), model::search());
+               }),
+        repeat(4, [&, first = snapshots[0]](SimulatedClient& analyst) {
+          verify(analyst, first, model::search());
+        })};
+    for (int fault = 0; fault < kFaults; ++fault) inject_fault();
+    machines_.set_noisy(false);
+    for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
+    for (std::jthread& thread : clients) thread.request_stop();
+  }
+
+  // A last power cut, from which the victims never return.
+  for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);
+  for (NodeId id = 0; id < Machines::kCount; ++id) {
+    if (!std::ranges::contains(victims_, id)) machines_.start(id);
+  }
+  verify(client, latest(client), Json::object());
+  verify(client, latest(client), model::search());
+  for (int i = 0; i < 3; ++i) verify(client, snapshots[random_() % snapshots.size()], model::search());
+}
+
+auto seeds() {
+  uint64_t first = 1;
+  uint64_t last = 12;
+  char dash = 0;
+  if (const char* range = std::getenv("CORROW_SEEDS")) std::istringstream(range) >> first >> dash >> last;
+  return testing::Range(first, last + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Simulation, seeds(), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace corrow

@@ -1,0 +1,60 @@
+#include "gateway/ledger.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+
+namespace corrow {
+namespace {
+
+using testing::ElementsAre;
+
+const Schema kSchema = {{"n", Type::kInt64}};
+
+SliceReply reply(std::vector<Span> spans, const std::vector<int64_t>& numbers) {
+  SliceReply result{.spans = std::move(spans),
+                    .tally = {{0, numbers.size()}},
+                    .rows = Table::zeros(kSchema, numbers.size())};
+  std::ranges::copy(numbers, result.rows.columns[0].values<int64_t>().begin());
+  return decode_reply(encode(std::move(result)), kSchema);
+}
+
+std::vector<int64_t> take(Ledger& ledger) {
+  const Table rows = ledger.take(kSchema, 1 << 20);
+  return std::ranges::to<std::vector>(rows.columns[0].values<int64_t>());
+}
+
+TEST(Ledger, HoldsRowsBackUntilAllBeforeThemAreIn) {
+  Ledger ledger({{{0, 0}, 10}, {{20, 0}, 30}}, 40);
+  ledger.settle({{20, 0}}, reply({{{20, 0}, 2}}, {4, 5}), 1);
+  EXPECT_THAT(take(ledger), ElementsAre());
+
+  EXPECT_THAT(ledger.settle({{0, 0}}, reply({{{0, 0}, 1}, {{3, 7}}, {{6, 0}, 1}}, {1, 3}), 2),
+              ElementsAre(Cursor{3, 7}));
+  EXPECT_THAT(take(ledger), ElementsAre(1));
+  EXPECT_EQ(ledger.cursor(), (Cursor{3, 7}));
+  EXPECT_EQ(ledger.part({3, 7}).end, 6);
+  EXPECT_FALSE(ledger.complete());
+
+  ledger.settle({{3, 7}}, reply({{{3, 7}, 1}}, {2}), 1);
+  EXPECT_THAT(take(ledger), ElementsAre(2, 3, 4, 5));
+  EXPECT_TRUE(ledger.complete());
+  EXPECT_EQ(ledger.cursor(), (Cursor{40, 0}));
+  EXPECT_EQ(ledger.tally().at(0), 5);
+  EXPECT_EQ(ledger.held_bytes(), 0);
+}
+
+TEST(Ledger, RefusesRepliesThatDoNotTileWhatWasAsked) {
+  const std::vector<std::vector<Span>> bad = {{},
+                                              {{{0, 0}, 0}},
+                                              {{{1, 0}, 0}, {{10, 0}, 0}},
+                                              {{{0, 0}, 0}, {{0, 0}, 0}, {{10, 0}, 0}},
+                                              {{{0, 0}, 0}, {{10, 0}, 0}, {{20, 0}, 0}}};
+  for (const std::vector<Span>& spans : bad) {
+    Ledger ledger({{{0, 0}, 10}, {{10, 0}, 20}}, 30);
+    EXPECT_THROW(ledger.settle({{0, 0}, {10, 0}}, reply(spans, {}), 1), Error);
+  }
+}
+
+}  // namespace
+}  // namespace corrow

@@ -1,0 +1,42 @@
+#include "gateway/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <semaphore>
+
+namespace corrow {
+namespace {
+
+TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
+  std::latch release(1);
+  std::binary_semaphore ran(0);
+  Scheduler scheduler(1);
+  for (int i = 0; i < 50; ++i) scheduler.post("scanner", true, [&] { release.wait(); });
+  scheduler.post("analyst", false, [&] { ran.release(); });
+  EXPECT_TRUE(ran.try_acquire_for(30s));
+  release.count_down();
+}
+
+TEST(Scheduler, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
+  constexpr int kQueued = 200;
+  std::counting_semaphore<> turns(0);
+  std::atomic<int> finished = 0;
+  std::promise<int> finished_before_newcomer;
+  Scheduler scheduler(1);
+  for (int i = 0; i < kQueued; ++i) {
+    scheduler.post("flooder", true, [&] {
+      turns.acquire();
+      ++finished;
+    });
+  }
+  scheduler.post("newcomer", true, [&] { finished_before_newcomer.set_value(finished); });
+  turns.release(10);
+  auto answer = finished_before_newcomer.get_future();
+  EXPECT_EQ(answer.wait_for(30s), std::future_status::ready);
+  turns.release(kQueued);
+  EXPECT_LE(answer.get(), 10);
+}
+
+}  // namespace
+}  // namespace corrow
