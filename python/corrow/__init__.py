@@ -9,7 +9,7 @@ if TYPE_CHECKING:
     from corrow.database import Database, connect
     from corrow.live_run import LiveRun
     from corrow.result import Result, read_result
-    from corrow.search_file import read_run_list, read_search
+    from corrow.search_file import read_search
     from corrow.snapshot import Snapshot
 
 __version__ = "0.1.0"
@@ -25,7 +25,6 @@ __all__ = [
     "Snapshot",
     "connect",
     "read_result",
-    "read_run_list",
     "read_search",
 ]
 
@@ -36,7 +35,6 @@ _MODULES = {
     "LiveRun": "live_run",
     "Result": "result",
     "read_result": "result",
-    "read_run_list": "search_file",
     "read_search": "search_file",
     "Snapshot": "snapshot",
 }

@@ -2,7 +2,7 @@
 
 import json
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -26,7 +26,11 @@ _CHANNEL_OPTIONS = [
 ]
 
 
-class UntrustedNodeError(RetryableError):
+class TransportError(RetryableError):
+    """The node could not be reached, or the connection broke."""
+
+
+class UntrustedNodeError(TransportError):
     """The node's certificate is not from this cluster's authority. Another node's may be."""
 
 
@@ -97,7 +101,7 @@ class Call:
 
     def upload(
         self, request: bytes, schema: pa.Schema, batches: Iterable[pa.RecordBatch]
-    ) -> Iterator[Json | None]:
+    ) -> Generator[Json | None, None, None]:
         """Yields None for each batch sent, and then the answer. Abandoned earlier, it saves nothing."""
         with _Translated(self.node):
             descriptor = flight.FlightDescriptor.for_command(request)
@@ -168,4 +172,4 @@ class _Translated:
             raise DeniedError(cause) from None
         if "CERTIFICATE_VERIFY_FAILED" in cause:
             raise UntrustedNodeError(f"{self._address} has no certificate from the authority in client.toml")
-        raise RetryableError(f"{self._address}: {cause}") from None
+        raise TransportError(f"{self._address}: {cause}") from None

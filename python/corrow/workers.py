@@ -6,8 +6,9 @@ number of threads nor keep the program from exiting.
 
 import os
 import threading
-from collections.abc import Callable
-from concurrent.futures import Future
+from collections import deque
+from collections.abc import Callable, Generator, Iterable, Iterator
+from concurrent.futures import Future, wait
 from queue import SimpleQueue
 from typing import TypeVar
 
@@ -40,6 +41,32 @@ def submit(task: Callable[[], T]) -> Future[T]:
 
     spawn(run)
     return future
+
+
+def in_order(tasks: Iterable[Callable[[], T]], at_once: int) -> Iterator[T]:
+    """Yields each task's result, running up to `at_once` ahead of the reader."""
+    running: deque[Future[T]] = deque()
+    for task in tasks:
+        running.append(submit(task))
+        if len(running) == at_once:
+            yield running.popleft().result()
+    while running:
+        yield running.popleft().result()
+
+
+def read_ahead(items: Iterator[T]) -> Generator[T, None, None]:
+    """Yields `items`, making each while the reader is busy with the one before."""
+
+    def advance() -> tuple[T, ...]:
+        return next(((item,) for item in items), ())
+
+    coming = submit(advance)
+    try:
+        while found := coming.result():
+            coming = submit(advance)
+            yield found[0]
+    finally:
+        wait([coming])
 
 
 def _serve(inbox: _Inbox) -> None:

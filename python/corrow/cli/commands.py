@@ -19,7 +19,7 @@ class Commands:
     def of(parser: argparse.ArgumentParser) -> "Commands":
         """The top level, where the cluster's options may also stand before the command."""
         _add_cluster_options(parser)
-        parser.set_defaults(config=None, dataset="main", timeout=None)
+        parser.set_defaults(config=None, dataset=None, timeout=None)
         return Commands(parser)
 
     def add(self, name: str, handler: Handler, *, connects: bool = True) -> argparse.ArgumentParser:
@@ -41,7 +41,8 @@ def connect(options: Options) -> "Database":
     from corrow import database
 
     timeout = database.DEFAULT_TIMEOUT if options.timeout is None else options.timeout
-    return database.connect(options.config, options.dataset, timeout=timeout)
+    dataset = "main" if options.dataset is None else options.dataset
+    return database.connect(options.config, dataset, timeout=timeout)
 
 
 def _add_cluster_options(parser: argparse.ArgumentParser) -> None:

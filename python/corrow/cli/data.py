@@ -1,0 +1,142 @@
+"""Commands that write runs, and that list what there is."""
+
+import json
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from corrow.cli.commands import Commands, Options, connect
+
+
+def register(commands: Commands) -> None:
+    for name, handler in (("load", load), ("reprocess", reprocess)):
+        parser = commands.add(name, handler)
+        parser.add_argument(
+            "files", nargs="+", metavar="FILE[:TREE]", help="Parquet, Arrow, ROOT, HDF5 or CSV"
+        )
+        parser.add_argument(
+            "--set",
+            action="append",
+            default=[],
+            metavar="'NAME = EXPRESSION'",
+            help="derive a column; repeatable",
+        )
+        parser.add_argument(
+            "--dry-run", action="store_true", help="show columns, ranges and units; save nothing"
+        )
+        parser.add_argument(
+            "--live",
+            action="append",
+            nargs=2,
+            type=_time,
+            metavar=("START", "END"),
+            help="when the detector was on",
+        )
+        parser.add_argument("--columns", action="extend", type=_names, metavar="A,B", help="read only these")
+        parser.add_argument(
+            "--skip", action="extend", type=_names, default=[], metavar="A,B", help="leave these out"
+        )
+        parser.add_argument("--decimal", choices=[".", ","], metavar="MARK", help="a CSV file's decimal mark")
+
+    parser = commands.add("revert", revert)
+    parser.add_argument("run", type=int)
+    parser.add_argument("version", type=int)
+
+    parser = commands.add("snapshot", snapshot)
+    parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
+    parser.add_argument("--tag", metavar="NAME", help="name it for good")
+    parser.add_argument("--json", action="store_true")
+
+    parser = commands.add("runs", runs)
+    parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
+    parser.add_argument("--json", action="store_true")
+
+    commands.add("tags", tags)
+
+
+def load(options: Options) -> None:
+    """Save whole runs from files."""
+    _write(connect(options).load, options)
+
+
+def reprocess(options: Options) -> None:
+    """Swap in new versions of runs."""
+    _write(connect(options).reprocess, options)
+
+
+def revert(options: Options) -> None:
+    """Make an earlier version of a run the current one."""
+    print(connect(options).revert(options.run, options.version).id)
+
+
+def snapshot(options: Options) -> None:
+    """Print the latest snapshot's id."""
+    found = connect(options).snapshot(options.snapshot)
+    if options.tag is not None:
+        found.tag(options.tag)
+    print(
+        json.dumps({"id": found.id, "watermark": found.watermark, "runs": found.runs})
+        if options.json
+        else found.id
+    )
+
+
+def runs(options: Options) -> None:
+    """List the runs of a snapshot."""
+    from corrow import times
+    from corrow.display import text_table
+
+    described = connect(options).snapshot(options.snapshot).describe_runs()
+    rows = [
+        [
+            *(run[key] for key in ("run", "version", "rows")),
+            *(times.iso(run[key]) for key in ("start", "end")),
+            sum(end - start for start, end in run["recorded"]) / times.SECOND,
+            "live" if run["live"] else "",
+        ]
+        for run in described
+    ]
+    headings = ["run", "version", "events", "start", "end", "recorded [s]", ""]
+    print(json.dumps(described, indent=2) if options.json else text_table(headings, rows))
+
+
+def tags(options: Options) -> None:
+    """List the tags and their snapshots."""
+    from corrow.display import text_table
+
+    print(text_table(["tag", "snapshot"], sorted(connect(options).tags().items())))
+
+
+def _write(write: Callable[..., Any], options: Options) -> None:
+    from corrow.display import text_table
+
+    chosen = {key: getattr(options, key) for key in ("set", "live", "columns", "skip", "decimal", "dry_run")}
+    answer = write(options.files, **chosen)
+    if options.dry_run:
+        print(
+            text_table(["column", "type", "unit", "min", "max", "NaNs"], map(_column_row, answer["columns"]))
+        )
+        print(f"\n{text_table(['run', 'events'], ([run['run'], run['rows']] for run in answer['runs']))}")
+        print("\nNothing was saved.")
+        return
+    for run in answer.written:
+        outcome = "saved as" if run["changed"] else "already saved as"
+        print(f"run {run['run']}: {run['rows']:,} events {outcome} version {run['version']}", file=sys.stderr)
+    print(answer.id)
+
+
+def _column_row(column: dict[str, Any]) -> list[Any]:
+    from corrow import times
+
+    limits = [column.get("min"), column.get("max")]
+    if column["name"] == "time":
+        limits = [limit if limit is None else times.iso(limit) for limit in limits]
+    return [column["name"], column["type"], column.get("unit") or "", *limits, column.get("nans")]
+
+
+def _names(text: str) -> list[str]:
+    return [name.strip() for name in text.split(",")]
+
+
+def _time(text: str) -> int | str:
+    return int(text) if text.removeprefix("-").isdecimal() else text

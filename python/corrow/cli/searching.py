@@ -1,0 +1,146 @@
+"""Commands that search, and that work on saved results."""
+
+import argparse
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from corrow.cli.commands import Commands, Options, connect
+from corrow.errors import InputError
+
+if TYPE_CHECKING:
+    from corrow.snapshot import Snapshot
+
+
+def register(commands: Commands) -> None:
+    parser = commands.add("search", search)
+    _add_search(parser)
+    parser.add_argument(
+        "--snapshot", metavar="S", help="an id or a tag (default: a saved result's own, or the latest)"
+    )
+    parser.add_argument("-o", "--output", metavar="FILE", help="a .parquet, .root, .csv or .arrow file")
+    answer = parser.add_mutually_exclusive_group()
+    answer.add_argument("--count", action="store_true", help="print just the number")
+    answer.add_argument("--cut-flow", action="store_true", help="print what is left after each step")
+    answer.add_argument("--live-time", action="store_true", help="print the live time of each run")
+    answer.add_argument("--explain", action="store_true", help="print how the search would run")
+
+    parser = commands.add("compare", compare)
+    _add_search(parser)
+    parser.add_argument("before", metavar="OLD", help="a snapshot's id or tag")
+    parser.add_argument("after", metavar="NEW", nargs="?", default="latest", help="default: the latest")
+    parser.add_argument(
+        "-o", "--output", metavar="FILE", help="save the pairs that differ, with a column `change`"
+    )
+
+    parser = commands.add("fetch", fetch)
+    parser.add_argument("result", metavar="RESULT", help="a file that `corrow search -o` wrote")
+    parser.add_argument("--around", metavar="TIME", help='also every event this near a member, as "1 ms"')
+    parser.add_argument(
+        "-o", "--output", metavar="FILE", required=True, help="a .parquet, .root or .arrow file"
+    )
+
+    parser = commands.add("plot", plot, connects=False)
+    parser.add_argument("result", metavar="RESULT", help="a file that `corrow search -o` wrote")
+    parser.add_argument(
+        "-o", "--output", metavar="FILE", help="a .png, .pdf or .svg file (default: RESULT.png)"
+    )
+
+
+def search(options: Options) -> None:
+    """Find the pairs that a search file describes, or repeat a saved result's search."""
+    if options.output and (options.cut_flow or options.live_time or options.explain):
+        raise InputError("-o saves pairs, so it does not go with --cut-flow, --live-time or --explain")
+    arguments, own_snapshot = _read_search(options)
+    snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
+    if options.output:
+        rows = snapshot.save(options.output, **arguments)
+        print(f"{rows:,} rows from snapshot {snapshot.id} are in {options.output}", file=sys.stderr)
+        if options.count:
+            print(rows)
+    elif options.count:
+        print(snapshot.count(**arguments))
+    else:
+        print(_answer(snapshot, arguments, options))
+
+
+def compare(options: Options) -> None:
+    """Show the pairs that a search gains, loses and changes between two snapshots."""
+    arguments, _ = _read_search(options)
+    db = connect(options)
+    after = db.snapshot(options.after)
+    comparison = db.snapshot(options.before).compare(after, **arguments)
+    if options.output:
+        comparison.save(options.output)
+    print(comparison)
+
+
+def fetch(options: Options) -> None:
+    """Save the raw records of a result's events. Run it again to resume."""
+    from corrow.result import read_result
+    from corrow.saved import read_origin
+
+    _refuse_to_overwrite(options.result, options.output)
+    options.dataset = options.dataset or read_origin(options.result).dataset
+    records = read_result(options.result, connect(options)).save_records(options.output, options.around)
+    print(f"{records:,} records are in {options.output}", file=sys.stderr)
+
+
+def plot(options: Options) -> None:
+    """Draw a saved result's energies, dt and distance."""
+    from corrow.result import read_result
+
+    output = options.output or Path(options.result).with_suffix(".png")
+    read_result(options.result).plot(output)
+    print(f"the plot is in {output}", file=sys.stderr)
+
+
+def _add_search(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("file", metavar="FILE", help="a search in TOML, or a saved result")
+    parser.add_argument("--good-runs", metavar="LIST", help="keep to the runs and times in this file")
+    parser.add_argument(
+        "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
+    )
+    parser.add_argument(
+        "--no-skims", dest="skims", action="store_false", default=None, help="slower; same answer"
+    )
+
+
+def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
+    """The search's arguments, and the snapshot if the file is a saved result, which also names the dataset."""
+    from corrow.saved import is_saved_result, read_origin
+    from corrow.search_file import read_search
+
+    given = {
+        key: value
+        for key in ("good_runs", "max_rows", "skims")
+        if (value := getattr(options, key)) is not None
+    }
+    if not is_saved_result(options.file):
+        return read_search(options.file) | given, None
+    origin = read_origin(options.file)
+    options.dataset = options.dataset or origin.dataset
+    return origin.search | given, origin.snapshot
+
+
+def _refuse_to_overwrite(source: str, output: str) -> None:
+    if Path(source).resolve() == Path(output).resolve():
+        raise InputError(f"the output would replace {source}: give it another name")
+
+
+def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -> str:
+    from corrow.display import text_table
+    from corrow.times import SECOND
+
+    if options.cut_flow:
+        return text_table(["step", "left"], snapshot.cut_flow(**arguments).items())
+    if options.live_time:
+        runs = snapshot.live_time(**arguments).to_pylist()
+        rows = ([run["run"], *(run[key] / SECOND for key in ("recorded", "live", "error"))] for run in runs)
+        return text_table(["run", "recorded [s]", "live [s]", "error [s]"], rows)
+    if options.explain:
+        keys = ["role", "skim", "rows", "why"]
+        return text_table(
+            keys, ([role[key] for key in keys] for role in snapshot.explain(**arguments)["roles"])
+        )
+    return repr(snapshot.search(**arguments))

@@ -1,0 +1,94 @@
+"""The cluster's status, for a person."""
+
+import time
+from collections import Counter
+
+from corrow import times
+from corrow.display import size, text_table
+from corrow.wire import Json
+
+_MOST_NODES = 40  # Of a bigger cluster, only the nodes that need attention are listed.
+
+
+def report(status: Json) -> str:
+    heading = f"Cluster {status['cluster']}, as node {status['node']} sees it"
+    if not status["ready"]:
+        return f"{heading}\nThis node is not ready.\n{_catalog(status['catalog'])}"
+    states = Counter(node["state"] for node in status["nodes"])
+    summary = [
+        heading,
+        f"Nodes: {', '.join(f'{count} {state}' for state, count in states.most_common())}",
+        _catalog(status["catalog"]),
+        _redundancy(status["redundancy"]),
+    ]
+    sections = [
+        "\n".join(summary),
+        _nodes(status),
+        _datasets(status["datasets"]),
+        _searches(status["searches"]),
+    ]
+    return "\n\n".join(filter(None, sections))
+
+
+def _catalog(catalog: Json) -> str:
+    quorum = f"has a quorum, led by node {catalog['leader']}" if catalog["quorum"] else "has NO QUORUM"
+    return f"Catalog: {quorum}; {len(catalog['voters'])} voters, {len(catalog['learners'])} learners"
+
+
+def _redundancy(redundancy: Json) -> str:
+    spare = redundancy["tolerates"]
+    line = (
+        f"Data: can lose {spare} more machine{'' if spare == 1 else 's'}"
+        if spare >= 0
+        else "Data: SOME IS UNREADABLE"
+    )
+    if not redundancy["degraded_volumes"]:
+        return line
+    share = f"{redundancy['degraded_volumes']:,} of {redundancy['volumes']:,} volumes"
+    return f"{line}; {share} ({size(redundancy['degraded_bytes'])}) are still to repair"
+
+
+def _nodes(status: Json) -> str:
+    nodes = status["nodes"]
+    shown = [
+        node for node in nodes if len(nodes) <= _MOST_NODES or node["state"] != "up" or not node["counters"]
+    ]
+    roles = dict.fromkeys(status["catalog"]["voters"], "voter") | dict.fromkeys(
+        status["catalog"]["learners"], "learner"
+    )
+    rows = [
+        [
+            node["id"],
+            node["address"],
+            node["rack"],
+            node["state"],
+            roles.get(node["id"], ""),
+            *_disk(node["counters"]),
+        ]
+        for node in shown
+    ]
+    return text_table(["node", "address", "rack", "state", "catalog", "stored", "free"], rows) if rows else ""
+
+
+def _disk(counters: Json | None) -> list[str | None]:
+    known = counters or {}
+    return [size(known[key]) if key in known else None for key in ("disk_used_bytes", "disk_free_bytes")]
+
+
+def _datasets(datasets: list[Json]) -> str:
+    rows = [
+        [
+            *(dataset[key] for key in ("name", "runs", "rows", "segments")),
+            times.iso(dataset["watermark"]) if dataset["runs"] else None,
+            dataset["live_run"],
+            None if dataset["live_run"] is None else (time.time_ns() - dataset["watermark"]) / times.SECOND,
+        ]
+        for dataset in datasets
+    ]
+    headings = ["dataset", "runs", "events", "segments", "watermark", "live run", "lag [s]"]
+    return text_table(headings, rows) if rows else ""
+
+
+def _searches(searches: list[Json]) -> str:
+    rows = [[search[key] for key in ("id", "user", "node", "seconds")] for search in searches]
+    return text_table(["search", "user", "node", "seconds"], rows) if rows else ""

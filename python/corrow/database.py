@@ -1,0 +1,142 @@
+"""A connection to one dataset of a cluster."""
+
+import os
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, Literal, Self, overload
+
+import pyarrow as pa
+
+from corrow.atomic import PathLike
+from corrow.config import Config, new_token
+from corrow.errors import InputError
+from corrow.gateways import Gateways
+from corrow.snapshot import Snapshot
+from corrow.wire import Json
+
+if TYPE_CHECKING:
+    from corrow.live_run import LiveRun
+
+DEFAULT_TIMEOUT = 60.0
+
+
+def connect(
+    config: PathLike | None = None, dataset: str = "main", *, timeout: float = DEFAULT_TIMEOUT
+) -> "Database":
+    """Opens `dataset` on the cluster that `config` describes: a client.toml, by default $CORROW_CONFIG.
+
+    Each call then retries by itself until `timeout` seconds pass without progress.
+    """
+    if not timeout > 0:
+        raise InputError(f"timeout must be a positive number of seconds, not {timeout}")
+    return Database(Config.read(config), dataset, timeout)
+
+
+class Database:
+    """Safe to share between threads. A forked process needs a connection of its own."""
+
+    def __init__(self, config: Config, dataset: str, timeout: float) -> None:
+        self.dataset = dataset
+        self.gateways = Gateways(config, timeout)
+        self._config = config
+
+    def __repr__(self) -> str:
+        return f"<corrow.Database {self.dataset!r} on {len(self.gateways)} nodes>"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.gateways.close()
+
+    def snapshot(self, id_or_tag: "str | Snapshot | None" = None) -> Snapshot:
+        """The named snapshot, or the latest."""
+        name = (
+            id_or_tag.id if isinstance(id_or_tag, Snapshot) else "latest" if id_or_tag is None else id_or_tag
+        )
+        return Snapshot(self, self.read("snapshot", snapshot=name, brief=True))
+
+    def runs(self) -> list[Json]:
+        """Each run of the latest snapshot: its version, rows, times and columns."""
+        return list(self.read("runs")["runs"])
+
+    def tags(self) -> dict[str, str]:
+        """The snapshot id of each tag."""
+        return dict(self.read("tags")["tags"])
+
+    def fetch(self, addresses: Any) -> Iterator[pa.RecordBatch]:
+        """Batches of `address` and `raw`, verified, in the order asked. A null address gives a null record."""
+        from corrow.fetch import as_addresses, fetch_batches
+
+        return fetch_batches(self, as_addresses(addresses))
+
+    @overload
+    def load(self, events: Any, *, dry_run: Literal[True], **options: Any) -> Json: ...
+    @overload
+    def load(self, events: Any, **options: Any) -> Snapshot: ...
+    def load(self, events: Any, *, dry_run: bool = False, **options: Any) -> Snapshot | Json:
+        """Saves whole runs, each atomically, and returns a snapshot that holds them.
+
+        `events` is a path (`FILE[:TREE]`), an Arrow, pandas or awkward table, or a list of them.
+        `set` derives columns ("time = sec * 1 s + nsec * 1 ns"); `live` lists the `[start, end]` when the
+        detector was on; `columns` and `skip` choose what to read; `decimal` is a CSV's decimal mark.
+        A `dry_run` saves nothing, and returns the `runs` and `columns` that it found.
+        """
+        return self._upload("load", events, dry_run, options)
+
+    @overload
+    def reprocess(self, events: Any, *, dry_run: Literal[True], **options: Any) -> Json: ...
+    @overload
+    def reprocess(self, events: Any, **options: Any) -> Snapshot: ...
+    def reprocess(self, events: Any, *, dry_run: bool = False, **options: Any) -> Snapshot | Json:
+        """As `load`, but swaps in a new version of each run. Without `raw`, events keep their records."""
+        return self._upload("reprocess", events, dry_run, options)
+
+    def revert(self, run: int, version: int) -> Snapshot:
+        """Makes an earlier version of a run the current one."""
+        return Snapshot.after(
+            self, self.action("revert", run=run, version=version, request=os.urandom(16).hex())
+        )
+
+    def open_run(self, run: int) -> "LiveRun":
+        """Starts or resumes the live run, fencing any earlier writer."""
+        from corrow.live_run import LiveRun
+
+        return LiveRun(self, run)
+
+    def status(self, *, counters: bool = True) -> Json:
+        """The cluster's state, as docs/protocol.md describes it."""
+        return self.gateways.read("status", {"counters": counters}, least_patience=0.5)
+
+    def cancel(self, search_id: str) -> None:
+        """Ends a running search, named as in `status()["searches"]`."""
+        self.action("cancel", id=search_id)
+
+    def users(self) -> dict[str, str]:
+        """The role of each user."""
+        return dict(self.read("users")["users"])
+
+    def add_user(self, name: str, role: str = "read") -> Config:
+        """Returns the user's credentials, which the cluster does not keep: `write` them to a file."""
+        token = new_token()
+        self.action("add_user", name=name, role=role, token=token)
+        return Config(self._config.nodes, token, self._config.authority)
+
+    def remove_user(self, name: str) -> None:
+        self.action("remove_user", name=name)
+
+    def action(self, name: str, /, **request: Any) -> Json:
+        """Any action of docs/protocol.md, on this dataset."""
+        return self.gateways.write(name, {"dataset": self.dataset, **request})
+
+    def read(self, name: str, /, **request: Any) -> Json:
+        """The same, quicker, for an action that changes nothing."""
+        return self.gateways.read(name, {"dataset": self.dataset, **request})
+
+    def _upload(self, operation: str, events: Any, dry_run: bool, options: dict[str, Any]) -> Snapshot | Json:
+        from corrow.loading import load_runs
+
+        answer = load_runs(self, operation, events, dry_run=dry_run, **options)
+        return answer if dry_run else Snapshot.after(self, answer)

@@ -1,0 +1,89 @@
+"""Tables for people to read, in a terminal or a notebook."""
+
+import html
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING, Any
+
+from corrow import times
+
+if TYPE_CHECKING:
+    from corrow.result import Result
+
+SHOWN_ROWS = 20
+# The columns of a result that are shown, and their headings.
+_SUMMARY = {
+    "prompt_time": "prompt time",
+    "prompt_run": "run",
+    "prompt_event": "event",
+    "prompt_energy": "energy [MeV]",
+    "delayed_event": "delayed event",
+    "delayed_energy": "energy [MeV]",
+    "dt": "dt [ns]",
+    "distance": "distance [mm]",
+}
+
+
+def text_table(headings: Sequence[str], rows: Iterable[Sequence[Any]]) -> str:
+    """Numbers are aligned right, and text left."""
+    rows = list(rows)
+    cells = [list(headings), *([_cell(value) for value in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    sides = [
+        ">" if any(type(row[index]) in (int, float) for row in rows) else "<" for index in range(len(widths))
+    ]
+    return "\n".join(
+        "  ".join(
+            f"{cell:{side}{width}}" for cell, side, width in zip(line, sides, widths, strict=True)
+        ).rstrip()
+        for line in cells
+    )
+
+
+def size(count: float) -> str:
+    for unit in ("B", "kB", "MB", "GB", "TB"):
+        if count < 999.5:
+            return f"{count:.3g} {unit}"
+        count /= 1000
+    return f"{count:.3g} PB"
+
+
+def caption(result: "Result") -> str:
+    noun = "pair" if "dt" in result.table.column_names else "event"
+    return f"{len(result):,} {noun}{'' if len(result) == 1 else 's'} in snapshot {result.origin.snapshot}"
+
+
+def result_text(result: "Result") -> str:
+    lines = [text_table(*_summary(result))] if len(result) else []
+    return "\n".join([*lines, *(["..."] if len(result) > SHOWN_ROWS else []), caption(result)])
+
+
+def result_html(result: "Result") -> str:
+    headings, rows = _summary(result)
+    lines = [f"<table><caption>{html.escape(caption(result))}</caption>"]
+    for tag, row in [("th", headings), *(("td", row) for row in rows)]:
+        lines.append(
+            "".join(["<tr>", *(f"<{tag}>{html.escape(_cell(value))}</{tag}>" for value in row), "</tr>"])
+        )
+    if len(result) > SHOWN_ROWS:
+        lines.append(f'<tr><td colspan="{len(headings)}">...</td></tr>')
+    return "\n".join([*lines, "</table>"])
+
+
+def _summary(result: "Result") -> tuple[list[str], list[list[Any]]]:
+    all_names = result.table.column_names
+    near = [
+        name for name in all_names if name not in _SUMMARY and not name.startswith(("prompt_", "delayed_"))
+    ]
+    names = [name for name in _SUMMARY if name in all_names] + near
+    rows = result.table.select(names).slice(0, SHOWN_ROWS).to_pylist()
+    shown = [
+        [times.iso(value) if name == "prompt_time" else value for name, value in row.items()] for row in rows
+    ]
+    return [_SUMMARY.get(name, name) for name in names], shown
+
+
+def _cell(value: Any) -> str:
+    if isinstance(value, float):
+        return f"{value:.3f}" if value == 0 or 0.01 <= abs(value) < 1e9 else f"{value:.3e}"
+    # Names come from other users, and must not drive the terminal.
+    return "-" if value is None else "".join(letter if letter.isprintable() else "?" for letter in str(value))

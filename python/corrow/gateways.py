@@ -1,0 +1,242 @@
+"""The client's one failure rule: ask another node, from where I had got to."""
+
+import math
+import random
+import threading
+import time
+from collections.abc import Callable, Generator
+from contextlib import closing
+from dataclasses import dataclass
+from queue import Empty, SimpleQueue
+from typing import Any, Generic, TypeVar
+
+from corrow import workers
+from corrow.config import Config
+from corrow.errors import DeniedError, RetryableError
+from corrow.wire import Call, Json, Node, UntrustedNodeError, encode
+
+T = TypeVar("T")
+Work = Callable[[Call], Generator[T, None, None]]
+
+LANES = 8  # The most nodes that one client spreads its streams over.
+_AVOID_SECONDS = 10.0
+_MESSAGES_AHEAD = 4
+_IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
+_END = object()
+_RANDOM = random.SystemRandom()  # Scripts that share a seed must not share a gateway.
+
+
+class Patience:
+    """How long a node may be silent before a second is asked. Learnt as TCP learns its timeout."""
+
+    def __init__(self, least: float, between_messages: float = 0) -> None:
+        self._least = least
+        self._between_messages = between_messages
+        self._mean = 0.0
+        self._deviation = 0.0
+
+    def first(self) -> float:
+        return max(self._least, self._mean + 4 * self._deviation)
+
+    def later(self) -> float:
+        return max(self._between_messages, self.first())
+
+    def observe(self, seconds: float) -> None:
+        self._deviation += (abs(seconds - self._mean) - self._deviation) / 4
+        self._mean += (seconds - self._mean) / 8
+
+
+class Gateways:
+    """A cluster's nodes, best first. Safe to share between threads."""
+
+    def __init__(self, config: Config, timeout: float) -> None:
+        self.timeout = timeout
+        self._nodes = [Node(address, config) for address in _RANDOM.sample(config.nodes, len(config.nodes))]
+        self._avoid_until: dict[Node, float] = {}
+        self._patience: dict[str, Patience] = {}
+        self._lock = threading.Lock()
+
+    def __len__(self) -> int:
+        return len(self._nodes)
+
+    def close(self) -> None:
+        for node in self._nodes:
+            node.disconnect()
+
+    def patience(self, kind: str, least: float = 0.02, between_messages: float = 0) -> Patience:
+        """What this client has learnt about requests of one kind."""
+        return self._patience.get(kind) or self._patience.setdefault(kind, Patience(least, between_messages))
+
+    def read(self, action: str, request: Json, least_patience: float = 0.05) -> Json:
+        """An action that changes nothing, so that two nodes may be at it at once."""
+        body = encode(request)
+        return self.once(lambda call: call.action(action, body), self.patience(action, least_patience))
+
+    def write(self, action: str, request: Json) -> Json:
+        """An action that is sent again only when a try has failed."""
+        body = encode(request)
+        self.prefer_responsive()
+        return self.once(lambda call: call.action(action, body), Patience(math.inf))
+
+    def prefer_responsive(self) -> None:
+        """Puts a node that answers in front, since a write to a paused one would wait for seconds."""
+        self.once(Call.ping, self.patience("ping"))
+
+    def once(self, ask: Callable[[Call], T], patience: Patience) -> T:
+        def work(call: Call) -> Generator[T, None, None]:
+            yield ask(call)
+
+        with closing(self.stream(lambda: work, patience)) as answers:
+            return next(answers)
+
+    def stream(
+        self,
+        resume: Callable[[], Work[T]],
+        patience: Patience,
+        is_progress: Callable[[T], bool] = lambda _: True,
+        lane: int = 0,
+    ) -> Generator[T, None, None]:
+        """Yields a request's messages, moving from node to node. Closing it cancels the request.
+
+        `resume` is called for each try, and must give work that starts after the last message yielded.
+        Streams in different lanes go through different nodes.
+        """
+        return _Race(self, resume, patience, lane).messages(is_progress)
+
+    def pick(self, lane: int, busy: list[Node]) -> Node | None:
+        now = time.monotonic()
+        free = [node for node in self._nodes[: LANES + len(busy)] if node not in busy]
+        sound = [node for node in free if self._avoid_until.get(node, 0) < now] or free[:1]
+        return sound[lane % len(sound)] if sound else None
+
+    def demote(self, node: Node) -> None:
+        with self._lock:
+            self._avoid_until[node] = time.monotonic() + _AVOID_SECONDS
+            self._nodes = [*(other for other in self._nodes if other is not node), node]
+
+
+@dataclass(eq=False)
+class _Try:
+    """A call on a thread of its own, which posts its messages, and then _END or an exception."""
+
+    call: Call
+    started: float
+    taken: SimpleQueue[None]
+    answered: bool = False
+
+    def pump(self, work: Work[Any], inbox: SimpleQueue[tuple["_Try", Any]]) -> None:
+        try:
+            with closing(work(self.call)) as messages:
+                for count, message in enumerate(messages):
+                    inbox.put((self, message))
+                    if count >= _MESSAGES_AHEAD and not self.call.cancelled:
+                        self.taken.get()
+                    if self.call.cancelled:
+                        return
+            inbox.put((self, _END))
+        except BaseException as error:
+            inbox.put((self, error))
+
+    def cancel(self) -> None:
+        self.call.cancel()
+        self.taken.put(None)
+
+
+class _Race(Generic[T]):
+    """The tries at one request. All start from the same place, so the first to answer cancels the others."""
+
+    def __init__(
+        self, gateways: Gateways, resume: Callable[[], Work[T]], patience: Patience, lane: int
+    ) -> None:
+        self._gateways = gateways
+        self._resume = resume
+        self._patience = patience
+        self._lane = lane
+        self._inbox: SimpleQueue[tuple[_Try, Any]] = SimpleQueue()
+        self._tries: list[_Try] = []
+        self._failures: list[RetryableError] = []  # Since the last progress.
+        self._untrusted: set[Node] = set()
+        self._next_try = self._last_message = self._last_progress = time.monotonic()
+
+    def messages(self, is_progress: Callable[[T], bool]) -> Generator[T, None, None]:
+        try:
+            while True:
+                sender, message = self._receive()
+                if isinstance(message, BaseException):
+                    self._failed(sender, message)
+                    continue
+                self._won(sender)
+                if message is _END:
+                    self._tries.clear()
+                    return
+                progress = is_progress(message)
+                yield message
+                self._last_message = time.monotonic()  # After the yield: a slow reader is no silent node.
+                self._next_try = self._last_message + self._patience.later()
+                if progress:
+                    self._last_progress = self._last_message
+                    self._failures.clear()
+        finally:
+            for attempt in self._tries:
+                attempt.cancel()
+
+    def _receive(self) -> tuple[_Try, Any]:
+        """The next post from a try that still counts. Starts another try whenever one is due."""
+        deadline = self._last_message + self._gateways.timeout
+        while True:
+            now = time.monotonic()
+            if now >= self._next_try and self._inbox.empty():
+                self._start(now)
+            try:
+                sender, message = self._inbox.get(
+                    timeout=min(max(min(self._next_try, deadline) - now, 0), 60)
+                )
+            except Empty:
+                if time.monotonic() >= deadline:
+                    raise self._give_up() from None
+                continue
+            if sender in self._tries:
+                return sender, message
+
+    def _start(self, now: float) -> None:
+        self._next_try = now + self._patience.first() * 2 ** len(self._tries)
+        if node := self._gateways.pick(self._lane, [attempt.call.node for attempt in self._tries]):
+            attempt, work = _Try(Call(node), now, SimpleQueue()), self._resume()
+            self._tries.append(attempt)
+            workers.spawn(lambda: attempt.pump(work, self._inbox))
+
+    def _won(self, winner: _Try) -> None:
+        winner.taken.put(None)
+        if not winner.answered:
+            winner.answered = True
+            self._patience.observe(time.monotonic() - winner.started)
+        for loser in self._tries:
+            if loser is not winner:
+                loser.cancel()
+                if loser.started < winner.started:
+                    self._gateways.demote(loser.call.node)
+        self._tries = [winner]
+
+    def _failed(self, attempt: _Try, error: BaseException) -> None:
+        self._tries.remove(attempt)
+        if not isinstance(error, RetryableError):
+            raise error
+        self._gateways.demote(attempt.call.node)
+        self._failures.append(error)
+        if isinstance(error, UntrustedNodeError):
+            self._untrusted.add(attempt.call.node)
+            if len(self._untrusted) > min(len(self._gateways), LANES) // 2:
+                raise DeniedError(str(error))
+        now = time.monotonic()
+        if now - self._last_progress >= self._gateways.timeout:
+            raise self._give_up()
+        excess = min(len(self._failures) - _IMMEDIATE_RETRIES, 6)
+        self._next_try = now + (0.005 * 2**excess * _RANDOM.uniform(0.5, 1.5) if excess > 0 else 0)
+
+    def _give_up(self) -> RetryableError:
+        for attempt in self._tries:
+            self._gateways.demote(attempt.call.node)
+        # What a node said explains more than a connection that was refused.
+        telling = [error for error in self._failures if type(error) is RetryableError] or self._failures
+        cause = telling[-1] if telling else "no node answers"
+        return RetryableError(f"no progress for {self._gateways.timeout:g} s: {cause}")

@@ -1,0 +1,98 @@
+"""Sending whole runs to the cluster."""
+
+import math
+import os
+import warnings
+from collections.abc import Generator, Iterator
+from contextlib import closing
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+from corrow import times, workers
+from corrow.errors import InputError
+from corrow.gateways import Patience
+from corrow.progress import Progress
+from corrow.sources import ReadOptions, Source, Steps, WidenedError, common_schema, fit, open_events
+from corrow.wire import Call, Json, encode
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+
+
+def load_runs(
+    db: "Database",
+    operation: str,
+    events: Any,
+    *,
+    dry_run: bool,
+    set: Steps = (),
+    live: Any = None,
+    **reading: Any,
+) -> Json:
+    """Loads or reprocesses, and returns the cluster's answer."""
+    options = ReadOptions.of(set, **reading)
+    request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
+    if live is not None:
+        request["live"] = times.intervals(live, "live")
+    while True:
+        try:
+            answer = _upload_groups(db, request, open_events(events, options))
+        except WidenedError:
+            continue
+        for note in answer.get("notes", ()):
+            warnings.warn(note, stacklevel=4)
+        return answer
+
+
+def _upload_groups(db: "Database", request: Json, sources: list[Source]) -> Json:
+    """One upload has one schema. Files with others go apart, unless that would publish part of a run."""
+    if not sources:
+        raise InputError("there is nothing to load: the list of files is empty")
+    groups: dict[frozenset[tuple[str, pa.DataType]], list[Source]] = {}
+    for source in sources:
+        groups.setdefault(frozenset((field.name, field.type) for field in source.schema), []).append(source)
+    if len(groups) == 1:
+        return _upload(db, request, sources)
+    answers = [_upload(db, request | {"dry_run": True}, group) for group in groups.values()]
+    runs = [run["run"] for answer in answers for run in answer["runs"]]
+    if len(set(runs)) < len(runs):
+        return _upload(db, request, sources)
+    if not request["dry_run"]:
+        answers = [_upload(db, request, group) for group in groups.values()]
+    lists = [key for key, value in answers[-1].items() if isinstance(value, list)]
+    return answers[-1] | {key: [item for answer in answers for item in answer.get(key, ())] for key in lists}
+
+
+def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
+    schema = common_schema(sources)
+    command = encode(request | {"request": os.urandom(16).hex()})
+    counts = [source.rows for source in sources]
+    furthest = 0
+
+    def work(call: Call) -> Generator[int | Json, None, None]:
+        """Yields the rows sent so far after each batch, and then the answer."""
+        sent = 0
+
+        def batches(read: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+            nonlocal sent
+            for batch in read:
+                sent += batch.num_rows
+                yield batch
+
+        reading = workers.read_ahead(fit(batch, schema) for source in sources for batch in source.batches())
+        with closing(reading), closing(call.upload(command, schema, batches(reading))) as upload:
+            for answer in upload:
+                yield sent if answer is None else answer
+
+    db.gateways.prefer_responsive()
+    # A try starts again from the first row, so it makes progress only past the furthest of the others.
+    stream = db.gateways.stream(
+        lambda: work, Patience(math.inf), lambda sent: isinstance(sent, int) and sent > furthest
+    )
+    total = None if None in counts else sum(filter(None, counts))
+    with closing(stream), Progress("loading", " events", total) as progress:
+        while isinstance(message := next(stream), int):
+            progress.add(max(message - furthest, 0))
+            furthest = max(furthest, message)
+    return message

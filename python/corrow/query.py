@@ -1,0 +1,93 @@
+"""One search on its way to the cluster and back."""
+
+import warnings
+from collections.abc import Generator
+from contextlib import closing
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+
+from corrow.errors import InputError, RetryableError
+from corrow.gateways import Work
+from corrow.progress import Progress
+from corrow.wire import Call, Json, encode
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+
+DEFAULT_MAX_ROWS = 100_000_000
+_MISSED_SIGN_OF_LIFE_SECONDS = 1.5  # A gateway sends a batch at least every second.
+
+_Message = tuple[pa.RecordBatch, Json]
+
+
+class Query:
+    """To be read once, by `batches` or `finish`. After that, `report` is the cluster's."""
+
+    def __init__(
+        self, db: "Database", snapshot_id: str, search: Json, output: str = "rows", **options: object
+    ) -> None:
+        self.search = {key: value for key, value in search.items() if value is not None}
+        self.report: Json = {}
+        self.schema = pa.schema([])
+        self._db = db
+        self._max_rows = self.search.pop("max_rows", DEFAULT_MAX_ROWS)
+        if not isinstance(self._max_rows, int | float) or not self._max_rows >= 0:
+            raise InputError(f"max_rows must be a number, and not negative: {self._max_rows!r}")
+        self._request: Json = {
+            "op": "search",
+            "dataset": db.dataset,
+            "snapshot": snapshot_id,
+            "output": output,
+        }
+        self._request |= {"skims": self.search.pop("skims", True), "search": self.search, "options": options}
+
+    def batches(self, *, limited: bool) -> Generator[pa.RecordBatch, None, None]:
+        """Yields the batches that have rows. If `limited`, fails rather than go past the search's `max_rows`."""
+        gateways = self._db.gateways
+        patience = gateways.patience("search", between_messages=_MISSED_SIGN_OF_LIFE_SECONDS)
+        rows = 0
+        stream = gateways.stream(self._resume, patience, self._is_progress)
+        with closing(stream), Progress("searching", " rows") as progress:
+            for batch, metadata in stream:
+                self.schema = batch.schema
+                self._request["snapshot"] = metadata["snapshot"]
+                if self._request["output"] == "rows" and "cursor" in metadata:
+                    self._request["cursor"] = metadata["cursor"]
+                self.report = metadata.get("report", self.report)
+                rows += batch.num_rows
+                if limited and rows > self._max_rows:
+                    raise InputError(
+                        f"the search finds more than max_rows = {self._max_rows:,} rows: "
+                        "tighten it, raise max_rows, or use stream() or count()"
+                    )
+                progress.add(batch.num_rows)
+                if batch.num_rows:
+                    yield batch
+        if self._request["output"] == "rows":
+            self.report["count"] = rows  # The cluster counts from the last cursor only.
+        for warning in self.report.get("warnings", ()):
+            warnings.warn(warning, stacklevel=3)
+
+    def finish(self) -> Json:
+        """Runs a search whose answer is all in its report."""
+        for _ in self.batches(limited=False):
+            pass
+        return self.report
+
+    def _is_progress(self, message: _Message) -> bool:
+        batch, metadata = message
+        moved = self._request.get("cursor") not in (None, metadata.get("cursor"))
+        return bool(batch.num_rows or moved)
+
+    def _resume(self) -> Work[_Message]:
+        request = encode(self._request)
+
+        def work(call: Call) -> Generator[_Message, None, None]:
+            for batch, metadata in call.download(request):
+                yield batch, metadata
+                if metadata.get("done"):
+                    return
+            raise RetryableError(f"{call.node.address} ended the search before it was done")
+
+        return work

@@ -1,0 +1,128 @@
+"""The raw records of a result's events, as a stream or as a file."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, BinaryIO
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from corrow import fetch, times
+from corrow.atomic import PathLike
+from corrow.errors import InputError
+from corrow.result import Result
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+
+_EVENTS = pa.schema({"run": pa.uint32(), "event": pa.uint64(), "time": pa.int64(), "address": fetch.ADDRESS})
+SCHEMA = _EVENTS.set(3, pa.field("raw", pa.binary()))
+_WINDOWS_PER_SEARCH = 20_000
+_RESUMABLE_BYTES = 32 << 20  # A smaller fetch is quicker to repeat.
+
+
+def events_of(result: Result, around: str | int | None) -> pa.RecordBatch:
+    """The run, event, time and address of each member, and of all events within `around` of one."""
+    reach = None if around is None else times.duration(around, "around")
+    members = _members(result.table)
+    if reach is None:
+        return members
+    windows = _windows(members["time"].to_numpy(), reach)
+    near = [
+        _role(pa.table(batch), "prompt")
+        for start in range(0, len(windows), _WINDOWS_PER_SEARCH)
+        for batch in result.snapshot.stream(times=windows[start : start + _WINDOWS_PER_SEARCH])
+    ]
+    return _one_batch(near)
+
+
+def fetch_records(db: "Database", events: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+    return _labelled(events, fetch.fetch_batches(db, events["address"]))
+
+
+def save_records(result: Result, path: PathLike, around: str | int | None) -> int:
+    """Neither Parquet nor ROOT can be reopened half written, so a big fetch also keeps its bytes in a spool."""
+    from corrow.saved import save_records_file
+
+    spool_path = Path(path).with_name(f".{Path(path).name}.resume")
+    events = events_of(result, around)
+    db, addresses = result.snapshot.db, events["address"]
+
+    def batches() -> Iterator[pa.RecordBatch]:
+        yield Result.no_rows(SCHEMA)
+        if fetch.lengths(addresses).sum() < _RESUMABLE_BYTES:
+            yield from fetch_records(db, events)
+            return
+        with spool_path.open("a+b") as spool:
+            yield from _labelled(events, _spooled(db, addresses, spool))
+
+    save_records_file(path, batches(), lambda: result.origin)
+    spool_path.unlink(missing_ok=True)
+    return int(events.num_rows)
+
+
+def _spooled(db: "Database", addresses: pa.Array, spool: BinaryIO) -> Iterator[pa.RecordBatch]:
+    """Reads from the spool as far as it matches the addresses' checksums, and fetches the rest into it."""
+    done = kept_bytes = 0
+    spool.seek(0)
+    for chunk in fetch.chunks(addresses):
+        wanted = chunk.drop_null()
+        offsets = np.concatenate([[0], np.cumsum(fetch.lengths(wanted))])
+        data = spool.read(offsets[-1])
+        if len(data) < offsets[-1]:
+            break
+        buffers = [None, pa.py_buffer(offsets.astype(np.int32)), pa.py_buffer(data)]
+        records = pa.Array.from_buffers(pa.binary(), len(wanted), buffers)
+        if fetch.count_intact(wanted, records) < len(wanted):
+            break
+        yield fetch.spread(chunk, records)
+        done, kept_bytes = done + len(chunk), kept_bytes + len(data)
+    spool.truncate(kept_bytes)
+    for batch in fetch.fetch_batches(db, addresses[done:]):
+        spool.write(fetch.record_bytes(batch["raw"])[1])
+        yield batch
+
+
+def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    done = 0
+    for batch in records:
+        labels = events.slice(done, batch.num_rows)
+        yield pa.RecordBatch.from_arrays([*labels.columns[:3], batch["raw"]], schema=SCHEMA)
+        done += batch.num_rows
+
+
+def _members(pairs: pa.Table) -> pa.RecordBatch:
+    roles = ["prompt", "delayed"] if "delayed_run" in pairs.column_names else ["prompt"]
+    events = _one_batch([_role(pairs, role) for role in roles])
+    run, event, time = (events[name].to_numpy() for name in ("run", "event", "time"))
+    order = np.lexsort((event, run, time))
+    first = np.ones(len(order), bool)
+    first[1:] = (np.diff(run[order]) != 0) | (np.diff(event[order]) != 0)
+    rows = order[first]
+    return events.take(pa.Array.from_buffers(pa.int64(), len(rows), [None, pa.py_buffer(rows)]))
+
+
+def _role(pairs: pa.Table, role: str) -> pa.Table:
+    names = [f"{role}_{name}" for name in _EVENTS.names]
+    if missing := [name for name in names if name not in pairs.column_names]:
+        raise InputError(f"the result has lost its column {missing[0]}, which a fetch needs")
+    return pa.Table.from_arrays([pairs[name] for name in names], schema=_EVENTS)
+
+
+def _one_batch(tables: list[pa.Table]) -> pa.RecordBatch:
+    batches = [batch for table in tables for batch in table.to_batches()]
+    return pa.concat_batches(batches) if batches else Result.no_rows(_EVENTS)
+
+
+def _windows(sorted_times: NDArray[np.int64], reach: int) -> list[list[int]]:
+    """Disjoint `[start, end)` that cover all within `reach` of each time, both ends included."""
+    limits = np.iinfo(np.int64)
+    windows: list[list[int]] = []
+    for time in sorted_times.tolist():
+        start, end = max(time - reach, limits.min), min(time + reach + 1, limits.max)
+        if windows and start <= windows[-1][1]:
+            windows[-1][1] = end
+        else:
+            windows.append([start, end])
+    return windows

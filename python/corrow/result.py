@@ -1,0 +1,138 @@
+"""The answer to a search."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+from corrow.atomic import PathLike
+from corrow.errors import InputError
+from corrow.extras import require
+from corrow.wire import Json, encode
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+    from corrow.snapshot import Snapshot
+
+ORIGIN_KEY = "corrow"
+_ORIGIN_FORMAT = 1
+
+
+@dataclass(frozen=True)
+class Origin:
+    """What a saved result needs to be made again. docs/files.md gives its JSON."""
+
+    dataset: str
+    snapshot: str
+    search: Json
+    watermark: int
+    final_until: int | None
+
+    def to_json(self) -> str:
+        return encode({"format": _ORIGIN_FORMAT, **vars(self)}).decode()
+
+    @staticmethod
+    def from_json(text: str | bytes) -> "Origin":
+        fields = json.loads(text)
+        if fields["format"] > _ORIGIN_FORMAT:
+            raise InputError("a later version of Corrow saved this result: upgrade the client")
+        return Origin(**{name: fields[name] for name in Origin.__dataclass_fields__})
+
+
+class Result:
+    def __init__(self, table: pa.Table, origin: Origin, db: "Database | None", report: Json) -> None:
+        self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
+        self.origin = origin
+        self.search = origin.search
+        self.final_until = (
+            origin.final_until
+        )  # Later appends can't change the pairs whose prompt is before it.
+        self.report = report  # As docs/protocol.md describes it; empty if read from a file.
+        self._db = db
+
+    @staticmethod
+    def no_rows(schema: pa.Schema) -> pa.RecordBatch:
+        return pa.RecordBatch.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
+
+    def __len__(self) -> int:
+        return int(self.table.num_rows)
+
+    def __repr__(self) -> str:
+        from corrow.display import result_text
+
+        return result_text(self)
+
+    def _repr_html_(self) -> str:
+        from corrow.display import result_html
+
+        return result_html(self)
+
+    @cached_property
+    def snapshot(self) -> "Snapshot":
+        """The snapshot that was searched: `result.snapshot.search(**result.search)` gives the same table."""
+        from corrow.database import connect
+        from corrow.snapshot import Snapshot
+
+        db = self._db or connect(dataset=self.origin.dataset)
+        if db.dataset != self.origin.dataset:
+            raise InputError(f"the result is from the dataset {self.origin.dataset!r}, not {db.dataset!r}")
+        return Snapshot(db, {"id": self.origin.snapshot, "watermark": self.origin.watermark})
+
+    def fetch(self, around: str | int | None = None) -> Iterator[pa.RecordBatch]:
+        """Batches of `run`, `event`, `time` and `raw`: the members, and all events within `around` of one.
+
+        Each comes once, in event order. An event without a raw record has a null.
+        """
+        from corrow.records import events_of, fetch_records
+
+        return fetch_records(self.snapshot.db, events_of(self, around))
+
+    def save_records(self, path: PathLike, around: str | int | None = None) -> int:
+        """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""
+        from corrow.records import save_records
+
+        return save_records(self, path, around)
+
+    def save(self, path: PathLike) -> None:
+        """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads."""
+        from corrow.saved import save_result
+
+        save_result(
+            path, iter(self.table.to_batches() or [self.no_rows(self.table.schema)]), lambda: self.origin
+        )
+
+    def to_pandas(self) -> Any:
+        """Integer columns with nulls stay integers, so that no time passes through a float."""
+        pandas = require("pandas", "pandas")
+        frame = self.table.to_pandas()
+        for name, column in zip(self.table.column_names, self.table.columns, strict=True):
+            if column.null_count and pa.types.is_integer(column.type):
+                frame[name] = pandas.arrays.ArrowExtensionArray(column)
+        return frame
+
+    def to_awkward(self) -> Any:
+        awkward = require("awkward", "root")
+        return awkward.zip(
+            {
+                name: awkward.from_arrow(self.table[name], generate_bitmasks=False)
+                for name in self.table.column_names
+            },
+            depth_limit=1,
+        )
+
+    def plot(self, path: PathLike | None = None) -> Any:
+        """A matplotlib figure of the energies, dt and distance; also written to `path`, if given."""
+        from corrow.plot import plot
+
+        return plot(self, path)
+
+
+def read_result(path: PathLike, db: "Database | None" = None) -> Result:
+    """Reads a saved result. To fetch or search again it uses `db`, by default the cluster of $CORROW_CONFIG."""
+    from corrow.saved import read_origin, read_table
+
+    origin = read_origin(path)
+    return Result(read_table(path), origin, db, {})

@@ -1,0 +1,83 @@
+"""Results and raw records as files, each with the search and snapshot that it came from."""
+
+from collections.abc import Callable, Iterator
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+
+from corrow.atomic import PathLike, replacing
+from corrow.errors import Error, InputError
+from corrow.result import Origin
+
+# Each module has `write(draft, path, tables, origin)`, `read_origin(path)` and `read_table(path)`.
+# `write` gets at least one table, and calls `origin` for the last time when it has read them all.
+_MODULES = {".parquet": "parquet", ".arrow": "arrow", ".root": "root", ".csv": "csv"}
+_GROUP_BYTES = 32 << 20
+
+
+def is_saved_result(path: PathLike) -> bool:
+    return Path(path).suffix.lower() in _MODULES
+
+
+def save_result(path: PathLike, batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]) -> None:
+    """`batches` has at least one, perhaps without rows."""
+    module = _module(path)
+    with replacing(path) as draft:
+        module.write(draft, Path(path), _groups(batches), lambda: origin().to_json())
+
+
+def save_records_file(
+    path: PathLike, batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]
+) -> None:
+    if Path(path).suffix.lower() == ".csv":
+        raise InputError(f"{path}: CSV can't hold raw records; use .parquet, .root or .arrow")
+    save_result(path, batches, origin)
+
+
+def read_origin(path: PathLike) -> Origin:
+    text = _read(path, "read_origin")
+    if text is None:
+        raise InputError(f"{path} is not a result that Corrow saved: it names no search and snapshot")
+    try:
+        return Origin.from_json(text)
+    except (ValueError, KeyError, TypeError):
+        raise InputError(f"{path}: the search and snapshot that it names are damaged") from None
+
+
+def read_table(path: PathLike) -> pa.Table:
+    return _read(path, "read_table")
+
+
+def _read(path: PathLike, function: str) -> Any:
+    read = getattr(_module(path), function)
+    if not Path(path).is_file():
+        raise InputError(f"there is no file {path}")
+    try:
+        return read(Path(path))
+    except (Error, MemoryError):
+        raise
+    except Exception as error:
+        raise InputError(f"can't read {path}: {error}") from error
+
+
+def _module(path: PathLike) -> Any:
+    if not is_saved_result(path):
+        raise InputError(
+            f"can't tell the format of {path} from its name: it should end in {', '.join(_MODULES)}"
+        )
+    return import_module(f"corrow.saved.{_MODULES[Path(path).suffix.lower()]}")
+
+
+def _groups(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.Table]:
+    """Tables big enough to be a row group or a basket."""
+    group: list[pa.RecordBatch] = []
+    size = 0
+    for batch in batches:
+        if size >= _GROUP_BYTES and batch.num_rows:
+            yield pa.Table.from_batches(group)
+            group, size = [], 0
+        group.append(batch)
+        size += batch.nbytes
+    yield pa.Table.from_batches(group)

@@ -1,0 +1,26 @@
+"""Arrow's own file format, with the origin in the schema's metadata."""
+
+from collections.abc import Callable, Iterator
+from itertools import chain
+from pathlib import Path
+
+import pyarrow as pa
+
+from corrow.result import ORIGIN_KEY
+
+
+def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+    first = next(tables)
+    with pa.ipc.new_file(str(draft), first.schema.with_metadata({ORIGIN_KEY: origin()})) as writer:
+        for table in chain([first], tables):
+            writer.write_table(table)
+
+
+def read_origin(path: Path) -> bytes | None:
+    with pa.OSFile(str(path)) as file:
+        return dict(pa.ipc.open_file(file).schema.metadata or {}).get(ORIGIN_KEY.encode())
+
+
+def read_table(path: Path) -> pa.Table:
+    with pa.OSFile(str(path)) as file:
+        return pa.ipc.open_file(file).read_all()

@@ -1,0 +1,70 @@
+"""Plain CSV that any program reads, with addresses in hexadecimal. The origin goes beside it, in NAME.csv.json."""
+
+import json
+from collections.abc import Callable, Iterator
+from itertools import chain
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+
+from corrow.atomic import write_text
+from corrow.errors import InputError
+from corrow.fetch import ADDRESS
+
+_DIGITS = 2 * ADDRESS.byte_width
+
+
+def write(draft: Path, path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+    first = next(tables)
+    with draft.open("wb") as file:
+        for index, table in enumerate(chain([first], tables)):
+            options = pyarrow.csv.WriteOptions(
+                include_header=index == 0, batch_size=8192, quoting_style="none"
+            )
+            pyarrow.csv.write_csv(
+                pa.table(list(map(_printable, table.columns)), table.column_names), file, options
+            )
+    types = {field.name: "address" if field.type == ADDRESS else str(field.type) for field in first.schema}
+    write_text(_companion(path), json.dumps(json.loads(origin()) | {"columns": types}, indent=2) + "\n")
+
+
+def read_origin(path: Path) -> bytes:
+    if not _companion(path).exists():
+        raise InputError(
+            f"{path} needs {_companion(path).name} beside it, which names its search and snapshot"
+        )
+    return _companion(path).read_bytes()
+
+
+def read_table(path: Path) -> pa.Table:
+    named = json.loads(read_origin(path))["columns"]
+    types = {name: pa.type_for_alias("string" if kind == "address" else kind) for name, kind in named.items()}
+    options = pyarrow.csv.ConvertOptions(column_types=types, null_values=[""], strings_can_be_null=True)
+    table = pyarrow.csv.read_csv(path, convert_options=options)
+    columns = [
+        _addresses(table[name]) if named.get(name) == "address" else table[name]
+        for name in table.column_names
+    ]
+    return pa.table(columns, table.column_names)
+
+
+def _companion(path: Path) -> Path:
+    return path.with_name(f"{path.name}.json")
+
+
+def _printable(column: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:
+    if column.type != ADDRESS:
+        return column
+    addresses = pa.concat_arrays([pa.nulls(0, ADDRESS), *column.chunks])
+    validity, data = addresses.buffers()
+    digits = memoryview(data)[: len(addresses) * ADDRESS.byte_width].hex().encode()
+    offsets = np.arange(len(addresses) + 1, dtype=np.int64) * _DIGITS
+    buffers = [validity, pa.py_buffer(offsets), pa.py_buffer(digits)]
+    texts = pa.Array.from_buffers(pa.large_string(), len(addresses), buffers)
+    return texts.fill_null("") if texts.null_count else texts
+
+
+def _addresses(texts: pa.ChunkedArray) -> pa.Array:
+    return pa.array([text and bytes.fromhex(text) for text in texts.to_pylist()], ADDRESS)

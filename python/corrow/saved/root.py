@@ -1,0 +1,71 @@
+"""A flat ROOT TTree, `pairs` or `records`, that a C++ macro can read. The origin is the string `corrow`.
+
+A TTree has no nulls: they become NaN in floats, zeros in integers and addresses, and an empty record.
+"""
+
+from collections.abc import Callable, Iterator
+from itertools import chain
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from corrow.extras import require
+from corrow.fetch import ADDRESS, record_bytes
+from corrow.result import ORIGIN_KEY
+from corrow.sources.root import open_root
+
+
+def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+    uproot = require("uproot", "root")
+    first = next(tables)
+    has_records = "raw" in first.column_names
+    with (
+        draft.open("r+b") as sink,
+        uproot.recreate(sink, compression=None if has_records else uproot.ZLIB(1)) as file,
+    ):
+        types = {field.name: _branch_type(field.type) for field in first.schema}
+        tree = file.mktree("records" if has_records else "pairs", types)
+        for table in chain([first], tables):
+            if table.num_rows:
+                tree.extend({name: _branch(table[name].combine_chunks()) for name in table.column_names})
+        file[ORIGIN_KEY] = origin()
+
+
+def read_origin(path: Path) -> str | None:
+    with open_root(path) as file:
+        return str(file[ORIGIN_KEY]) if ORIGIN_KEY in file else None
+
+
+def read_table(path: Path) -> pa.Table:
+    with open_root(path) as file:
+        branches = file["pairs"].arrays(library="np")
+    return pa.table(
+        {name: _addresses(values) if values.ndim == 2 else values for name, values in branches.items()}
+    )
+
+
+def _branch_type(kind: pa.DataType) -> Any:
+    if kind == pa.binary():
+        return "var * uint8"
+    return np.dtype((np.uint8, ADDRESS.byte_width) if kind == ADDRESS else kind.to_pandas_dtype())
+
+
+def _branch(column: pa.Array) -> Any:
+    if column.type == pa.binary():
+        awkward = require("awkward", "root")
+        offsets, data = record_bytes(column)
+        content = awkward.contents.NumpyArray(np.frombuffer(data, np.uint8))
+        return awkward.Array(awkward.contents.ListOffsetArray(awkward.index.Index(offsets), content))
+    if column.type == ADDRESS:
+        filled, width = column.fill_null(bytes(ADDRESS.byte_width)), ADDRESS.byte_width
+        return np.frombuffer(filled.buffers()[1], (np.uint8, width), len(filled), filled.offset * width)
+    if column.null_count and not pa.types.is_floating(column.type):
+        column = column.fill_null(pa.scalar(0).cast(column.type))
+    return column.to_numpy(zero_copy_only=False)
+
+
+def _addresses(rows: Any) -> pa.Array:
+    validity = np.packbits(rows.any(axis=1), bitorder="little")
+    return pa.Array.from_buffers(ADDRESS, len(rows), [pa.py_buffer(validity), pa.py_buffer(rows.tobytes())])

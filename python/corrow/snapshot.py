@@ -1,0 +1,134 @@
+"""A fixed view of a dataset, and the questions that it answers."""
+
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+from corrow.atomic import PathLike
+from corrow.extras import require
+from corrow.query import Query
+from corrow.result import Origin, Result
+from corrow.wire import Json
+
+if TYPE_CHECKING:
+    from corrow.compare import Comparison
+    from corrow.database import Database
+
+
+class Snapshot:
+    """A version of each run, up to a watermark. Its answers never change.
+
+    Every method that takes `**search` takes the keys of a search file, and `good_runs` (a path) and `skims`.
+    """
+
+    def __init__(self, db: "Database", description: Json, written: Sequence[Json] = ()) -> None:
+        self.db = db
+        self.id: str = description["id"]
+        self.watermark: int = description["watermark"]
+        self.written = list(
+            written
+        )  # From a load: the run, version, rows and whether it changed, of each run.
+
+    @staticmethod
+    def after(db: "Database", answer: Json) -> "Snapshot":
+        """The snapshot that a write answered with."""
+        return Snapshot(db, answer["snapshot"], answer.get("runs", ()))
+
+    def __repr__(self) -> str:
+        return f"<corrow.Snapshot {self.id} of {self.db.dataset!r}, watermark {self.watermark}>"
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Snapshot) and (self.db.dataset, self.id) == (other.db.dataset, other.id)
+
+    def __hash__(self) -> int:
+        return hash(self.id)
+
+    @cached_property
+    def runs(self) -> dict[int, int]:
+        """The version of each run."""
+        versions = self.db.read("snapshot", snapshot=self.id)["runs"]
+        return dict(sorted((int(run), version) for run, version in versions.items()))
+
+    def describe_runs(self) -> list[Json]:
+        """Each run's version, rows, times and columns."""
+        return list(self.db.read("runs", snapshot=self.id)["runs"])
+
+    def tag(self, name: str) -> None:
+        """Names this snapshot for good."""
+        self.db.action("tag", snapshot=self.id, name=name)
+
+    def search(self, /, **search: Any) -> Result:
+        """Every pair that qualifies. More than `max_rows` (100 million) is an error."""
+        query = self._query(search)
+        batches = list(query.batches(limited=True))
+        return Result(
+            pa.Table.from_batches(batches, query.schema), self._origin(query), self.db, query.report
+        )
+
+    def stream(self, /, **search: Any) -> Iterator[pa.RecordBatch]:
+        """The same rows in batches, however many. Leaving the loop cancels the search."""
+        return self._query(search).batches(limited="max_rows" in search)
+
+    def save(self, path: PathLike, /, **search: Any) -> int:
+        """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows."""
+        from corrow.saved import save_result
+
+        query = self._query(search)
+
+        def batches() -> Iterator[pa.RecordBatch]:
+            yield from query.batches(limited=True)
+            yield Result.no_rows(query.schema)
+
+        save_result(path, batches(), lambda: self._origin(query))
+        return int(query.report["count"])
+
+    def count(self, /, **search: Any) -> int:
+        return int(self._query(search, "count").finish()["count"])
+
+    def cut_flow(self, /, **search: Any) -> dict[str, int]:
+        """What is left after each step and each veto, in order."""
+        return {row["step"]: row["count"] for row in self._query(search, "cut_flow").finish()["cut_flow"]}
+
+    def histogram(self, axes: Json | Sequence[Json], /, **search: Any) -> Any:
+        """A `hist.Hist` over one or two axes, each `{"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}`.
+
+        An axis may have `edges` instead of `bins` and `range`. The nodes fill it, so no pair travels.
+        """
+        hist = require("hist", "plot")
+        found = self._query(search, "histogram", axes=[axes] if isinstance(axes, dict) else axes).finish()
+        labelled = [
+            hist.axis.Variable(axis["edges"], label=f"{axis['of']} [{axis['unit']}]".removesuffix(" []"))
+            for axis in found["histogram"]["axes"]
+        ]
+        histogram = hist.Hist(*labelled, storage=hist.storage.Int64())
+        histogram.view(flow=True).flat[:] = found["histogram"]["counts"]
+        return histogram
+
+    def live_time(self, /, *, probes: int | None = None, seed: int | None = None, **search: Any) -> pa.Table:
+        """For each `run`, the time `recorded`, what is `live` after the vetoes, and its `error`; in ns."""
+        options = {key: value for key, value in {"probes": probes, "seed": seed}.items() if value is not None}
+        rows = self._query(search, "live_time", **options).finish()["live_time"]
+        types = {"run": pa.uint32(), "recorded": pa.int64(), "live": pa.int64(), "error": pa.float64()}
+        return pa.Table.from_pylist(rows, pa.schema(types))
+
+    def explain(self, /, **search: Any) -> Json:
+        """Which skims would serve each role and why, and the rows that the search expects to read."""
+        return dict(self._query(search, "explain").finish()["explain"])
+
+    def compare(self, later: "Snapshot | str", /, **search: Any) -> "Comparison":
+        """The pairs that a search gains, loses and changes from this snapshot to `later`."""
+        from corrow.compare import compare
+
+        return compare(self.search(**search), self.db.snapshot(later).search(**search))
+
+    def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
+        if search.get("good_runs") is not None:
+            from corrow.good_runs import restrict
+
+            search = restrict(search, self.describe_runs)
+        return Query(self.db, self.id, search, output, **options)
+
+    def _origin(self, query: Query) -> Origin:
+        return Origin(self.db.dataset, self.id, query.search, self.watermark, query.report.get("final_until"))

@@ -1,0 +1,111 @@
+"""Events from files and from Python, as Arrow batches that the cluster accepts."""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+
+from corrow.errors import Error, InputError
+from corrow.sources import memory
+from corrow.sources.columns import to_events
+from corrow.sources.source import BATCH_BYTES, ReadOptions, Source, Steps, WidenedError
+
+__all__ = ["ReadOptions", "Source", "Steps", "WidenedError", "common_schema", "fit", "open_events"]
+
+# Each module has `open_file(path, part, options) -> list[Source]`.
+_MODULES = {
+    "arrow": (".parquet", ".pq", ".arrow", ".arrows", ".feather", ".ipc"),
+    "root": (".root",),
+    "hdf5": (".h5", ".hdf5", ".hdf", ".he5"),
+    "csv": (".csv", ".tsv", ".txt", ".dat", ".gz", ".bz2", ".zst"),
+}
+
+
+def open_events(events: Any, options: ReadOptions) -> list[Source]:
+    """Opens a path (`FILE[:TREE]`), a table, or a list of them."""
+    items = events if isinstance(events, list | tuple | Iterator) else [events]
+    sources = [source for item in items for source in _open(item, options)]
+    return [_prepared(source, index, options) for index, source in enumerate(sources)]
+
+
+def common_schema(sources: Sequence[Source]) -> pa.Schema:
+    """A schema that holds the values of all `sources`, which must have the same columns."""
+    first = sources[0]
+    for other in sources[1:]:
+        if different := set(first.schema.names) ^ set(other.schema.names):
+            raise InputError(
+                f"{first.name} and {other.name} hold one run, but only one has {min(different)!r}"
+            )
+    with _reading("the files"):
+        return pa.unify_schemas([source.schema for source in sources], promote_options="permissive")
+
+
+def fit(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
+    with _reading("the files, whose columns differ in type"):
+        return batch if batch.schema == schema else batch.select(schema.names).cast(schema)
+
+
+def _open(item: Any, options: ReadOptions) -> list[Source]:
+    if not isinstance(item, str | os.PathLike):
+        with _reading(f"the {type(item).__name__}"):
+            return [memory.open_table(item, options)]
+    path, part = _split(os.fspath(item))
+    module = next((name for name, suffixes in _MODULES.items() if path.suffix.lower() in suffixes), None)
+    if module is None:
+        known = ", ".join(suffixes[0] for suffixes in _MODULES.values())
+        raise InputError(f"can't tell the format of {path} from its name: it should end in {known} or .arrow")
+    if part and module not in ("root", "hdf5"):
+        raise InputError(f"{path} has no parts, so leave out ':{part}'")
+    with _reading(str(path)):
+        return list(import_module(f"corrow.sources.{module}").open_file(path, part, options))
+
+
+def _split(name: str) -> tuple[Path, str]:
+    """A file whose own name has a colon comes first."""
+    file, _, part = name.rpartition(":")
+    if Path(name).is_file():
+        return Path(name), ""
+    if file and Path(file).is_file():
+        return Path(file), part
+    raise InputError(
+        f"{name} is a folder: name its files" if Path(name).is_dir() else f"there is no file {name}"
+    )
+
+
+def _prepared(source: Source, index: int, options: ReadOptions) -> Source:
+    def batches() -> Iterator[pa.RecordBatch]:
+        with _reading(source.name):
+            for batch in source.batches():
+                for piece in _pieces(batch):
+                    yield to_events(piece, index, options)
+
+    with _reading(source.name):
+        nothing = [pa.nulls(0, field.type) for field in source.schema]
+        schema = to_events(pa.RecordBatch.from_arrays(nothing, source.schema.names), index, options).schema
+    return Source(source.name, schema, source.rows, batches)
+
+
+def _pieces(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+    if batch.num_rows > 1 and batch.nbytes > 2 * BATCH_BYTES:
+        yield from _pieces(batch.slice(0, batch.num_rows // 2))
+        yield from _pieces(batch.slice(batch.num_rows // 2))
+    elif batch.num_rows:
+        yield batch
+
+
+@contextmanager
+def _reading(name: str) -> Iterator[None]:
+    """The libraries raise all kinds of errors for a damaged file; none must pass for the network's."""
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{name}: {error}") from None
+    except (Error, MemoryError):
+        raise
+    except Exception as error:
+        cause = str(error).strip().splitlines() or [type(error).__name__]
+        raise InputError(f"can't read {name}: {cause[0]}") from error

@@ -1,0 +1,53 @@
+"""Parquet files, and Arrow's own files and streams."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from corrow.sources.source import ReadOptions, Source, rows_per_batch
+
+_READ_BUFFER_BYTES = 1 << 20  # Without one, a whole column of a row group is read at once.
+_MOST_RECORDS = 4096  # Sizes in the footer are after encoding, so they understate records that repeat.
+
+
+def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
+    return [_parquet(path, options) if path.suffix.lower() in (".parquet", ".pq") else _ipc(path, options)]
+
+
+def _parquet(path: Path, options: ReadOptions) -> Source:
+    with pa.OSFile(str(path)) as file:
+        metadata = pq.read_metadata(file)
+    whole = metadata.schema.to_arrow_schema()
+    names = options.choose(whole.names)
+    size = sum(metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups))
+    step = rows_per_batch(size, metadata.num_rows)
+
+    def batches() -> Iterator[pa.RecordBatch]:
+        with pa.OSFile(str(path)) as file:
+            reader = pq.ParquetFile(file, buffer_size=_READ_BUFFER_BYTES, page_checksum_verification=True)
+            yield from reader.iter_batches(
+                min(step, _MOST_RECORDS) if "raw" in names else step, columns=names
+            )
+
+    return Source(
+        str(path), pa.schema(field for field in whole if field.name in names), metadata.num_rows, batches
+    )
+
+
+def _ipc(path: Path, options: ReadOptions) -> Source:
+    with pa.OSFile(str(path)) as file:
+        open_reader = pa.ipc.open_file if file.read(6) == b"ARROW1" else pa.ipc.open_stream
+        file.seek(0)
+        whole = open_reader(file).schema
+    names = options.choose(whole.names)
+
+    def batches() -> Iterator[pa.RecordBatch]:
+        with pa.OSFile(str(path)) as file:
+            reader = open_reader(file)
+            is_stream = isinstance(reader, pa.RecordBatchReader)
+            for batch in reader if is_stream else map(reader.get_batch, range(reader.num_record_batches)):
+                yield batch.select(names)
+
+    return Source(str(path), pa.schema(field for field in whole if field.name in names), None, batches)

@@ -1,0 +1,80 @@
+"""Where a CSV file's table starts, what separates its cells, and what its columns are called."""
+
+import csv
+import re
+from collections import Counter
+from dataclasses import dataclass
+
+from corrow.errors import InputError
+from corrow.sources.columns import STANDARD, identifier
+
+_SEPARATORS = "\t;,| "
+_NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
+
+
+@dataclass(frozen=True)
+class Layout:
+    separator: str
+    names: list[str]  # Empty for a column without a heading.
+    lines_before_data: int
+
+
+def find_layout(lines: list[str], inputs: set[str]) -> Layout:
+    """From the file's first lines. `inputs` are the names that the load's `set` reads."""
+    if any("\0" in line for line in lines):
+        raise InputError("it is not UTF-8 text: save it as CSV in UTF-8")
+    layouts = [layout for separator in _SEPARATORS if (layout := _with_separator(lines, separator))]
+    if not layouts:
+        raise InputError(
+            "found no header: a row of column names must stand above the numbers, "
+            "both separated by commas, semicolons, tabs, bars or single spaces"
+        )
+    layout = layouts[0]
+    return Layout(layout.separator, _names(layout.names, inputs), layout.lines_before_data)
+
+
+def _with_separator(lines: list[str], separator: str) -> Layout | None:
+    """The header is the fullest row of words before the first row of numbers, and as wide as most rows."""
+    rows = [next(csv.reader([line], delimiter=separator), []) for line in lines]
+    widths = Counter(len(row) for row in rows if _is_data(row)) or Counter(map(len, filter(any, rows[::-1])))
+    if not widths or (width := widths.most_common(1)[0][0]) < 2:
+        return None
+    first_data = next(
+        (index for index, row in enumerate(rows) if len(row) == width and _is_data(row)), len(rows)
+    )
+    above = [
+        index for index in range(first_data) if len(rows[index]) == width and _words(rows[index]) > width // 2
+    ]
+    if not above:
+        return None
+    header = max(above, key=lambda index: (_words(rows[index]), _known(rows[index]), -index))
+    return Layout(separator, rows[header], header + 1)
+
+
+def _is_data(row: list[str]) -> bool:
+    numbers = sum(bool(_NUMERIC.match(cell)) for cell in row)
+    return numbers > 0 and 2 * numbers >= len(row) and not row[0].startswith("#")
+
+
+def _words(row: list[str]) -> int:
+    return sum(bool(cell.strip()) and not _NUMERIC.match(cell) for cell in row)
+
+
+def _known(row: list[str]) -> int:
+    return sum(identifier(cell).lower() in STANDARD for cell in row)
+
+
+def _names(headings: list[str], inputs: set[str]) -> list[str]:
+    """Standard names and `inputs` match in any case. If they had to, a header all in that style is lowered."""
+    names = [identifier(heading.strip()) for heading in headings]
+    spelling = {name.lower(): name for name in (*STANDARD, *inputs)}
+    respelt = [
+        name if name in inputs or spelling.get(name.lower()) in names else spelling.get(name.lower(), name)
+        for name in names
+    ]
+    styled = any(
+        all(name == style(name) for name in names) for style in (str.upper, str.title, str.capitalize)
+    )
+    if respelt != names and styled:
+        return [name if name in inputs else name.lower() for name in respelt]
+    return respelt

@@ -1,0 +1,64 @@
+"""Times and durations as integer nanoseconds, never by way of a float."""
+
+import operator
+import re
+from datetime import UTC, datetime
+from fractions import Fraction
+from typing import Any
+
+import pyarrow as pa
+
+from corrow.errors import InputError
+
+SECOND = 10**9
+_UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND, "min": 60 * SECOND, "h": 3600 * SECOND}
+_DURATION = re.compile(r"\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)\s*(\S*)\s*")
+
+
+def instant(value: Any, what: str) -> int:
+    """From integer nanoseconds, ISO 8601 text or a date; UTC unless it says otherwise."""
+    try:
+        if isinstance(value, str) or hasattr(value, "isoformat"):
+            text = value if isinstance(value, str) else value.isoformat()
+            return int(parse_iso(pa.array([text]))[0].value)
+        if getattr(getattr(value, "dtype", None), "kind", "") == "M":
+            return int(value.astype("datetime64[ns]").astype("int64"))
+        return operator.index(value.as_py() if isinstance(value, pa.Scalar) else value)
+    except (TypeError, pa.ArrowInvalid):
+        raise InputError(f"{what} must be integer nanoseconds or an ISO 8601 time, not {value!r}") from None
+
+
+def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
+    try:
+        return [(instant(start, what), instant(end, what)) for start, end in pairs]
+    except (TypeError, ValueError):
+        raise InputError(f"{what} must be a list of [start, end]") from None
+
+
+def duration(value: str | int, what: str) -> int:
+    """From text with a unit, or integer nanoseconds."""
+    if not isinstance(value, str):
+        nanos = Fraction(instant(value, what))
+    elif (match := _DURATION.fullmatch(value)) and (match[2] in _UNITS or match[0] == "0"):
+        nanos = Fraction(match[1]) * _UNITS.get(match[2], 0)
+    else:
+        raise InputError(
+            f'{what} needs a number and a unit ({", ".join(_UNITS)}), as in "1 ms"; not {value!r}'
+        )
+    if nanos < 0 or nanos.denominator != 1:
+        raise InputError(f"{what} must be a whole number of nanoseconds, and not negative: {value!r}")
+    return int(nanos)
+
+
+def parse_iso(texts: pa.Array) -> pa.Array:
+    """Timestamps in nanoseconds. Raises ArrowInvalid, naming the text that is none."""
+    import pyarrow.compute as pc
+
+    dated = pc.replace_substring_regex(pc.utf8_trim_whitespace(texts), r"^([0-9-]{10})$", r"\1T00:00")
+    zoned = pc.replace_substring_regex(dated, r"([T ][0-9:.]+)( UTC)?$", r"\1Z")
+    return zoned.cast(pa.timestamp("ns", "UTC"))
+
+
+def iso(nanos: int) -> str:
+    seconds, fraction = divmod(nanos, SECOND)
+    return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%dT%H:%M:%S}.{fraction:09}Z"
