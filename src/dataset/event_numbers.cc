@@ -59,11 +59,14 @@ std::optional<uint64_t> EventNumbers::find_any(ByteSource& source,
   return shared;
 }
 
-void EventNumbers::copy_addresses(ByteSource& source, std::span<const SegmentInfo> segments,
-                                  std::span<Address> to) const {
+void EventNumbers::take_addresses(ByteSource& source, std::span<const SegmentInfo> segments,
+                                  std::span<Address> to) {
+  std::vector<bool> taken(to.size());
   match(source, segments, [&](uint32_t row, const Table& stored, uint32_t stored_row) {
     to[row] = stored.columns.back().values<Address>()[stored_row];
+    taken[row] = true;
   });
+  std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.second]; });
 }
 
 }  // namespace corrow::dataset

@@ -16,8 +16,9 @@ class EventNumbers {
   // A number that the segments hold too, if there is one.
   std::optional<uint64_t> find_any(ByteSource& source, std::span<const SegmentInfo> segments) const;
 
-  // Gives each row the address that the segments hold for its event, if they hold one.
-  void copy_addresses(ByteSource& source, std::span<const SegmentInfo> segments, std::span<Address> to) const;
+  // Gives each row the address that the segments hold for its event, if they hold the event, and then forgets
+  // that row.
+  void take_addresses(ByteSource& source, std::span<const SegmentInfo> segments, std::span<Address> to);
 
  private:
   // Calls found(row, stored, stored_row) for each event that the segments hold too. Reads only the segments

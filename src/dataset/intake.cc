@@ -1,6 +1,7 @@
 #include "dataset/intake.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "dataset/digest.h"
 #include "dataset/write_limits.h"
@@ -19,10 +20,10 @@ constexpr size_t kIdleBufferBytes = 96 << 20;
 
 }  // namespace
 
-Intake::Intake(Context& context, ThreadPool& pool, Staging* staging, const RunTable* replaced)
+Intake::Intake(Context& context, ThreadPool& pool, Staging* staging, History replaced)
     : context_(context),
       staging_(staging),
-      replaced_(replaced),
+      replaced_(std::move(replaced)),
       segments_(pool, kSegmentTasks, std::min(kSegmentBytesForEachCore * core_count(), kMostSegmentBytes)),
       batches_(pool, kBatchTasks, kBatchBytes) {}
 
@@ -79,18 +80,28 @@ std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawCo
   return parts;
 }
 
+// The current version comes first. Earlier ones still know the events that it has dropped.
+std::vector<Sequence> Intake::inherited_by(uint32_t run) const {
+  const auto history = replaced_.find(run);
+  if (uploaded_.has_raw || history == replaced_.end()) return {};
+  const CatalogView view = context_.catalog.view();
+  std::vector<Sequence> versions;
+  std::set<uint64_t> seen;
+  bool any_record = false;
+  for (const pb::Change::Run& change : history->second | std::views::reverse) {
+    if (!seen.insert(change.write()).second) continue;
+    any_record |= version_of(view, {change.write(), run})->raw_digest() != 0;
+    versions.push_back(segments_of(view, {change.write(), run}));
+  }
+  return any_record ? versions : std::vector<Sequence>();
+}
+
 Intake::Run& Intake::run_for(uint32_t number) {
   if (const auto found = runs_.find(number); found != runs_.end()) return found->second;
   if (runs_.size() == kMaxRunsInLoad) {
     fail(Fault::kInput, "the upload has over {} runs; split it, or check its column 'run'", kMaxRunsInLoad);
   }
-  std::vector<SegmentInfo> inherited;
-  const RunTable::Entry* old = replaced_ != nullptr ? replaced_->find(number) : nullptr;
-  if (old != nullptr && !uploaded_.has_raw) {
-    const CatalogView view = context_.catalog.view();
-    if (version_of(view, old->id)->raw_digest() != 0) inherited = segments_of(view, old->id);
-  }
-  RunWriter writer({context_, staging_, segments_}, number, std::move(inherited));
+  RunWriter writer({context_, staging_, segments_}, number, inherited_by(number));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
 }
 

@@ -27,9 +27,8 @@ struct Uploaded {
 // calling thread gathers the rows by run; and workers encode and store the segments. Not thread-safe.
 class Intake {
  public:
-  // A dry run has no `staging`. Runs that are in `replaced`, if it is given, keep their raw records when
-  // the upload has none.
-  Intake(Context& context, ThreadPool& pool, Staging* staging, const RunTable* replaced);
+  // A dry run has no `staging`. If the upload has no raw records, the runs in `replaced` keep theirs.
+  Intake(Context& context, ThreadPool& pool, Staging* staging, History replaced);
 
   // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
   void add(Batch batch);
@@ -54,10 +53,11 @@ class Intake {
   std::vector<Part> prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const;
   void gather(Part part);
   Run& run_for(uint32_t number);
+  std::vector<Sequence> inherited_by(uint32_t run) const;
 
   Context& context_;
   Staging* staging_;
-  const RunTable* replaced_;
+  History replaced_;
   uint64_t rows_ = 0;
   Schema given_;  // Of the batches as they arrive.
   Uploaded uploaded_;

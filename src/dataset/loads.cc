@@ -29,7 +29,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   const auto base = context_.tables.latest(context_.catalog.view(), load.dataset);
   Staging staging(stagings_);
   if (!dry_run) staging.open(load.receipt);
-  Intake intake(context_, pool_, dry_run ? nullptr : &staging, reprocess ? base.get() : nullptr);
+  History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
+  Intake intake(context_, pool_, dry_run ? nullptr : &staging, std::move(replaced));
   while (std::optional<Batch> batch = upload()) {
     derivation.apply(batch->table);
     intake.add(*std::move(batch));

@@ -25,19 +25,6 @@ Json report_run(const UploadedRun& run, uint32_t version, bool changed) {
   return {{"run", run.number}, {"version", version}, {"rows", run.rows}, {"changed", changed}};
 }
 
-// The change that first made this version of a closed run.
-pb::Change::Run find_version(const CatalogView& view, const std::string& dataset, uint32_t run,
-                             uint32_t version) {
-  std::optional<pb::Change::Run> found;
-  view.scan<pb::Change>(key::changes(dataset), [&](const std::string&, const auto& change) {
-    for (const pb::Change::Run& entry : change->runs()) {
-      if (entry.run() == run && entry.version() == version && entry.has_span()) found = entry;
-    }
-  });
-  check(found.has_value(), "a run's history has each of its versions");
-  return *found;
-}
-
 }  // namespace
 
 Publication::Publication(Context& context, const LoadRequest& request, const RunTable& base,
@@ -173,7 +160,8 @@ Json revert(Context& context, const Json& request) {
       fail(Fault::kInput, "run {} has no version {}; its versions are 1 to {}", run, version,
            saved->versions);
     }
-    const std::vector changes{find_version(transaction.unguarded(), dataset, run, version)};
+    const History history = read_history(transaction.unguarded(), dataset, table->revision);
+    const std::vector changes{*std::ranges::find(history.at(run), version, &pb::Change::Run::version)};
     put_receipt(transaction, receipt_key, changes[0].write());
     if (version == saved->version) return;
     check_placement(transaction, *table, changes);

@@ -93,6 +93,17 @@ std::shared_ptr<const RunTable> RunTables::at(const CatalogView& view, const std
   return newest;
 }
 
+History read_history(const CatalogView& view, const std::string& dataset, uint64_t revision) {
+  History history;
+  for (uint64_t step = 1; step <= revision; ++step) {
+    const auto change = change_at(view, dataset, step);
+    for (const pb::Change::Run& run : change->runs()) {
+      if (run.has_span()) history[run.run()].push_back(run);
+    }
+  }
+  return history;
+}
+
 pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interval> span) {
   pb::Change::Run change;
   change.set_run(id.run);

@@ -48,6 +48,10 @@ class RunTables {
 // 0 if there is no such dataset.
 uint64_t latest_revision(const CatalogView& view, const std::string& dataset);
 
+// For each closed run, every change that made one of its versions current, oldest first.
+using History = std::map<uint32_t, std::vector<pb::Change::Run>>;
+History read_history(const CatalogView& view, const std::string& dataset, uint64_t revision);
+
 // Without a span the run is live. Version 0 takes it out of the table.
 pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interval> span);
 

@@ -39,8 +39,10 @@ void RunWriter::cut(size_t rows) {
   if (!inherited_.empty()) addresses_of(front);
   // Scattered rows come this way again after the merge, when their event numbers lie closer together.
   if (!scattered_ || sink_.staging == nullptr) {
-    const EventNumbers numbers(front);
-    if (!inherited_.empty()) numbers.copy_addresses(sink_.context.reader, inherited_, addresses_of(front));
+    EventNumbers numbers(front);
+    for (const Sequence& version : inherited_) {
+      numbers.take_addresses(sink_.context.reader, version, addresses_of(front));
+    }
     raw_digest_ += dataset::raw_digest(front);
   }
   if (sink_.staging != nullptr) store(std::move(front));

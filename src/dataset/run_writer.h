@@ -19,8 +19,8 @@ class RunWriter {
     TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
   };
 
-  // Events take the raw records that the segments `inherited` hold for them.
-  RunWriter(Sink sink, uint32_t run, std::vector<SegmentInfo> inherited)
+  // Each event takes its raw record from the first of the versions `inherited` that has the event.
+  RunWriter(Sink sink, uint32_t run, std::vector<Sequence> inherited)
       : sink_(sink), run_(run), inherited_(std::move(inherited)) {}
 
   // This and the next two throw kInput for a duplicate event.
@@ -41,7 +41,7 @@ class RunWriter {
 
   Sink sink_;
   uint32_t run_;
-  std::vector<SegmentInfo> inherited_;
+  std::vector<Sequence> inherited_;
   Table buffer_;
   std::vector<Sequence> sequences_;
   std::optional<EventKey> last_;  // Of the last sequence.

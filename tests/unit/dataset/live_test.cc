@@ -1,0 +1,184 @@
+#include "dataset/compaction.h"
+#include "writer.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr Nanos kHour = 3'600'000'000'000;
+
+TEST(LiveRun, EverySnapshotStaysWholeThroughCompactionClosingAndSwapping) {
+  Site site({.segment_rows = 150, .upkeep_period = 1ms});
+  const Events loaded = make_run(1, 20);
+  site[0].load(loaded);
+  Writer writer{site, 2};
+  EXPECT_EQ(writer.open()["watermark"], nullptr);
+  const Events events = make_run(2, 402);
+  std::vector<std::pair<std::string, size_t>> snapshots{{site[0].latest(), 0}};
+  for (size_t end = 4; end <= 400; end += 4) {
+    writer.node = end / 40;
+    const Json answer = writer.append(part(events, end - 4, end), events[end].time);
+    EXPECT_EQ(answer["snapshot"]["watermark"], events[end].time);
+    if (end % 28 == 0) snapshots.emplace_back(id_of(answer), end);
+  }
+  EXPECT_TRUE(eventually([&] { return site[0].timeline()->segments.size() < 16; }));
+  writer.close();
+  EXPECT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
+  EXPECT_LE(site[1].timeline()->segments.size(), 1 + 4);
+  EXPECT_EQ(site[1].reprocess(part(events, 0, 400))["runs"][0]["changed"], false);
+  site[1].reprocess(make_run(2, 10, 9));
+  for (const auto& [id, end] : snapshots) {
+    EXPECT_EQ(site[end].read(id), loaded + part(events, 0, end));
+    if (end > 0) {
+      EXPECT_EQ(site[0].timeline(id)->runs[1].recorded,
+                (std::vector<Interval>{{events[0].time, events[end].time}}));
+    }
+  }
+}
+
+TEST(LiveRun, AResendIsAcknowledgedOnlyIfItEqualsWhatIsSaved) {
+  Site site;
+  Writer writer{site, 1};
+  writer.open();
+  const Events events = make_run(1, 42);
+  writer.append(part(events, 0, 10), events[10].time);
+  const std::string id = id_of(writer.append(part(events, 10, 20), events[20].time));
+  writer.node = 1;
+  EXPECT_EQ(id_of(writer.append(part(events, 0, 10), events[10].time)), id);
+  EXPECT_EQ(id_of(writer.append(part(events, 4, 16), events[16].time)), id);
+
+  const auto refuses = [&](const std::function<void(Events&)>& spoil, const std::string& text) {
+    Events resent = part(events, 10, 30);
+    spoil(resent);
+    EXPECT_THAT([&] { writer.append(resent, events[30].time); }, Fails(Fault::kConflict, text));
+  };
+  refuses([](Events& e) { e[3].energy += 1; }, "values differ");
+  refuses([](Events& e) { e[3].raw = "raw 1 99"; }, "raw records differ");
+  refuses([](Events& e) { e.erase(e.begin() + 9); }, "10 events are saved, and it has 9");
+  refuses([](Events& e) { e.push_back({e[0].time + 1, 1, 500}); }, "it has 11");
+  refuses([](Events& e) { e[15].event = 2; }, "event 2 twice");
+  EXPECT_THAT([&] { writer.append({}, events[20].time, {{"since", events[10].time}}); },
+              Fails(Fault::kConflict, "it has 0"));
+  EXPECT_EQ(site[2].latest(), id);
+
+  const Events overlapping = part(events, 14, 40);
+  writer.append({overlapping.rbegin(), overlapping.rend()}, events[40].time);
+  EXPECT_EQ(site[2].read(), part(events, 0, 40));
+}
+
+TEST(LiveRun, ANewWriterResumesAndFencesTheOld) {
+  Site site;
+  Writer old{site, 1, "old"};
+  old.open();
+  old.append({{10, 1, 0}}, 20);
+  Writer fresh{site, 1, "fresh", 1};
+  site[0].writer.after_next_segment([&] { EXPECT_EQ(fresh.open()["watermark"], 20); });
+  EXPECT_THAT([&] { old.append({{25, 1, 1}}, 30); }, Fails(Fault::kConflict, "fenced"));
+  EXPECT_THAT([&] { old.close(); }, Fails(Fault::kConflict, "fenced"));
+  EXPECT_THAT([&] { old.open(); }, Fails(Fault::kConflict, "fenced"));
+  fresh.append({{26, 1, 1}}, 30);
+  EXPECT_EQ(id_of(fresh.close()), id_of(fresh.close()));
+  EXPECT_THAT([&] { fresh.append({}, 40); }, Fails(Fault::kConflict, "closed"));
+  EXPECT_THAT([&] { Writer(site, 1).open(); }, Fails(Fault::kConflict, "closed"));
+  EXPECT_EQ(site[2].read(), (Events{{10, 1, 0}, {26, 1, 1}}));
+}
+
+TEST(LiveRun, GapsMustBeDeclaredAndEmptyBatchesMoveTheWatermark) {
+  Site site;
+  Writer writer{site, 1};
+  writer.open();
+  writer.append({{100, 1, 0}}, 200);
+  EXPECT_EQ(writer.append({}, 200 + kHour)["snapshot"]["watermark"], 200 + kHour);
+  EXPECT_THAT([&] { writer.append({}, 201 + 2 * kHour); }, Fails(Fault::kInput, "over an hour"));
+  writer.append({{5 * kHour, 1, 1}}, 6 * kHour, {{"since", 4 * kHour}});
+  EXPECT_EQ(site[1].timeline()->runs[0].recorded,
+            (std::vector<Interval>{{100, 200 + kHour}, {4 * kHour, 6 * kHour}}));
+}
+
+TEST(LiveRun, BadBatchesChangeNothing) {
+  Site site;
+  Writer writer{site, 1};
+  EXPECT_THAT([&] { writer.append({}, 5); }, Fails(Fault::kConflict, "open it first"));
+  writer.open();
+  const std::string id = id_of(writer.append({{10, 1, 0}}, 20));
+  EXPECT_THAT([&] { writer.append({{30, 1, 1}}, 30); }, Fails(Fault::kInput, "'until' (30) must be later"));
+  EXPECT_THAT([&] { writer.append({{25, 1, 1}}, 30, {{"since", 26}}); },
+              Fails(Fault::kInput, "'since' (26)"));
+  EXPECT_THAT([&] { writer.append({{25, 2, 1}}, 30); }, Fails(Fault::kInput, "event of run 2"));
+  EXPECT_THAT([&] { writer.append({{25, 1, 1}, {26, 1, 1}}, 30); }, Fails(Fault::kInput, "twice"));
+  EXPECT_THAT([&] { writer.append({{25, 1, 1}}, 30, {{"set", {"x = 1 m"}}}); },
+              Fails(Fault::kInput, "those before it have"));
+  EXPECT_THAT([&] { writer.append({}, 0, {{"until", 1.5e18}}); },
+              Fails(Fault::kInput, "integer nanoseconds"));
+  EXPECT_EQ(site[1].latest(), id);
+}
+
+TEST(LiveRun, IsTheOnlyOneAndTheLatest) {
+  Site site;
+  site[0].load({{100, 1, 0}});
+  Writer writer{site, 2};
+  writer.open();
+  EXPECT_THAT([&] { Writer(site, 3).open(); }, Fails(Fault::kConflict, "run 2 is still live"));
+  site[0].writer.after_next_segment([&] { site[1].reprocess({{160, 1, 0}}); });
+  EXPECT_THAT([&] { writer.append({{150, 2, 0}}, 300); }, Fails(Fault::kConflict, "must be the latest"));
+  writer.append({{200, 2, 0}}, 300);
+  EXPECT_THAT([&] { site[1].load({{900, 3, 0}}); }, Fails(Fault::kConflict, "follows the live run 2"));
+  EXPECT_THAT([&] { site[1].reprocess({{200, 1, 0}}); }, Fails(Fault::kConflict, "live run 2"));
+  EXPECT_THAT([&] { site[1].reprocess({{200, 2, 0, 5}}); }, Fails(Fault::kConflict, "run 2 is live"));
+  site[1].load({{199, 7, 0}});
+  EXPECT_EQ(site[2].read(), (Events{{160, 1, 0}, {199, 7, 0}, {200, 2, 0}}));
+}
+
+TEST(LiveRun, ClosingWithoutABatchFreesTheNumber) {
+  Site site;
+  Writer writer{site, 2};
+  const std::string opened = id_of(writer.open());
+  writer.close();
+  writer.close();
+  site[0].load({{5, 2, 0}});
+  EXPECT_EQ(site[1].read(opened), Events());
+  EXPECT_EQ(site[1].act("snapshot")["runs"], Json({{"2", 1}}));
+}
+
+TEST(LiveRun, BatchesUploadedAtOnceCommitInOrder) {
+  Site site;
+  Writer(site, 1).open();
+  const Events events = make_run(1, 62);
+  {
+    std::vector<std::jthread> uploads;
+    for (size_t first = 60; first > 0;) {
+      first -= 10;
+      uploads.emplace_back([&, first] {
+        const Json after = first > 0 ? Json(events[first].time) : Json();
+        until_answered([&] {
+          return Writer(site, 1, "writer", first / 10)
+              .append(part(events, first, first + 10), events[first + 10].time, {{"after", after}});
+        });
+      });
+    }
+  }
+  EXPECT_EQ(site[0].read(), part(events, 0, 60));
+}
+
+TEST(Compaction, KeepsFewSegmentsAndRewritesEachRowFewTimes) {
+  constexpr size_t kFull = 1 << 22;
+  for (const bool bursts : {false, true}) {
+    std::mt19937 random(1);
+    std::vector<uint32_t> rows;
+    size_t appended = 0;
+    size_t rewritten = 0;
+    for (int batch = 0; batch < 100'000; ++batch) {
+      appended += rows.emplace_back(bursts && random() % 200 == 0 ? 10'000 : 1 + random() % 200);
+      while (const auto chosen = choose_merge(rows, kFull, true)) {
+        const auto first = rows.begin() + chosen->first;
+        const auto end = rows.begin() + chosen->second;
+        rewritten += * first = std::accumulate(first, end, 0U);
+        rows.erase(first + 1, end);
+      }
+      ASSERT_LE(rows.size(), 2 * appended / kFull + 32);
+    }
+    EXPECT_LE(rewritten, 10 * appended);
+  }
+}
+
+}  // namespace
+}  // namespace corrow::dataset

@@ -1,0 +1,273 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "cluster/storage.h"
+#include "dataset/datasets.h"
+#include "index/segment_rows.h"
+#include "support/lossy_network.h"
+#include "support/memory_file_system.h"
+#include "support/memory_kv.h"
+
+// A cluster in one process, with real storage on disks in memory, and what the tests send to it.
+namespace corrow::dataset {
+
+inline constexpr Nanos kEpoch = 1'700'000'000'000'000'000;
+
+struct Event {
+  Nanos time = 0;
+  uint32_t run = 0;
+  uint64_t event = 0;
+  float energy = 0;
+  std::optional<std::string> raw;
+  auto operator<=>(const Event&) const = default;
+};
+using Events = std::vector<Event>;
+
+inline void PrintTo(const Event& event, std::ostream* out) {
+  *out << std::format("({} {} {} {} {})", event.time, event.run, event.event, event.energy,
+                      event.raw.value_or("-"));
+}
+
+// Run N starts N seconds after kEpoch. Its events come in pairs with equal times, and every fifth has no
+// record.
+inline Events make_run(uint32_t run, size_t count, float energy = 1) {
+  Events events;
+  for (size_t i = 0; i < count; ++i) {
+    events.push_back({kEpoch + run * Nanos{1'000'000'000} + static_cast<Nanos>(i / 2 * 10), run, i,
+                      energy + static_cast<float>(i % 7),
+                      i % 5 == 4 ? std::nullopt : std::optional(std::format("raw {} {}", run, i))});
+  }
+  return events;
+}
+
+inline Events operator+(Events a, const Events& b) {
+  a.append_range(b);
+  return a;
+}
+
+inline Events part(const Events& events, size_t first, size_t end) {
+  return {events.begin() + first, events.begin() + end};
+}
+
+template <class T>
+Column make_column(std::string name, Type type, const std::vector<T>& values) {
+  return {{std::move(name), type},
+          Bytes(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T))};
+}
+
+inline Batch make_batch(const Events& events, bool with_raw = true) {
+  const auto column = [&](const char* name, Type type, auto member) {
+    return make_column(name, type, events | std::views::transform(member) | std::ranges::to<std::vector>());
+  };
+  Batch batch{{events.size(),
+               {column("energy", Type::kFloat32, &Event::energy), column("run", Type::kUInt32, &Event::run),
+                column("time", Type::kInt64, &Event::time), column("event", Type::kUInt64, &Event::event)}}};
+  if (!with_raw) return batch;
+  const auto owner = std::make_shared<Events>(events);
+  batch.raw = RawColumn{{}, owner};
+  for (const Event& event : *owner) batch.raw->records.emplace_back(event.raw);
+  return batch;
+}
+
+inline std::vector<Batch> make_batches(const Events& events, size_t rows = 64, bool with_raw = true) {
+  std::vector<Batch> batches;
+  for (size_t first = 0; first < events.size(); first += rows) {
+    batches.push_back(make_batch(part(events, first, std::min(first + rows, events.size())), with_raw));
+  }
+  return batches;
+}
+
+// `at_end` runs when the gateway has taken the last batch, and before it learns that there are no more.
+inline Upload upload_of(std::vector<Batch> batches, std::function<void()> at_end = [] {}) {
+  return [batches = std::move(batches), at_end = std::move(at_end), next = size_t{0}]() mutable {
+    if (next == batches.size()) at_end();
+    return next < batches.size() ? std::optional(std::move(batches[next++])) : std::nullopt;
+  };
+}
+
+inline std::string id_of(const Json& answer) { return answer.at("snapshot").at("id"); }
+
+inline auto Fails(Fault fault, const std::string& text) {
+  return testing::Throws<Error>(testing::AllOf(testing::Property(&Error::fault, fault),
+                                               testing::Property(&Error::what, testing::HasSubstr(text))));
+}
+
+inline bool eventually(const std::function<bool()>& holds) {
+  for (const auto deadline = Clock::now() + 60s; Clock::now() < deadline; std::this_thread::sleep_for(2ms)) {
+    if (holds()) return true;
+  }
+  return false;
+}
+
+// Lets a test act between a write and its commit, and remembers what was written.
+class WatchedWriter : public ObjectWriter {
+ public:
+  explicit WatchedWriter(ObjectWriter& writer) : writer_(writer) {}
+
+  // Runs once, after the next segment is written.
+  void after_next_segment(std::function<void()> act) {
+    std::lock_guard lock(mutex_);
+    act_ = std::move(act);
+  }
+  std::vector<ObjectId> written() {
+    std::lock_guard lock(mutex_);
+    return written_;
+  }
+
+  ObjectId write_segment(std::string_view bytes) override {
+    const ObjectId object = writer_.write_segment(bytes);
+    std::unique_lock lock(mutex_);
+    written_.push_back(object);
+    const auto act = std::exchange(act_, nullptr);
+    lock.unlock();
+    if (act) act();
+    return object;
+  }
+  Pack write_pack(std::span<const std::string_view> records) override {
+    Pack pack = writer_.write_pack(records);
+    std::lock_guard lock(mutex_);
+    written_.push_back(pack.object);
+    return pack;
+  }
+
+ private:
+  ObjectWriter& writer_;
+  std::mutex mutex_;
+  std::function<void()> act_;
+  std::vector<ObjectId> written_;
+};
+
+class Gateway {
+ public:
+  Gateway(NodeId id, Kv& kv, LossyNetwork& network, DatasetOptions options)
+      : link(kv, id),
+        catalog(link),
+        options_(options),
+        transport_(network.attach(id)),
+        peers_(id, *transport_),
+        storage_({.cluster_id = "test", .self = {.id = id}, .directory = "objects"}, disk_, link, catalog,
+                 peers_, directory_, counters) {
+    options_.self = id;
+    restart();
+  }
+  ~Gateway() {
+    datasets.reset();
+    peers_.close();
+  }
+
+  void restart() {
+    datasets.emplace(options_, catalog, writer, storage_.reader(), counters);
+    datasets->add_operations(api_);
+  }
+
+  Json act(const std::string& name, const Json& request = Json::object()) {
+    return api_.actions.at(name).run({}, request);
+  }
+  Json send(const std::string& name, const Upload& upload, const Json& request = Json::object()) {
+    return api_.uploads.at(name).run({}, request, upload);
+  }
+  Json load(const Events& events, const Json& request = Json::object()) {
+    return send("load", upload_of(make_batches(events)), request);
+  }
+  Json reprocess(const Events& events, const Json& request = Json::object(), bool with_raw = true) {
+    return send("reprocess", upload_of(make_batches(events, 64, with_raw)), request);
+  }
+  std::string latest() { return act("snapshot").at("id"); }
+  std::shared_ptr<const Timeline> timeline(const std::string& snapshot = "latest") {
+    return datasets->resolve("main", snapshot);
+  }
+
+  // Every event of the snapshot, with its raw record.
+  Events read(const std::string& snapshot = "latest") {
+    Events events;
+    const auto resolved = timeline(snapshot);
+    for (const Timeline::Segment& segment : resolved->segments) {
+      EXPECT_EQ(segment.first_row, events.size());
+      const Table rows = read_rows(storage_.reader(), segment.stored, 0, segment.rows);
+      EXPECT_EQ(rows.schema(), *resolved->runs[segment.run].schema);
+      for (size_t row = 0; row < rows.rows; ++row) {
+        events.push_back({rows.find("time")->values<Nanos>()[row], rows.find("run")->values<uint32_t>()[row],
+                          rows.find("event")->values<uint64_t>()[row],
+                          rows.find("energy")->values<float>()[row],
+                          fetch(rows.find("address")->values<Address>()[row])});
+      }
+    }
+    return events;
+  }
+
+  size_t count_keys(std::string_view prefix) {
+    return std::ranges::count_if(link.list().entries,
+                                 [&](const Kv::Entry& entry) { return entry.key.starts_with(prefix); });
+  }
+
+  KvLink link;
+  Catalog catalog;
+  Counters counters;
+
+ private:
+  std::optional<std::string> fetch(const Address& address) {
+    if (address.volume == 0) return std::nullopt;
+    std::string raw(address.length, '\0');
+    storage_.reader().read(address, raw);
+    return raw;
+  }
+
+  DatasetOptions options_;
+  MemoryFileSystem disk_;
+  Directory directory_;
+  std::unique_ptr<Transport> transport_;
+  Peers peers_;
+  Storage storage_;
+  Api api_;
+
+ public:
+  WatchedWriter writer{storage_.writer()};
+  std::optional<Datasets> datasets;
+};
+
+// Remembers every commit, so that a test can deliver each again, late.
+class RecordingKv : public MemoryKv {
+ public:
+  std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                 const std::vector<Change>& changes) override {
+    std::lock_guard lock(mutex_);
+    commits_.emplace_back(guards, changes);
+    return MemoryKv::commit(guards, changes);
+  }
+  void repeat_commits() {
+    std::lock_guard lock(mutex_);
+    for (const auto& [guards, changes] : commits_) MemoryKv::commit(guards, changes);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::pair<std::vector<Guard>, std::vector<Change>>> commits_;
+};
+
+class Site {
+ public:
+  explicit Site(DatasetOptions options = {.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms}) {
+    for (NodeId id = 0; id < 3; ++id) gateways_.emplace_back(id, kv, network_, options);
+    for (Gateway& gateway : gateways_) gateway.catalog.sync();
+  }
+  ~Site() {
+    for (Gateway& gateway : gateways_) gateway.datasets.reset();
+  }
+  Gateway& operator[](size_t node) { return gateways_[node % gateways_.size()]; }
+
+  // Waits until every load's leftovers are reclaimed.
+  bool settle() {
+    return eventually([&] { return gateways_[0].count_keys("staging/") == 0; });
+  }
+
+  RecordingKv kv;
+
+ private:
+  LossyNetwork network_;
+  std::deque<Gateway> gateways_;
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "site.h"
+
+namespace corrow::dataset {
+
+// A live run's writer, which may move between gateways.
+struct Writer {
+  Site& site;
+  uint32_t run;
+  std::string name = "writer";
+  size_t node = 0;
+
+  Json open() const { return site[node].act("open_run", identity()); }
+  Json close() const { return site[node].act("close_run", identity()); }
+  Json append(const Events& events, Nanos until, const Json& more = Json::object()) const {
+    Json request = identity();
+    request["until"] = until;
+    request.update(more);
+    return site[node].send("append", upload_of(make_batches(events, 7)), request);
+  }
+  Json identity() const { return {{"run", run}, {"writer", name}}; }
+};
+
+// Retries as a client does.
+inline Json until_answered(const std::function<Json()>& call) {
+  while (true) {
+    try {
+      return call();
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry) throw;
+    }
+  }
+}
+
+}  // namespace corrow::dataset
