@@ -1,0 +1,84 @@
+#include "corrowd/config.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+
+#include "corrowd/settings.h"
+
+namespace corrow {
+namespace {
+
+toml::table parse(const std::filesystem::path& file) {
+  try {
+    return toml::parse_file(file.string());
+  } catch (const toml::parse_error& error) {
+    fail(Fault::kInput, "{}, line {}: {}", file.string(), error.source().begin.line, error.description());
+  }
+}
+
+template <class T>
+T required(const toml::table& table, std::string_view key) {
+  std::optional<T> value = table.at_path(key).value<T>();
+  if (!value) fail(Fault::kInput, "{}: '{}' is missing or has the wrong type", *table.source().path, key);
+  return *value;
+}
+
+const toml::array& list(const toml::table& table, std::string_view key, toml::node_type type) {
+  const toml::array* array = table[key].as_array();
+  if (!array || !array->is_homogeneous(type)) {
+    fail(Fault::kInput, "{}: the list '{}' is missing or has the wrong type", *table.source().path, key);
+  }
+  return *array;
+}
+
+NodeAddress read_address(const toml::table& node) {
+  return {.id = required<NodeId>(node, "id"),
+          .host = required<std::string>(node, "host"),
+          .rack = node["rack"].value_or(""),
+          .client_port = required<uint16_t>(node, "client_port"),
+          .peer_port = required<uint16_t>(node, "peer_port"),
+          .etcd_client_port = required<uint16_t>(node, "etcd_client_port"),
+          .etcd_peer_port = required<uint16_t>(node, "etcd_peer_port")};
+}
+
+}  // namespace
+
+Config read_config(const std::filesystem::path& file) {
+  const toml::table own = parse(file);
+  auto path = [&](std::string_view key) {
+    return absolute(file).parent_path() / required<std::string>(own, key);
+  };
+  const auto cluster = required<std::string>(own, "cluster");
+  const auto id = required<NodeId>(own, "id");
+
+  Config config{.listen = required<std::string>(own, "listen"), .metrics = own["metrics"].value_or("")};
+  const toml::table shared = parse(path("nodes"));
+  for (const toml::node& node : list(shared, "node", toml::node_type::table)) {
+    config.nodes.push_back(read_address(*node.as_table()));
+  }
+  auto self = std::ranges::find(config.nodes, id, &NodeAddress::id);
+  if (self == config.nodes.end()) fail(Fault::kInput, "{} does not list node {}", path("nodes").string(), id);
+
+  config.node.storage.cluster_id = cluster;
+  config.node.storage.self = *self;
+  config.node.storage.directory = path("data") / "objects";
+  config.node.datasets.self = id;
+  config.node.admin_token_sha256 = required<std::string>(own, "admin_token_sha256");
+
+  config.etcd.cluster_id = cluster;
+  config.etcd.self = id;
+  config.etcd.listen = config.listen;
+  config.etcd.directory = path("data") / "etcd";
+  config.etcd.tls = {path("tls.authority"), path("tls.certificate"), path("tls.key")};
+  for (const toml::node& founder : list(shared, "founders", toml::node_type::integer)) {
+    config.etcd.founders.push_back(founder.value_or(0));
+  }
+
+  if (const toml::table* settings = own["settings"].as_table()) {
+    for (const auto& [name, value] : *settings) apply_setting(config, name.str(), value.value<double>());
+  }
+  return config;
+}
+
+}  // namespace corrow

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+
+#include "etcd/etcd.h"
+#include "node/node.h"
+
+namespace corrow {
+
+// A node's configuration file, as in docs/configuration.md.
+struct Config {
+  std::string listen;
+  std::string metrics;  // HOST:PORT; empty for none.
+  std::vector<NodeAddress> nodes;
+  NodeOptions node;
+  EtcdOptions etcd;
+};
+
+// Throws kInput.
+Config read_config(const std::filesystem::path& file);
+
+}  // namespace corrow

@@ -1,0 +1,56 @@
+#include "corrowd/daemon.h"
+
+#include "corrowd/metrics.h"
+#include "net/grpc_transport.h"
+
+namespace corrow {
+
+Daemon::Daemon(Config config)
+    : config_(std::move(config)),
+      credentials_(config_.etcd.tls),
+      directory_(config_.nodes),
+      transport_(make_grpc_transport(config_.etcd.self, config_.listen, directory_, credentials_)),
+      peers_(config_.etcd.self, *transport_),
+      etcd_(config_.etcd, *transport_, directory_),
+      server_(std::make_unique<FlightServer>(config_.listen, config_.node.storage.self.client_port,
+                                             credentials_, service())) {}
+
+Daemon::~Daemon() {
+  // Closing first makes the clients' calls fail at once, so that the server need not wait for them.
+  peers_.close();
+}
+
+void Daemon::join() {
+  node_ = std::make_unique<Node>(config_.node, files_, etcd_.kv(), peers_, directory_, counters_);
+  if (!config_.metrics.empty()) {
+    metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status(node_.get(), false); });
+  }
+  server_->offer(service());
+}
+
+Service Daemon::service() {
+  Node* node = node_.get();
+  Service service{.complete = node != nullptr};
+  etcd_.add_operations(service.api);
+  if (node) node->add_operations(service.api);
+  service.api.actions["status"] = {Role::kRead, [this, node](const Caller&, const Json& request) {
+                                     return status(node, request.value("counters", true));
+                                   }};
+  service.authenticate = [this, node](std::string_view token) {
+    if (node) return node->authenticate(token);
+    if (auto admin = find_admin(token, config_.node.admin_token_sha256)) return *admin;
+    fail(Fault::kRetry, "this node is starting");
+  };
+  return service;
+}
+
+Json Daemon::status(Node* node, bool activity) {
+  Json status = {{"cluster", config_.etcd.cluster_id},
+                 {"node", config_.etcd.self},
+                 {"ready", node != nullptr},
+                 {"catalog", etcd_.status()}};
+  if (node) status.update(node->status(activity));
+  return status;
+}
+
+}  // namespace corrow

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "corrowd/config.h"
+#include "net/flight_server.h"
+#include "store/local_file_system.h"
+
+namespace corrow {
+
+// A node on a real disk and real sockets. From the start it listens, supervises its catalog member and
+// answers `status`; everything else waits for join().
+class Daemon {
+ public:
+  explicit Daemon(Config config);
+  ~Daemon();
+
+  // Throws kRetry while the catalog is out of reach.
+  void join();
+
+ private:
+  Service service();
+  Json status(Node* node, bool activity);
+
+  const Config config_;
+  const Credentials credentials_;
+  LocalFileSystem files_;
+  Counters counters_;
+  Directory directory_;
+  std::unique_ptr<Transport> transport_;
+  Peers peers_;
+  Etcd etcd_;
+  std::unique_ptr<Node> node_;
+  std::shared_ptr<void> metrics_;
+  std::unique_ptr<FlightServer> server_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,85 @@
+#include <malloc.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "corrowd/daemon.h"
+
+namespace corrow {
+namespace {
+
+// Must run before any thread starts. Returns the signals that stop the node.
+sigset_t prepare_process() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("corrowd"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+
+  // A node holds two connections for each of its peers.
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+
+  // Batches of a few megabytes come and go all the time, and fresh pages from the kernel cost more than
+  // filling them.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  mallopt(M_ARENA_MAX, 8);
+
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  sigset_t stop;
+  sigemptyset(&stop);
+  sigaddset(&stop, SIGTERM);
+  sigaddset(&stop, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop, nullptr);
+  return stop;
+}
+
+// False if a signal came first.
+bool join(Daemon& daemon, const sigset_t& stop) {
+  constexpr timespec kPause{.tv_nsec = 100'000'000};
+  std::string last_reason;
+  do {
+    try {
+      daemon.join();
+      return true;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry) throw;
+      if (std::exchange(last_reason, error.what()) != error.what()) spdlog::info("waiting: {}", error.what());
+    }
+  } while (sigtimedwait(&stop, nullptr, &kPause) < 0);
+  return false;
+}
+
+int run(const std::string& file) {
+  const sigset_t stop = prepare_process();
+  try {
+    Daemon daemon(read_config(file));
+    if (join(daemon, stop)) {
+      spdlog::info("serving");
+      int signal = 0;
+      sigwait(&stop, &signal);
+    }
+    spdlog::info("stopping");
+    return 0;
+  } catch (...) {
+    const Error error = current_error();
+    spdlog::critical("{}", error.what());
+    return error.fault() == Fault::kInput ? 2 : 1;
+  }
+}
+
+}  // namespace
+}  // namespace corrow
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs one Corrow node in the foreground, until SIGTERM.");
+  std::string file;
+  app.add_option("file", file, "The node's configuration, as written by `corrow up` or `corrow init`")
+      ->required();
+  CLI11_PARSE(app, argc, argv);
+  return corrow::run(file);
+}

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/counters.h"
+#include "base/json.h"
+
+namespace corrow {
+
+// Serves a node's counters and the main figures of its status to Prometheus, at http://ADDRESS/metrics, for
+// as long as the returned handle lives.
+[[nodiscard]] std::shared_ptr<void> serve_metrics(const std::string& address, const Counters& counters,
+                                                  std::function<Json()> status);
+
+}  // namespace corrow
