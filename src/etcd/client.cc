@@ -147,22 +147,17 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   return seats;
 }
 
-bool Client::discover() {
-  auto answers = [this](Link& member) {
+std::vector<Seat> Client::discover() {
+  const std::vector<NodeAddress> nodes = directory_.all();
+  for (size_t tries = 0; tries <= std::min(nodes.size(), kStrangersPerDiscovery); ++tries) {
+    Link& member = tries == 0 ? best() : link(nodes[next_stranger_++ % nodes.size()].id);
     try {
-      read_seats(member, 2 * kShortestTry);
-      return true;
+      return read_seats(member, 2 * kShortestTry);
     } catch (const Error&) {
       blame(member);
-      return false;
     }
-  };
-  if (answers(best())) return true;
-  const std::vector<NodeAddress> nodes = directory_.all();
-  for (size_t i = 0; i < std::min(nodes.size(), kStrangersPerDiscovery); ++i) {
-    if (answers(link(nodes[next_stranger_++ % nodes.size()].id))) return true;
   }
-  return false;
+  return {};
 }
 
 std::vector<Seat> Client::seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const {

@@ -72,9 +72,9 @@ class Client {
 
   // The membership as `link` knows it, which calls then follow. Throws kRetry.
   std::vector<Seat> read_seats(Link& link, Duration timeout);
-  // Reads the membership from a known voter, or else from a few of the other nodes in turn. False if none
+  // Reads the membership from a known voter, or else from a few of the other nodes in turn. Empty if none
   // of them has a leader.
-  bool discover();
+  std::vector<Seat> discover();
 
   std::vector<Seat> seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const;
 

@@ -16,6 +16,7 @@ using namespace etcd;
 constexpr Duration kBusyPeriod = 50ms;  // While members start or change.
 constexpr Duration kCalmPeriod = 250ms;
 constexpr Duration kDiscoveryPeriod = 3s;
+constexpr Duration kLongestSettling = 30s;  // A node with a full disk, say, never gets its vote.
 constexpr Duration kStatusTimeout = 500ms;
 
 }  // namespace
@@ -51,9 +52,19 @@ struct Etcd::State {
   }
 
   void discover(const std::stop_token& stop) {
-    if (!client.discover()) return;
-    member.mark_founded();
-    sleep_for(kDiscoveryPeriod, stop);
+    const std::vector<Seat> seats = client.discover();
+    if (!seats.empty()) {
+      if (!found_at) found_at = Clock::now();
+      settled = settled || has_settled(seats) || Clock::now() - *found_at > kLongestSettling;
+      member.mark_founded();
+    }
+    if (settled) sleep_for(seats.empty() ? kCalmPeriod : kDiscoveryPeriod, stop);
+  }
+
+  bool has_settled(const std::vector<Seat>& seats) {
+    auto own = std::ranges::find(seats, options.self, &Seat::node);
+    if (own != seats.end()) return !own->learner() && own->member() == member.report().member();
+    return std::cmp_greater_equal(std::ranges::count(seats, false, &Seat::learner), options.founders.size());
   }
 
   // Throws kRetry unless `voter` is part of a quorum.
@@ -79,6 +90,8 @@ struct Etcd::State {
   Member member;
   Starter starter;
   Steward steward;
+  std::optional<Clock::time_point> found_at;
+  std::atomic<bool> settled = false;
   std::vector<std::jthread> threads;
 };
 
@@ -94,7 +107,7 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
   threads.push_back(run_periodically("catalog member", kBusyPeriod, std::bind_front(&State::poll, state)));
   threads.push_back(run_periodically("catalog", kBusyPeriod, std::bind_front(&State::supervise, state)));
   threads.push_back(
-      run_periodically("catalog discovery", kCalmPeriod, std::bind_front(&State::discover, state)));
+      run_periodically("catalog discovery", kBusyPeriod, std::bind_front(&State::discover, state)));
 }
 
 Etcd::~Etcd() {
@@ -105,6 +118,8 @@ Etcd::~Etcd() {
 }
 
 Kv& Etcd::kv() { return state_->kv; }
+
+bool Etcd::settled() const { return state_->settled; }
 
 void Etcd::add_operations(Api& api) {
   api.actions["declare_lost"] = {Role::kAdmin, [this](const Caller&, const Json& request) {

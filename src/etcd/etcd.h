@@ -20,6 +20,10 @@ class Etcd {
 
   Kv& kv();
 
+  // True from when this node has its vote (back), or the catalog has no need of it. Until then, stopping
+  // other nodes risks the quorum, so the node should not call itself ready.
+  bool settled() const;
+
   // Adds the operators' actions. They work without a quorum where that makes sense.
   void add_operations(Api& api);
   // The key "catalog" of the status in docs/protocol.md. Needs no quorum.

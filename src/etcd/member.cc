@@ -36,9 +36,14 @@ Report Member::obey(const Order& order) {
   std::lock_guard lock(mutex_);
   if (order.kind() == Order::REPORT) return make_report();
   if (order.ticket() != ticket_) fail(Fault::kRetry, "node {} has since had another order", options_.self);
-  spdlog::info("catalog: ordered to {}", Order::Kind_Name(order.kind()));
+  if (process_ || order.kind() != Order::STOP)
+    spdlog::info("catalog: ordered to {}", Order::Kind_Name(order.kind()));
   stop();
-  if (order.kind() != Order::STOP) start(order);
+  if (order.kind() == Order::ERASE) {
+    erase_disk(order);
+  } else if (order.kind() != Order::STOP) {
+    start(order);
+  }
   return make_report();
 }
 

@@ -17,6 +17,16 @@ bool has_leader(const Reports& reports) {
   return std::ranges::any_of(reports | std::views::values, &Report::leader);
 }
 
+// `order` for each of the nodes that `wanted` picks, with that node's ticket.
+std::map<NodeId, Order> addressed(const Order& order, const Reports& reports,
+                                  const std::function<bool(NodeId)>& wanted) {
+  std::map<NodeId, Order> orders;
+  for (const auto& [node, report] : reports) {
+    if (wanted(node)) orders.emplace(node, order).first->second.set_ticket(report.ticket());
+  }
+  return orders;
+}
+
 }  // namespace
 
 bool Starter::step() {
@@ -45,7 +55,7 @@ bool Starter::step() {
   if (is_due(*plan, reports)) {
     possible_since_.reset();
     if (plan->under_way) election_patience_ *= 2;  // A large catalog takes long to open.
-    start(reports, {});
+    start(plan->kind, reports, {});
   }
   return false;
 }
@@ -63,10 +73,10 @@ void Starter::declare_lost(const std::set<NodeId>& lost) {
   for (NodeId node : lost) {
     if (reports.contains(node)) fail(Fault::kConflict, "node {} answers, so it is not lost", node);
   }
-  if (auto plan = plan_start(options_.founders, reports, lost); !plan)
-    throw Error(Fault::kConflict, plan.error());
+  const auto plan = plan_start(options_.founders, reports, lost);
+  if (!plan) throw Error(Fault::kConflict, plan.error());
   spdlog::warn("catalog: {}", std::format("an operator has declared nodes {} lost", lost));
-  start(reports, lost);
+  start(plan->kind, reports, lost);
 }
 
 std::string Starter::obstacle() {
@@ -103,29 +113,28 @@ bool Starter::is_due(const StartPlan& plan, const Reports& reports) const {
   return Clock::now() - *possible_since_ >= turn * kTurn + (plan.hears_all ? 0s : kWaitForAbsent);
 }
 
-void Starter::start(const Reports& reports, const std::set<NodeId>& lost) {
-  std::map<NodeId, Order> orders;
-  for (const auto& [node, report] : reports) {
-    orders[node].set_kind(Order::STOP);
-    orders[node].set_ticket(report.ticket());
-  }
-  const Reports stopped = send_orders(transport_, orders, kOrderTimeout);
-  const auto plan = plan_start(options_.founders, stopped, lost);
-  if (!plan) fail(Fault::kRetry, "the nodes changed while the catalog was being started: {}", plan.error());
-  spdlog::info("catalog: {}",
-               std::format("no leader; ordering nodes {} to {}", plan->nodes, Order::Kind_Name(plan->kind)));
-
+void Starter::start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost) {
   Order order;
-  order.set_kind(plan->kind);
+  order.set_kind(Order::STOP);
+  const Reports stopped =
+      send_orders(transport_, addressed(order, reports, [](NodeId) { return true; }), kOrderTimeout);
+  const auto plan = plan_start(options_.founders, stopped, lost);
+  if (!plan || plan->kind != kind)
+    fail(Fault::kRetry, "the nodes changed while the catalog was being started");
+  spdlog::info("catalog: {}",
+               std::format("no leader; ordering nodes {} to {}", plan->nodes, Order::Kind_Name(kind)));
+
+  auto is_chosen = [&](NodeId node) { return plan->nodes.contains(node); };
   order.set_generation(plan->generation);
+  if (kind == Order::RESTORE) {
+    order.set_kind(Order::ERASE);
+    send_orders(transport_, addressed(order, stopped, std::not_fn(is_chosen)), kOrderTimeout);
+  }
+  order.set_kind(kind);
   order.set_token(random_id());
   for (NodeId node : plan->nodes) order.add_seats()->set_node(node);
-  orders.clear();
-  for (NodeId node : plan->nodes) {
-    order.set_ticket(stopped.at(node).ticket());
-    orders[node] = order;
-  }
-  if (send_orders(transport_, orders, kOrderTimeout).size() < orders.size())
+  if (send_orders(transport_, addressed(order, stopped, is_chosen), kOrderTimeout).size() <
+      plan->nodes.size())
     fail(Fault::kRetry, "not every member of the catalog has started");
 }
 

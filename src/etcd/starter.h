@@ -29,7 +29,7 @@ class Starter {
  private:
   Reports look_around();
   bool is_due(const StartPlan& plan, const Reports& reports) const;
-  void start(const Reports& reports, const std::set<NodeId>& lost);
+  void start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost);
 
   const EtcdOptions& options_;
   const Directory& directory_;

@@ -1,0 +1,142 @@
+#include "etcd/start_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <ranges>
+
+namespace corrow::etcd {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::vector<NodeId> kSeven = {0, 1, 2, 3, 4, 5, 6};
+constexpr uint64_t kWiped = 0;
+constexpr uint64_t kAbsent = ~0ULL;
+
+Voters voters(size_t count) {
+  Voters all;
+  for (NodeId node = 0; node < count; ++node) {
+    Seat& seat = *all.add_seats();
+    seat.set_node(node);
+    seat.set_member(100 + node);
+  }
+  return all;
+}
+
+// Node K votes, and its log ends at ends[K].
+Reports logs(const std::vector<uint64_t>& ends) {
+  Reports reports;
+  for (NodeId node = 0; node < ends.size(); ++node) {
+    if (ends[node] == kAbsent) continue;
+    Report& report = reports[node];
+    if (ends[node] == kWiped) continue;
+    Log& log = *report.mutable_log();
+    log.set_member(100 + node);
+    log.set_last_term(2);
+    log.set_term(2);
+    log.set_last_index(ends[node]);
+    *log.add_voters() = voters(ends.size());
+  }
+  return reports;
+}
+
+TEST(StartPlan, FoundsOnlyWhenEveryFounderIsBlankAndNoNodeRemembersACatalog) {
+  Reports reports = logs(std::vector(7, kWiped));
+  EXPECT_EQ(plan_start(kSeven, reports)->kind, Order::FOUND);
+  reports[9].set_founded(true);
+  EXPECT_THAT(plan_start(kSeven, reports).error(), HasSubstr("restore a backup"));
+  EXPECT_THAT(plan_start(kSeven, logs({0, 0, 0, 0, 0, 0, kAbsent})).error(), HasSubstr("every founder"));
+  EXPECT_THAT(plan_start(kSeven, logs({0, 0, 0, 0, 0, 0, 9})).error(), HasSubstr("restore a backup"));
+}
+
+TEST(StartPlan, FoundsAgainIfTheFirstTryNeverHeldAnElection) {
+  Reports reports = logs({7, 0, 0, 0, 0, 0, 0});
+  reports[0].mutable_log()->set_last_term(1);
+  EXPECT_EQ(plan_start(kSeven, reports)->kind, Order::FOUND);
+}
+
+TEST(StartPlan, StartsABareQuorumOfTheFurthestAndAllThatTie) {
+  EXPECT_THAT(plan_start(kSeven, logs({5, 9, 1, 8, 2, 7, 3}))->nodes, ElementsAre(0, 1, 3, 5));
+  EXPECT_THAT(plan_start(kSeven, logs({9, 9, 1, 9, 9, 9, 0}))->nodes, ElementsAre(0, 1, 3, 4, 5));
+}
+
+TEST(StartPlan, ALaterTermOutranksALongerLog) {
+  Reports reports = logs({1, 9, 8, 7, 6, 5, 4});
+  reports[0].mutable_log()->set_last_term(3);
+  EXPECT_THAT(plan_start(kSeven, reports)->nodes, ElementsAre(0, 1, 2, 3));
+}
+
+TEST(StartPlan, IncludesTheMemberThatKnowsTheLatestTerm) {
+  Reports reports = logs({9, 8, 7, 6, 5, 4, 3});
+  reports[6].mutable_log()->set_term(5);
+  EXPECT_THAT(plan_start(kSeven, reports)->nodes, ElementsAre(0, 1, 2, 6));
+}
+
+TEST(StartPlan, WaitsForAbsentVotersUnlessTheyAreDeclaredLost) {
+  EXPECT_TRUE(plan_start(kSeven, logs({9, 9, 9, 9, 9, 9, kAbsent})));
+  const Reports two_absent = logs({9, 9, 9, 9, 9, kAbsent, kAbsent});
+  EXPECT_THAT(plan_start(kSeven, two_absent).error(), HasSubstr("{5, 6}"));
+  EXPECT_TRUE(plan_start(kSeven, two_absent, {5, 6}));
+  EXPECT_FALSE(plan_start(kSeven, logs({9, 9, 9, kAbsent, kAbsent, kAbsent, kAbsent}), {3, 4, 5, 6}));
+  // Of five voters, one that is absent and two on old disks could be all that ever held a commit.
+  EXPECT_FALSE(plan_start(kSeven, logs({9, 9, 9, 9, kAbsent})));
+}
+
+TEST(StartPlan, IgnoresTheLogOfAnEarlierMemberOrGeneration) {
+  Reports reports = logs({9, 9, 9, 9, 9, 9, 50});
+  for (NodeId node = 0; node < 6; ++node) reports[node].set_generation(1);
+  reports[5].mutable_log()->set_member(55);
+  EXPECT_THAT(plan_start(kSeven, reports)->nodes, ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST(StartPlan, SatisfiesBothSidesOfAnUnfinishedChange) {
+  Reports reports = logs({10, 9, 8, 7, kAbsent, 6});
+  EXPECT_TRUE(plan_start(kSeven, reports));
+  *reports[0].mutable_log()->add_voters() = voters(5);
+  EXPECT_FALSE(plan_start(kSeven, reports));
+}
+
+TEST(StartPlan, RestoresOnlyWhenEveryFounderHasTheSameBackup) {
+  Reports reports = logs({9, 9, 9, 0, 0, 0, 0});
+  for (NodeId node : kSeven) reports[node].set_backup(node == 6 ? 2 : 1);
+  EXPECT_THAT(plan_start(kSeven, reports).error(), HasSubstr("{6}"));
+  reports[6].set_backup(1);
+  EXPECT_EQ(plan_start(kSeven, reports)->kind, Order::RESTORE);
+  EXPECT_EQ(plan_start(kSeven, reports)->generation, 1);
+}
+
+// A commit is on a bare quorum; then two disks are wiped or put back, and some nodes stay away.
+TEST(StartPlan, NoQuorumWithoutACommitCanEverRun) {
+  constexpr uint64_t kCommit = 10;
+  std::mt19937 random(1);
+  int plans = 0;
+  for (int trial = 0; trial < 50'000; ++trial) {
+    const size_t count = 4 + random() % 4;
+    std::vector<uint64_t> disks(count);
+    for (size_t i = 0; i < count; ++i)
+      disks[i] = i < quorum(count) ? kCommit + random() % 3 : 1 + random() % 9;
+    std::ranges::shuffle(disks, random);
+    for (int failure = 0; failure < 2; ++failure) {
+      uint64_t& disk = disks[random() % count];
+      disk = std::min<uint64_t>(disk, random() % kCommit);
+    }
+    std::vector<uint64_t> heard = disks;
+    for (int away = random() % 3; away > 0; --away) heard[random() % count] = kAbsent;
+
+    const auto plan = plan_start(kSeven, logs(heard));
+    if (!plan) continue;
+    ++plans;
+    ASSERT_GE(plan->nodes.size(), quorum(count));
+    auto may_run_without_it = [&](NodeId node) {
+      return disks[node] < kCommit && (plan->nodes.contains(node) || heard[node] == kAbsent);
+    };
+    ASSERT_LT(std::ranges::count_if(std::views::iota(0UZ, count), may_run_without_it), quorum(count))
+        << std::format("disks {}, heard {}", disks, heard);
+  }
+  EXPECT_GT(plans, 10'000);
+}
+
+}  // namespace
+}  // namespace corrow::etcd
