@@ -36,6 +36,8 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
   std::vector<SegmentInfo> merged;
   const auto write = [&] { return objects_of(merged = write_segments(context, rows, rows.rows)); };
   write_and_commit(context, write, [&](Transaction& transaction) {
+    // Without this record, nodes take the run's segments to be final.
+    if (!transaction.get<pb::Untidy>(key::untidy(version_id(job)))) return false;
     std::vector<std::string> keys;
     uint64_t row = first_row;
     for (const SegmentInfo& input : inputs) {

@@ -21,6 +21,7 @@ class RecentlyUsed {
   }
 
   const Value& insert(Key key, Value value) {
+    std::erase_if(entries_, [&](const Entry& entry) { return entry.first == key; });
     if (entries_.size() == capacity_) entries_.pop_back();
     return entries_.emplace_front(std::move(key), std::move(value)).second;
   }

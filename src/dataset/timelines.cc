@@ -1,11 +1,15 @@
 #include "dataset/timelines.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "dataset/events.h"
 
 namespace corrow::dataset {
 namespace {
+
+// Room to grow without copying the rest again.
+constexpr size_t kSpareSegments = 1024;
 
 bool has_schema(const pb::Version& version, const Schema& schema) {
   return std::ranges::equal(
@@ -42,24 +46,28 @@ void add_run(Timeline& timeline, const CatalogView& view, const RunTable::Entry&
   timeline.runs.push_back(std::move(run));
 }
 
-std::shared_ptr<const Timeline> lay_out_closed(const CatalogView& view, const RunTable& table) {
-  std::vector<RunTable::Entry> in_time = table.closed;
-  std::ranges::stable_sort(in_time, {}, &RunTable::Entry::span);
-  auto timeline = std::make_shared<Timeline>();
-  for (const RunTable::Entry& entry : in_time) {
-    const auto version = version_of(view, entry.id);
-    add_run(*timeline, view, entry, *version, version->rows(), table.watermark);
+std::optional<ClosedRuns::Place> settled_place(const ClosedRuns& known, const RunTable::Entry& entry) {
+  const RunTable::Entry* same = known.table->find(entry.id.run);
+  if (same == nullptr || same->id != entry.id || same->span != entry.span) return std::nullopt;
+  return known.settled[same - known.table->closed.data()];
+}
+
+void copy_run(Timeline& timeline, const Timeline& from, const ClosedRuns::Place& place) {
+  for (size_t index = place.first_segment; index < place.end_segment; ++index) {
+    const Timeline::Segment& segment = from.segments[index];
+    timeline.segments.push_back(
+        {timeline.rows(), segment.rows, static_cast<uint32_t>(timeline.runs.size()), segment.stored});
   }
-  return timeline;
+  Timeline::Run& run = timeline.runs.emplace_back(from.runs[place.run]);
+  run.first_row = timeline.rows() - run.rows;
 }
 
 std::shared_ptr<const Timeline> lay_out_whole(const CatalogView& view, const RunTable& table,
                                               const Timeline& closed, const SnapshotId& id) {
-  constexpr size_t kUsualLiveSegments = 256;
   auto timeline = std::make_shared<Timeline>(id.text(), id.shown_watermark());
   timeline->runs.reserve(closed.runs.size() + 1);
   timeline->runs = closed.runs;
-  timeline->segments.reserve(closed.segments.size() + kUsualLiveSegments);
+  timeline->segments.reserve(closed.segments.size() + kSpareSegments);
   timeline->segments = closed.segments;
   if (table.live) {
     add_run(*timeline, view, *table.live, *version_of(view, table.live->id), id.live_rows, id.watermark);
@@ -68,6 +76,33 @@ std::shared_ptr<const Timeline> lay_out_whole(const CatalogView& view, const Run
 }
 
 }  // namespace
+
+Timelines::Closed Timelines::lay_out_closed(const CatalogView& view, const std::string& dataset,
+                                            std::shared_ptr<const RunTable> table) {
+  const Closed* known = last_closed_.find(dataset);
+  const auto closed = std::make_shared<ClosedRuns>(std::move(table));
+  const std::vector<RunTable::Entry>& entries = closed->table->closed;
+  Timeline& timeline = closed->timeline;
+  timeline.runs.reserve(entries.size());
+  if (known != nullptr) timeline.segments.reserve((*known)->timeline.segments.size() + kSpareSegments);
+  closed->settled.resize(entries.size());
+  auto in_time = std::views::iota(size_t{0}, entries.size()) | std::ranges::to<std::vector>();
+  std::ranges::stable_sort(in_time, {}, [&](size_t index) { return entries[index].span; });
+  for (const size_t index : in_time) {
+    const RunTable::Entry& entry = entries[index];
+    const size_t first_segment = timeline.segments.size();
+    if (const auto place = known != nullptr ? settled_place(**known, entry) : std::nullopt) {
+      copy_run(timeline, (*known)->timeline, *place);
+    } else {
+      const auto version = version_of(view, entry.id);
+      add_run(timeline, view, entry, *version, version->rows(), entry.span.end);
+      // A run without rows borrows its neighbour's schema, so it is not copied either.
+      if (version->rows() == 0 || view.find(key::untidy(entry.id)) != nullptr) continue;
+    }
+    closed->settled[index] = {timeline.runs.size() - 1, first_segment, timeline.segments.size()};
+  }
+  return last_closed_.insert(dataset, closed);
+}
 
 std::optional<Snapshot> Timelines::find(const CatalogView& view, const std::string& dataset,
                                         const SnapshotId& id) {
@@ -81,10 +116,10 @@ std::optional<Snapshot> Timelines::find(const CatalogView& view, const std::stri
   std::lock_guard lock(mutex_);
   if (const Snapshot* known = whole_.find(whole_key)) return *known;
   const Closed* closed = closed_.find(closed_key);
-  const auto table = closed ? closed->table : tables_.at(view, dataset, id.revision);
+  const auto table = closed ? (*closed)->table : tables_.at(view, dataset, id.revision);
   if (!holds_snapshot(view, *table, id)) return std::nullopt;
-  if (!closed) closed = &closed_.insert(closed_key, {table, lay_out_closed(view, *table)});
-  return whole_.insert(whole_key, {id, table, lay_out_whole(view, *table, *closed->timeline, id)});
+  if (!closed) closed = &closed_.insert(closed_key, lay_out_closed(view, dataset, table));
+  return whole_.insert(whole_key, {id, table, lay_out_whole(view, *table, (*closed)->timeline, id)});
 }
 
 }  // namespace corrow::dataset

@@ -13,8 +13,21 @@ struct Snapshot {
   std::shared_ptr<const Timeline> timeline;
 };
 
-// Lays snapshots out as timelines, and keeps the recent ones. The closed runs of a revision are laid out
-// once, so a snapshot in which only the live run has grown costs one copy. Safe to use from many threads.
+// The closed runs of one revision, as a timeline.
+struct ClosedRuns {
+  std::shared_ptr<const RunTable> table;
+  Timeline timeline;
+  // For each entry of the table, its place in the timeline if its segments can no longer change.
+  struct Place {
+    size_t run;
+    size_t first_segment;
+    size_t end_segment;
+  };
+  std::vector<std::optional<Place>> settled;
+};
+
+// Lays snapshots out as timelines, and keeps the recent ones. It reads from the catalog only the runs that
+// have changed since the last one, and copies the rest. Safe to use from many threads.
 class Timelines {
  public:
   explicit Timelines(RunTables& tables) : tables_(tables) {}
@@ -23,17 +36,18 @@ class Timelines {
   std::optional<Snapshot> find(const CatalogView& view, const std::string& dataset, const SnapshotId& id);
 
  private:
-  struct Closed {
-    std::shared_ptr<const RunTable> table;
-    std::shared_ptr<const Timeline> timeline;
-  };
+  using Closed = std::shared_ptr<const ClosedRuns>;
   // The secret of a revision, and the count of compactions that its layout has seen.
   using ClosedKey = std::pair<uint64_t, uint64_t>;
   using WholeKey = std::tuple<ClosedKey, SnapshotId, uint64_t>;
 
+  Closed lay_out_closed(const CatalogView& view, const std::string& dataset,
+                        std::shared_ptr<const RunTable> table);
+
   RunTables& tables_;
   std::mutex mutex_;
   RecentlyUsed<ClosedKey, Closed> closed_{16};
+  RecentlyUsed<std::string, Closed> last_closed_{16};  // By dataset.
   RecentlyUsed<WholeKey, Snapshot> whole_{16};
 };
 

@@ -52,13 +52,15 @@ TEST(Races, OnlyWhatIsPublishedIsKept) {
 
 TEST(Races, ALoaderWhoseStagingWasReclaimedCannotPublish) {
   Site site({.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms, .abandon_after = 200ms});
+  const auto reclaimed = [&] { return site[1].count_keys("staging/") == 0; };
   const auto pause = [&] {
+    EXPECT_TRUE(eventually([&] { return site[1].count_keys("staged/") == 1 || reclaimed(); }));
     site[0].link.cut(true);
-    EXPECT_TRUE(eventually([&] { return site[1].count_keys("staging/") == 0; }));
+    EXPECT_TRUE(eventually(reclaimed));
     site[0].link.cut(false);
   };
-  EXPECT_THAT([&] { site[0].send("load", upload_of(make_batches(make_run(1, 1000), 64, false), pause)); },
-              Fails(Fault::kRetry, ""));
+  EXPECT_THAT([&] { site[0].send("load", upload_of(make_batches(make_run(1, 10)), pause)); },
+              Fails(Fault::kRetry, "reclaimed"));
   EXPECT_EQ(kept_objects(site[1]), 0);
   until_answered([&] { return site[2].load(make_run(1, 10)); });
   EXPECT_EQ(site[1].read(), make_run(1, 10));
