@@ -67,7 +67,7 @@ class Database:
         return dict(self.read("tags")["tags"])
 
     def fetch(self, addresses: Any) -> Iterator[pa.RecordBatch]:
-        """Batches of `address` and `raw`, verified, in the order asked. A null address gives a null record."""
+        """Batches of `address` and `raw`, verified, in the order asked. A null address gives a null."""
         from corrow.fetch import as_addresses, fetch_batches
 
         return fetch_batches(self, as_addresses(addresses))

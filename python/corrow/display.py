@@ -79,7 +79,7 @@ def _summary(result: "Result") -> tuple[list[str], list[list[Any]]]:
     shown = [
         [times.iso(value) if name == "prompt_time" else value for name, value in row.items()] for row in rows
     ]
-    return [_SUMMARY.get(name, name) for name in names], shown
+    return [_SUMMARY.get(name) or name for name in names], shown
 
 
 def _cell(value: Any) -> str:

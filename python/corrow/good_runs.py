@@ -64,8 +64,9 @@ def _time_spans(ranges_by_run: Json, path: PathLike, runs: list[Json]) -> list[_
         for span in times.intervals(ranges, f"{path}: a range of run {key}"):
             if not (inside := _intersection([span], within)):
                 raise InputError(
-                    f"{path}: {list(span)} is outside run {key}, which lasts from {times.iso(within[0][0])} to "
-                    f"{times.iso(within[-1][1])}; a range is [start, end), in ISO 8601 or nanoseconds since 1970"
+                    f"{path}: {list(span)} is outside run {key}, which lasts from "
+                    f"{times.iso(within[0][0])} to {times.iso(within[-1][1])}; "
+                    "a range is [start, end), in ISO 8601 or nanoseconds since 1970"
                 )
             spans += inside
     return spans

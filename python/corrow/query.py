@@ -43,7 +43,7 @@ class Query:
         self._request |= {"skims": self.search.pop("skims", True), "search": self.search, "options": options}
 
     def batches(self, *, limited: bool) -> Generator[pa.RecordBatch, None, None]:
-        """Yields the batches that have rows. If `limited`, fails rather than go past the search's `max_rows`."""
+        """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
         gateways = self._db.gateways
         patience = gateways.patience("search", between_messages=_MISSED_SIGN_OF_LIFE_SECONDS)
         rows = 0

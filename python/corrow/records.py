@@ -42,7 +42,7 @@ def fetch_records(db: "Database", events: pa.RecordBatch) -> Iterator[pa.RecordB
 
 
 def save_records(result: Result, path: PathLike, around: str | int | None) -> int:
-    """Neither Parquet nor ROOT can be reopened half written, so a big fetch also keeps its bytes in a spool."""
+    """Neither Parquet nor ROOT can be reopened half written, so a big fetch also keeps a spool."""
     from corrow.saved import save_records_file
 
     spool_path = Path(path).with_name(f".{Path(path).name}.resume")

@@ -131,7 +131,7 @@ class Result:
 
 
 def read_result(path: PathLike, db: "Database | None" = None) -> Result:
-    """Reads a saved result. To fetch or search again it uses `db`, by default the cluster of $CORROW_CONFIG."""
+    """Reads a saved result. To fetch or search again it uses `db`, or else $CORROW_CONFIG."""
     from corrow.saved import read_origin, read_table
 
     origin = read_origin(path)

@@ -1,4 +1,4 @@
-"""The `corrow` command. Each module in GROUPS adds its commands in `register`, and imports Arrow only to run one."""
+"""The `corrow` command. Each module in GROUPS declares commands in `register`; Arrow is imported late."""
 
 import argparse
 import os

@@ -2,11 +2,15 @@
 
 import json
 import sys
+import time
 from pathlib import Path
 
 from corrow.atomic import PRIVATE, replacing
 from corrow.cli.commands import Commands, Options, connect
 from corrow.errors import InputError
+from corrow.progress import Progress
+
+_POLL_SECONDS = 0.5
 
 
 def register(commands: Commands) -> None:
@@ -14,6 +18,13 @@ def register(commands: Commands) -> None:
         "--json", action="store_true", help="everything, counters too"
     )
     commands.add("cancel", cancel).add_argument("search", metavar="ID", help="as `corrow status` shows it")
+
+    parser = commands.add("drain", drain)
+    parser.add_argument("node", type=int, metavar="NODE")
+    way = parser.add_mutually_exclusive_group()
+    way.add_argument("--wait", action="store_true", help="return only when the node holds nothing")
+    way.add_argument("--undo", action="store_true", help="let the node take data again")
+    commands.add("remove-node", remove_node).add_argument("node", type=int, metavar="NODE")
 
     users = commands.group("user", "Add, remove and list users.")
     parser = users.add("add", add_user)
@@ -37,6 +48,31 @@ def status(options: Options) -> None:
 def cancel(options: Options) -> None:
     """End a running search."""
     connect(options).cancel(options.search)
+
+
+def drain(options: Options) -> None:
+    """Move a node's data to the others."""
+    db = connect(options)
+    db.action("drain", node=options.node, undo=options.undo)
+    if not options.wait:
+        return
+
+    def volumes_left() -> int:
+        return sum(
+            node["volumes"] for node in db.status(counters=False)["nodes"] if node["id"] == options.node
+        )
+
+    left = volumes_left()
+    with Progress("draining", " volumes", left) as progress:
+        while left:
+            time.sleep(_POLL_SECONDS)
+            before, left = left, volumes_left()
+            progress.add(before - left)
+
+
+def remove_node(options: Options) -> None:
+    """Take a drained or dead node out of the cluster."""
+    connect(options).action("remove_node", node=options.node)
 
 
 def add_user(options: Options) -> None:

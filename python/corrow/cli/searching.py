@@ -107,7 +107,7 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
 
 
 def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
-    """The search's arguments, and the snapshot if the file is a saved result, which also names the dataset."""
+    """The search's arguments, and a saved result's snapshot. Its dataset becomes the default."""
     from corrow.saved import is_saved_result, read_origin
     from corrow.search_file import read_search
 

@@ -29,7 +29,7 @@ def new_authority(cluster_id: str) -> Identity:
 
 
 def issue(authority: Identity, node_id: int, host: str) -> Identity:
-    """A node's identity. It serves as both server and client, since nodes and etcd members call each other."""
+    """A node's identity. It serves as both server and client, since nodes call each other."""
     signer = serialization.load_pem_private_key(authority.key.encode(), None)
     assert isinstance(signer, ec.EllipticCurvePrivateKey)
     key = ec.generate_private_key(ec.SECP256R1())

@@ -41,7 +41,8 @@ class ClusterFolder:
         _check_ports(everyone)
         if not old:
             self._found()
-        directory = read_toml(self._directory) if old else {"founders": _founders(everyone), "node": []}
+        first_directory: dict[str, Any] = {"founders": _founders(everyone), "node": []}
+        directory = read_toml(self._directory) if old else first_directory
         secrets = read_toml(self._secrets)
         settings = read_toml(self.node_folder(0) / "node.toml")["settings"] if old else {}
         added = range(len(old), len(everyone))

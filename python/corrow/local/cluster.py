@@ -41,7 +41,7 @@ class LocalCluster:
     def up(
         cls, folder: PathLike, nodes: int | None = None, settings: Mapping[str, Any] | None = None
     ) -> Self:
-        """Makes the cluster, or grows it to `nodes`; starts the nodes that aren't running; waits until ready."""
+        """Makes the cluster or grows it to `nodes`, starts the stopped nodes, and waits until ready."""
         cluster = cls(folder)
         fresh = not cluster.nodes
         try:

@@ -82,7 +82,7 @@ class LocalNode:
         os.killpg(self.pid or 0, number)
 
     def _owns(self, process: int) -> bool:
-        """A pid file can outlive its process, and the id be used again; the working folder tells them apart."""
+        """An id can be used again after its process is gone; the working folder tells them apart."""
         try:
             return Path(os.readlink(f"/proc/{process}/cwd")).is_relative_to(self.folder)
         except OSError:

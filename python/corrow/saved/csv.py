@@ -1,4 +1,4 @@
-"""Plain CSV that any program reads, with addresses in hexadecimal. The origin goes beside it, in NAME.csv.json."""
+"""Plain CSV, with addresses in hexadecimal. The origin goes beside it, in NAME.csv.json."""
 
 import json
 from collections.abc import Callable, Iterator

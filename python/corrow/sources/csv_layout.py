@@ -65,7 +65,7 @@ def _known(row: list[str]) -> int:
 
 
 def _names(headings: list[str], inputs: set[str]) -> list[str]:
-    """Standard names and `inputs` match in any case. If they had to, a header all in that style is lowered."""
+    """Standard names and `inputs` match in any case. A header like TIME or Time is lowered throughout."""
     names = [identifier(heading.strip()) for heading in headings]
     spelling = {name.lower(): name for name in (*STANDARD, *inputs)}
     respelt = [

@@ -22,7 +22,7 @@ class Source:
 
 
 class WidenedError(Error):
-    """A column of text needs a wider type than its first rows did. Open the file again with the same options."""
+    """A column needs a wider type than its first rows did. Open the file again with the same options."""
 
 
 @dataclass(frozen=True)
