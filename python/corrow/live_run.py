@@ -37,6 +37,8 @@ class LiveRun:
         options = ReadOptions.of(set)
         until = times.instant(until, "until")
         request = {"op": "append", "dataset": self._db.dataset, **self._names, "until": until}
+        if self.watermark is not None:
+            request["after"] = self.watermark
         if since is not None:
             request["since"] = times.instant(since, "since")
         sources = [] if events is None else open_events(events, options)

@@ -68,7 +68,7 @@ def _text_blocks(path: Path, layout: Layout, names: list[str]) -> Iterator[pa.Re
         skip_rows=layout.lines_before_data,
         column_names=layout.names,
     )
-    parsing = pyarrow.csv.ParseOptions(layout.separator, invalid_row_handler=on_ragged)
+    parsing = pyarrow.csv.ParseOptions(delimiter=layout.separator, invalid_row_handler=on_ragged)
     converting = pyarrow.csv.ConvertOptions(
         column_types=dict.fromkeys(names, pa.string()),
         include_columns=names,
