@@ -61,19 +61,10 @@ std::set<uint64_t> ClusterMap::holdings() const {
   return holdings_;
 }
 
-uint64_t ClusterMap::total_bytes() const {
-  uint64_t total = 0;
-  scan_volumes(catalog_.view(), [&](uint64_t, const VolumePtr& volume) {
-    total += volume->slot_bytes() * volume->data_fragments();
-  });
-  return total;
-}
-
-std::shared_ptr<void> ClusterMap::watch_volumes(std::function<void(const Volume&)> changed) {
-  return catalog_.subscribe(std::string(kVolumePrefix),
-                            [this, changed = std::move(changed)](const std::string& key) {
-                              if (const VolumePtr now = volume(volume_id(key))) changed(*now);
-                            });
+VolumeList ClusterMap::volumes() const {
+  VolumeList all;
+  scan_volumes(catalog_.view(), [&](uint64_t id, const VolumePtr& volume) { all.emplace_back(id, volume); });
+  return all;
 }
 
 }  // namespace corrow::cluster

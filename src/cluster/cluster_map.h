@@ -20,11 +20,8 @@ class ClusterMap {
   std::shared_ptr<const Roster> roster();
   // The volumes where this node holds or inherits a slot.
   std::set<uint64_t> holdings() const;
-  // About how much all volumes hold, without their redundancy.
-  uint64_t total_bytes() const;
-
-  // Calls `changed` after each change of a volume, as Catalog::subscribe does.
-  [[nodiscard]] std::shared_ptr<void> watch_volumes(std::function<void(const Volume&)> changed);
+  // All of them, to go through without holding up the catalog.
+  VolumeList volumes() const;
 
  private:
   void note_member(std::string_view key, const Member& member);

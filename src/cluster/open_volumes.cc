@@ -37,7 +37,10 @@ size_t OpenVolumes::lanes() const {
 // a large one's catalog stays small.
 int64_t OpenVolumes::capacity() const {
   if (tier_ == kIndex) return kIndexCapacity;
-  const int64_t per_node = context_.map.total_bytes() / context_.map.roster()->nodes.size();
+  uint64_t total = 0;
+  for (const auto& [id, volume] : context_.map.volumes())
+    total += volume->slot_bytes() * volume->data_fragments();
+  const int64_t per_node = total / context_.map.roster()->nodes.size();
   return std::clamp(per_node / 8, kLeastRawCapacity, kMostRawCapacity);
 }
 

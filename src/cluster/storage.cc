@@ -4,6 +4,8 @@
 #include "cluster/membership.h"
 #include "cluster/operations.h"
 #include "cluster/reader.h"
+#include "cluster/repairer.h"
+#include "cluster/sweeper.h"
 #include "cluster/writer.h"
 #include "store/erasure.h"
 
@@ -51,6 +53,9 @@ struct Storage::State {
   cluster::Holder holder{context, std::bind_front(&cluster::Inspector::suspect, &inspector)};
   cluster::Reader reader{context, holder};
   cluster::Writer writer{context};
+  cluster::VolumeLocks locks;
+  cluster::Sweeper sweeper{context, locks};
+  cluster::Repairer repairer{context, reader, locks};
 };
 
 Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
@@ -63,6 +68,8 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
   state_->inspector.start();
+  state_->sweeper.start();
+  state_->repairer.start();
 }
 
 Storage::~Storage() = default;

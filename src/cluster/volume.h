@@ -9,6 +9,7 @@
 namespace corrow::cluster {
 
 using VolumePtr = std::shared_ptr<const Volume>;
+using VolumeList = std::vector<std::pair<uint64_t, VolumePtr>>;  // With their ids.
 
 // It is the lowest bit of a volume's id, so that a disk can account for its bytes without the catalog.
 enum Tier { kIndex = 0, kRaw = 1 };

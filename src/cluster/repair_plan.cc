@@ -1,0 +1,77 @@
+#include "cluster/repair_plan.h"
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+
+namespace corrow::cluster {
+namespace {
+
+// How long each choice of successor has before the next may step in.
+constexpr Duration kTurn = 2s;
+// A node that has lost slots of this size whole would be slow to refill them all by itself.
+constexpr uint64_t kWorthSpreading = 64 << 20;
+
+}  // namespace
+
+bool has_able_heir(const Roster& roster, const Slot& slot) {
+  return slot.has_heir() && roster[slot.heir()].takes_data();
+}
+
+bool is_unsettled(const Roster& roster, const Volume& volume) {
+  return has_live_objects(volume) && std::ranges::any_of(volume.slots(), [&](const Slot& slot) {
+           return !roster.is_whole(volume, slot) || roster[slot.node()].draining ||
+                  has_able_heir(roster, slot);
+         });
+}
+
+bool RepairPlanner::needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
+                                    Clock::time_point now) const {
+  const NodeState& holder = roster[slot.node()];
+  if (holder.draining) return true;
+  if (!holder.up) return now - holder.down_since >= (roster.tolerance(volume) > 0 ? delay_ : delay_ / 4);
+  if (roster.is_whole(volume, slot)) return false;
+  return holder.unwritable ||
+         (volume.slot_bytes() > kWorthSpreading && is_empty(live_objects(volume) - slot.missing()));
+}
+
+std::optional<Job> RepairPlanner::job_for(const Roster& roster, uint64_t id, const Volume& volume,
+                                          Clock::time_point now) {
+  if (const auto slot = slot_inherited_by(volume, self_)) {
+    return Job{Job::kGiveUp, id, *slot, volume.slots(*slot).node()};
+  }
+  if (std::ranges::count_if(volume.slots(), [&](const Slot& slot) { return roster[slot.node()].up; }) <
+      volume.data_fragments()) {
+    return std::nullopt;  // There is nothing to rebuild from until a node comes back.
+  }
+  for (int i = 0; i < volume.slots_size(); ++i) {
+    const Slot& slot = volume.slots(i);
+    if (has_able_heir(roster, slot)) continue;
+    const std::vector<NodeId> choices = needs_successor(roster, volume, slot, now)
+                                            ? successors(roster, id, volume, i)
+                                            : std::vector<NodeId>();
+    if (choices.empty()) {
+      if (slot.node() != self_ || roster.is_whole(volume, slot) || roster[self_].unwritable) continue;
+      return Job{Job::kMend, id, i, self_};
+    }
+    const auto before = vacant_before_.find({id, i});
+    const auto since = vacant_since_[{id, i}] = before == vacant_before_.end() ? now : before->second;
+    if (std::ranges::contains(choices | std::views::take(1 + (now - since) / kTurn), self_)) {
+      return Job{Job::kTakeOver, id, i, slot.node()};
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& unsettled,
+                                     Clock::time_point now) {
+  vacant_before_ = std::exchange(vacant_since_, {});
+  std::multimap<int, Job> by_tolerance;
+  for (const auto& [id, volume] : unsettled) {
+    if (const auto job = job_for(roster, id, *volume, now))
+      by_tolerance.emplace(roster.tolerance(*volume), *job);
+  }
+  return {std::from_range, by_tolerance | std::views::values};
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "base/threads.h"
+#include "cluster/repair_job.h"
+#include "cluster/volume_locks.h"
+
+namespace corrow::cluster {
+
+// Keeps this node at work on its share of repair and draining, and on rebalancing when there is neither.
+// In a settled cluster it makes no calls.
+class Repairer {
+ public:
+  Repairer(Context context, Reader& reader, VolumeLocks& locks)
+      : context_(context), reader_(reader), locks_(locks) {}
+  void start();
+
+ private:
+  static constexpr unsigned kWorkers = 4;
+
+  void review(const std::stop_token& stop);
+  VolumeList find_unsettled(const std::shared_ptr<const Roster>& roster);
+  std::optional<Job> find_rebalance(const Roster& roster);
+  void work(const std::stop_token& stop);
+  std::optional<std::pair<Job, std::shared_ptr<void>>> next_job();
+
+  Context context_;
+  Reader& reader_;
+  VolumeLocks& locks_;
+  Throttle throttle_{context_.options.repair_bytes_per_second};
+
+  // For the reviewing thread alone.
+  RepairPlanner planner_{context_.self, context_.options.repair_delay};
+  std::shared_ptr<const Roster> reviewed_roster_;
+
+  std::mutex mutex_;
+  std::set<uint64_t> to_review_;                   // Unsettled at the last review, or changed since.
+  std::deque<Job> queue_;                          // Replaced by each review.
+  std::map<uint64_t, Clock::time_point> resting_;  // Volumes whose last job failed: until when.
+  Clock::time_point next_rebalance_ = Clock::now() + context_.options.rebalance_pause;
+  unsigned working_ = 0;
+
+  std::shared_ptr<void> subscription_;
+  ThreadPool workers_{kWorkers};
+  std::jthread reviewer_;  // Its stop token is the workers' too.
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,145 @@
+#include "cluster/sweeper.h"
+
+#include "base/threads.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr Duration kLongestPause = 3s;
+// A raw volume outlasts many grace periods of idleness (a day, by default). Otherwise a writer with rare
+// batches would leave a volume behind for each.
+constexpr int kRawIdleGraces = 144;
+
+std::optional<int> part_of(const Volume* volume, NodeId node) {
+  if (!volume) return std::nullopt;
+  return slot_of(*volume, node).or_else([&] { return slot_inherited_by(*volume, node); });
+}
+
+Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
+  const Record* record = view.find(volume_key(id));
+  return record ? record->changed() : 0;
+}
+
+}  // namespace
+
+void Sweeper::start() {
+  thread_ = run_periodically("sweep", std::min(kLongestPause, context_.options.sweep_grace / 4),
+                             std::bind_front(&Sweeper::pass, this));
+}
+
+bool Sweeper::past_grace(Clock::time_point since) const {
+  return Clock::now() - since > context_.options.sweep_grace;
+}
+
+void Sweeper::pass(const std::stop_token& stop) {
+  std::set<uint64_t> ids = context_.map.holdings();
+  ids.insert_range(context_.store.volumes());
+  std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });
+  for (const uint64_t id : ids) {
+    if (stop.stop_requested()) return;
+    if (const auto lock = locks_.try_lock(id)) visit(id, memories_[id]);
+  }
+}
+
+void Sweeper::visit(uint64_t id, Memory& memory) {
+  const auto [revision, volume] = [&] {
+    const CatalogView view = context_.catalog.view();
+    return std::pair(revision_of(view, id), view.get<Volume>(volume_key(id)));
+  }();
+  const bool changed = revision != memory.revision || context_.store.size(id) != memory.size_on_disk;
+  if (changed) memory.unchanged_since = Clock::now();
+
+  const auto slot = part_of(volume.get(), context_.self);
+  if (!slot) {
+    sweep_foreign(id, memory);
+  } else if (changed || !memory.leftovers.empty()) {
+    memory.foreign_since.reset();
+    sweep_files(id, *volume, *slot, memory);
+  }
+  memory.revision = revision;
+  memory.size_on_disk = context_.store.size(id);
+  if (slot) tidy_record(id, *volume, memory);
+}
+
+void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
+  if (!memory.foreign_since) {
+    memory.foreign_since = Clock::now();
+    context_.store.list(id);  // So that its bytes are counted.
+  } else if (past_grace(*memory.foreign_since)) {
+    // A volume is recorded before any file of it is written, so a synced catalog has the last word.
+    context_.catalog.sync();
+    if (part_of(context_.map.volume(id).get(), context_.self)) return;
+    const uint64_t bytes = context_.store.size(id);
+    context_.store.remove_volume(id);
+    context_.counters["swept_bytes"] += bytes;
+  }
+}
+
+// `volume` may lag. That is safe, since a release is for good, and so is a seal.
+void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory) {
+  const NumberSet live = live_objects(volume);
+  std::map<Leftover, Clock::time_point> leftovers;
+  std::optional<FragmentId> abandoned;
+  uint64_t live_bytes = 0;
+  for (const FragmentStore::Entry& entry : context_.store.list(id)) {
+    if (entry.finished && entry.id.index == fragment_in_slot(volume, slot) &&
+        contains(live, entry.id.object)) {
+      live_bytes += entry.size;
+      continue;
+    }
+    const bool committed = contains(volume.committed(), entry.id.object);
+    const Leftover leftover(entry.id, entry.finished, committed);
+    const auto since = memory.leftovers.try_emplace(leftover, Clock::now()).first->second;
+    if (past_grace(since) && (committed || volume.sealed())) {
+      context_.store.remove(entry);
+      context_.counters["swept_bytes"] += entry.size;
+      continue;
+    }
+    leftovers[leftover] = since;
+    if (past_grace(since)) abandoned = entry.id;
+  }
+  memory.leftovers = std::move(leftovers);
+  memory.live_bytes = live_bytes;
+  if (abandoned) seal_against(*abandoned);
+}
+
+// Its writer may only be paused. After the seal it can't commit, and a later pass deletes the file.
+void Sweeper::seal_against(FragmentId uncommitted) {
+  context_.catalog.transact([&](Transaction& transaction) {
+    edit_volume(transaction, uncommitted.volume, [&](Volume& volume) {
+      if (volume.sealed() || contains(volume.committed(), uncommitted.object)) return false;
+      volume.set_sealed(true);
+      return true;
+    });
+  });
+}
+
+// Keeps the size roughly right, seals a volume that its writer has left, and erases one that is used up.
+void Sweeper::tidy_record(uint64_t id, const Volume& volume, const Memory& memory) {
+  const auto roster = context_.map.roster();
+  const auto first =
+      std::ranges::find_if(volume.slots(), [&](const Slot& slot) { return roster->is_whole(volume, slot); });
+  if (first == volume.slots().end() || first->node() != context_.self) return;
+
+  const bool empty = !has_live_objects(volume);
+  const int graces = tier_of(id) == kRaw && !empty ? kRawIdleGraces : 1;
+  const bool idle = Clock::now() - memory.unchanged_since > graces * context_.options.sweep_grace;
+  const auto [less, more] = std::minmax({memory.live_bytes, volume.slot_bytes()});
+  if (more - less <= more / 8 && !(idle && (empty || !volume.sealed()))) return;
+
+  context_.catalog.transact([&](Transaction& transaction) {
+    edit_volume(transaction, id, [&](Volume& now) {
+      const bool still_idle = idle && revision_of(transaction.unguarded(), id) == memory.revision;
+      if (still_idle && empty && now.sealed()) {
+        transaction.erase(volume_key(id));
+        return false;
+      }
+      const bool differs = now.slot_bytes() != memory.live_bytes || (still_idle && !now.sealed());
+      now.set_slot_bytes(memory.live_bytes);
+      now.set_sealed(now.sealed() || still_idle);
+      return differs;
+    });
+  });
+}
+
+}  // namespace corrow::cluster

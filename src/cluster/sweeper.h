@@ -1,0 +1,44 @@
+#pragma once
+
+#include <thread>
+
+#include "cluster/context.h"
+#include "cluster/volume_locks.h"
+
+namespace corrow::cluster {
+
+// Deletes from this node's disk what the catalog has no use for, each file once it has been useless for the
+// grace period. It is the only part that deletes. A volume's first whole holder also keeps the record tidy.
+class Sweeper {
+ public:
+  Sweeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {}
+  void start();
+
+ private:
+  // A file, whether it is finished, and whether its object was committed when it was found useless.
+  using Leftover = std::tuple<FragmentId, bool, bool>;
+  // What earlier passes saw of a volume.
+  struct Memory {
+    Kv::Revision revision = -1;  // Of its record; 0 if there is none.
+    Clock::time_point unchanged_since;
+    uint64_t size_on_disk = 0;
+    uint64_t live_bytes = 0;
+    std::map<Leftover, Clock::time_point> leftovers;
+    std::optional<Clock::time_point> foreign_since;  // Set while this node has no part in it.
+  };
+
+  void pass(const std::stop_token& stop);
+  void visit(uint64_t id, Memory& memory);
+  void sweep_foreign(uint64_t id, Memory& memory);
+  void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);
+  void seal_against(FragmentId uncommitted);
+  void tidy_record(uint64_t id, const Volume& volume, const Memory& memory);
+  bool past_grace(Clock::time_point since) const;
+
+  Context context_;
+  VolumeLocks& locks_;
+  std::map<uint64_t, Memory> memories_;
+  std::jthread thread_;
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,62 @@
+#include "cluster/holder.h"
+
+#include "store/plain.h"
+#include "test_cluster.h"
+
+namespace corrow::cluster {
+namespace {
+
+// A request with a few bytes changed or its end cut off, as a node of another version might send.
+Bytes mangled(Bytes request, std::mt19937& random) {
+  for (unsigned changes = 1 + random() % 3; changes > 0; --changes) {
+    request[random() % request.size()] = static_cast<char>(random() % 4 ? random() % 3 : 255);
+  }
+  if (random() % 4 == 0) request.resize(random() % request.size());
+  return request;
+}
+
+TEST(Holder, MalformedRequestsAreRefusedOrHarmless) {
+  TestCluster cluster(5);
+  cluster.fill(0, 1);
+  const Address& address = cluster.saved[0].address;
+  const NodeId holder = cluster.nodes_of(address.volume)[0];
+  const Range range{{address.volume, address.object}, 0, 100, 0, Range::kRebuild};
+  const PutHeader header{{address.volume ^ 0xf0f0f0f0f0f0f0f0, 0}, 5, 0};
+  const Bytes read(bytes_of(std::span(&range, 1)));
+  const Bytes put = Bytes(bytes_of(std::span(&header, 1))) + "hello";
+  cluster.disks[holder].set_capacity(64 << 20);
+
+  std::mt19937 random(1);
+  int refused = 0;
+  for (int round = 0; round < 1000; ++round) {
+    refused += fault_of([&] {
+                 cluster[holder].peers.call_and_wait(holder, round % 2 ? kReadMethod : kPutMethod,
+                                                     mangled(round % 2 ? read : put, random), 30s);
+               }).has_value();
+  }
+  EXPECT_GT(refused, 200);
+  EXPECT_EQ(cluster.total("fragments_lost"), 0);
+  EXPECT_TRUE(cluster.read_back(holder));
+}
+
+TEST(Holder, AMalformedReplyNeverBecomesAnAnswer) {
+  TestCluster cluster(5);
+  cluster.fill(0, 5);
+  std::atomic<unsigned> calls = 0;
+  for (const NodeId node : {1, 2}) {
+    cluster[node].peers.serve(std::string(kReadMethod), [&](const Bytes& request, const std::stop_token&) {
+      std::vector<Range> ranges(request.size() / sizeof(Range));
+      std::ranges::copy(request, room_in(std::span(ranges)).begin());
+      size_t size = 0;
+      for (const Range& range : ranges) size += range.length + sizeof(Outcome);
+      const unsigned kind = calls++ % 3;
+      return kind == 0 ? Bytes(size, 0) : random_bytes(kind == 1 ? size : random_id() % (2 * size));
+    });
+  }
+  for (int round = 0; round < 30; ++round) EXPECT_TRUE(cluster.read_back(round % 5));
+  EXPECT_GT(calls, 0U);
+  for (const NodeId node : {1, 2}) cluster.crash(node);
+}
+
+}  // namespace
+}  // namespace corrow::cluster

@@ -1,0 +1,128 @@
+#include "cluster/placement.h"
+
+#include "cluster/hedging.h"
+#include "cluster/repair_plan.h"
+#include "test_cluster.h"
+
+namespace corrow::cluster {
+namespace {
+
+Roster all_up(NodeId count) {
+  Roster roster;
+  for (NodeId node = 0; node < count; ++node) roster.nodes[node].up = true;
+  return roster;
+}
+
+VolumePtr copies_on(const std::vector<NodeId>& nodes) {
+  auto volume = std::make_shared<Volume>();
+  volume->set_data_fragments(1);
+  *volume->mutable_committed() = set_of({0});
+  for (const NodeId node : nodes) volume->add_slots()->set_node(node);
+  return volume;
+}
+
+TEST(NumberSet, AgreesWithBitMasks) {
+  const auto from_mask = [](uint32_t mask) {
+    std::vector<uint32_t> numbers;
+    for (uint32_t bit = 0; bit < 32; ++bit) {
+      if (mask >> bit & 1) numbers.push_back(bit);
+    }
+    return set_of(numbers);
+  };
+  std::mt19937 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    const uint32_t a = random();
+    const uint32_t b = random();
+    ASSERT_EQ((from_mask(a) | from_mask(b)).SerializeAsString(), from_mask(a | b).SerializeAsString());
+    ASSERT_EQ((from_mask(a) & from_mask(b)).SerializeAsString(), from_mask(a & b).SerializeAsString());
+    ASSERT_EQ((from_mask(a) - from_mask(b)).SerializeAsString(), from_mask(a & ~b).SerializeAsString());
+    ASSERT_EQ(contains(from_mask(a), round % 32), a >> round % 32 & 1);
+    ASSERT_EQ(numbers_in(from_mask(a)).size(), std::popcount(a));
+  }
+}
+
+TEST(Placement, VolumesAreDealtEvenlyAndConsecutiveOnesApart) {
+  const Roster roster = all_up(7);
+  const std::vector<NodeId> nodes(std::from_range, roster.nodes | std::views::keys);
+  Dealer dealer;
+  std::map<NodeId, int> held;
+  std::vector<NodeId> before;
+  for (int i = 0; i < 70; ++i) {
+    const std::vector<NodeId> hand = dealer.deal(roster, nodes, 3);
+    for (const NodeId node : hand) {
+      ++held[node];
+      EXPECT_FALSE(std::ranges::contains(before, node));
+    }
+    before = hand;
+  }
+  for (const NodeId node : nodes) EXPECT_EQ(held[node], 30);
+}
+
+TEST(Placement, WritesAndRepairsKeepCopiesInDistinctRacks) {
+  StorageOptions options = TestCluster::quiet();
+  options.repair_delay = 0s;
+  TestCluster cluster(9, options, 3);
+  cluster.fill(0, 9);
+  cluster.destroy(4);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  for (const Saved& one : cluster.saved) {
+    std::set<NodeId> racks;
+    for (const NodeId node : cluster.nodes_of(one.address.volume)) racks.insert(node % 3);
+    ASSERT_EQ(racks.size(), 3U);
+  }
+}
+
+TEST(Placement, TheCatalogDoesNotGrowWithBatches) {
+  TestCluster cluster(5);
+  cluster.fill(0, 150);
+  size_t bytes = 0;
+  for (const auto& entry : cluster.kv.list().entries) {
+    if (entry.key.starts_with(kVolumePrefix)) bytes += entry.key.size() + entry.value.size();
+  }
+  EXPECT_LT(bytes, 1000U);
+}
+
+TEST(RepairPlan, OneLostNodeIsSharedOutOnceAndTheMostEndangeredComeFirst) {
+  Roster roster = all_up(50);
+  roster.nodes[0].up = roster.nodes[1].up = false;
+  VolumeList volumes;
+  for (uint64_t id = 1; id <= 500; ++id) volumes.emplace_back(id, copies_on({0, id % 2 ? 1U : 2U, 3}));
+  const Clock::time_point now = Clock::time_point() + 1min;
+  size_t jobs = 0;
+  for (NodeId node = 4; node < 50; ++node) {
+    const std::vector<Job> plan = RepairPlanner(node, 20s).plan(roster, volumes, now);
+    EXPECT_LT(plan.size(), 25U);
+    EXPECT_TRUE(std::ranges::is_partitioned(plan, [](const Job& job) { return job.volume % 2 == 1; }));
+    jobs += plan.size();
+  }
+  EXPECT_EQ(jobs + RepairPlanner(2, 20s).plan(roster, volumes, now).size(), volumes.size());
+}
+
+TEST(RepairPlan, WaitsForANodeToReturnAndThenForTheFirstChoice) {
+  Roster roster = all_up(5);
+  roster.nodes[0].up = false;
+  const VolumeList volumes = {{8, copies_on({0, 1, 2})}};
+  const std::vector<NodeId> choices = successors(roster, 8, *volumes[0].second, 0);
+  RepairPlanner first(choices.at(0), 20s);
+  RepairPlanner second(choices.at(1), 20s);
+  const Clock::time_point down;
+  EXPECT_TRUE(first.plan(roster, volumes, down + 19s).empty());
+  EXPECT_EQ(first.plan(roster, volumes, down + 21s).size(), 1U);
+  EXPECT_TRUE(second.plan(roster, volumes, down + 21s).empty());
+  EXPECT_EQ(second.plan(roster, volumes, down + 30s).size(), 1U);
+}
+
+TEST(Hedging, LearnsWhatIsLateAndStaysWithinItsBudget) {
+  Hedging hedging;
+  constexpr size_t kBytes = 1 << 20;
+  for (int i = 0; i < 200; ++i) hedging.learn(kBytes, 20ms);
+  EXPECT_FALSE(hedging.grant(kBytes, 15ms, kBytes));
+  int granted = 0;
+  for (int i = 0; i < 200; ++i) granted += hedging.grant(kBytes, 40ms, kBytes);
+  EXPECT_GE(granted, 3);
+  EXPECT_LE(granted, 4);
+  EXPECT_TRUE(hedging.grant(kBytes, 1s, kBytes));
+}
+
+}  // namespace
+}  // namespace corrow::cluster

@@ -1,0 +1,174 @@
+#include "test_cluster.h"
+
+namespace corrow::cluster {
+namespace {
+
+StorageOptions prompt_repair() {
+  StorageOptions options = TestCluster::quiet();
+  options.repair_delay = 0s;
+  return options;
+}
+
+Json act(TestCluster& cluster, const std::string& action, const Json& request) {
+  Api api;
+  cluster[cluster.any()].storage.add_operations(api);
+  return api.actions.at(action).run({}, request);
+}
+
+TEST(Repair, AfterTwoNodesAreDestroyedAndRepairedTwoMoreCanGo) {
+  TestCluster cluster(7, prompt_repair());
+  cluster.fill(0, 14);
+  cluster.destroy(1);
+  cluster.destroy(4);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 2);
+  cluster.destroy(0);
+  cluster.destroy(6);
+  EXPECT_TRUE(cluster.read_back(2));
+}
+
+TEST(Repair, RebuildsDataAndParityFragments) {
+  TestCluster cluster(12, prompt_repair());
+  cluster.saved = cluster.write_pack(0, 40, 700'000);
+  cluster.saved.append_range(cluster.write_pack(0, 2, 100));  // Most of its fragments are empty.
+  for (const Saved* one : {&cluster.saved.front(), &cluster.saved.back()}) cluster.commit(one->object());
+  const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
+  for (const int slot : {0, 5, 8}) cluster.destroy(nodes[slot]);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  for (const int slot : {1, 2, 6}) cluster.destroy(nodes[slot]);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+TEST(Repair, ANodeOnAnOldDiskDoesNotCountUntilItHasCaughtUp) {
+  TestCluster cluster(5);
+  cluster.fill(0, 5);
+  const auto last_week = cluster.disks[1].image();
+  cluster.fill(0, 5);
+  cluster.crash(1);
+  cluster.disks[1].restore(last_week);
+  cluster.network.isolate(1, true);
+  cluster.start(1);
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 1);
+
+  cluster.network.isolate(1, false);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  for (const Saved& one : cluster.saved) EXPECT_EQ(cluster.copies_of(one.object()), 3);
+}
+
+TEST(Repair, AWipedNodeIsRefilled) {
+  TestCluster cluster(5);
+  cluster.fill(0, 5);
+  cluster.destroy(2);
+  cluster.start(2);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.destroy(0);
+  cluster.destroy(1);
+  EXPECT_TRUE(cluster.read_back(2));
+}
+
+TEST(Repair, AReadThatMeetsRotHasItMended) {
+  TestCluster cluster(5);
+  cluster.fill(0, 1);
+  const ObjectId segment = cluster.saved[0].object();
+  const auto nodes = cluster.nodes_of(segment.volume);
+  cluster.disks[nodes[0]].damage(*cluster.file_of(nodes[0], segment), [](Bytes& file) { file[500] ^= 1; });
+  EXPECT_TRUE(cluster.read_back(nodes[0]));
+  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == 1 && cluster.healed(); }));
+  cluster.destroy(nodes[1]);
+  cluster.destroy(nodes[2]);
+  EXPECT_TRUE(cluster.read_back(nodes[0], {cluster.saved[0]}));
+}
+
+TEST(Repair, TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads) {
+  StorageOptions options = TestCluster::quiet();
+  options.scrub_pause = 50ms;
+  TestCluster cluster(5, options);
+  cluster.fill(0, 5);
+  const auto sizes = cluster.disks[1].files();
+  ASSERT_GE(sizes.size(), 2U);
+  cluster.disks[1].damage(sizes.begin()->first, [](Bytes& file) { file.back() ^= 1; });
+  cluster.disks[1].damage(sizes.rbegin()->first, [](Bytes& file) { file.resize(file.size() / 2); });
+  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") >= 2 && cluster.healed(); }));
+  EXPECT_EQ(cluster.disks[1].files(), sizes);
+}
+
+TEST(Repair, ASlotIsNotTakenFromANodeThatMayHoldTheLastCopy) {
+  TestCluster cluster(5, prompt_repair());
+  cluster.fill(0, 1);
+  const Saved segment = cluster.saved[0];
+  const auto nodes = cluster.nodes_of(segment.address.volume);
+  const std::string path = *cluster.file_of(nodes[0], segment.object());
+  cluster.crash(nodes[1]);
+  cluster.crash(nodes[2]);
+  cluster.disks[nodes[0]].damage(path, [](Bytes& file) { file.clear(); });
+  ASSERT_TRUE(eventually([&] { return cluster.volume(segment.address.volume)->sealed(); }));
+  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") > 0; }));
+  EXPECT_EQ(cluster.nodes_of(segment.address.volume), nodes);
+
+  cluster.start(nodes[1]);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_TRUE(cluster.read_back(nodes[0]));
+}
+
+TEST(Repair, AFullDiskIsLeftOutOfWritesUntilItHasRoom) {
+  TestCluster cluster(5);
+  cluster.fill(0, 5);
+  cluster.disks[1].set_capacity(1000);
+  cluster.fill(0, 5);
+  ASSERT_TRUE(eventually([&] { return cluster.status()["nodes"][1]["state"] == "unwritable"; }));
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 2);
+  cluster.disks[1].set_capacity(1 << 30);
+  EXPECT_TRUE(eventually([&] { return cluster.status()["nodes"][1]["state"] == "up"; }));
+  EXPECT_TRUE(cluster.read_back(1));
+}
+
+TEST(Repair, AFailedSyncIsNeverCountedAsACopy) {
+  TestCluster cluster(5);
+  cluster.disks[1].fail_syncs(true);
+  cluster.fill(0, 5);
+  ASSERT_TRUE(eventually([&] { return cluster.status()["nodes"][1]["state"] == "unwritable"; }));
+  for (const NodeId node : cluster.running()) cluster.crash(node);
+  for (const Saved& one : cluster.saved) EXPECT_EQ(cluster.copies_of(one.object()), 3);
+}
+
+TEST(Growth, ANewNodeTakesItsShareWhileWritesAndReadsGoOn) {
+  StorageOptions options = TestCluster::quiet();
+  options.rebalance_pause = 100ms;
+  options.sweep_grace = 1s;
+  TestCluster cluster(5, options);
+  cluster.fill(0, 30);
+  cluster.start(5);
+  EXPECT_TRUE(eventually([&] {
+    cluster.fill(1, 1);
+    EXPECT_TRUE(cluster.read_back(2));
+    std::this_thread::sleep_for(100ms);
+    return cluster[5].counters["repair_bytes_written"] > 0 &&
+           cluster[5].counters["index_bytes_stored"] > cluster.total("index_bytes_stored") / 12;
+  }));
+  EXPECT_EQ(cluster[0].directory.all().size(), 6U);
+}
+
+TEST(Growth, ADrainedNodeCanBeRemovedWithNoLossOfRedundancy) {
+  TestCluster cluster(6);
+  cluster.fill(0, 12);
+  const Json node = {{"node", 3}};
+  EXPECT_EQ(fault_of([&] { act(cluster, "remove_node", node); }), Fault::kConflict);
+  act(cluster, "drain", node);
+  EXPECT_EQ(fault_of([&] { act(cluster, "drain", {{"node", 4}}); }), Fault::kConflict);
+  EXPECT_EQ(fault_of([&] { act(cluster, "drain", {{"node", 9}}); }), Fault::kInput);
+  ASSERT_TRUE(eventually([&] {
+    cluster.fill(0, 1);
+    EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 2);
+    return cluster.status()["nodes"][3]["volumes"] == 0;
+  }));
+  cluster.destroy(3);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  act(cluster, "remove_node", node);
+  EXPECT_EQ(cluster.status()["nodes"].size(), 5U);
+  cluster.destroy(0);
+  cluster.destroy(1);
+  EXPECT_TRUE(cluster.read_back(2));
+}
+
+}  // namespace
+}  // namespace corrow::cluster
