@@ -47,7 +47,7 @@ Service Daemon::service() {
 Json Daemon::status(Node* node, bool activity) {
   Json status = {{"cluster", config_.etcd.cluster_id},
                  {"node", config_.etcd.self},
-                 {"ready", node != nullptr},
+                 {"ready", node && etcd_.settled()},
                  {"catalog", etcd_.status()}};
   if (node) status.update(node->status(activity));
   return status;

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "corrowd/daemon.h"
+#include "net/grpc_threads.h"
 
 namespace corrow {
 namespace {
@@ -57,7 +58,9 @@ bool join(Daemon& daemon, const sigset_t& stop) {
 int run(const std::string& file) {
   const sigset_t stop = prepare_process();
   try {
-    Daemon daemon(read_config(file));
+    Config config = read_config(file);
+    size_grpc_for(config.node.cores);
+    Daemon daemon(std::move(config));
     if (join(daemon, stop)) {
       spdlog::info("serving");
       int signal = 0;
