@@ -78,19 +78,21 @@ class Narrowing {
   const Assumptions& assumptions_;
 };
 
-// Estimates see only the hull of an assumption, and each comparison alone; narrowing sees the rest.
+// Estimates see only the hull of an assumption. Narrowing, which is slower, sees the gaps in it.
 bool can_be(const Expression& cut, bool outcome, const Assumptions& assumptions) {
   return estimate(cut.root(), assumptions).can_be(outcome) &&
          std::ranges::none_of(assumptions, [&](const auto& assumed) {
-           return intersect(Narrowing(assumed.first, assumptions).given(cut.root(), outcome), assumed.second)
-               .empty();
+           return assumed.second.ranges.size() > 1 &&
+                  intersect(Narrowing(assumed.first, assumptions).given(cut.root(), outcome), assumed.second)
+                      .empty();
          });
 }
 
 }  // namespace
 
 ValueSet implied(const Expression& cut, const Input& input) {
-  return intersect(Narrowing(input, {}).given(cut.root(), true), possible_values(input));
+  Estimate possible = possible_values(input);
+  return intersect(Narrowing(input, {}).given(cut.root(), true), {{possible.range}, possible.nan});
 }
 
 bool can_pass(const Expression& cut, const Assumptions& assumptions) {

@@ -20,8 +20,9 @@ struct Range {
 };
 
 struct ValueSet {
-  std::vector<Range> ranges;  // Ascending and disjoint.
-  bool nan = false;           // Or null.
+  std::vector<Range> ranges;     // Ascending and disjoint.
+  bool nan = false;              // Or null.
+  uint64_t bits = ~uint64_t{0};  // An integer has no other bit, in two's complement.
 
   static ValueSet anything() { return {{Range{}}, true}; }
   static ValueSet between(double low, double high, bool nan = false) { return {{{low, high}}, nan}; }

@@ -53,25 +53,30 @@ Estimate magnitude(const Estimate& value) {
   return {{std::max({low, -high, 0.0}), std::max(-low, high)}, value.nan};
 }
 
-Estimate bits(Op op, const Estimate& left, const Estimate& right) {
-  auto is_point = [](const Range& r) {
-    return r.low == r.high && std::abs(r.low) < kExactInFloat && r.low == std::floor(r.low);
-  };
+Estimate shift(Op op, const Estimate& value, const Estimate& count) {
+  if (count.range.low != count.range.high || count.range.low < 0 || count.range.low > 63) return {};
+  int places = static_cast<int>(count.range.low);
+  int exponent = op == Op::kShiftLeft ? places : -places;
+  Estimate shifted =
+      at_corners(value, count, [&](double a, double) { return std::floor(std::ldexp(a, exponent)); });
+  if (op == Op::kShiftRight) shifted.bits = value.bits >> places;
+  return shifted;
+}
+
+Estimate mask(Op op, const Estimate& left, const Estimate& right) {
+  auto combine = [&](auto a, auto b) { return op == Op::kBitAnd ? a & b : a | b; };
+  auto is_point = [](const Range& r) { return r.low == r.high && std::abs(r.low) < kExactInFloat; };
   const Range &a = left.range, &b = right.range;
-  bool nan = left.nan || right.nan;
-  if (op == Op::kShiftLeft || op == Op::kShiftRight) {
-    if (!is_point(b) || b.low < 0 || b.low > 63) return {};
-    int count = static_cast<int>(op == Op::kShiftLeft ? b.low : -b.low);
-    return at_corners(left, right,
-                      [&](double value, double) { return std::floor(std::ldexp(value, count)); });
-  }
+  Estimate result{.nan = left.nan || right.nan, .bits = combine(left.bits, right.bits)};
   if (is_point(a) && is_point(b)) {
-    auto x = static_cast<int64_t>(a.low), y = static_cast<int64_t>(b.low);
-    auto value = static_cast<double>(op == Op::kBitAnd ? x & y : x | y);
-    return {{value, value}, nan};
+    auto value = static_cast<double>(combine(static_cast<int64_t>(a.low), static_cast<int64_t>(b.low)));
+    result.range = {value, value};
+    return result;
   }
-  if (op == Op::kBitOr || (a.low < 0 && b.low < 0)) return {{}, nan};
-  return {{0, std::min(a.low < 0 ? kInfinity : a.high, b.low < 0 ? kInfinity : b.high)}, nan};
+  if (result.bits >= 0) result.range = {0, widened({0, static_cast<double>(result.bits)}).high};
+  for (const Range& side : {a, b})
+    if (op == Op::kBitAnd && side.low >= 0) result.range = {0, std::min(result.range.high, side.high)};
+  return result;
 }
 
 // `left` and `right` both have numbers.
@@ -104,72 +109,86 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
       return {{std::max(a.low, b.low), std::max(a.high, b.high)}, left.nan || right.nan};
     case Op::kBitAnd:
     case Op::kBitOr:
+      return mask(node.op, left, right);
     case Op::kShiftLeft:
     case Op::kShiftRight:
-      return bits(node.op, left, right);
-    case Op::kLineDistance:
-      return {{0, kInfinity}};
+      return shift(node.op, left, right);
     default:
       return {};
   }
 }
 
 Estimate estimate_input(const Input& input, const Assumptions& assumptions) {
-  ValueSet values = possible_values(input);
-  if (auto assumed = assumptions.find(input); assumed != assumptions.end())
-    values = intersect(values, assumed->second);
-  return {values.hull(), values.nan};
+  Estimate possible = possible_values(input);
+  auto assumed = assumptions.find(input);
+  if (assumed == assumptions.end()) return possible;
+  Range hull = assumed->second.hull();
+  return {{std::max(possible.range.low, hull.low), std::min(possible.range.high, hull.high)},
+          possible.nan && assumed->second.nan,
+          static_cast<int64_t>(assumed->second.bits)};
+}
+
+// One operand that is `decisive` decides: false for `and`, true for `or`.
+Estimate estimate_list(const Node& node, bool decisive, const Assumptions& assumptions) {
+  bool can_decide = false;
+  for (const NodePtr& operand : node.operands) {
+    Estimate value = estimate(*operand, assumptions);
+    if (!value.can_be(!decisive)) return truth(decisive, !decisive);
+    can_decide |= value.can_be(decisive);
+  }
+  return decisive ? truth(can_decide, true) : truth(true, can_decide);
 }
 
 }  // namespace
 
-ValueSet possible_values(const Input& input) {
+Estimate possible_values(const Input& input) {
   switch (input.source) {
     case Source::kClass:
-      return ValueSet::between(0, 1);
+      return truth(true, true);
     case Source::kR:
     case Source::kRho:
     case Source::kDistance:
-      return ValueSet::between(0, kInfinity, true);
+      return {{0, kInfinity}};
     case Source::kDt:
-      return ValueSet::between(-0x1p63, 0x1p63);
+      return {{-0x1p63, 0x1p63}, false};
     default:
-      return ValueSet::anything();
+      return {};
   }
 }
 
 Estimate estimate(const Node& node, const Assumptions& assumptions) {
-  std::vector<Estimate> operands;
-  for (const NodePtr& operand : node.operands) operands.push_back(estimate(*operand, assumptions));
-  auto any = [&](bool value) {
-    return std::ranges::any_of(operands, [&](const Estimate& e) { return e.can_be(value); });
-  };
-  auto all = [&](bool value) {
-    return std::ranges::all_of(operands, [&](const Estimate& e) { return e.can_be(value); });
-  };
+  auto operand = [&](size_t i) { return estimate(*node.operands[i], assumptions); };
   switch (node.op) {
     case Op::kNumber: {
       Range point{node.number.real, node.number.real};
-      return {node.number.integer ? widened(point) : point, false};
+      return node.number.integer ? Estimate{widened(point), false, node.number.whole()}
+                                 : Estimate{point, false};
     }
     case Op::kInput:
       return estimate_input(node.input, assumptions);
     case Op::kAnd:
-      return truth(all(true), any(false));
     case Op::kOr:
-      return truth(any(true), all(false));
-    case Op::kNot:
-      return truth(all(false), all(true));
-    case Op::kIsNan:
-      return truth(operands[0].nan, operands[0].has_numbers());
+      return estimate_list(node, node.op == Op::kOr, assumptions);
+    case Op::kNot: {
+      Estimate value = operand(0);
+      return truth(value.can_be(false), value.can_be(true));
+    }
+    case Op::kIsNan: {
+      Estimate value = operand(0);
+      return truth(value.nan, value.has_numbers());
+    }
     case Op::kLess:
     case Op::kLessEqual:
     case Op::kEqual:
     case Op::kNotEqual:
-      return compare(node.op, operands[0], operands[1]);
-    default:
-      if (!std::ranges::all_of(operands, &Estimate::has_numbers)) return {};
-      return arithmetic(node, operands.front(), operands.back());
+      return compare(node.op, operand(0), operand(1));
+    case Op::kLineDistance:
+      return {{0, kInfinity}};
+    default: {
+      Estimate left = operand(0);
+      Estimate right = node.operands.size() > 1 ? operand(1) : left;
+      return left.has_numbers() && right.has_numbers() ? arithmetic(node, left, right) : Estimate{};
+    }
   }
 }
 

@@ -8,13 +8,14 @@ namespace corrow::expr {
 struct Estimate {
   Range range;  // low > high if it is never a number.
   bool nan = true;
+  Wide bits = -1;  // If it is an integer, it has no other bit.
 
   bool has_numbers() const { return range.low <= range.high; }
   bool can_be(bool truth) const { return range.low <= truth && truth <= range.high; }
 };
 
 // What `input` can be by its nature: a distance is never negative.
-ValueSet possible_values(const Input& input);
+Estimate possible_values(const Input& input);
 
 // Right whether the columns are integers, worked on exactly, or floats, rounded at each step.
 Estimate estimate(const Node& node, const Assumptions& assumptions);

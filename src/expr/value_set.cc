@@ -7,7 +7,7 @@ namespace corrow::expr {
 ValueSet unite(const ValueSet& left, const ValueSet& right) {
   std::vector<Range> all;
   std::ranges::merge(left.ranges, right.ranges, std::back_inserter(all), {}, &Range::low, &Range::low);
-  ValueSet united{.nan = left.nan || right.nan};
+  ValueSet united{.nan = left.nan || right.nan, .bits = left.bits | right.bits};
   for (const Range& range : all) {
     if (!united.ranges.empty() && range.low <= united.ranges.back().high)
       united.ranges.back().high = std::max(united.ranges.back().high, range.high);
@@ -18,7 +18,7 @@ ValueSet unite(const ValueSet& left, const ValueSet& right) {
 }
 
 ValueSet intersect(const ValueSet& left, const ValueSet& right) {
-  ValueSet common{.nan = left.nan && right.nan};
+  ValueSet common{.nan = left.nan && right.nan, .bits = left.bits & right.bits};
   auto a = left.ranges.begin();
   auto b = right.ranges.begin();
   while (a != left.ranges.end() && b != right.ranges.end()) {

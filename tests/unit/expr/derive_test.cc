@@ -1,0 +1,103 @@
+#include "expr/derive.h"
+
+#include <cmath>
+
+#include "fixtures.h"
+
+namespace corrow::expr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const Table kFile = table_of({
+    column_of<uint32_t>("sec", Type::kUInt32, {1400000000, 1400000002}),
+    column_of<int64_t>("nsec", Type::kInt64, {123456781, 3}),
+    column_of<uint64_t>("ticks", Type::kUInt64, {680'000'000'000'000'001, 680'000'000'000'000'002}),
+    column_of<double>("t", Type::kFloat64, {1700000000.25, 1700000000 + 0x1p-22}),
+    column_of<float>("e", Type::kFloat32, {700, NAN}),
+});
+
+template <class T>
+std::vector<T> derived(const std::string& step, Type type, std::vector<std::string>* notes = nullptr) {
+  Table table = kFile;
+  Derivation derivation({step});
+  derivation.apply(table);
+  if (notes) *notes = derivation.notes();
+  EXPECT_EQ(table.columns.back().field.type, type) << step;
+  return {std::from_range, table.columns.back().values<T>()};
+}
+
+std::string refused(const std::string& step) {
+  Table table = kFile;
+  return refusal([&] { Derivation({step}).apply(table); });
+}
+
+TEST(Derivation, TimesAreExact) {
+  for (const char* step :
+       {"time = sec * 1 s + nsec * 1 ns", "time = sec * 1e9 + nsec", "time=(sec + nsec / 10**9) * 1 s",
+        "time = (sec * 1e12 + nsec * 1000 + 999) * 1 ps", "time = (sec * 1e12 + nsec * 1e3) // 1000"})
+    EXPECT_THAT(derived<int64_t>(step, Type::kInt64), ElementsAre(1400000000'123456781, 1400000002'000000003))
+        << step;
+  for (const char* step : {"time = ticks * 2.5 ns", "time = ticks / 400 MHz", "time = ticks / 4e8 * 1 s"}) {
+    std::vector<std::string> notes;
+    EXPECT_THAT(derived<int64_t>(step, Type::kInt64, &notes),
+                ElementsAre(1'700'000'000'000'000'002, 1'700'000'000'000'000'005))
+        << step;
+    EXPECT_THAT(notes, ElementsAre(HasSubstr("rounded")));
+  }
+}
+
+TEST(Derivation, FloatSecondsStateTheirPrecision) {
+  std::vector<std::string> notes;
+  EXPECT_THAT(derived<int64_t>("time = t * 1 s", Type::kInt64, &notes),
+              ElementsAre(1700000000'250000000, 1700000000'000000238));
+  EXPECT_THAT(notes, ElementsAre(HasSubstr("238 ns")));
+}
+
+TEST(Derivation, OtherColumnsGetTheirTypes) {
+  EXPECT_THAT(derived<double>("energy = e * 1 keV", Type::kFloat64), ElementsAre(0.7, testing::IsNan()));
+  EXPECT_THAT(derived<float>("energy = e", Type::kFloat32), ElementsAre(700, testing::IsNan()));
+  EXPECT_THAT(derived<double>("x = nsec * 1 cm", Type::kFloat64), ElementsAre(1234567810, 30));
+  EXPECT_THAT(derived<uint32_t>("run = 7", Type::kUInt32), ElementsAre(7, 7));
+  EXPECT_THAT(derived<uint64_t>("mask = (sec << 32) | 1", Type::kUInt64),
+              ElementsAre(1400000000ULL << 32 | 1, 1400000002ULL << 32 | 1));
+  EXPECT_THAT(derived<uint8_t>("big = e >= 500", Type::kBool), ElementsAre(1, 0));
+}
+
+TEST(Derivation, RowsAreNumberedAcrossBatchesAndStepsSeeEarlierOnes) {
+  Derivation derivation({"event = row", "sec = event * 2 + row"});
+  Table empty = Table::zeros(kFile.schema()), first = kFile, second = kFile;
+  for (Table* batch : {&empty, &first, &second}) derivation.apply(*batch);
+  EXPECT_THAT(second.find("event")->values<uint64_t>(), ElementsAre(2, 3));
+  EXPECT_THAT(second.find("sec")->values<int64_t>(), ElementsAre(6, 9));
+  EXPECT_EQ(empty.schema(), second.schema());
+}
+
+TEST(Derivation, AColumnCalledRowIsMeantExceptInTheIdiom) {
+  Table table = table_of({column_of<int64_t>("row", Type::kInt64, {5, 5})});
+  Derivation derivation({"event = row", "tag = row + 1"});
+  derivation.apply(table);
+  EXPECT_THAT(table.find("event")->values<uint64_t>(), ElementsAre(0, 1));
+  EXPECT_THAT(table.find("tag")->values<int64_t>(), ElementsAre(6, 6));
+  EXPECT_THAT(derivation.notes(), ElementsAre(HasSubstr("backticks")));
+}
+
+TEST(Derivation, RefusesWhatWouldBeWrong) {
+  for (auto [step, cause] : {std::pair{"time", "NAME = EXPRESSION"},
+                             {"time = secs * 1 s", "Did you mean `sec`?"},
+                             {"time = ticks * 1 s", "row 0, which doesn't fit"},
+                             {"time = ticks * ticks * ticks", "overflows"},
+                             {"time = e * 1 s", "nan in row 1"},
+                             {"time = sec * 1 m", "is a length"},
+                             {"time = sec / 0", "divides by 0"},
+                             {"run = -1", "doesn't fit"},
+                             {"event = nsec / 3", "not a whole number in row 0"}})
+    EXPECT_THAT(refused(step), HasSubstr(cause)) << step;
+  Table table = kFile;
+  table.find("nsec")->valid = Bytes("\1\0", 2);
+  EXPECT_THAT(refusal([&] { Derivation({"time = nsec"}).apply(table); }), HasSubstr("no value in row 1"));
+}
+
+}  // namespace
+}  // namespace corrow::expr

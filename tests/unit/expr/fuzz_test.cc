@@ -1,0 +1,208 @@
+// Seeded, so a failure repeats.
+#include <cmath>
+#include <random>
+
+#include "expr/analysis.h"
+#include "expr/derive.h"
+#include "fixtures.h"
+
+namespace corrow::expr {
+namespace {
+
+constexpr size_t kRows = 70;
+
+class Dice {
+ public:
+  size_t below(size_t limit) { return engine_() % limit; }
+  template <class T>
+  T pick(std::initializer_list<T> choices) {
+    return choices.begin()[below(choices.size())];
+  }
+
+  std::string value(int depth) {
+    if (depth == 0 || below(4) == 0) {
+      if (below(2) == 0) return pick({"a", "b", "f", "g", "n"});
+      return pick({"0", "1", "2", "3", "6", "63", "-1", "0.5", "2.0", "1e300", "9007199254740992",
+                   "9007199254740993", "9007199254740992.0", "0x8000000000000000", "0xFFFFFFFFFFFFFFFF",
+                   "9223372036854775807"});
+    }
+    std::string left = value(depth - 1), right = value(depth - 1);
+    switch (below(6)) {
+      case 0:
+        return std::format("{}({})", pick({"abs", "-", "~", "sqrt"}), left);
+      case 1:
+        return std::format("{}({}, {})", pick({"min", "max"}), left, right);
+      default:
+        return std::format("({} {} {})", left,
+                           pick({"+", "-", "*", "/", "//", "%", "**", "&", "|", "<<", ">>"}), right);
+    }
+  }
+
+  std::string condition(int depth) {
+    if (depth > 0 && below(2) == 0) {
+      std::string left = condition(depth - 1), right = condition(depth - 1);
+      return below(3) == 0 ? std::format("not ({})", left)
+                           : std::format("({} {} {})", left, pick({"and", "or"}), right);
+    }
+    std::string left = value(below(3)), right = value(below(2));
+    return below(8) == 0 ? std::format("isnan({})", left)
+                         : std::format("{} {} {}", left, pick({"<", "<=", ">", ">=", "==", "!="}), right);
+  }
+
+  // Values at the edges of their types.
+  Table table() {
+    constexpr int64_t kMost = std::numeric_limits<int64_t>::max();
+    constexpr int64_t kEdge = int64_t{1} << 53;
+    Table table = Table::zeros({{"a", Type::kInt64},
+                                {"b", Type::kUInt64},
+                                {"f", Type::kFloat32},
+                                {"g", Type::kFloat64},
+                                {"n", Type::kInt8}},
+                               kRows);
+    for (size_t row = 0; row < kRows; ++row) {
+      table.columns[0].values<int64_t>()[row] =
+          pick<int64_t>({0, 1, -1, 6, kEdge - 1, kEdge + 1, -kEdge - 1, kMost, -kMost - 1});
+      table.columns[1].values<uint64_t>()[row] =
+          pick<uint64_t>({0, 2, 3, kEdge, kEdge + 1, 1ULL << 63, ~0ULL});
+      table.columns[2].values<float>()[row] = pick<float>({0, 0.5, 2, -3, NAN, INFINITY});
+      table.columns[3].values<double>()[row] =
+          pick<double>({-0.0, 1, 0x1p53, 0x1p63, 0x1p64, NAN, -INFINITY, 1e-300});
+      table.columns[4].values<int8_t>()[row] = pick<int8_t>({0, 1, -1, 3, 63, 64, -128});
+    }
+    return table;
+  }
+
+ private:
+  std::mt19937_64 engine_{4};
+};
+
+// Exact for every 64-bit integer.
+long double cell(const Column& column, size_t row) {
+  return visit_type(column.field.type, [&]<class T>(T) -> long double {
+    if constexpr (std::is_arithmetic_v<T>) return column.values<T>()[row];
+    return 0;
+  });
+}
+
+bool holds(const ValueSet& set, long double value) {
+  if (std::isnan(value)) return set.nan;
+  return std::ranges::any_of(set.ranges,
+                             [&](const Range& range) { return range.low <= value && value <= range.high; });
+}
+
+// The tightest assumption that two rows meet.
+ValueSet around(const Column& column, size_t row, size_t other) {
+  ValueSet set{.bits = 0};
+  for (long double value : {cell(column, row), cell(column, other)}) {
+    auto near = static_cast<double>(value);
+    ValueSet one = std::isnan(value)
+                       ? ValueSet{.nan = true}
+                       : ValueSet::between(near > value ? std::nextafter(near, -kInfinity) : near,
+                                           near < value ? std::nextafter(near, kInfinity) : near);
+    if (column.field.type < Type::kFloat32) one.bits = static_cast<uint64_t>(static_cast<Wide>(value));
+    set = unite(set, one);
+  }
+  return set;
+}
+
+TEST(Fuzz, AnalysisNeverRulesOutARow) {
+  Dice dice;
+  const Table table = dice.table();
+  size_t proofs = 0;
+  for (int round = 0; round < 3000; ++round) {
+    std::string text = dice.condition(2);
+    Expression expression;
+    std::vector<uint32_t> passed;
+    if (refusal([&] { passed = passing(expression = cut(text), table); }) != "(accepted)") continue;
+    for (const Column& column : table.columns) {
+      ValueSet values = implied(expression, Input::column(column.field.name));
+      for (uint32_t row : passed) ASSERT_TRUE(holds(values, cell(column, row))) << text << " row " << row;
+    }
+    for (size_t row = 0; row < kRows; row += 1 + dice.below(4)) {
+      Assumptions assumptions;
+      for (const Column& column : table.columns)
+        assumptions[Input::column(column.field.name)] =
+            around(column, row, dice.pick({row, dice.below(kRows)}));
+      bool passes = std::ranges::contains(passed, row);
+      ASSERT_TRUE((passes ? can_pass : can_fail)(expression, assumptions)) << text << " row " << row;
+      proofs += !(passes ? can_fail : can_pass)(expression, assumptions);
+    }
+  }
+  EXPECT_GT(proofs, 10000);
+}
+
+// The representation of each step is picked from bounds; a wrong bound would wrap.
+TEST(Fuzz, IntegerArithmeticMatches128Bits) {
+  Dice dice;
+  const Table table = dice.table();
+  using Term = std::pair<std::string, std::vector<Wide>>;
+  auto leaf = [&] {
+    const Column& column = table.columns[dice.pick({0, 1, 4})];
+    Wide constant = dice.pick<Wide>({1, -1, 7, Wide{1} << 63, -(Wide{1} << 63), ~0ULL});
+    bool is_constant = dice.below(3) == 0;
+    Term term{is_constant ? std::format("({})", constant) : column.field.name, {}};
+    for (size_t row = 0; row < kRows; ++row)
+      term.second.push_back(is_constant ? constant : static_cast<Wide>(cell(column, row)));
+    return term;
+  };
+  auto grow = [&](Term term) {
+    Term other = leaf();
+    if (dice.below(2) == 0) std::swap(term, other);
+    size_t op = dice.below(8);
+    const std::array forms{"({} + {})",   "({} - {})",        "({} & {})",       "({} | {})",
+                           "min({}, {})", "({} // ({} | 1))", "({} % ({} | 1))", "(abs({}) + ({} >> 3) * 5)"};
+    for (size_t row = 0; row < kRows; ++row) {
+      Wide a = term.second[row], b = other.second[row];
+      term.second[row] = std::array{a + b,
+                                    a - b,
+                                    a & b,
+                                    a | b,
+                                    std::min(a, b),
+                                    floor_divide(a, b | 1),
+                                    floor_modulo(a, b | 1),
+                                    std::max(a, -a) + (b >> 3) * 5}[op];
+    }
+    return Term{std::vformat(forms[op], std::make_format_args(term.first, other.first)), term.second};
+  };
+  for (int round = 0; round < 4000; ++round) {
+    auto [text, expected] = grow(grow(grow(leaf())));
+    Wide wanted = expected[dice.below(kRows)];
+    std::vector<uint32_t> rows;
+    for (uint32_t row = 0; row < kRows; ++row)
+      if (expected[row] == wanted) rows.push_back(row);
+    ASSERT_EQ(passing(cut(std::format("{} == {}", text, wanted)), table), rows) << text;
+  }
+}
+
+TEST(Fuzz, DamagedTextIsRunOrRefused) {
+  Dice dice;
+  const Table table = dice.table();
+  std::map<bool, int> outcomes;
+  for (int round = 0; round < 15000; ++round) {
+    std::string text = round % 2 == 0 ? dice.condition(2) : dice.value(3);
+    for (size_t edits = dice.below(3); edits > 0; --edits) {
+      std::string piece = dice.below(4) == 0
+                              ? std::string(1, static_cast<char>(dice.below(256)))
+                              : dice.pick({"",      "(",       ")",        ",",      ".",
+                                           "`",     " m",      " us",      "e",      "0x",
+                                           "_",     "prompt.", "dt(",      "\u00b5", "line_distance(prompt,",
+                                           " not ", "**",      "distance", "1e-400", "true"});
+      text.replace(dice.below(text.size() + 1), dice.below(3), piece);
+    }
+    std::string outcome = refusal([&] {
+      Table copy = table;
+      if (round % 3 == 0)
+        Derivation({std::format("{} = {}", dice.pick({"time", "energy", "k"}), text)}).apply(copy);
+      else
+        passing(cut(text, dice.pick({Context::kEvent, Context::kPair, Context::kVeto, Context::kClass})),
+                table);
+    });
+    ASSERT_NE(outcome, "(another fault)") << text;
+    ++outcomes[outcome == "(accepted)"];
+  }
+  EXPECT_GT(outcomes[true], 1000);
+  EXPECT_GT(outcomes[false], 1000);
+}
+
+}  // namespace
+}  // namespace corrow::expr
