@@ -51,9 +51,9 @@ class Narrowing {
     ValueSet values{.nan = nan_gives_outcome};
     auto [low, high] = other.range;
     if (other.has_numbers()) {
-      if (less) values = unite(values, ValueSet::between(-kInfinity, next(high, -kInfinity)));
+      if (less) values = unite(values, ValueSet::between(-kInfinity, equal ? high : next(high, -kInfinity)));
       if (equal) values = unite(values, ValueSet::between(low, high));
-      if (greater) values = unite(values, ValueSet::between(next(low, kInfinity), kInfinity));
+      if (greater) values = unite(values, ValueSet::between(equal ? low : next(low, kInfinity), kInfinity));
     }
     return inside(subject, values);
   }

@@ -53,6 +53,12 @@ Estimate magnitude(const Estimate& value) {
   return {{std::max({low, -high, 0.0}), std::max(-low, high)}, value.nan};
 }
 
+Estimate square(const Estimate& value) { return at_corners(magnitude(value), value, [](double a, double) { return a * a; }); }
+
+bool is_same_input(const Node& left, const Node& right) {
+  return left.op == Op::kInput && right.op == Op::kInput && left.input == right.input;
+}
+
 Estimate shift(Op op, const Estimate& value, const Estimate& count) {
   if (count.range.low != count.range.high || count.range.low < 0 || count.range.low > 63) return {};
   int places = static_cast<int>(count.range.low);
@@ -88,6 +94,7 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
     case Op::kSubtract:
       return at_corners(left, right, std::minus());
     case Op::kMultiply: {
+ if (is_same_input(*node.operands[0], *node.operands[1])) return square(left);
       Estimate product = at_corners(left, right, std::multiplies());
       product.nan |= (holds_zero(a) && !is_finite(b)) || (holds_zero(b) && !is_finite(a));
       return product;
@@ -96,7 +103,7 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
       return holds_zero(b) ? Estimate{} : at_corners(left, right, std::divides());
     case Op::kPower:
       if (node.operands[1]->op != Op::kNumber || b != Range{2, 2}) return {};
-      return at_corners(magnitude(left), magnitude(left), [](double x, double) { return x * x; });
+      return square(left);
     case Op::kNegate:
       return {{-a.high, -a.low}, left.nan};
     case Op::kAbs:

@@ -19,7 +19,7 @@ constexpr size_t kMaxVetoes = 128;
 constexpr size_t kMaxNear = 32;
 constexpr size_t kMaxNearColumns = 64;
 constexpr size_t kMaxBins = 1 << 20;
-constexpr uint64_t kMaxProbes = 100'000'000;
+constexpr uint64_t kMaxProbes = 10'000'000;
 constexpr Nanos kOffTime = 1'000'000;  // A window that starts this late is taken for an off-time one.
 
 Offsets read_pair_window(const SpecEntry& entry) {
@@ -88,6 +88,16 @@ class SearchReader {
     if (bins > kMaxBins)
       entry.refuse(std::format("this makes {} bins, and the limit is {}.", bins, kMaxBins));
     return axes;
+  }
+
+  ProbeSpec read_probes(const SpecEntry& options) {
+    ProbeSpec probes{.volume = options["volume"].cut(scope(Context::kEvent))};
+    if (options["probes"].given()) probes.count = options["probes"].whole(1, kMaxProbes);
+    if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
+    Offsets window = spec_.window.value_or(Offsets{});
+    probes.dt = options["dt"].given() ? options["dt"].offset() : window.low;
+    if (probes.dt < window.low || probes.dt > window.high) options["dt"].refuse("this must lie in the search's window.");
+    return probes;
   }
 
   SearchSpec spec() && { return std::move(spec_); }
@@ -228,10 +238,9 @@ SearchRequest parse_search_request(const Json& json) {
     request.skims = skims.json().get<bool>();
   }
   SpecEntry options = entry["options"];
-  if (options.given()) options.allow({"axes", "probes", "seed"});
+  if (options.given()) options.allow({"axes", "probes", "seed", "dt", "volume"});
   if (request.output == SearchOutput::kHistogram) request.axes = reader.read_axes(options["axes"]);
-  if (options["probes"].given()) request.probes = options["probes"].whole(1, kMaxProbes);
-  if (options["seed"].given()) request.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
+  request.probes = reader.read_probes(options);
   request.search = std::move(reader).spec();
   return request;
 }

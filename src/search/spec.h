@@ -101,13 +101,20 @@ struct AxisSpec {
   std::vector<double> edges;  // At least two, ascending, in ns, mm or MeV. A bin includes its lower edge.
 };
 
+// The pairs whose chance of being vetoed gives the live time. Both members lie at one point.
+struct ProbeSpec {
+  uint64_t count = 100'000;  // Over the whole scope.
+  uint64_t seed = 0;
+  Nanos dt = 0;             // Within the search's window; by default its start.
+  expr::Expression volume;  // Where they may lie, within the cuts on position.
+};
+
 struct SearchRequest {
   SearchSpec search;
   SearchOutput output = SearchOutput::kRows;
   bool skims = true;
   std::vector<AxisSpec> axes;  // Of a histogram: one or two.
-  uint64_t probes = 100'000;   // Of live time, over the whole scope.
-  uint64_t seed = 0;
+  ProbeSpec probes;
 };
 
 // These throw kInput with the place, the cause and the fix. Columns are checked later, against each run in
