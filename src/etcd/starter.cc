@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "etcd/names.h"
 #include "etcd/orders.h"
 
 namespace corrow::etcd {
@@ -133,9 +136,25 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
   order.set_kind(kind);
   order.set_token(random_id());
   for (NodeId node : plan->nodes) order.add_seats()->set_node(node);
-  if (send_orders(transport_, addressed(order, stopped, is_chosen), kOrderTimeout).size() <
-      plan->nodes.size())
+  auto orders = addressed(order, stopped, is_chosen);
+  if (kind == Order::FOUND) give_head_start(orders);
+  if (send_orders(transport_, orders, kOrderTimeout).size() < orders.size())
     fail(Fault::kRetry, "not every member of the catalog has started");
+}
+
+// A new member first asks the others, in order of URL, until one answers; and each that is itself still
+// asking costs it a second. So the first in that order gets its order alone, and is waited for.
+void Starter::give_head_start(std::map<NodeId, Order>& orders) {
+  const NodeId first = std::ranges::min(orders | std::views::keys, {},
+                                        [this](NodeId node) { return peer_url(directory_, node); });
+  Reports report = send_orders(transport_, {{first, orders.extract(first).mapped()}}, kOrderTimeout);
+  const auto give_up = Clock::now() + kOrderTimeout;
+  while (!report[first].has_log() && report[first].leader() == 0) {
+    if (!report[first].running() || Clock::now() > give_up)
+      fail(Fault::kRetry, "node {}'s member did not start", first);
+    std::this_thread::sleep_for(10ms);
+    report = survey(transport_, {first});
+  }
 }
 
 }  // namespace corrow::etcd

@@ -30,6 +30,7 @@ class Starter {
   Reports look_around();
   bool is_due(const StartPlan& plan, const Reports& reports) const;
   void start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost);
+  void give_head_start(std::map<NodeId, Order>& orders);
 
   const EtcdOptions& options_;
   const Directory& directory_;

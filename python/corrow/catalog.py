@@ -1,0 +1,64 @@
+"""Backups of the catalog. A backup is an etcd snapshot, which ends in its own SHA-256."""
+
+import hashlib
+import shutil
+from collections.abc import Generator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from corrow.atomic import PRIVATE, PathLike, replacing
+from corrow.config import read_toml
+from corrow.errors import InputError, RetryableError
+from corrow.local import LocalCluster
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+    from corrow.wire import Call
+
+_DIGEST_BYTES = 32
+_PATIENCE_SECONDS = 5.0
+
+
+def backup(db: "Database", path: PathLike) -> None:
+    """Writes a backup that holds every commit acknowledged before this call."""
+    from corrow.wire import encode
+
+    def pieces(call: "Call") -> Generator[tuple[int, bytes], None, None]:
+        offset, done = 0, False
+        for batch, note in call.download(encode({"op": "backup"})):
+            piece: bytes = batch["raw"][0].as_py()
+            yield offset, piece
+            offset, done = offset + len(piece), note["done"]
+        if not done:
+            raise RetryableError(f"{call.node.address} ended the backup early")
+
+    patience = db.gateways.patience("backup", _PATIENCE_SECONDS)
+    with replacing(path, PRIVATE) as draft:
+        with draft.open("wb") as file:
+            for offset, piece in db.gateways.stream(lambda: pieces, patience):
+                file.seek(offset)  # Another node starts again from 0.
+                file.write(piece)
+            file.truncate()
+        if not _is_whole(draft):
+            raise RetryableError("the backup arrived damaged")
+
+
+def restore(cluster: LocalCluster, path: PathLike) -> None:
+    """Replaces the catalog of a stopped local cluster, and starts the cluster."""
+    if not Path(path).is_file() or not _is_whole(Path(path)):
+        raise InputError(f"{path} is not a whole backup of a catalog")
+    if not cluster.nodes:
+        raise InputError(f"{cluster.folder} holds no cluster")
+    if any(node.running for node in cluster.nodes):
+        raise InputError(f"a restore drops every later commit: first run `corrow down {cluster.folder}`")
+    for founder in read_toml(cluster.folder / "nodes.toml")["founders"]:
+        folder = cluster.nodes[founder].data / "etcd"
+        folder.mkdir(parents=True, exist_ok=True)
+        with replacing(folder / "restore.db", PRIVATE) as draft:
+            shutil.copyfile(path, draft)
+    cluster.start()
+
+
+def _is_whole(path: Path) -> bool:
+    content = memoryview(path.read_bytes())
+    return hashlib.sha256(content[:-_DIGEST_BYTES]).digest() == content[-_DIGEST_BYTES:]
