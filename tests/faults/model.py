@@ -41,13 +41,7 @@ class Model:
         else:
             table = record.table(request["table"])
         if "raw" not in table.column_names:
-            old = self.versions.get((run, current))
-            raw = (
-                old["raw"].take(pc.index_in(table["event"], old["event"]))
-                if old
-                else pa.nulls(len(table), pa.string())
-            )
-            table = table.append_column("raw", raw)
+            table = table.append_column("raw", self._kept_records(run, current, table["event"]))
         if snapshot := self.snapshots.get(call.get("answer", {}).get("id")):
             version = snapshot["runs"].get(run)
         else:  # It failed, and may have landed.
@@ -55,6 +49,15 @@ class Model:
         if version is None or self.versions.setdefault((run, version), table) is not table:
             self.contradictions.append(call)
         self.swaps[run].append((call, version))
+
+    def _kept_records(self, run, current, events):
+        """Each event keeps its record of the current version, or else of the latest version that had one."""
+        raw = pa.nulls(len(events), pa.string())
+        for version in [current, *sorted((v for r, v in self.versions if r == run), reverse=True)]:
+            old = self.versions[run, version]
+            if "raw" in old.column_names:
+                raw = pc.coalesce(raw, old["raw"].take(pc.index_in(events, old["event"])))
+        return raw
 
     def events(self, snapshot, start, end):
         """The snapshot's events with start <= time < end."""

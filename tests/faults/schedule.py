@@ -48,7 +48,7 @@ def run_episode(machines, workload, kinds, seed, hold):
 
 
 def run(folder, seed, count, kinds=KINDS, nodes=7, hold=(0.3, 2, 6, 9), **settings):
-    """Runs `count` episodes on a new cluster, and returns the problems found. The record is in folder/record."""
+    """Runs `count` episodes on a new cluster, and returns the problems. Records in folder/record."""
     problems = []
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
         workload = Workload(machines.cluster.config, folder / "record", seed)

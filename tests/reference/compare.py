@@ -2,6 +2,9 @@
 
 from collections import Counter
 
+import numpy as np
+import pyarrow as pa
+
 IDENTITY = ["prompt_run", "prompt_event", "delayed_run", "delayed_event"]
 
 
@@ -11,10 +14,20 @@ def _identities(table):
     )
 
 
+def _identical(a, b):
+    """Quick, but it says no to equal values of different types."""
+    if a.equals(b):
+        return True
+    floats = a.type == b.type and pa.types.is_floating(a.type) and a.is_null().equals(b.is_null())
+    return floats and np.array_equal(a.to_numpy(), b.to_numpy(), equal_nan=True)
+
+
 def difference(got, expected):
     """The first way in which the tables differ, in words, or None. Floats must match to the last bit."""
     if missing := [name for name in expected.column_names if name not in got.column_names]:
         return f"the columns {missing} are missing"
+    if all(_identical(got[name], expected[name]) for name in expected.column_names):
+        return None
     rows, expected_rows = _identities(got), _identities(expected)
     if rows != expected_rows:
         lost = list((Counter(expected_rows) - Counter(rows)).elements())

@@ -11,11 +11,11 @@ from .harness import check_search
 MUON = "(flags & 1) != 0"
 
 
-@pytest.fixture
-def check(db):
+@pytest.fixture(scope="module")
+def check(cluster):
     """Checks a search, and returns the skim that served each role."""
     sample = random_events.sparse(np.random.default_rng(0), 100_000)
-    snapshot = db.load(sample.table)
+    snapshot = cluster.connect("skims").load(sample.table)
 
     def check(spec):
         assert len(check_search(snapshot, sample.table, spec)) > 0, spec
@@ -49,11 +49,18 @@ def test_lone_events_still_veto_and_make_classes(check):
             look["where"], marked["where"] = f"distance(prompt) <= {where}", f"distance <= {where}"
         check(pairs | {"vetoes": [look]})
         check(pairs | {"near": {"third": look | {"pick": "first", "columns": {"id": "event"}}}})
-        check(pairs | {"classes": {"marked": marked}, "prompt": "not marked"})
+        check(
+            pairs
+            | {
+                "classes": {"marked": marked},
+                "prompt": "marked or module > 0",
+                "delayed": "not marked or good",
+            }
+        )
 
 
 def test_every_floor_of_the_energy_band(check):
     """The floor is taken from the data, so try each energy in it."""
     for energy in [*(np.arange(45, 60) / 128).tolist(), *random_events.ENERGIES[:-1]]:
         for cut in [f"energy > {energy}", f"energy >= {energy}", f"not (energy < {energy})"]:
-            check({"prompt": cut, "delayed": cut, "window": ["1 ms", "20 ms"]})
+            check({"prompt": cut, "delayed": cut, "window": ["1 ms", "4 ms"]})
