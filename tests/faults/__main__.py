@@ -5,15 +5,14 @@ import sys
 import time
 from pathlib import Path
 
-from . import checker, report, schedule
+from . import checker, planted, report, schedule
 from .workload import Workload
 
 
 def local(arguments):
     """Run seeded faults on a new local cluster, and check the record."""
-    return schedule.run(
-        arguments.folder, arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes
-    )
+    plan = [arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes]
+    return judge(arguments, schedule.run(arguments.folder, *plan))
 
 
 def workload(arguments):
@@ -31,7 +30,25 @@ def workload(arguments):
 
 def check(arguments):
     """Check the record of an earlier run."""
-    return checker.check(arguments.folder / "record")
+    return judge(arguments, checker.check(arguments.folder / "record"))
+
+
+def plant(arguments):
+    """Plant bugs in a scratch build, one at a time, and see that the checker catches each."""
+    missed = False
+    for name in arguments.bugs:
+        found = planted.catch(arguments.folder.resolve(), name)
+        print(
+            f"{name}: {len(found)} violations, such as {found[0]}" if found else f"{name}: MISSED", flush=True
+        )
+        missed |= not found
+    return missed
+
+
+def judge(arguments, problems):
+    print(*problems[:30], report.summary(arguments.folder / "record"), sep="\n")
+    print(f"{len(problems)} violations")
+    return bool(problems)
 
 
 def parse():
@@ -55,15 +72,9 @@ def parse():
     option("--seed", type=int, default=1)
     option("--raw-bytes", type=int, default=300, help="the mean size of a raw record")
     command(check)
+    command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=list(planted.BUGS))
     return parser.parse_args()
 
 
-def main():
-    arguments = parse()
-    problems = arguments.run(arguments)
-    print(*problems[:30], report.summary(arguments.folder / "record"), sep="\n")
-    print(f"{len(problems)} violations")
-    return bool(problems)
-
-
-sys.exit(main())
+arguments = parse()
+sys.exit(arguments.run(arguments))

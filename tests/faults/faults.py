@@ -235,4 +235,30 @@ def power_cut_and_disks(machines, rng):
         yield
 
 
-CLUSTER_FAULTS = {each.__name__: each for each in [split, power_cut, power_cut_and_disks]}
+@contextmanager
+def stale_quorum(machines, rng):
+    """Only a bare quorum of the catalog's voters holds the last commits when the power fails. Two of them
+    return on old disks and could form a quorum with those that missed the commits. The other two start last.
+    """
+    with machines.cluster.connect() as db:
+        catalog = db.status()["catalog"]
+    voters = [machines[each] for each in rng.sample(catalog["voters"], len(catalog["voters"]))]
+    voters.sort(key=lambda machine: machine.id == catalog["leader"])
+    behind, stale, last = voters[: len(voters) // 2], voters[len(voters) // 2 : -2], voters[-2:]
+    for machine in stale:
+        machine.copy_disk()
+    machines.cut_power(behind)
+    time.sleep(2.5)  # Long enough for commits, and too short for the dead to lose their votes.
+    machines.cut_power(machines)
+    for machine in stale:
+        machine.restore_disk()
+    for machine in machines:
+        if machine not in last:
+            machine.start()
+    time.sleep(4)
+    yield
+    for machine in last:
+        machine.start()
+
+
+CLUSTER_FAULTS = {each.__name__: each for each in [split, power_cut, power_cut_and_disks, stale_quorum]}

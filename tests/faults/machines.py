@@ -109,21 +109,21 @@ class Machines(list):
         for machine in machines:
             machine.drop_unsynced_writes()
 
-    def recover(self):
+    def recover(self, seconds=RECOVERY_SECONDS):
         """Waits until every node serves, and data and catalog have their full redundancy."""
         for machine in self:
             if not machine.node.running:
                 raise NoRecovery(f"node {machine.id} stopped by itself; see {machine.node.log}")
         try:
-            self.cluster.wait_ready(self.cluster.nodes, RECOVERY_SECONDS)
+            self.cluster.wait_ready(self.cluster.nodes, seconds)
         except corrow.Error as error:
             raise NoRecovery(str(error)) from None
-        wait_for_redundancy(self.cluster, [machine.id for machine in self])
+        wait_for_redundancy(self.cluster, [machine.id for machine in self], seconds)
 
 
-def wait_for_redundancy(cluster, survivors):
+def wait_for_redundancy(cluster, survivors, seconds=RECOVERY_SECONDS):
     """Waits until the catalog takes just `survivors` to be up, and any two more of them could go."""
-    deadline, status = time.monotonic() + RECOVERY_SECONDS, None
+    deadline, status = time.monotonic() + seconds, None
     with cluster.connect(timeout=5) as db:
         while time.monotonic() < deadline:
             with suppress(corrow.RetryableError):
@@ -138,7 +138,7 @@ def wait_for_redundancy(cluster, survivors):
                     return
             time.sleep(0.2)
     nodes = {node["id"]: node["state"] for node in (status or {}).get("nodes", [])}
-    raise NoRecovery(f"after {RECOVERY_SECONDS} s: {status and status | {'nodes': nodes}}")
+    raise NoRecovery(f"after {seconds} s: {status and status | {'nodes': nodes}}")
 
 
 @contextmanager

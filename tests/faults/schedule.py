@@ -42,16 +42,16 @@ def run_episode(machines, workload, kinds, seed, hold):
                 mend.enter_context(FAULTS[kind](machines, victim, choices))
         time.sleep(seconds)
     workload.note("mend")
-    machines.recover()
+    machines.recover(workload.patience)
     rng.choice(machines).copy_disk()
     time.sleep(0.5)
 
 
-def run(folder, seed, count, kinds=KINDS, nodes=7, hold=(0.3, 2, 6, 9), **settings):
+def run(folder, seed, count, kinds=KINDS, nodes=7, hold=(0.3, 2, 6, 9), patience=180, **settings):
     """Runs `count` episodes on a new cluster, and returns the problems. Records in folder/record."""
     problems = []
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
-        workload = Workload(machines.cluster.config, folder / "record", seed)
+        workload = Workload(machines.cluster.config, folder / "record", seed, patience=patience)
 
         def strike():
             rng = random.Random(seed)

@@ -1,0 +1,103 @@
+"""Shows that the checker catches bugs, by planting each in a scratch copy of the sources."""
+
+import os
+import shutil
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from unittest import mock
+
+from . import schedule
+from .checker import ATOMIC, DURABLE, EXACT, Violation
+
+ROOT = Path(__file__).parents[2]
+BUILD_INPUTS = ["CMakeLists.txt", "CMakePresets.json", "cmake", "proto", "src", "tests", "bench"]
+
+
+@dataclass
+class Bug:
+    file: str
+    before: str  # The bug goes in before this text, or in its place.
+    code: str
+    promise: int  # The one that the checker must find broken.
+    kinds: list[str]  # The faults that bring it out.
+    replaces: bool = False
+
+
+BUGS = {
+    "acknowledges_before_the_sync": Bug(
+        "src/store/fragment_store.cc",
+        "sync([&] { file.sync(); });",
+        """std::thread([late = files_.open(path_of(id, false))] {
+             std::this_thread::sleep_for(1s);
+             late->sync();
+           }).detach();""",
+        DURABLE,
+        ["power_cut"],
+        replaces=True,
+    ),
+    "drops_edge_pairs": Bug(
+        "src/search/scan.cc",
+        "if (segment_) rest = ",
+        "if (segment_ && role_ == Plan::kDelayedRole) return false;",
+        EXACT,
+        ["clock_jump"],
+    ),
+    "counts_a_retried_page_twice": Bug(
+        "src/gateway/ledger.cc",
+        "auto table = std::make_shared<const Table>(std::move(reply.rows));",
+        "if (!part(asked[0]).tried.empty()) add(tally_, reply.tally);",
+        EXACT,
+        ["kill", "isolate"],
+    ),
+    "tears_a_swap": Bug(
+        "src/dataset/timelines.cc",
+        "// A run without rows borrows",
+        """if (const auto* old = known ? (*known)->table->find(entry.id.run) : nullptr) {
+             for (const SegmentInfo& stored : segments_of(view, old->id) | std::views::take(1)) {
+               Timeline::Segment& first = timeline.segments[first_segment];
+               if (stored.rows == first.rows) first.stored = stored;
+             }
+           }""",
+        ATOMIC,
+        ["clock_jump"],
+    ),
+    "lets_a_stale_member_vote": Bug(
+        "src/etcd/member.cc",
+        "if (fs::exists(backup_)) backup_checksum_",
+        """if (fs::exists(data_)) {
+             Order order;
+             order.set_kind(Order::RESUME);
+             start(order);
+           }""",
+        DURABLE,
+        ["stale_quorum"],
+    ),
+}
+
+
+def build(scratch, bug):
+    """Builds corrowd with the bug, and returns the folder that holds it."""
+    scratch.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["cp", "-a", *BUILD_INPUTS, scratch], cwd=ROOT, check=True)
+    for each in BUGS.values():
+        (scratch / each.file).touch()
+    source = (ROOT / bug.file).read_text()
+    assert source.count(bug.before) == 1, f"{bug.file} has changed: find a new place for the bug"
+    planted = source.replace(bug.before, f"{bug.code}\n{'' if bug.replaces else bug.before}")
+    (scratch / bug.file).write_text(f"#include <thread>\n{planted}")
+    environment = os.environ | {"CCACHE_BASEDIR": str(scratch)}
+    for command in [["cmake", "--preset", "release"], ["ninja", "-C", "build/release", "corrowd"]]:
+        done = subprocess.run(command, cwd=scratch, env=environment, capture_output=True, text=True)
+        assert done.returncode == 0, done.stdout + done.stderr
+    return scratch / "build/release/bin"
+
+
+def catch(folder, name):
+    """The violations of the promise that the bug breaks."""
+    bug = BUGS[name]
+    programs = build(folder / "scratch", bug)
+    shutil.rmtree(folder / name, ignore_errors=True)
+    with mock.patch.dict(os.environ, PATH=f"{programs}{os.pathsep}{os.environ['PATH']}"):
+        problems = schedule.run(folder / name, seed=1, count=3, kinds=bug.kinds, hold=(3,), patience=30)
+    return [each for each in problems if isinstance(each, Violation) and each.promise == bug.promise]
