@@ -71,6 +71,9 @@ void Starter::rest() {
 }
 
 void Starter::declare_lost(const std::set<NodeId>& lost) {
+  for (NodeId node : lost) {
+    if (!directory_.find(node)) fail(Fault::kInput, "node {} is not in the cluster", node);
+  }
   const Reports reports = look_around();
   if (has_leader(reports)) return;  // The leader replaces dead members by itself.
   for (NodeId node : lost) {

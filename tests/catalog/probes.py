@@ -1,0 +1,85 @@
+"""Looking at a cluster's catalog from outside. A user is the smallest commit: it touches nothing else."""
+
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
+from corrow import RetryableError
+from corrow.local.node import end_all, start_all
+
+
+def catalog(cluster):
+    with cluster.connect() as db:
+        return db.status(counters=False)["catalog"]
+
+
+def wait_for(cluster, holds):
+    """Returns the catalog's status, once `holds` accepts it."""
+    deadline = time.monotonic() + 90
+    while not holds(status := catalog(cluster)):
+        assert time.monotonic() < deadline, status
+        time.sleep(0.1)
+    return status
+
+
+def wait_for_voters(cluster, voters):
+    wait_for(cluster, lambda status: status["voters"] == list(voters))
+
+
+def wait_for_obstacle(cluster, text):
+    wait_for(cluster, lambda status: text in status.get("waiting", ""))
+
+
+def commit(cluster, name):
+    with cluster.connect() as db:
+        db.add_user(name)
+
+
+def committed(cluster):
+    with cluster.connect() as db:
+        return set(db.users()) - {"admin"}
+
+
+def refuses_to_answer(cluster, seconds):
+    with cluster.connect(timeout=seconds) as db:
+        try:
+            db.users()
+        except RetryableError:
+            return True
+    return False
+
+
+def kill(cluster, ids=None):
+    """All at once, as in a power cut."""
+    end_all(cluster.nodes if ids is None else [cluster.nodes[k] for k in ids], signal.SIGKILL)
+
+
+def start(cluster, ids):
+    start_all(cluster.nodes[k] for k in ids)
+
+
+def keep_disk(node):
+    node.pause()
+    subprocess.run(["cp", "-a", "--sparse=always", node.data, node.folder / "old"], check=True)
+    node.resume()
+
+
+def put_back_disk(node):
+    shutil.rmtree(node.data)
+    (node.folder / "old").rename(node.data)
+
+
+def command(cluster, *arguments, status=0):
+    done = subprocess.run(
+        [sys.executable, "-m", "corrow", "--config", cluster.config, "catalog", *map(str, arguments)],
+        capture_output=True,
+        text=True,
+    )
+    assert done.returncode == status, done.stderr
+    return done.stderr
+
+
+def erase_catalog(node):
+    shutil.rmtree(node.data / "etcd")

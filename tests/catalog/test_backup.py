@@ -1,0 +1,38 @@
+import pyarrow as pa
+
+from tests.catalog import probes
+
+
+def events(run):
+    return pa.table({"run": [run], "event": [1], "time": [run * 1000], "raw": [b"record of %d" % run]})
+
+
+def test_a_lost_catalog_is_never_founded_again_but_can_be_restored(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    backup = tmp_path / "catalog.db"
+    with cluster.connect() as db:
+        snapshot = db.load(events(1)).id
+    probes.command(cluster, "backup", backup)
+    probes.commit(cluster, "after-the-backup")
+    assert "corrow down" in probes.command(cluster, "restore", cluster.folder, backup, status=2)
+
+    probes.kill(cluster)
+    for node in cluster.nodes[:4]:
+        probes.erase_catalog(node)
+    probes.start(cluster, range(5))
+    probes.wait_for_obstacle(cluster, "restore a backup")
+    cluster.down()
+
+    cut_short = tmp_path / "cut-short.db"
+    cut_short.write_bytes(backup.read_bytes()[:-1])
+    assert "not a whole backup" in probes.command(cluster, "restore", cluster.folder, cut_short, status=2)
+    probes.command(cluster, "restore", cluster.folder, backup)
+    probes.commit(cluster, "after-the-restore")
+
+    probes.kill(cluster)  # A restored log starts from a snapshot, which a cold start must read too.
+    cluster.start()
+    assert probes.committed(cluster) == {"after-the-restore"}
+    with cluster.connect() as db:
+        (batch,) = db.fetch(db.snapshot(snapshot).search().table["prompt_address"])
+        assert batch["raw"].to_pylist() == [b"record of 1"]
+        assert set(db.load(events(2)).runs) == {1, 2}

@@ -1,0 +1,57 @@
+"""Starting when no member runs."""
+
+from tests.catalog import probes
+
+
+def test_a_commit_on_a_bare_quorum_survives_a_power_cut_and_two_old_disks(make_cluster):
+    cluster = make_cluster(7)
+    for node in cluster.nodes[:2]:
+        probes.keep_disk(node)
+    probes.kill(cluster, [4, 5, 6])
+    probes.commit(cluster, "only-on-four")
+    probes.kill(cluster)
+    for node in cluster.nodes[:2]:
+        probes.put_back_disk(node)
+
+    # These five would be a quorum, and none of them has the commit.
+    probes.start(cluster, [0, 1, 4, 5, 6])
+    probes.wait_for_obstacle(cluster, "nodes {2, 3} do not answer")
+    assert probes.refuses_to_answer(cluster, seconds=2)
+
+    cluster.start()
+    assert probes.committed(cluster) == {"only-on-four"}
+    probes.wait_for_voters(cluster, range(7))
+
+
+def test_five_nodes_come_back_with_one_disk_wiped_and_one_log_damaged(make_cluster):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "before")
+    probes.kill(cluster)
+    cluster.nodes[0].wipe()
+    (log,) = cluster.nodes[1].data.glob("etcd/data/member/wal/*.wal")
+    with log.open("r+b") as file:
+        file.seek(file.read(1 << 20).index(b"peerURLs"))
+        file.write(b"rot")
+
+    cluster.start()
+    assert probes.committed(cluster) == {"before"}
+    assert "log is unusable" in cluster.nodes[1].log.read_text()
+    probes.wait_for_voters(cluster, range(5))
+
+
+def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
+    cluster = make_cluster(7)
+    probes.commit(cluster, "before")
+    probes.kill(cluster)
+    probes.start(cluster, range(5))
+    probes.wait_for_obstacle(cluster, "nodes {5, 6} do not answer")
+
+    assert "node 4 answers" in probes.command(cluster, "declare-lost", 4, 5, 6, status=1)
+    assert "not in the cluster" in probes.command(cluster, "declare-lost", 5, 66, status=2)
+    probes.command(cluster, "declare-lost", 5, 6)
+    probes.commit(cluster, "after")
+    assert probes.committed(cluster) == {"before", "after"}
+
+    cluster.start()  # They were not lost after all.
+    probes.wait_for_voters(cluster, range(7))
+    assert probes.committed(cluster) == {"before", "after"}

@@ -1,0 +1,64 @@
+"""Members that come and go while the catalog has a quorum."""
+
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from tests.catalog import probes
+
+
+@contextmanager
+def committing(cluster):
+    """Commits all through the block, and then checks that every acknowledged commit is there."""
+    stop = threading.Event()
+
+    def write():
+        with cluster.connect() as db:
+            for count in itertools.count(1):
+                db.add_user(f"user-{count}")
+                if stop.wait(0.01):
+                    return count
+
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(write)
+        try:
+            yield
+        finally:
+            stop.set()
+    assert probes.committed(cluster) == {f"user-{count + 1}" for count in range(writer.result())}
+
+
+def test_in_a_rolling_restart_every_member_catches_up_before_it_votes(make_cluster):
+    cluster = make_cluster(5)
+    with committing(cluster):
+        for node in cluster.nodes:
+            node.stop()
+            cluster.start()
+            assert probes.catalog(cluster)["voters"] == [0, 1, 2, 3, 4]
+    for node in cluster.nodes:
+        assert "ordered to JOIN" in node.log.read_text()
+
+
+def test_seven_members_outlive_two_failures_and_then_two_more(make_cluster):
+    cluster = make_cluster(7)
+    leader = probes.catalog(cluster)["leader"]
+    others = [node for node in range(7) if node != leader]
+    with committing(cluster):
+        cluster.nodes[leader].pause()
+        cluster.nodes[others.pop()].wipe()
+        probes.wait_for_voters(cluster, others)
+        probes.kill(cluster, others[:2])
+    cluster.nodes[leader].resume()
+    cluster.start()
+    probes.wait_for_voters(cluster, range(7))
+
+
+def test_a_spare_node_takes_a_dead_voters_seat_and_keeps_it_through_a_power_cut(make_cluster):
+    cluster = make_cluster(8)
+    with committing(cluster):
+        cluster.nodes[0].wipe()
+        probes.wait_for_voters(cluster, range(1, 8))
+        probes.kill(cluster)
+        cluster.start()
+    probes.wait_for(cluster, lambda status: len(status["voters"]) == 7)
