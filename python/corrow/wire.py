@@ -170,6 +170,6 @@ class _Translated:
         cause = str(error).split(". gRPC client debug context")[0].split("with message: ")[-1]
         if isinstance(error, flight.FlightUnauthenticatedError | flight.FlightUnauthorizedError):
             raise DeniedError(cause) from None
-        if "CERTIFICATE_VERIFY_FAILED" in cause:
+        if "certificate verify failed" in cause.lower().replace("_", " "):
             raise UntrustedNodeError(f"{self._address} has no certificate from the authority in client.toml")
         raise TransportError(f"{self._address}: {cause}") from None

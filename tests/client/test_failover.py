@@ -1,0 +1,144 @@
+"""The failure rule, against scripted gateways that misbehave at exactly the wrong moment."""
+
+import json
+import struct
+import threading
+import zlib
+
+import corrow
+import pyarrow as pa
+import pytest
+from corrow.config import Config
+from corrow.database import Database
+from corrow.deploy.authority import issue, new_authority
+from corrow.snapshot import Snapshot
+from pyarrow import flight
+
+ROWS = 12
+RECORDS = [bytes([index]) * (100 + index) for index in range(ROWS)]
+ADDRESSES = [struct.pack("<20BIII", *[n] * 20, len(raw), zlib.crc32(raw), 0) for n, raw in enumerate(RECORDS)]
+
+
+def refusal(kind, message):
+    return flight.FlightServerError(message, json.dumps({"kind": kind, "message": message}).encode())
+
+
+class Script:
+    """The nth call to any gateway meets the nth fault, as (what, before which row)."""
+
+    def __init__(self, faults):
+        self.faults = iter(faults)
+        self.callers = []
+        self.over = threading.Event()
+
+
+class Gateway(flight.FlightServerBase):
+    def __init__(self, identity, script):
+        certificates = [(identity.certificate.encode(), identity.key.encode())]
+        super().__init__("grpc+tls://127.0.0.1:0", tls_certificates=certificates)
+        self.script = script
+
+    def do_get(self, _context, ticket):
+        request = json.loads(ticket.ticket)
+        self.script.callers.append(self.port)
+        fault, at = next(self.script.faults, (None, None))
+        if request["op"] == "fetch":
+            schema = pa.schema({"address": pa.binary(32), "raw": pa.binary()})
+            rows = list(bytes.fromhex(request["addresses"])[::32])
+        else:
+            schema, rows = pa.schema({"row": pa.int64()}), range(int(request.get("cursor", 0)), ROWS)
+        return flight.GeneratorStream(schema, self._messages(schema, rows, fault, at))
+
+    def _messages(self, schema, rows, fault, at):
+        for row in rows:
+            if row == at and fault == "silence":
+                self.script.over.wait()
+            if row == at and fault in ("retry", "input"):
+                raise refusal(fault, f"scripted {fault}")
+            if row == at and fault == "truncate":
+                return
+            if "raw" in schema.names:
+                raw = RECORDS[row][:-1] + b"?" if (row, fault) == (at, "corrupt") else RECORDS[row]
+                yield pa.record_batch([[ADDRESSES[row]], [raw]], schema=schema)
+            else:
+                end = {"done": True, "report": {"count": 1}} if row == ROWS - 1 else {}
+                metadata = json.dumps({"snapshot": "s", "cursor": str(row + 1), **end})
+                yield pa.record_batch([[row]], schema=schema), metadata.encode()
+
+
+@pytest.fixture
+def scripted():
+    gateways, scripts = [], []
+
+    def start(faults, timeout=30):
+        authority = new_authority("test")
+        scripts.append(script := Script(faults))
+        gateways.extend(Gateway(issue(authority, node, "127.0.0.1"), script) for node in range(4))
+        config = Config([f"127.0.0.1:{gateway.port}" for gateway in gateways], "token", authority.certificate)
+        return Snapshot(Database(config, "main", timeout), {"id": "s", "watermark": 0}), script
+
+    yield start
+    for script in scripts:
+        script.over.set()
+    for gateway in gateways:
+        gateway.shutdown()
+
+
+@pytest.mark.parametrize("fault", ["retry", "truncate", "silence"])
+@pytest.mark.parametrize("at", [0, 5, ROWS - 1])
+def test_a_search_goes_on_from_its_cursor(scripted, fault, at):
+    snapshot, script = scripted([(fault, at)])
+    result = snapshot.search()
+    assert result.table["row"].to_pylist() == list(range(ROWS))
+    assert result.report["count"] == ROWS
+    assert len(set(script.callers)) > 1
+
+
+@pytest.mark.parametrize("fault", ["retry", "truncate", "silence", "corrupt"])
+def test_a_fetch_asks_another_node_for_the_rest(scripted, fault):
+    snapshot, script = scripted([(fault, 3), (fault, 7)])
+    table = pa.Table.from_batches(snapshot.db.fetch(ADDRESSES))
+    assert table.to_pydict() == {"address": ADDRESSES, "raw": RECORDS}
+    assert len(set(script.callers)) > 2
+
+
+def test_a_record_that_never_matches_its_checksum_is_never_returned(scripted):
+    snapshot, _ = scripted([("corrupt", 0)] * 10_000, timeout=0.5)
+    with pytest.raises(corrow.RetryableError, match="checksum"):
+        next(snapshot.db.fetch(ADDRESSES))
+
+
+def test_a_silent_gateway_is_not_asked_next_time(scripted):
+    snapshot, script = scripted([("silence", 0)])
+    for _ in range(2):
+        assert len(snapshot.search()) == ROWS
+    assert script.callers[0] != script.callers[-1]
+
+
+@pytest.mark.parametrize(("fault", "cause"), [("retry", "scripted retry"), ("silence", "no node answers")])
+def test_no_progress_ends_in_a_retryable_error(scripted, fault, cause):
+    snapshot, _ = scripted([(fault, 0)] * 10_000, timeout=0.5)
+    with pytest.raises(corrow.RetryableError, match=cause):
+        snapshot.search()
+
+
+def test_a_slow_reader_does_not_time_out(scripted):
+    snapshot, script = scripted([("retry", 9)], timeout=2)
+    stream = snapshot.stream()
+    first = next(stream)
+    script.over.wait(2.2)
+    assert pa.Table.from_batches([first, *stream])["row"].to_pylist() == list(range(ROWS))
+
+
+def test_bad_input_is_not_retried(scripted):
+    snapshot, _ = scripted([("input", 4)] * 10)
+    with pytest.raises(corrow.InputError, match=r"^scripted input$"):
+        snapshot.search()
+
+
+def test_a_failed_save_leaves_the_old_file_and_no_other(scripted, tmp_path):
+    snapshot, _ = scripted([("input", 4)] * 10)
+    (tmp_path / "pairs.parquet").write_text("old")
+    with pytest.raises(corrow.InputError):
+        snapshot.save(tmp_path / "pairs.parquet")
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"pairs.parquet": "old"}

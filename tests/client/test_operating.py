@@ -1,0 +1,159 @@
+"""Users, status, and making, starting and stopping clusters."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from contextlib import ExitStack
+
+import corrow
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow.cli import run
+from corrow.config import Config
+from corrow.local import LocalCluster, ports
+from cryptography import x509
+
+from tests.client.samples import SEARCH, T0, events, record
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 60
+    while not (found := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    return found
+
+
+def test_a_users_role_holds_and_removal_is_at_once(db, cli, cluster, dataset, tmp_path):
+    db.load(events())
+    name = f"ana-{dataset}"
+    done = cli("user", "add", name, "-o", "ana.toml")
+    assert (tmp_path / "ana.toml").stat().st_mode & 0o777 == 0o600
+    assert [name, "read"] in [line.split() for line in cli("user", "list").stdout.splitlines()]
+    cli("user", "add", "other", "-o", "ana.toml", status=2)
+    with corrow.connect(tmp_path / "ana.toml", dataset) as analyst:
+        assert analyst.snapshot().count(**SEARCH) == 10
+        for call in (lambda: analyst.load(events(2)), lambda: analyst.add_user("eve", "admin")):
+            with pytest.raises(corrow.DeniedError):
+                call()
+        cli("user", "remove", name)
+        with pytest.raises(corrow.DeniedError):
+            analyst.snapshot()
+    logs = done.stdout + done.stderr + "".join(node.log.read_text() for node in cluster.nodes)
+    assert not any(Config.read(path).token in logs for path in (tmp_path / "ana.toml", cluster.config))
+
+
+def test_status(db, cli, dataset):
+    with db.open_run(1) as live:
+        live.append(events(), until=T0 + 10**9)
+        text = cli("status").stdout
+    assert "Nodes: 5 up" in text and "can lose 2 more machines" in text and dataset in text
+    assert len(json.loads(cli("status", "--json").stdout)["nodes"]) == 5
+
+
+@pytest.mark.parametrize("how", ["interrupt", "cancel"])
+def test_a_long_search_can_be_ended(db, cli, cluster, dataset, tmp_path, how):
+    rows = np.arange(400_000)
+    db.load({"time": T0 + rows, "run": rows * 0 + 1, "event": rows, "energy": rows % 7 * 1.0})
+    (tmp_path / "slow.toml").write_text(
+        'window = [0, "1 s"]\nwhere = "sqrt(prompt.energy * delayed.energy) == 7.5"'
+    )
+    name = f"slow-{dataset}"
+    db.add_user(name).write(tmp_path / "user.toml")
+    command = [sys.executable, "-m", "corrow", "search", "slow.toml", "-o", "pairs.parquet"]
+
+    def searches():
+        return [search for search in db.status(counters=False)["searches"] if search["user"] == name]
+
+    with subprocess.Popen([*command, "--dataset", dataset, "--config", "user.toml"], cwd=tmp_path) as process:
+        try:
+            search = eventually(lambda: [search for search in searches() if search["seconds"] > 0.5])[0]
+            if how == "interrupt":
+                process.send_signal(signal.SIGINT)
+            else:
+                cli("cancel", search["id"])
+            assert process.wait(60) != 0
+        finally:
+            process.kill()
+    eventually(lambda: not searches())
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["slow.toml", "user.toml"]
+
+
+def test_up_down_and_the_failure_of_any_gateway(tmp_path):
+    folder = tmp_path / "a cluster"
+    with ExitStack() as stack:
+        stack.callback(lambda: LocalCluster(folder).down())
+        assert run(["up", str(folder), "--nodes", "5", "--segment-rows", "7"]) == 0
+        cluster = LocalCluster(folder)
+        assert cluster.config.stat().st_mode & 0o777 == 0o600
+        assert all(os.getpgid(node.pid) == node.pid for node in cluster.nodes)
+        snapshot = cluster.connect().load(events())
+        result = snapshot.search(**SEARCH)
+        assert snapshot.db.status()["datasets"][0]["segments"] == 5
+        for node in cluster.nodes:
+            node.pause()
+            assert snapshot.search(**SEARCH).table.equals(result.table)
+            assert pa.Table.from_batches(result.fetch())["raw"][0].as_py() == record(1, 0)
+            node.resume()
+
+        pids = [node.pid for node in cluster.nodes]
+        cluster.nodes[1].wipe()
+        assert run(["up", str(folder)]) == 0
+        assert [node.pid == pid for node, pid in zip(cluster.nodes, pids, strict=True)] == [1, 0, 1, 1, 1]
+
+        assert run(["down", str(folder)]) == 0
+        assert not any(node.running for node in cluster.nodes)
+        assert run(["snapshot", "--config", str(cluster.config), "--timeout", "0.3"]) == 75
+        assert run(["up", str(folder)]) == 0
+        assert snapshot.search(**SEARCH).table.equals(result.table)
+
+
+def test_a_stale_pid_file_harms_no_other_process(tmp_path):
+    cluster = LocalCluster(tmp_path)
+    cluster.configure(5)
+    with subprocess.Popen(["sleep", "60"], start_new_session=True) as bystander:
+        (cluster.nodes[0].folder / "pid").write_text(str(bystander.pid))
+        cluster.down()
+        assert not cluster.nodes[0].running and bystander.poll() is None
+        bystander.kill()
+
+
+def test_clusters_that_start_together_get_different_ports():
+    with ExitStack() as holder:
+        claimed = [port for _ in range(40) for port in ports.claim(7, holder, set())]
+    assert len(set(claimed)) == len(claimed) and max(claimed) < 32768
+
+
+def test_init_writes_a_folder_for_each_machine_and_adds_more_later(tmp_path):
+    hosts, folder = tmp_path / "hosts", tmp_path / "cluster"
+    hosts.write_text("# site\n" + "".join(f"n{index}.example {'abc'[index // 4]}\n" for index in range(12)))
+    assert run(["init", str(folder), str(hosts), "--setting", "segment_rows=9"]) == 0
+    key, token = (folder / "node-0/node.key").read_text(), Config.read(folder).token
+    hosts.write_text("n0.example a\n192.0.2.7:9000 d\n")
+    assert run(["init", str(folder), str(hosts)]) == 0
+    assert (key, token) == ((folder / "node-0/node.key").read_text(), Config.read(folder).token)
+
+    added = folder / "node-12"
+    assert tomllib.loads((added / "node.toml").read_text())["settings"] == {"segment_rows": 9}
+    directory = tomllib.loads((folder / "node-0/nodes.toml").read_text())
+    assert (directory["founders"], directory["node"][12]["etcd_peer_port"]) == ([0, 1, 2, 4, 5, 8, 9], 9003)
+    certificate, authority = (
+        x509.load_pem_x509_certificate((added / name).read_bytes()) for name in ("node.pem", "authority.pem")
+    )
+    certificate.verify_directly_issued_by(authority)
+    (name,) = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert str(name.value) == "192.0.2.7"
+    assert {path.stat().st_mode & 0o777 for path in (added / "node.key", folder / "secrets.toml")} == {0o600}
+    assert not any(token in path.read_text() for path in added.iterdir())
+
+
+@pytest.mark.parametrize("hosts", ["a\nb\nc\nd\n", "a\nb\nc\nd\na:7401\n", "a\nb\nc\nd\ne;f\n", "a:99999\n"])
+def test_init_refuses_a_bad_list(tmp_path, hosts):
+    (tmp_path / "hosts").write_text(hosts)
+    assert run(["init", str(tmp_path / "cluster"), str(tmp_path / "hosts")]) == 2
+    assert not (tmp_path / "cluster").exists()

@@ -1,0 +1,187 @@
+"""What an analyst does with a search and its result."""
+
+import json
+import struct
+
+import corrow
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import uproot
+from corrow import fetch
+
+from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, expected_pairs, pairs_of, record
+
+NEAR = {"last": {"events": "energy < 1", "window": ["prompt - 10 ms", "prompt"], "pick": "last"}}
+NEAR["last"]["columns"] = {"gap": "dt(prompt)"}
+
+
+@pytest.fixture
+def snapshot(db, tmp_path):
+    (tmp_path / "search.toml").write_text(SEARCH_TOML)
+    return db.load(events())
+
+
+def test_the_main_job_from_the_command_line(cli, tmp_path):
+    pq.write_table(events(), tmp_path / "run.parquet")
+    (tmp_path / "search.toml").write_text(SEARCH_TOML)
+    cli("load", "run.parquet")
+    snapshot_id = cli("snapshot", "--tag", "paper").stdout.strip()
+    assert snapshot_id in cli("tags").stdout
+    assert cli("search", "search.toml", "--snapshot", "paper", "--count").stdout == "10\n"
+    assert "2026-01-01T00:00:00.000000123Z" in cli("search", "search.toml").stdout
+    cli("search", "search.toml", "-o", "pairs.parquet")
+    cli("fetch", "pairs.parquet", "-o", "raw.parquet")
+    members = [event for pair in expected_pairs() for event in pair]
+    assert pq.read_table(tmp_path / "raw.parquet")["raw"].to_pylist() == [
+        record(1, event) for event in members
+    ]
+    cli("plot", "pairs.parquet")
+    assert (tmp_path / "pairs.png").read_bytes().startswith(b"\x89PNG")
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".arrow", ".csv", ".root"])
+@pytest.mark.parametrize("where", ["dt > 0", "dt < 0"])
+def test_a_saved_result_reads_back_and_can_be_searched_again(db, snapshot, tmp_path, suffix, where):
+    result = snapshot.search(**SEARCH, where=where)
+    path = tmp_path / f"pairs{suffix}"
+    assert snapshot.save(path, **SEARCH, where=where) == len(result)
+    db.load(events(2))
+    saved = corrow.read_result(path, db)
+    assert saved.table.equals(result.table)
+    assert saved.snapshot.search(**saved.search).table.equals(result.table)
+    assert list(saved.fetch()) == list(result.fetch())
+
+
+def test_the_command_repeats_a_saved_search_on_its_own_snapshot(db, snapshot, cli, tmp_path):
+    pq.write_table(snapshot.search(**SEARCH).table, tmp_path / "pairs.parquet")
+    db.load(events(2))
+    assert cli("search", "pairs.parquet", "--count").stdout == "10\n"
+    assert cli("search", "pairs.parquet", "--count", "--snapshot", "latest").stdout == "20\n"
+
+
+def test_other_libraries_get_exact_times_and_nulls(db, tmp_path):
+    result = db.load(events(raw_bytes=0)).search(**SEARCH, near=NEAR)
+    times, gaps = result.table["prompt_time"].to_pylist(), result.table["last_gap"].to_pylist()
+    assert gaps[:2] == [None, 7_800_000]
+    frame = result.to_pandas()
+    assert (frame["prompt_time"].tolist(), frame["last_gap"].tolist()[1:]) == (times, gaps[1:])
+    assert result.to_awkward()["last_gap"].tolist() == gaps
+    result.save(tmp_path / "a.csv")
+    assert pd.read_csv(tmp_path / "a.csv")["prompt_time"].tolist() == times
+    assert corrow.read_result(tmp_path / "a.csv").table.equals(result.table)
+    result.save(tmp_path / "a.root")
+    with uproot.open(tmp_path / "a.root") as file:
+        assert file.classname_of("pairs") == "TTree"
+        assert file["pairs"]["prompt_time"].array().tolist() == times
+    assert pa.Table.from_batches(result.fetch())["raw"].null_count == 20
+
+
+@pytest.mark.parametrize(("around", "offsets"), [(None, [0, 1]), ("2 ms", [0, 1, 2]), (2 * MS - 1, [0, 1])])
+def test_fetch_gives_each_event_once_in_order(snapshot, around, offsets):
+    result = snapshot.search(**SEARCH | {"window": ["0 ns", "25 ms"]})  # Each event is in several pairs.
+    wanted = [3 * pair + offset for pair in range(10) for offset in offsets]
+    found = pa.Table.from_batches(result.fetch(around=around))
+    assert found.equals(events().select(["run", "event", "time", "raw"]).take(wanted))
+
+
+def test_fetch_keeps_the_order_asked_over_many_requests(db, monkeypatch):
+    monkeypatch.setattr(fetch, "_CHUNK_BYTES", 100)
+    addresses = db.load(events(pairs=100)).search().table["prompt_address"]
+    order = [*range(299, 0, -2), None, 5, 5, None]
+    found = pa.Table.from_batches(db.fetch(addresses.take(order)))
+    assert found["raw"].to_pylist() == [event and record(1, event) for event in order]
+    assert found["address"].equals(addresses.take(order))
+
+
+def test_records_go_to_a_ttree(snapshot, cli, tmp_path):
+    cli("search", "search.toml", "-o", "pairs.root")
+    cli("fetch", "pairs.root", "--around", "2 ms", "-o", "raw.root")
+    with uproot.open(tmp_path / "raw.root") as file:
+        tree = file["records"]
+        assert [bytes(raw) for raw in tree["raw"].array(library="np")] == events()["raw"].to_pylist()
+        assert tree["time"].array().tolist() == events()["time"].to_pylist()
+
+
+def test_a_big_fetch_resumes(db, tmp_path, monkeypatch):
+    table = events(pairs=20, raw_bytes=1 << 20)
+    result = db.load(table).search()
+    asked, fetch_batches = [], fetch.fetch_batches
+
+    def interrupted(db, addresses):
+        asked.append(len(addresses))
+        yield from fetch_batches(db, addresses[:40])
+        if len(asked) == 1:
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(fetch, "fetch_batches", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        result.save_records(tmp_path / "raw.parquet")
+    (spool,) = tmp_path.iterdir()
+    with spool.open("r+b") as file:
+        file.seek(35 << 20)
+        file.write(struct.pack("<q", -1))  # What a crash may leave.
+    result.save_records(tmp_path / "raw.parquet")
+    assert asked[0] == 60 and 25 <= asked[1] <= 40
+    assert pq.read_table(tmp_path / "raw.parquet")["raw"].equals(table["raw"])
+    assert not spool.exists()
+
+
+def test_max_rows_is_an_error_and_stream_has_no_limit(snapshot, cli, tmp_path):
+    assert len(snapshot.search(**SEARCH, max_rows=10)) == 10
+    with pytest.raises(corrow.InputError, match="max_rows"):
+        snapshot.search(**SEARCH, max_rows=9)
+    assert pairs_of(pa.Table.from_batches(snapshot.stream(**SEARCH))) == expected_pairs()
+    cli("search", "search.toml", "--max-rows", 9, "-o", "pairs.csv", status=2)
+    assert [path.name for path in tmp_path.iterdir()] == ["search.toml"]
+
+
+def test_events_are_picked_by_run_and_number(snapshot):
+    assert snapshot.search(events=[(1, 7), (1, 2)]).table["prompt_event"].to_pylist() == [2, 7]
+
+
+def test_summaries(snapshot, cli):
+    veto = {"name": "first", "events": "event == 2", "window": ["prompt", "prompt + 3 ms"]}
+    assert snapshot.cut_flow(**SEARCH, vetoes=[veto])["first"] == 9
+    axes = [{"of": "dt", "bins": 4, "range": ["0 ns", "1 ms"]}, {"of": "prompt.energy", "edges": [0, 1, 4]}]
+    histogram = snapshot.histogram(axes, **SEARCH)
+    assert (histogram.view(flow=True)[1, 3], histogram.sum(flow=True)) == (10, 10)
+    assert histogram.axes[0].label == "dt [ns]"
+    (run,) = snapshot.live_time(**SEARCH).to_pylist()
+    assert run["live"] == run["recorded"] == 92_200_001
+    assert snapshot.explain(**SEARCH)["roles"]
+    for option, heading in [("--cut-flow", "step"), ("--live-time", "run"), ("--explain", "role")]:
+        assert cli("search", "search.toml", option).stdout.split()[0] == heading
+
+
+def test_good_run_lists(db, tmp_path):
+    snapshot = db.load([events(run) for run in range(1, 6)])
+    path = tmp_path / "good"
+
+    def count(text, **scope):
+        path.write_text(text if isinstance(text, str) else json.dumps(text))
+        return snapshot.count(**SEARCH, good_runs=path, **scope)
+
+    assert count("Run\n1  # fine\n\n3 - 4,5\n") == 40
+    assert count([1, 3, 4], runs=["2-3"]) == 10
+    assert count([1], runs=[2]) == 0
+    assert count({"1": [[T0 + 70 * MS, "2027-01-01"]], "2": [], "3": None}) == 13
+    assert count({"1": [[T0 + 70 * MS, "2027-01-01"]]}, times=[[0, T0 + 80 * MS]]) == 1
+    for text, cause in [
+        ("1\nx\n", "'x'"),
+        ({"1": [[1, 50]]}, "outside run 1"),
+        ("9", "9"),
+        ("# none", "no runs"),
+    ]:
+        with pytest.raises(corrow.InputError, match=cause):
+            count(text)
+
+
+def test_display_and_plot(snapshot, tmp_path):
+    result = snapshot.search(**SEARCH)
+    assert repr(result).endswith(f"10 pairs in snapshot {snapshot.id}")
+    assert result._repr_html_().count("<tr>") == 11
+    labels = [axes.get_xlabel() for axes in result.plot(tmp_path / "a.svg").axes]
+    assert [label.split()[-1] for label in labels] == ["[MeV]", "[MeV]", "[µs]", "[mm]"]
+    assert len(snapshot.search(prompt="energy < 0").plot(tmp_path / "none.pdf").axes) == 1

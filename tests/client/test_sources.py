@@ -1,0 +1,218 @@
+"""Every format gives the same events. No cluster is needed."""
+
+import gzip
+
+import awkward as ak
+import corrow
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.feather
+import pyarrow.parquet as pq
+import pytest
+import tables
+import uproot
+from corrow.sources import ReadOptions, open_events
+from corrow.sources.source import BATCH_BYTES
+
+from tests.client.samples import T0, events
+
+
+def read(what, steps=(), **options):
+    sources = open_events(what, ReadOptions.of(steps, **options))
+    return pa.concat_tables(pa.Table.from_batches(source.batches(), source.schema) for source in sources)
+
+
+def columns_of(table):
+    return {name: table[name].to_numpy() for name in table.column_names}
+
+
+def write_ttree(table, path):
+    with uproot.recreate(path) as file:
+        file.mktree("events", columns_of(table))
+
+
+def write_rntuple(table, path):
+    with uproot.recreate(path) as file:
+        file.mkrntuple("events", columns_of(table.slice(0, 7))).extend(columns_of(table.slice(7)))
+
+
+def write_hdf5_table(table, path):
+    with tables.open_file(path, "w") as file:
+        file.create_table("/daq", "events", table.to_pandas().to_records(index=False), createparents=True)
+
+
+def write_hdf5_arrays(table, path):
+    with tables.open_file(path, "w") as file:
+        for name, values in columns_of(table).items():
+            file.create_array("/", name, values)
+
+
+def write_stream(table, path):
+    with pa.ipc.new_stream(str(path), table.schema) as writer:
+        writer.write_table(table, 4)
+
+
+WRITERS = [
+    ("a.parquet", pq.write_table),
+    ("a.arrow", pyarrow.feather.write_feather),
+    ("a.arrows", write_stream),
+    ("ttree.root", write_ttree),
+    ("rntuple.root", write_rntuple),
+    ("table.h5", write_hdf5_table),
+    ("arrays.h5", write_hdf5_arrays),
+]
+
+
+@pytest.mark.parametrize(("name", "write"), WRITERS)
+def test_a_file_keeps_its_values_and_types(tmp_path, name, write):
+    table = events(raw_bytes=0)
+    write(table, tmp_path / name)
+    found = read(tmp_path / name).select(table.column_names)
+    assert (found.to_pydict(), found.schema.types) == (table.to_pydict(), table.schema.types)
+    assert read(tmp_path / name, skip=["[xyz]", "flags"]).num_columns == 4
+    assert read(tmp_path / name, columns=["time"]).column_names == ["time"]
+
+
+@pytest.mark.parametrize(("name", "write"), WRITERS)
+def test_a_big_file_comes_in_bounded_batches(tmp_path, name, write):
+    table = events(pairs=250_000, raw_bytes=0) if write is not write_stream else events(raw_bytes=0)
+    write(table, tmp_path / name)
+    (source,) = open_events(tmp_path / name, ReadOptions.of(()))
+    sizes = [(batch.num_rows, batch.nbytes) for batch in source.batches()]
+    assert sum(rows for rows, _ in sizes) == table.num_rows
+    assert max(size for _, size in sizes) <= 2 * BATCH_BYTES
+
+
+@pytest.mark.parametrize(("name", "write"), WRITERS)
+def test_a_damaged_file_is_bad_input(tmp_path, name, write):
+    path = tmp_path / name
+    write(events(raw_bytes=0), path)
+    path.write_bytes(path.read_bytes()[:700])
+    with pytest.raises(corrow.InputError, match=name):
+        read(path)
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [
+        pa.Table.to_pandas,
+        lambda table: table.to_pandas().iloc[::-1].iloc[::-1],
+        lambda table: table.to_pandas().set_index("time"),
+        lambda table: table.to_pandas().to_records(index=False),
+        lambda table: ak.Array(columns_of(table)),
+        lambda table: table.to_batches(4),
+        pl.from_arrow,
+        columns_of,
+    ],
+)
+def test_python_tables(convert):
+    table = events(raw_bytes=0)
+    assert read(convert(table)).to_pydict() == table.to_pydict()
+
+
+def test_trees_are_chosen_by_name_or_pattern(tmp_path):
+    path = tmp_path / "two.root"
+    with uproot.recreate(path) as file:
+        file.mktree("hall/a", {"time": np.array([1, 2])})
+        file.mktree("hall/b", {"time": np.array([3])})
+    assert read(f"{path}:hall/b")["time"].to_pylist() == [3]
+    assert read(f"{path}:hall/*", "hall = source")["source"].to_pylist() == [0, 0, 1]
+    for name in (path, f"{path}:c"):
+        with pytest.raises(corrow.InputError, match="hall/a, hall/b"):
+            read(name)
+
+
+@pytest.mark.parametrize("make", ["mktree", "mkrntuple"])
+def test_arrays_become_columns_and_waveforms_become_records(tmp_path, make):
+    waveforms = ak.values_astype(ak.Array([[1, 258], []]), np.int16)
+    with uproot.recreate(tmp_path / "a.root") as file:
+        data = {"pos": np.array([[1.0, 2], [3, 4]]), "raw": waveforms, "hits": waveforms}
+        getattr(file, make)("t", data)
+    with pytest.raises(corrow.InputError, match="--skip hits"):
+        read(tmp_path / "a.root")
+    found = read(tmp_path / "a.root", skip="hits").select(["pos_0", "pos_1", "raw"])
+    assert found.to_pydict() == {"pos_0": [1, 3], "pos_1": [2, 4], "raw": [b"\1\0\2\1", b""]}
+
+
+def test_iso_times_keep_every_nanosecond():
+    texts = [
+        "2026-01-01T00:00:00.000000123Z",
+        "2026-01-01 00:00:00.000000123",
+        "2026-01-01T08:00:00.000000123+08:00",
+        "2026-01-01",
+    ]
+    assert read(pd.DataFrame({"time": texts}))["time"].cast(pa.int64()).to_pylist() == [T0, T0, T0, T0 - 123]
+    with pytest.raises(corrow.InputError, match="'01/02/2026', which is no ISO"):
+        read({"time": ["01/02/2026"]})
+
+
+CLEAN = f"time,run,event,energy,flags\n{T0},1,0,4.5,18446744073709551615\n{T0 + 1},1,1,2,1\n"
+VARIANTS = {
+    "semicolons": CLEAN.replace(",", ";"),
+    "decimal commas": CLEAN.replace(",", ";").replace(".", ","),
+    "tabs": CLEAN.replace(",", "\t"),
+    "spaces": CLEAN.replace(",", " "),
+    "padded": CLEAN.replace(",", " , "),
+    "windows": "\ufeff" + CLEAN.replace("\n", "\r\n"),
+    "capitals": CLEAN.upper(),
+    "title case": CLEAN.title(),
+    "title": "Run 1, hall A\n\n" + CLEAN,
+    "padded title": "Run 1,,,,\nExported,2026-01-01,,,\n,,,,\n" + CLEAN,
+    "comments": "# made by the digitiser\n# " + CLEAN + "# end\n",
+    "empty rows": CLEAN.replace("\n", "\n\n,,,,\n  \n"),
+    "trailing separator": CLEAN.replace("\n", ",\n"),
+    "quoted": "".join('"' + line.replace(",", '","') + '"\n' for line in CLEAN.splitlines()),
+    "hexadecimal": CLEAN.replace("18446744073709551615", "0xFFFFFFFFFFFFFFFF"),
+}
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_csv_as_people_save_it(tmp_path, variant):
+    (tmp_path / "a.csv").write_bytes(VARIANTS[variant].encode())
+    assert read(tmp_path / "a.csv").to_pydict() == {
+        "time": [T0, T0 + 1],
+        "run": [1, 1],
+        "event": [0, 1],
+        "energy": [4.5, 2.0],
+        "flags": [2**64 - 1, 1],
+    }
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (CLEAN.replace("4.5", "4.5x"), "energy holds '4.5x'"),
+        (CLEAN.replace(",1,0,", ",one,0,"), "run holds 'one'"),
+        (CLEAN.replace(",", ";").replace("4.5", "4,500"), "decimals or thousands"),
+        (CLEAN + "1,2\n", "the row '1,2' has 2 cells"),
+        (CLEAN.partition("\n")[2], "no header"),
+        (CLEAN.replace("flags", "energy"), "two columns called 'energy'"),
+        (CLEAN.encode("utf-16"), "UTF-8"),
+        ("", "no header"),
+    ],
+)
+def test_a_doubtful_csv_names_the_cause(tmp_path, content, cause):
+    (tmp_path / "a.csv").write_bytes(content if isinstance(content, bytes) else content.encode())
+    with pytest.raises(corrow.InputError, match=cause):
+        read(tmp_path / "a.csv")
+
+
+def test_csv_names_of_the_users_own_keep_their_case(tmp_path):
+    (tmp_path / "a.csv.gz").write_bytes(gzip.compress(b"SEC,nHits,Q,Edep (keV)\n1,2,3,4\n"))
+    assert read(tmp_path / "a.csv.gz", "time = sec * 1 s").column_names == ["sec", "nHits", "Q", "Edep_keV"]
+
+
+def test_search_files_as_people_save_them(tmp_path):
+    path = tmp_path / "a.toml"
+    path.write_bytes(b'\xef\xbb\xbfPrompt = "Muon"\r\n[Classes.Muon]\r\nEVENTS = "energy > 9"\r\n')
+    assert corrow.read_search(path) == {"prompt": "Muon", "classes": {"Muon": {"events": "energy > 9"}}}
+    for text, cause in [
+        ("prompt = \u201cx\u201d", "curly quotes"),
+        ("\nprompt = x", "line 2"),
+        ("", "no search"),
+    ]:
+        path.write_text(text)
+        with pytest.raises(corrow.InputError, match=cause):
+            corrow.read_search(path)
