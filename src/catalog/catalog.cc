@@ -19,8 +19,8 @@ struct Subscriber {
 
 // Spreads out writers that keep colliding.
 void back_off(int tries) {
-  if (tries < 2) return;
-  std::this_thread::sleep_for(std::chrono::microseconds(random_id() % (500 << std::min(tries, 7))));
+  if (tries < 3) return;
+  std::this_thread::sleep_for(std::chrono::microseconds(random_id() % (250 << std::min(tries, 9))));
 }
 
 }  // namespace
@@ -108,6 +108,7 @@ struct Catalog::State {
   std::condition_variable progress;
   Kv::Revision announced = 0;
 
+  std::timed_mutex contenders;
   std::jthread follower;
 };
 
@@ -155,7 +156,13 @@ Catalog::Proposal Catalog::propose(const std::function<void(Transaction&)>& body
 
 void Catalog::transact(const std::function<void(Transaction&)>& body) {
   const auto deadline = Clock::now() + kLongestTransaction;
+  std::unique_lock turn(state_->contenders, std::defer_lock);
+  int conflicts = 0;
   for (int tries = 0;; ++tries) {
+    // Writers on this node that keep colliding take turns, so that only one of them competes with other nodes.
+    if (conflicts >= 2 && !turn && !turn.try_lock_until(deadline)) {
+      fail(Fault::kRetry, "the catalog is busy with other changes");
+    }
     const bool synced = tries > 0;
     try {
       if (synced) sync();
@@ -174,6 +181,7 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
       if (auto revision = state_->kv.commit(proposal.guards, proposal.changes)) {
         return state_->wait_for(*revision);
       }
+      ++conflicts;
     } catch (const Error& error) {
       if (error.fault() != Fault::kRetry) throw;
     }
