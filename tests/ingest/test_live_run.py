@@ -1,0 +1,74 @@
+"""The live run, through the Python client."""
+
+import time
+
+import pytest
+
+import corrow
+from tests.ingest.events import SECOND, assert_holds, make_run, shuffled, time_at
+
+
+def append(run, events, first, end):
+    return run.append(shuffled(events.slice(first, end - first)), until=time_at(events, end))
+
+
+def segments(db):
+    datasets = db.status(counters=False)["datasets"]
+    return next(entry["segments"] for entry in datasets if entry["name"] == db.dataset)
+
+
+def test_snapshots_stay_whole_while_batches_are_compacted(db):
+    events = make_run(1, 401)
+    with db.open_run(1) as run:
+        snapshots = {end: append(run, events, end - 10, end) for end in range(10, 401, 10)}
+    deadline = time.monotonic() + 60
+    while segments(db) > 1:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    for end in (10, 170, 400):
+        assert snapshots[end].watermark == time_at(events, end)
+        assert_holds(snapshots[end], events.slice(0, end))
+
+
+def test_a_writer_resumes_after_a_crash_and_fences_the_old_one(db):
+    events = make_run(1, 61)
+    with pytest.raises(KeyboardInterrupt), db.open_run(1) as crashed:
+        append(crashed, events, 0, 30)
+        raise KeyboardInterrupt
+    with db.open_run(1) as run:
+        assert run.watermark == time_at(events, 30)
+        with pytest.raises(corrow.ConflictError, match="fenced"):
+            append(crashed, events, 30, 40)
+        with pytest.raises(corrow.ConflictError, match="differ"):
+            append(run, make_run(1, 61, calibration=2), 20, 60)
+        with pytest.raises(corrow.ConflictError, match="live"):
+            db.reprocess(events)
+        append(run, events, 20, 60)
+    assert_holds(db.snapshot(), events.slice(0, 60))
+    assert db.reprocess(events).runs == {1: 2}
+
+
+def test_a_step_of_over_an_hour_needs_a_declared_gap(db):
+    events = make_run(1, 11)
+    later = time_at(events, 10) + 7200 * SECOND
+    with db.open_run(1) as run:
+        append(run, events, 0, 10)
+        with pytest.raises(corrow.InputError, match="since"):
+            run.append(events.slice(0, 0), until=later)
+        assert run.append(None, until=later, since=later - SECOND).watermark == later
+    assert db.runs()[0]["recorded"] == [[time_at(events, 0), time_at(events, 10)], [later - SECOND, later]]
+
+
+def test_appends_go_on_with_two_nodes_killed_and_survive_a_restart_of_all(make_cluster):
+    cluster = make_cluster(nodes=5, segment_rows=16)
+    events = make_run(1, 121)
+    with cluster.connect() as db, db.open_run(1) as run:
+        early = append(run, events, 0, 40)
+        for node in cluster.nodes[:2]:
+            node.kill()
+        append(run, events, 40, 80)
+        for node in cluster.nodes[2:]:
+            node.kill()
+        cluster.start()
+        assert_holds(append(run, events, 80, 120), events.slice(0, 120))
+        assert_holds(early, events.slice(0, 40))

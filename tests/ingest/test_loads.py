@@ -1,0 +1,95 @@
+"""Whole runs, through the Python client."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import corrow
+from tests.ingest.events import EPOCH, SECOND, assert_holds, make_run, shuffled, time_at
+
+
+def replace(table, name, values):
+    return table.set_column(table.column_names.index(name), name, pa.array(values))
+
+
+def test_loading_the_same_content_again_changes_nothing(db):
+    runs = [make_run(1, 500), make_run(2, 300)]
+    first = db.load(shuffled(pa.concat_tables(runs)))
+    assert (first.runs, first.watermark) == ({1: 1, 2: 1}, time_at(runs[1], -1) + 1)
+    again = db.load([run.select(run.column_names[::-1]) for run in runs])
+    assert again.id == db.reprocess(runs).id == first.id
+    assert_holds(db.snapshot(), *runs)
+
+
+def test_a_shuffled_run_larger_than_the_sort_buffer_is_merged(db):
+    run = make_run(1, 6_000_000, raw=False)
+    run = replace(run, "time", EPOCH + np.arange(len(run)) // 3)
+    assert_holds(db.load(shuffled(run)), run)
+
+
+def test_a_swap_keeps_raw_records_and_old_snapshots_and_can_be_reverted(db):
+    old = db.load([make_run(1, 400), make_run(2, 10)])
+    old.tag("before")
+    recalibrated = make_run(1, 400, calibration=1.02).slice(50)
+    new = db.reprocess(recalibrated.drop_columns("raw"))
+    assert new.runs == {1: 2, 2: 1}
+    assert_holds(new, recalibrated, make_run(2, 10))
+    assert_holds(db.snapshot("before"), make_run(1, 400), make_run(2, 10))
+    assert db.revert(1, 1).runs == {1: 1, 2: 1}
+    assert_holds(db.snapshot(), make_run(1, 400), make_run(2, 10))
+    assert_holds(new, recalibrated, make_run(2, 10))
+
+
+def test_other_types_are_taken_where_the_values_fit(db):
+    events = pa.table(
+        {
+            "time": pa.array([7, 5], pa.uint8()),
+            "run": pa.array([3, 3], pa.int64()),
+            "event": pa.array([1, 0], pa.int16()),
+            "energy": pa.array([None, 2.5], pa.float64()),
+            "x": pa.array([1500, 0], pa.int32()),
+            "mask": pa.array([2**64 - 1, 0], pa.uint64()),
+        }
+    )
+    found = db.load(events).search(prompt="isnan(energy) and x == 1.5 m").table
+    assert found.select(["prompt_time", "prompt_mask"]).to_pylist() == [
+        {"prompt_time": 7, "prompt_mask": 2**64 - 1}
+    ]
+
+
+@pytest.mark.parametrize(
+    ("bad", "error", "cause"),
+    [
+        (replace(make_run(3, 3), "event", [0, 1, 0]), corrow.InputError, "event 0 twice"),
+        (replace(make_run(3, 3), "event", [0, None, 2]), corrow.InputError, "null"),
+        (replace(make_run(3, 3), "event", [0, -1, 2]), corrow.InputError, "event"),
+        (replace(make_run(2, 3), "run", np.full(3, 3, np.uint32)), corrow.InputError, "overlap"),
+        (replace(make_run(1, 3), "run", np.full(3, 3, np.uint32)), corrow.ConflictError, "overlaps"),
+        (make_run(1, 10, calibration=2), corrow.ConflictError, "reprocess"),
+    ],
+)
+def test_one_bad_run_keeps_the_good_one_out_too(db, bad, error, cause):
+    before = db.load(make_run(1, 10))
+    with pytest.raises(error, match=cause):
+        db.load([make_run(2, 10).cast(bad.schema), bad])
+    assert db.snapshot() == before
+
+
+def test_declared_live_time_is_recorded_and_survives_a_swap(db):
+    start = EPOCH + SECOND
+    live = [[start - 500, start + 4000], [start + 5000, start + 20_000]]
+    assert db.load(make_run(1, 10), live=live).watermark == start + 20_000
+    db.reprocess(make_run(1, 10, calibration=2))
+    assert db.runs()[0]["recorded"] == live
+
+
+def test_many_clients_load_at_once(cluster, dataset, db):
+    def load(run):
+        with cluster.connect(dataset) as own:
+            return run in own.load(make_run(run, 50)).runs
+
+    with ThreadPoolExecutor(12) as clients:
+        assert all(clients.map(load, range(36, 0, -1)))
+    assert_holds(db.snapshot(), *(make_run(run, 50) for run in range(1, 37)))
