@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from corrow.compare import Comparison
     from corrow.database import Database
 
+_PROBE_OPTIONS = ("probes", "seed", "dt", "volume")
+
 
 class Snapshot:
     """A version of each run, up to a watermark. Its answers never change.
@@ -106,9 +108,12 @@ class Snapshot:
         histogram.view(flow=True).flat[:] = found["histogram"]["counts"]
         return histogram
 
-    def live_time(self, /, *, probes: int | None = None, seed: int | None = None, **search: Any) -> pa.Table:
-        """For each `run`, the time `recorded`, what is `live` after the vetoes, and its `error`; in ns."""
-        options = {key: value for key, value in {"probes": probes, "seed": seed}.items() if value is not None}
+    def live_time(self, /, **search: Any) -> pa.Table:
+        """For each `run`, the time `recorded`, what is `live` after the vetoes, and its `error`; in ns.
+
+        Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
+        """
+        options = {key: value for key in _PROBE_OPTIONS if (value := search.pop(key, None)) is not None}
         rows = self._query(search, "live_time", **options).finish()["live_time"]
         types = {"run": pa.uint32(), "recorded": pa.int64(), "live": pa.int64(), "error": pa.float64()}
         return pa.Table.from_pylist(rows, pa.schema(types))

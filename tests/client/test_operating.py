@@ -61,7 +61,7 @@ def test_a_long_search_can_be_ended(db, cli, cluster, dataset, tmp_path, how):
     rows = np.arange(400_000)
     db.load({"time": T0 + rows, "run": rows * 0 + 1, "event": rows, "energy": rows % 7 * 1.0})
     (tmp_path / "slow.toml").write_text(
-        'window = [0, "1 s"]\nwhere = "sqrt(prompt.energy * delayed.energy) == 7.5"'
+        'window = [0, "1 s"]\nwhere = "sqrt(prompt.energy * delayed.energy) == 2.5"'
     )
     name = f"slow-{dataset}"
     db.add_user(name).write(tmp_path / "user.toml")

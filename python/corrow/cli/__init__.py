@@ -45,6 +45,9 @@ def run(arguments: Sequence[str]) -> int:
 
 def main() -> NoReturn:
     os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+    # Start-up time: NumPy would start a thread for each core, and Arrow would import pandas just to look.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.modules["pandas"] = None  # type: ignore[assignment]
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that unfinished files are removed.
     warnings.formatwarning = lambda message, *_, **__: f"corrow: {message}\n"
     status = run(sys.argv[1:])

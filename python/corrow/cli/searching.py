@@ -24,6 +24,9 @@ def register(commands: Commands) -> None:
     answer.add_argument("--cut-flow", action="store_true", help="print what is left after each step")
     answer.add_argument("--live-time", action="store_true", help="print the live time of each run")
     answer.add_argument("--explain", action="store_true", help="print how the search would run")
+    parser.add_argument(
+        "--volume", metavar="CUT", help="for --live-time: where pairs occur, if no cut says so"
+    )
 
     parser = commands.add("compare", compare)
     _add_search(parser)
@@ -135,7 +138,7 @@ def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -
     if options.cut_flow:
         return text_table(["step", "left"], snapshot.cut_flow(**arguments).items())
     if options.live_time:
-        runs = snapshot.live_time(**arguments).to_pylist()
+        runs = snapshot.live_time(**arguments, volume=options.volume).to_pylist()
         rows = ([run["run"], *(run[key] / SECOND for key in ("recorded", "live", "error"))] for run in runs)
         return text_table(["run", "recorded [s]", "live [s]", "error [s]"], rows)
     if options.explain:

@@ -31,7 +31,9 @@ def report(status: Json) -> str:
 
 
 def _catalog(catalog: Json) -> str:
-    quorum = f"has a quorum, led by node {catalog['leader']}" if catalog["quorum"] else "has NO QUORUM"
+    if not catalog["quorum"]:
+        return f"Catalog: NO QUORUM; {catalog.get('waiting', 'too few of its voters answer')}"
+    quorum = f"has a quorum, led by node {catalog['leader']}"
     return f"Catalog: {quorum}; {len(catalog['voters'])} voters, {len(catalog['learners'])} learners"
 
 
@@ -71,8 +73,13 @@ def _nodes(status: Json) -> str:
 
 
 def _disk(counters: Json | None) -> list[str | None]:
-    known = counters or {}
-    return [size(known[key]) if key in known else None for key in ("disk_used_bytes", "disk_free_bytes")]
+    if counters is None:
+        return [None, None]
+    free = counters.get("disk_free_bytes")
+    return [
+        size(counters["index_bytes_stored"] + counters["raw_bytes_stored"]),
+        None if free is None else size(free),
+    ]
 
 
 def _datasets(datasets: list[Json]) -> str:

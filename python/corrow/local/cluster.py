@@ -113,29 +113,35 @@ class LocalCluster:
 
         config = Config.read(self.config)
 
-        def probe(node: LocalNode) -> Future[bool]:
+        def probe(node: LocalNode) -> Future[dict[str, Any]]:
             call = Call(Node(node.address, config))
-            return workers.submit(lambda: bool(call.action("status", encode({"counters": False}))["ready"]))
+            return workers.submit(lambda: call.action("status", encode({"counters": False})))
 
         deadline = time.monotonic() + (timeout or 120 + len(self.nodes))
         while nodes:
-            for node in started:
-                if not node.running:
-                    last_lines = node.log.read_text(errors="replace").splitlines()[-5:]
-                    raise Error(
-                        "\n".join([f"node {node.id} has stopped. The end of {node.log}:", *last_lines])
-                    )
+            _check_running(started)
             started = started + start_all(nodes)  # One that was just killed may have looked alive at first.
             probes = {node: probe(node) for node in nodes[:_PROBES_AT_ONCE]}
             wait(probes.values(), timeout=10)
-            nodes = [node for node in nodes if node not in probes or not _is_ready(probes[node])]
+            obstacles = {node: _obstacle(answer) for node, answer in probes.items()}
+            nodes = [node for node in nodes if obstacles.get(node, "not asked yet")]
             if nodes and time.monotonic() > deadline:
-                raise RetryableError(f"{len(nodes)} nodes are not ready; see {nodes[0].log}")
+                cause = obstacles.get(nodes[0], "not asked yet")
+                raise RetryableError(f"{len(nodes)} nodes are not ready: {cause}. See {nodes[0].log}")
             time.sleep(_POLL_SECONDS if nodes else 0)
 
 
-def _is_ready(probe: Future[bool]) -> bool:
+def _check_running(nodes: list[LocalNode]) -> None:
+    for node in nodes:
+        if not node.running:
+            last_lines = node.log.read_text(errors="replace").splitlines()[-5:]
+            raise Error("\n".join([f"node {node.id} has stopped. The end of {node.log}:", *last_lines]))
+
+
+def _obstacle(probe: Future[dict[str, Any]]) -> str | None:
+    """Why a node is not ready; None if it is."""
     try:
-        return probe.result(timeout=0)
-    except (RetryableError, TimeoutError):
-        return False
+        status = probe.result(timeout=0)
+    except (RetryableError, TimeoutError) as error:
+        return str(error) or "no answer"
+    return None if status["ready"] else status["catalog"].get("waiting") or "still starting"
