@@ -53,7 +53,9 @@ Estimate magnitude(const Estimate& value) {
   return {{std::max({low, -high, 0.0}), std::max(-low, high)}, value.nan};
 }
 
-Estimate square(const Estimate& value) { return at_corners(magnitude(value), value, [](double a, double) { return a * a; }); }
+Estimate square(const Estimate& value) {
+  return at_corners(magnitude(value), value, [](double a, double) { return a * a; });
+}
 
 bool is_same_input(const Node& left, const Node& right) {
   return left.op == Op::kInput && right.op == Op::kInput && left.input == right.input;
@@ -94,7 +96,7 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
     case Op::kSubtract:
       return at_corners(left, right, std::minus());
     case Op::kMultiply: {
- if (is_same_input(*node.operands[0], *node.operands[1])) return square(left);
+      if (is_same_input(*node.operands[0], *node.operands[1])) return square(left);
       Estimate product = at_corners(left, right, std::multiplies());
       product.nan |= (holds_zero(a) && !is_finite(b)) || (holds_zero(b) && !is_finite(a));
       return product;

@@ -1,6 +1,7 @@
 #include "search/output.h"
 
 #include "search/pairs.h"
+#include "search/prompt_rows.h"
 
 namespace corrow {
 namespace {
@@ -86,6 +87,10 @@ class CutFlow : public Output {
 };
 
 }  // namespace
+
+bool Output::has_work(const Plan& plan, const Timeline::Segment& segment) const {
+  return may_hold_prompts(plan, segment);
+}
 
 Page Output::run(const Slice& slice, const PageLimits& limits, Reader& reader) const {
   return find_pairs(slice, limits, reader, *this);

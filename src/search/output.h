@@ -23,6 +23,9 @@ class Output {
   // Whether add() reads the pairs' near columns.
   virtual bool needs_near() const { return false; }
 
+  // False if the segment's rows need no slice.
+  virtual bool has_work(const Plan& plan, const Timeline::Segment& segment) const;
+
   // Adds pairs of the result to a page. They are in order, and already counted.
   virtual void add(const Tuples& /*pairs*/, Page& /*page*/) const {}
 
@@ -36,6 +39,8 @@ class Output {
 std::unique_ptr<Output> rows_output(const Plan& plan);
 std::unique_ptr<Output> cut_flow_output(const Plan& plan);
 std::unique_ptr<Output> explain_output(const Plan& plan);
+std::unique_ptr<Output> histogram_output(const Plan& plan);
+std::unique_ptr<Output> live_time_output(const Plan& plan);
 
 inline int64_t tallied(const Tally& tally, uint64_t key) {
   auto found = tally.find(key);

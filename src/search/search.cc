@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "search/output.h"
-#include "search/prompt_rows.h"
+#include "search/reach.h"
 
 namespace corrow {
 namespace {
@@ -19,8 +19,9 @@ std::unique_ptr<Output> make_output(const Plan& plan) {
     case SearchOutput::kExplain:
       return explain_output(plan);
     case SearchOutput::kHistogram:
+      return histogram_output(plan);
     case SearchOutput::kLiveTime:
-      fail(Fault::kInput, "output: this release computes no histograms or live time");
+      return live_time_output(plan);
   }
   std::unreachable();
 }
@@ -45,7 +46,7 @@ std::vector<Slice> Search::slices(Cursor from) const {
   std::vector<Slice> slices;
   for (const Timeline::Segment& segment : plan.timeline->segments) {
     uint64_t end = segment.first_row + segment.rows;
-    if (from.prompt < end && may_hold_prompts(plan, segment))
+    if (from.prompt < end && state_->output->has_work(plan, segment))
       slices.push_back({std::max(from, {segment.first_row}), end});
   }
   return slices;

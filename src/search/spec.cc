@@ -96,7 +96,8 @@ class SearchReader {
     if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
     Offsets window = spec_.window.value_or(Offsets{});
     probes.dt = options["dt"].given() ? options["dt"].offset() : window.low;
-    if (probes.dt < window.low || probes.dt > window.high) options["dt"].refuse("this must lie in the search's window.");
+    if (probes.dt < window.low || probes.dt > window.high)
+      options["dt"].refuse("this must lie in the search's window.");
     return probes;
   }
 

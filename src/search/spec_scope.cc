@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "search/reach.h"
 #include "search/time_set.h"
 
 namespace corrow {
@@ -14,7 +15,6 @@ constexpr size_t kMaxRanges = 1'000'000;
 constexpr size_t kMaxPicks = 2'000'000;
 constexpr size_t kLongestWord = 64;
 constexpr uint32_t kLastRun = std::numeric_limits<uint32_t>::max();
-constexpr Interval kAllTime{std::numeric_limits<Nanos>::min(), std::numeric_limits<Nanos>::max()};
 
 std::optional<uint32_t> run_number(std::string_view text) {
   while (text.starts_with(' ')) text.remove_prefix(1);
@@ -157,7 +157,7 @@ TimeSet after_gaps(const Timeline& timeline, Nanos margin) {
   std::vector<Interval> recorded;
   for (const Timeline::Run& run : timeline.runs) recorded.append_range(run.recorded);
   TimeSet margins = united(std::move(recorded));
-  for (Interval& stretch : margins) stretch.end = std::min(stretch.start, kAllTime.end - margin) + margin;
+  for (Interval& stretch : margins) stretch.end = shifted(stretch.start, margin);
   return united(std::move(margins));
 }
 
@@ -170,7 +170,7 @@ std::vector<Interval> run_spans(const Timeline& timeline) {
   for (const Timeline::Segment& segment : timeline.segments) {
     Interval& span = spans[segment.run];
     span = {std::min(span.start, segment.stored.first_time),
-            std::max(span.end, std::min(segment.stored.last_time, kAllTime.end - 1) + 1)};
+            std::max(span.end, shifted(segment.stored.last_time, 1))};
   }
   return spans;
 }
@@ -201,9 +201,7 @@ std::vector<std::vector<Interval>> prompt_scope(const SearchSpec& search, const 
 
   std::vector<TimeSet> scope(timeline.runs.size());
   for (size_t i = 0; i < scope.size(); ++i) {
-    Nanos number = timeline.runs[i].number;
-    auto range = std::ranges::upper_bound(runs, number, {}, &Interval::end);
-    if (range != runs.end() && range->start <= number)
+    if (holds(runs, timeline.runs[i].number))
       scope[i] = all_times ? times : common_times({&spans[i], 1}, times);
   }
   return scope;

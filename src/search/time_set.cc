@@ -4,10 +4,8 @@
 #include <limits>
 
 namespace corrow {
-namespace {
 
-// `interval` starts no earlier than the last of `times`.
-void append(TimeSet& times, const Interval& interval) {
+void extend(TimeSet& times, const Interval& interval) {
   if (interval.start >= interval.end) return;
   if (!times.empty() && interval.start <= times.back().end)
     times.back().end = std::max(times.back().end, interval.end);
@@ -15,12 +13,10 @@ void append(TimeSet& times, const Interval& interval) {
     times.push_back(interval);
 }
 
-}  // namespace
-
 TimeSet united(std::vector<Interval> intervals) {
   if (!std::ranges::is_sorted(intervals, {}, &Interval::start)) std::ranges::sort(intervals);
   TimeSet times;
-  for (const Interval& interval : intervals) append(times, interval);
+  for (const Interval& interval : intervals) extend(times, interval);
   return times;
 }
 
@@ -30,7 +26,7 @@ TimeSet common_times(std::span<const Interval> left, std::span<const Interval> r
   for (const Interval& outer : left) {
     auto inner = std::ranges::upper_bound(right, outer.start, {}, &Interval::end);
     for (; inner != right.end() && inner->start < outer.end; ++inner)
-      append(times, {std::max(outer.start, inner->start), std::min(outer.end, inner->end)});
+      extend(times, {std::max(outer.start, inner->start), std::min(outer.end, inner->end)});
   }
   return times;
 }
@@ -39,11 +35,16 @@ TimeSet times_without(std::span<const Interval> times, std::span<const Interval>
   TimeSet kept;
   Nanos start = std::numeric_limits<Nanos>::min();
   for (const Interval& interval : removed) {
-    append(kept, {start, interval.start});
+    extend(kept, {start, interval.start});
     start = interval.end;
   }
-  append(kept, {start, std::numeric_limits<Nanos>::max()});
+  extend(kept, {start, std::numeric_limits<Nanos>::max()});
   return common_times(times, kept);
+}
+
+bool holds(std::span<const Interval> times, Nanos time) {
+  auto next = std::ranges::upper_bound(times, time, {}, &Interval::end);
+  return next != times.end() && next->start <= time;
 }
 
 Nanos total_time(std::span<const Interval> times) {

@@ -1,0 +1,206 @@
+// Live time is the recorded time in scope at which a probe pair would pass every veto.
+//
+// Each row owns the time from its own to the next row's, and the first row also all before it. So slices tile
+// time as they tile rows, and the sums are the same however the rows are split.
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "search/output.h"
+#include "search/probes.h"
+#include "search/reach.h"
+
+namespace corrow {
+namespace {
+
+using expr::Wide;
+
+constexpr uint64_t kRowsPerStep = 1 << 20;
+constexpr uint64_t kFewestProbes = 64;  // For a run, however short.
+constexpr size_t kProbesAtOnce = 1 << 15;
+
+// What is tallied for each run.
+enum Sum : uint8_t { kDeadTime, kProbesTried, kProbesVetoed, kSums };
+
+struct RunTime {
+  size_t index = 0;  // In the timeline.
+  uint32_t number = 0;
+  TimeSet times;  // Recorded, and in scope; not empty.
+  Nanos total = 0;
+  uint64_t probes = 0;
+
+  uint64_t key(Sum sum) const { return kFirstOutputKey + index * kSums + sum; }
+};
+
+Nanos time_of_row(SegmentCache& cache, const SegmentInfo& segment, uint32_t row) {
+  std::shared_ptr<const Footer> footer = cache.footer(segment);
+  for (LayerKind kind : kBands) {
+    const Layer* band = footer->layer(kind);
+    if (!band) continue;
+    size_t block =
+        std::ranges::lower_bound(band->blocks, row, {}, &BlockBounds::last_row) - band->blocks.begin();
+    if (block == band->blocks.size()) continue;
+    std::shared_ptr<const Buffer> numbers = cache.piece({*footer, *band, block, footer->row_column()});
+    std::span<const uint32_t> rows = numbers->as<uint32_t>();
+    if (auto found = std::ranges::lower_bound(rows, row); found != rows.end() && *found == row)
+      return cache.piece({*footer, *band, block, kTimeColumn})->as<Nanos>()[found - rows.begin()];
+  }
+  fail(Fault::kInternal, "the bands of a segment lack its row {}", row);
+}
+
+bool needs_position(const Look* look) {
+  return std::ranges::any_of(look->condition.program->inputs(), [](const expr::Input& input) {
+    return input.subject != expr::Subject::kEvent && input.name != "time";
+  });
+}
+
+class LiveTime : public Output {
+ public:
+  explicit LiveTime(const Plan& plan) : plan_(plan) {
+    if (plan.search().events)
+      fail(Fault::kInput, "live time: picked `events` cover no time. Use `runs` or `times`.");
+    for (const VetoPlan& veto : plan.vetoes) {
+      require_probes_suffice(veto);
+      for (const Look& look : veto.looks) (depends_on_pair(look) ? probed_ : exact_).push_back(&look);
+    }
+    if (std::ranges::any_of(probed_, needs_position)) volume_.emplace(plan.request);
+    list_runs();
+  }
+
+  bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
+    const auto& segments = plan.timeline->segments;
+    Interval owned{segment.first_row == 0 ? kAllTime.start : segment.stored.first_time,
+                   &segment == &segments.back() ? kAllTime.end : (&segment)[1].stored.first_time};
+    return !plan.vetoes.empty() && std::ranges::any_of(runs_within(owned), [&](const RunTime& run) {
+      return !common_times({&owned, 1}, run.times).empty();
+    });
+  }
+
+  Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
+    Page page;
+    Interval owned{.end = first_owned(slice.from.prompt, reader)};
+    for (uint64_t row = slice.from.prompt; row < slice.end && !page.resume;) {
+      row = std::min(row + kRowsPerStep, slice.end);
+      owned = {owned.end, first_owned(row, reader)};
+      for (const RunTime& run : runs_within(owned)) measure(run, owned, reader, page.tally);
+      if (row < slice.end && Clock::now() >= limits.until) page.resume = Cursor{row};
+    }
+    return page;
+  }
+
+  void report(const Tally& total, Json& report) const override {
+    Json& rows = report["live_time"] = Json::array();
+    for (const RunTime& run : runs_) {
+      Nanos live = run.total - tallied(total, run.key(kDeadTime));
+      double error = 0;
+      if (!probed_.empty()) {
+        int64_t tried = tallied(total, run.key(kProbesTried)),
+                vetoed = tallied(total, run.key(kProbesVetoed));
+        // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
+        double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
+        error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
+        if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
+      }
+      rows.push_back({{"run", run.number}, {"recorded", run.total}, {"live", live}, {"error", error}});
+    }
+    if (plan_.near_where)
+      report["warnings"].push_back("Live time counts only vetoes, not the cut on a near column in `where`.");
+  }
+
+ private:
+  void list_runs() {
+    Wide all = 0;
+    for (size_t index = 0; index < plan_.timeline->runs.size(); ++index) {
+      const Timeline::Run& run = plan_.timeline->runs[index];
+      TimeSet times = common_times(run.recorded, plan_.prompt_times(index));
+      if (times.empty()) continue;
+      Nanos total = total_time(times);
+      runs_.push_back({index, run.number, std::move(times), total});
+      all += total;
+    }
+    for (RunTime& run : runs_)
+      run.probes =
+          std::max(kFewestProbes, static_cast<uint64_t>(Wide{run.total} * plan_.request.probes.count / all));
+  }
+
+  std::span<const RunTime> runs_within(Interval times) const {
+    auto first = std::ranges::partition_point(
+        runs_, [&](const RunTime& run) { return run.times.back().end <= times.start; });
+    return {first, std::ranges::partition_point(first, runs_.end(), [&](const RunTime& run) {
+              return run.times.front().start < times.end;
+            })};
+  }
+
+  Nanos first_owned(uint64_t row, Reader& reader) const {
+    const Timeline& timeline = *plan_.timeline;
+    if (row == 0) return kAllTime.start;
+    if (row == timeline.rows()) return kAllTime.end;
+    const Timeline::Segment& segment = timeline.segments[timeline.segment_of(row)];
+    if (row == segment.first_row) return segment.stored.first_time;
+    return time_of_row(reader.cache(), segment.stored, row - segment.first_row);
+  }
+
+  void measure(const RunTime& run, Interval owned, Reader& reader, Tally& tally) const {
+    TimeSet times = common_times({&owned, 1}, run.times);
+    TimeSet live = times;
+    for (const Look* look : exact_)
+      if (!live.empty()) live = times_without(live, vetoed_times(reader, *look, times));
+    tally[run.key(kDeadTime)] += total_time(times) - total_time(live);
+    if (probed_.empty() || live.empty()) return;
+
+    Interval earlier{kAllTime.start, owned.start};
+    std::vector<Placed> placed = place_probes(run, total_time(common_times({&earlier, 1}, run.times)), times);
+    std::erase_if(placed, [&](const Placed& probe) { return !holds(live, probe.time); });
+    tally[run.key(kProbesTried)] += std::ssize(placed);
+    for (auto batch : placed | std::views::chunk(kProbesAtOnce))
+      tally[run.key(kProbesVetoed)] += count_vetoed(batch, reader);
+  }
+
+  struct Placed {
+    Nanos time;
+    uint64_t seed;
+  };
+
+  // The run's time is cut into equal parts, with a probe somewhere in each. These are the ones in `times`,
+  // which are the run's from `skipped` nanoseconds into it.
+  std::vector<Placed> place_probes(const RunTime& run, Nanos skipped, const TimeSet& times) const {
+    uint64_t run_seed = seeded_random(plan_.request.probes.seed, run.number);
+    std::vector<Placed> placed;
+    auto stretch = times.begin();
+    Nanos before = skipped;  // The run's time before `stretch`.
+    for (auto part = static_cast<uint64_t>(Wide{skipped} * run.probes / run.total); part < run.probes;
+         ++part) {
+      uint64_t seed = seeded_random(run_seed, part);
+      auto into_run = static_cast<Nanos>((Wide{part} * run.total + seed % run.total) / run.probes);
+      if (into_run < skipped) continue;
+      for (; into_run - before >= stretch->end - stretch->start; ++stretch) {
+        before += stretch->end - stretch->start;
+        if (stretch + 1 == times.end()) return placed;
+      }
+      placed.push_back({stretch->start + (into_run - before), seed});
+    }
+    return placed;
+  }
+
+  int64_t count_vetoed(std::span<const Placed> placed, Reader& reader) const {
+    Probes probes{{std::from_range, placed | std::views::transform(&Placed::time)}};
+    if (volume_)
+      probes.points =
+          volume_->draw(std::vector(std::from_range, placed | std::views::transform(&Placed::seed)));
+    std::vector<uint8_t> vetoed(placed.size());
+    for (const Look* look : probed_) mark_vetoed(reader, *look, probes, vetoed);
+    return std::ranges::count(vetoed, 1);
+  }
+
+  const Plan& plan_;
+  std::vector<const Look*> exact_;
+  std::vector<const Look*> probed_;
+  std::optional<ProbeVolume> volume_;
+  std::vector<RunTime> runs_;  // In time order.
+};
+
+}  // namespace
+
+std::unique_ptr<Output> live_time_output(const Plan& plan) { return std::make_unique<LiveTime>(plan); }
+
+}  // namespace corrow

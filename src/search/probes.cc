@@ -1,0 +1,138 @@
+#include "search/probes.h"
+
+#include <algorithm>
+
+#include "search/scan.h"
+#include "search/window.h"
+
+namespace corrow {
+namespace {
+
+using expr::Input;
+using expr::Subject;
+
+constexpr size_t kBatch = 8192;
+
+std::span<const Input> inputs_of(const Look& look) {
+  return look.condition.program ? look.condition.program->inputs() : std::span<const Input>();
+}
+
+Nanos member_offset(const Plan& plan, Subject member) {
+  return member == Subject::kDelayed ? plan.request.probes.dt : 0;
+}
+
+// The look's window, measured from a probe's prompt.
+Offsets offsets_of(const Plan& plan, const Look& look) {
+  return {look.from.offset + member_offset(plan, look.from.anchor),
+          look.to.offset + member_offset(plan, look.to.anchor)};
+}
+
+// A look's condition on (probe, event) combinations.
+class ProbeMatcher {
+ public:
+  ProbeMatcher(const Plan& plan, const expr::Program& condition, const Probes& probes)
+      : plan_(plan), condition_(condition) {
+    for (const Input& input : condition.inputs())
+      columns_.push_back(input.subject == Subject::kEvent ? Column() : probe_column(input, probes));
+  }
+
+  void mark(const Events& events, const Matches& candidates, std::vector<uint8_t>& vetoed) const {
+    std::vector<expr::Values> inputs;
+    for (const Input& input : condition_.inputs()) {
+      if (input.subject != Subject::kEvent)
+        inputs.push_back({columns_[inputs.size()].data.data(), candidates.anchors.data()});
+      else if (input.source == expr::Source::kClass)
+        inputs.push_back({events.in_class(index_of(plan_.classes, input.name)), candidates.events.data()});
+      else
+        inputs.push_back({events.values(index_of(plan_.schema(), input.name)), candidates.events.data()});
+    }
+    Indices passed;
+    condition_.select(inputs, candidates.size(), passed);
+    for (uint32_t i : passed) vetoed[candidates.anchors[i]] = 1;
+  }
+
+ private:
+  // In the type that the condition was compiled for.
+  Column probe_column(const Input& input, const Probes& probes) const {
+    const Field& field = plan_.schema()[index_of(plan_.schema(), input.name)];
+    Column column{field, Bytes(probes.times.size() * width(field.type), 0)};
+    for (size_t i = 0; i < probes.times.size(); ++i) {
+      if (field.name == "time")
+        column.values<Nanos>()[i] = shifted(probes.times[i], member_offset(plan_, input.subject));
+      else if (field.type == Type::kFloat32)
+        column.values<float>()[i] = static_cast<float>(probes.points[i][field.name[0] - 'x']);
+      else
+        column.values<double>()[i] = probes.points[i][field.name[0] - 'x'];
+    }
+    return column;
+  }
+
+  const Plan& plan_;
+  const expr::Program& condition_;
+  std::vector<Column> columns_;  // By input; empty for those of the event.
+};
+
+}  // namespace
+
+bool depends_on_pair(const Look& look) {
+  return std::ranges::any_of(inputs_of(look),
+                             [](const Input& input) { return input.subject != Subject::kEvent; });
+}
+
+void require_probes_suffice(const VetoPlan& veto) {
+  constexpr auto kKnown = std::to_array<std::string_view>({"time", "x", "y", "z"});
+  for (const Look& look : veto.looks)
+    for (const Input& input : inputs_of(look))
+      if (input.subject != Subject::kEvent && !std::ranges::contains(kKnown, input.name))
+        fail(Fault::kInput,
+             "live time: the veto `{}` depends on `{}` of the pair, so it is an efficiency and no loss of "
+             "time. "
+             "Leave it out here, and take its cost from the cut flow.",
+             veto.name, input.name);
+}
+
+TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times) {
+  Offsets window = offsets_of(reader.plan(), look);
+  if (window.low > window.high) return {};
+  std::vector<Interval> reached;
+  for (const Interval& each : times)
+    reached.push_back({shifted(each.start, window.low), shifted(each.end, window.high)});
+
+  TimeSet vetoed;
+  for (Scan scan(reader, look.role, united(std::move(reached))); !scan.done();) {
+    Reader::Scope scope(reader);
+    Tuples events(Subject::kEvent, scan.next(kWindowChunk));
+    if (look.condition.program) events = events.take(events.select(*look.condition.program));
+    if (events.size() == 0) continue;
+    for (Nanos time : events[Subject::kEvent].times())
+      extend(vetoed, {shifted(time, -window.high), shifted(time, 1 - window.low)});
+  }
+  return vetoed;
+}
+
+void mark_vetoed(Reader& reader, const Look& look, const Probes& probes, std::vector<uint8_t>& vetoed) {
+  Offsets window = offsets_of(reader.plan(), look);
+  Windows windows;
+  for (Nanos time : probes.times) {
+    windows.start.push_back(shifted(time, window.low));
+    windows.end.push_back(shifted(time, window.high + 1));
+  }
+  ProbeMatcher matcher(reader.plan(), *look.condition.program, probes);
+  for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
+    Reader::Scope scope(reader);
+    Events events = scan.next(kWindowChunk);
+    if (events.size() == 0) continue;
+    Spans spans = locate(events, windows);
+    Matches candidates;
+    for (uint32_t probe = 0; probe < vetoed.size(); ++probe) {
+      for (uint32_t event = spans.first[probe]; event < spans.end[probe] && !vetoed[probe]; ++event) {
+        candidates.anchors.push_back(probe);
+        candidates.events.push_back(event);
+        if (candidates.size() == kBatch) matcher.mark(events, std::exchange(candidates, {}), vetoed);
+      }
+    }
+    if (candidates.size() > 0) matcher.mark(events, candidates, vetoed);
+  }
+}
+
+}  // namespace corrow

@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <random>
+
+#include "base/error.h"
+#include "snapshot.h"
+
+namespace corrow {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Json live_time_request(const char* search, const char* options = "{}") {
+  return {{"search", Json::parse(search)}, {"output", "live_time"}, {"options", Json::parse(options)}};
+}
+
+// Three runs: the second starts as the first ends, and the third after a gap.
+std::vector<TestEvent> three_runs() {
+  std::mt19937 random(2);
+  std::vector<TestEvent> events;
+  for (auto [run, start, end] : {std::tuple{1U, 0, 4000}, {2U, 4000, 7000}, {3U, 7030, 9000}}) {
+    for (Nanos time = start; time < end - 1; time += random() % 40)
+      events.push_back(
+          {time, run, events.size(), static_cast<float>(random() % 4), 0, 0, 0, random() % 9 == 0});
+    events.push_back({end - 1, run, events.size(), 0, 0, 0, 0, 1});
+  }
+  return events;
+}
+
+TEST(LiveTime, IsExactForWholeDetectorVetoesHoweverRowsAreSplit) {
+  const std::vector<TestEvent> events = three_runs();
+  Json request = live_time_request(
+      R"({"window": [7, 20], "gap_margin": 15, "times": [[-5, 2003], [2010, 2011], [3990, 8500]],
+    "vetoes": [{"events": "flags", "around": "either", "window": [-50, 0]},
+               {"window": ["prompt + 3 ns", "delayed + 2 ns"], "where": "energy == 3"},
+               {"window": ["delayed", "prompt"]}]})");
+  Json expected = Json::array();
+  for (auto [run, start, end] : {std::tuple{1, 15, 4000}, {2, 4000, 7000}, {3, 7045, 8500}}) {
+    int recorded = 0, live = 0;
+    for (Nanos time = start; time < end; ++time) {
+      if (time >= 2003 && time < 3990 && time != 2010) continue;
+      ++recorded;
+      live += std::ranges::none_of(events, [&](const TestEvent& event) {
+        Nanos after = event.time - time;
+        return (event.flags && after >= -50 && after <= 7) || (event.energy == 3 && after >= 3 && after <= 9);
+      });
+    }
+    expected.push_back({{"run", run}, {"recorded", recorded}, {"live", live}, {"error", 0}});
+  }
+  for (size_t segment_rows : {1, 13, 1000}) {
+    TestSnapshot snapshot(runs_of(events), [&] { return segment_rows; });
+    for (uint64_t slice_rows : {0, 1, 5})
+      EXPECT_EQ(snapshot.search(request, {.hurried = true, .slice_rows = slice_rows}).report["live_time"],
+                expected);
+  }
+}
+
+// A lone event at the centre every 1000 ns. It vetoes all for 100 ns, and 1/8 of the volume for 400 ns more.
+constexpr const char* kByDistance =
+    R"({"prompt": "energy > 1 and x*x + y*y + z*z < (2 m)**2", "window": [0, 10],
+  "vetoes": [{"window": ["prompt - 99 ns", "prompt"]},
+             {"window": ["prompt - 900 ns", "prompt"], "where": "distance(delayed) < 1 m and dt(prompt) < 500 ns"}]})";
+
+std::vector<Table> steady_run() {
+  std::vector<TestEvent> events;
+  for (uint64_t i = 0; i <= 300; ++i) events.push_back({.time = static_cast<Nanos>(i * 1000), .event = i});
+  return runs_of(events);
+}
+
+TEST(LiveTime, ProbesGiveTheRightValueWithinTheirError) {
+  TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  double squared_pulls = 0;
+  constexpr int kSeeds = 40;
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    Json request = live_time_request(kByDistance, R"({"probes": 20000})");
+    request["options"]["seed"] = seed;
+    Json run = snapshot.search(request).report["live_time"][0];
+    EXPECT_LT(run["error"], 600);
+    squared_pulls += std::pow((run["live"].get<double>() - 300 * 850) / run["error"].get<double>(), 2);
+  }
+  EXPECT_THAT(squared_pulls / kSeeds, testing::AllOf(testing::Gt(0.4), testing::Lt(1.6)));
+}
+
+TEST(LiveTime, ProbesDoNotDependOnHowRowsAreSplit) {
+  Json request = live_time_request(kByDistance);
+  request["search"]["times"] = Json::parse("[[500, 70300], [70400, 70401], [90000, 400000]]");
+  Json whole = TestSnapshot(steady_run(), [] { return 1000; }).search(request).report;
+  EXPECT_EQ(TestSnapshot(steady_run(), [] { return 7; }).search(request, {.slice_rows = 2}).report, whole);
+}
+
+// Events so far apart that a neighbour skim holds next to none of them.
+TEST(LiveTime, SeesLoneEvents) {
+  std::vector<TestEvent> events;
+  for (uint64_t i = 0; i <= 20000; ++i)
+    events.push_back({.time = static_cast<Nanos>(i * 5'000'000), .event = i, .energy = 3});
+  TestSnapshot snapshot(runs_of(events), [] { return 30000; });
+  Json run =
+      snapshot
+          .search(live_time_request(R"({"prompt": "r < 1 m", "window": [0, 10], "where": "distance < 1 m",
+    "vetoes": [{"window": ["prompt - 1 ms", "prompt"], "where": "distance(prompt) < 2 m"}]})"))
+          .report["live_time"][0];
+  EXPECT_NEAR(run["live"].get<double>() / run["recorded"].get<double>(), 0.8, 0.01);
+}
+
+TEST(LiveTime, RefusesWhatProbesCannotAnswer) {
+  TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  const char* unbounded =
+      R"({"prompt": "rho < 1 m", "vetoes": [{"window": [-5, 0], "where": "distance(prompt) < 1 m"}]})";
+  EXPECT_THAT([&] { snapshot.search(live_time_request(unbounded)); },
+              ThrowsMessage<Error>(HasSubstr("no cut limits its z")));
+  EXPECT_NO_THROW(snapshot.search(live_time_request(unbounded, R"({"volume": "2 m < z < 3 m"})")));
+  EXPECT_THAT(
+      [&] { snapshot.search(live_time_request(unbounded, R"({"volume": "2 m < z < 3 m and r < 1 m"})")); },
+      ThrowsMessage<Error>(HasSubstr("next to no volume")));
+  EXPECT_THAT(
+      [&] {
+        snapshot.search(
+            live_time_request(R"({"vetoes": [{"window": [-5, 0], "where": "energy > prompt.energy"}]})"));
+      },
+      ThrowsMessage<Error>(HasSubstr("cut flow")));
+}
+
+}  // namespace
+}  // namespace corrow
