@@ -76,5 +76,7 @@ class Detector:
 
     def _command(self, runs: range, *outputs: str) -> list[str]:
         options = {**asdict(self), "first_run": runs.start, "runs": len(runs)}
-        given = [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
+        given = [
+            f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None
+        ]
         return ["corrow-sim", *given, *outputs]

@@ -12,7 +12,7 @@ import polars as pl
 import pyarrow as pa
 
 from bench.harness import setup
-from bench.harness.answers import Times, times_of
+from bench.harness.answers import Times, digest, times_of
 from bench.harness.searches import Cuts, Search
 from bench.harness.sql_plan import Step, plan
 
@@ -34,13 +34,15 @@ class SqlEngine(ABC):
     def __init__(self, events: pl.DataFrame) -> None:
         self._columns = events.columns
 
-    def count(self, search: Search, formulation: int = 0) -> int:
-        return int(self._answer(search, True, formulation)[0][0].as_py())
+    def answer(self, search: Search, count: bool, formulation: int = 0) -> int | str:
+        """The count, or the digest of the rows."""
+        table = self._table(search, count, formulation)
+        return int(table[0][0].as_py()) if count else digest(times_of(table))
 
-    def times(self, search: Search, formulation: int = 0) -> Times:
-        return times_of(self._answer(search, False, formulation))
+    def times(self, search: Search) -> Times:
+        return times_of(self._table(search, False, 0))
 
-    def _answer(self, search: Search, count: bool, formulation: int) -> pa.Table:
+    def _table(self, search: Search, count: bool, formulation: int) -> pa.Table:
         return self._execute(plan(search, self._columns, count, formulation % 2 == 1), formulation // 2)
 
     @abstractmethod
@@ -62,7 +64,9 @@ class DuckDb(SqlEngine):
 
     def _execute(self, steps: list[Step], variant: int) -> pa.Table:
         kept = "" if variant else "MATERIALIZED"
-        named = (f"{step.name} AS {kept if step.kept else 'NOT MATERIALIZED'} ({step.sql})" for step in steps[:-1])
+        named = (
+            f"{step.name} AS {kept if step.kept else 'NOT MATERIALIZED'} ({step.sql})" for step in steps[:-1]
+        )
         return self._connection.sql(f"WITH {', '.join(named)} {steps[-1].sql}").to_arrow_table()
 
 

@@ -44,7 +44,10 @@ def plan(search: Search, columns: list[str], count: bool, prefilter: bool) -> li
     times, order = (", ".join(f"{member}_{name}" for member in members) for name in ("time", "nth"))
     planner.add(f"SELECT count(*) FROM {pairs}" if count else f"SELECT {times} FROM {pairs} ORDER BY {order}")
     wanted = f" WHERE {' OR '.join(dict.fromkeys(planner.rough_cuts))}" if prefilter else ""
-    return [Step("source", f"SELECT {', '.join(planner.columns)} FROM events{wanted}", prefilter), *planner.steps]
+    return [
+        Step("source", f"SELECT {', '.join(planner.columns)} FROM events{wanted}", prefilter),
+        *planner.steps,
+    ]
 
 
 def _nanoseconds(text: str | int) -> int:
@@ -121,7 +124,9 @@ class _Planner:
             windows = [Window(*((f"{member}_time", _nanoseconds(offset)) for member, offset in ends))]
         tests += [window.holds("time") for window in windows[1:]]
         if "where" in body:
-            tests += [replace(self._sql, member=name)(parse(body["where"])) for name in members[: len(windows)]]
+            tests += [
+                replace(self._sql, member=name)(parse(body["where"])) for name in members[: len(windows)]
+            ]
         return self._join(pairs, self._select(body["events"]), "time", windows[0], tests)
 
     def _with_count(self, pairs: str, name: str, body: Search) -> str:
@@ -140,12 +145,16 @@ class _Planner:
         key = f"bucket{len(self.steps)}"
         first = f"({window.start[0]} + ({window.start[1]})) // {width}"
         left = self.add(f"SELECT *, {time} // {width} AS {key} FROM {events}")
-        right = self.add(f"SELECT * EXCLUDE (shift), {first} + shift AS {key} FROM {anchors} CROSS JOIN shifts")
+        right = self.add(
+            f"SELECT * EXCLUDE (shift), {first} + shift AS {key} FROM {anchors} CROSS JOIN shifts"
+        )
         joined = self.add(f"SELECT * FROM {left} JOIN {right} USING ({key})")
         return self._filtered(joined, [window.holds(time), *tests])
 
     def _renamed(self, events: str, member: str) -> str:
-        return self.add(f"SELECT {', '.join(f'{name} AS {member}_{name}' for name in self.columns)} FROM {events}")
+        return self.add(
+            f"SELECT {', '.join(f'{name} AS {member}_{name}' for name in self.columns)} FROM {events}"
+        )
 
     def _filtered(self, rows: str, tests: list[str]) -> str:
         return self.add(f"SELECT * FROM {rows} WHERE {' AND '.join(tests)}") if tests else rows

@@ -1,0 +1,84 @@
+"""Corrow as a contestant: this checkout, or an earlier commit built from the history."""
+
+import json
+import re
+import subprocess
+from argparse import Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, Any
+
+import pyarrow as pa
+
+from bench.harness import setup
+from bench.harness.answers import digest, times_of
+from bench.harness.searches import CHECKOUT, Search
+
+
+def baseline_commit() -> str:
+    """The first hash in journal/baseline.md."""
+    found = re.search(
+        r"`([0-9a-f]{7,40})`|\b([0-9a-f]{40})\b", (CHECKOUT / "journal/baseline.md").read_text()
+    )
+    if not found:
+        raise SystemExit("journal/baseline.md names no commit")
+    return found[1] or found[2]
+
+
+def built_checkout(commit: str) -> Path:
+    """Kept in .cache/, so only the first use waits for the build."""
+    git = ["git", "-C", str(CHECKOUT)]
+    commit = subprocess.check_output([*git, "rev-parse", "--short=12", commit], text=True).strip()
+    folder = CHECKOUT / ".cache" / commit
+    if not (folder / "build").exists():
+        print(f"building {commit}", flush=True)
+        folder.mkdir(parents=True, exist_ok=True)
+        subprocess.run(
+            ["tar", "-x", "-C", folder], input=subprocess.check_output([*git, "archive", commit]), check=True
+        )
+    same_environment = (folder / "environment.yml").read_text() == (CHECKOUT / "environment.yml").read_text()
+    if (folder / ".env").is_symlink():
+        (folder / ".env").unlink()
+    if same_environment and not (folder / ".env").exists():
+        (folder / ".env").symlink_to(CHECKOUT / ".env")
+    subprocess.run([folder / "dev", "run", "true"], check=True)
+    return folder
+
+
+@dataclass
+class Version:
+    """A running cluster with its own version's client, in a process of its own."""
+
+    config: Path
+    _requests: IO[str]
+    _answers: IO[str]
+
+    def search(self, search: Search, count: bool, cold: bool = False) -> tuple[float, int | str]:
+        """The seconds that the client waited, and the count or the digest of the rows."""
+        print(json.dumps({"search": search, "count": count, "cold": cold}), file=self._requests, flush=True)
+        reply = _read(self._answers)
+        if count:
+            return reply["seconds"], reply["answer"]
+        columns = {name: pa.array(times, pa.int64()) for name, times in reply["answer"].items()}
+        return reply["seconds"], digest(times_of(pa.table(columns)))
+
+
+@contextmanager
+def running(checkout: Path, folder: Path, options: Namespace) -> Iterator[Version]:
+    script = Path(__file__).with_name("searcher.py")
+    settings = json.dumps(setup.settings(options))
+    command = [
+        str(part)
+        for part in (checkout / "dev", "run", "python", "-P", script, folder, options.nodes, settings)
+    ]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdin and process.stdout
+        yield Version(Path(_read(process.stdout)), process.stdin, process.stdout)
+
+
+def _read(answers: IO[str]) -> Any:
+    if line := answers.readline():
+        return json.loads(line)
+    raise SystemExit("the searching process has ended; its error is above")
