@@ -43,7 +43,7 @@ def search(db: Database, truth: pa.Table) -> Result:
         "Searched with examples/juno-design.toml", f"{1000 * first:.0f} ms; again, {1000 * second:.0f} ms"
     )
     report.note("  index entries covered", f"{result.report['entries']:,}")
-    report.note("  raw bytes read", f"{setup.counter(db, setup.RAW_BYTES_READ):,}")
+    report.note("  raw bytes read", f"{setup.counter(db, 'raw_bytes_read'):,}")
 
     planted = check_against_truth(times_of(result.table), truth, VETOED)
     kinds = truth["kind"].to_numpy()[passing(truth, VETOED)]
@@ -72,7 +72,7 @@ def fetch(db: Database, result: Result, parts: dict[Detector, range]) -> None:
     )
     rows = {run["run"]: run["rows"] for run in db.runs()}
     stored = sum(detector.raw_bytes * rows[run] for detector, runs in parts.items() for run in runs)
-    read = setup.counter(db, setup.RAW_BYTES_READ)
+    read = setup.counter(db, "raw_bytes_read")
     report.note("  raw bytes read", f"{read:,} of about {stored:,} stored ({read / stored:.2%})")
 
 
