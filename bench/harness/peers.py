@@ -18,10 +18,8 @@ from bench.harness.sql_plan import Step, plan
 
 
 def frame_of(batches: Iterable[pa.RecordBatch]) -> pl.DataFrame:
-    """Events in event order, as the SQL engines need them: both would rank NaN above every number."""
-    parts = [
-        pl.DataFrame(batch).drop("run", "event", "raw", strict=False).fill_nan(None) for batch in batches
-    ]
+    """The columns that the peers search. The batches must be in event order."""
+    parts = [pl.DataFrame(batch).drop("run", "event", "raw", strict=False) for batch in batches]
     return pl.concat(parts, rechunk=True).with_row_index("nth")
 
 
@@ -60,7 +58,6 @@ class DuckDb(SqlEngine):
         self._connection = duckdb.connect(config={"threads": setup.cores()})
         self._connection.execute("SET enable_progress_bar = false")
         self._connection.from_arrow(events.to_arrow()).create("events")
-        self._connection.execute("CREATE TABLE shifts AS SELECT range AS shift FROM range(2)")
 
     def _execute(self, steps: list[Step], variant: int) -> pa.Table:
         kept = "" if variant else "MATERIALIZED"
@@ -84,7 +81,7 @@ class Polars(SqlEngine):
         def collect(rows: pl.LazyFrame) -> pl.DataFrame:
             return rows.collect(engine="in-memory" if variant else "streaming")
 
-        context = pl.SQLContext(events=self._events, shifts=pl.DataFrame({"shift": [0, 1]}))
+        context = pl.SQLContext(events=self._events)
         for step in steps:
             rows = context.execute(step.sql)
             context.register(step.name, collect(rows) if step.kept else rows)

@@ -1,4 +1,4 @@
-"""Cuts of the search language as SQL that both DuckDB and Polars take. NaN must be stored as NULL."""
+"""Cuts of the search language as SQL that both DuckDB and Polars take."""
 
 import ast
 import re
@@ -37,6 +37,16 @@ def names_in(node: ast.expr) -> set[str]:
     return {part.id for part in ast.walk(node) if isinstance(part, ast.Name)}
 
 
+def rough_distance(where: list[ast.expr]) -> list[str]:
+    """A cheap test in float32, if there is one, that no pair within the distance limit fails."""
+    squares = " + ".join(f"(delayed_{axis} - prompt_{axis}) * (delayed_{axis} - prompt_{axis})" for axis in "xyz")
+    for part in where:
+        match part:
+            case ast.Compare(ast.Name("distance"), [ast.LtE()], [ast.Constant(int() | float() as limit)]):
+                return [f"{squares} <= {_as_float32(1.001 * limit**2, round_up=True)}"]
+    return []
+
+
 @dataclass(frozen=True)
 class Translator:
     """A member's columns are named like `prompt_x`, and those of the event under test have no prefix."""
@@ -61,7 +71,12 @@ class Translator:
             case ast.BinOp(left, operator, right):
                 return f"({self(left)} {_SIGNS[type(operator)]} {self(right)})"
             case ast.Compare(left, operators, rights):
-                return f"({' AND '.join(map(self._comparison, [left, *rights], operators, rights))})"
+                tests = list(map(self._comparison, [left, *rights], operators, rights))
+                greatest = left if isinstance(operators[0], ast.Gt | ast.GtE) else rights[-1]
+                if not isinstance(greatest, ast.Constant) and not isinstance(operators[0], ast.Eq | ast.NotEq):
+                    # Both engines rank NaN above every number, where the search language has it fail.
+                    tests.append(self._comparison(greatest, ast.Lt(), ast.Constant(3e38)))
+                return f"({' AND '.join(tests)})"
             case ast.Call(ast.Name("abs"), [argument]):
                 return f"abs({self(argument)})"
             case ast.Call(ast.Name("distance"), [ast.Name(member)]):

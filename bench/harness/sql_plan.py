@@ -1,6 +1,6 @@
 """A search as steps of SQL, where every window is an equi-join on buckets of time.
 
-The steps read `events`, which has the column `nth` (the place in event order), and `shifts`, which holds 0 and 1.
+The steps read `events`, which has the column `nth` (the place in event order).
 This covers the forms that the benchmarks and examples/ use. It knows no scope.
 """
 
@@ -10,7 +10,7 @@ import re
 from dataclasses import dataclass, replace
 
 from bench.harness.searches import Search
-from bench.harness.sql_cuts import Translator, conjuncts, names_in, parse
+from bench.harness.sql_cuts import Translator, conjuncts, names_in, parse, rough_distance
 
 _PAIR_KEY = "prompt_nth, delayed_nth"
 
@@ -63,6 +63,8 @@ class _Planner:
         self._selected: dict[str, str] = {}
         words = {"time", "nth", "x", "y", "z", *re.findall(r"\w+", json.dumps(search))}
         self.columns = [name for name in columns if name in words]
+        words = {"time", "nth", "x", "y", "z", *re.findall(r"\.(\w+)", json.dumps(search))}
+        self._member_columns = [name for name in columns if name in words]
         self.steps: list[Step] = []
         self.rough_cuts: list[str] = []
 
@@ -81,7 +83,9 @@ class _Planner:
         late = [part for part in where if any(name.split("_")[0] in near for name in names_in(part))]
         tests = ["delayed_nth > prompt_nth", *(self._sql(part) for part in where if part not in late)]
         window = Window(("delayed_time", -end), ("delayed_time", -start))
-        pairs = self._join(delayed, prompts, "prompt_time", window, tests)
+        rough = rough_distance(where)
+        pairs = self._join(delayed, prompts, "prompt_time", window, rough)
+        pairs = self._filtered(self.add(f"SELECT * FROM {pairs}", kept=bool(rough)), tests)
         for veto in self._search.get("vetoes", []):
             either = veto.get("around") == "either"
             for members in [["prompt"], ["delayed"]] if either else [["prompt", "delayed"]]:
@@ -134,7 +138,7 @@ class _Planner:
         beside = self._beside(pairs, body, ["prompt"])
         counts = self.add(f"SELECT {_PAIR_KEY}, count(*) AS seen FROM {beside} GROUP BY {_PAIR_KEY}")
         joined = self.add(f"SELECT * FROM {pairs} LEFT JOIN {counts} USING ({_PAIR_KEY})")
-        kept = [f"{member}_{column}" for member in ("prompt", "delayed") for column in self.columns]
+        kept = [f"{member}_{column}" for member in ("prompt", "delayed") for column in self._member_columns]
         return self.add(f"SELECT {', '.join(kept)}, coalesce(seen, 0) AS {name}_count FROM {joined}")
 
     def _join(self, anchors: str, events: str, time: str, window: Window, tests: list[str]) -> str:
@@ -145,15 +149,14 @@ class _Planner:
         key = f"bucket{len(self.steps)}"
         first = f"({window.start[0]} + ({window.start[1]})) // {width}"
         left = self.add(f"SELECT *, {time} // {width} AS {key} FROM {events}")
-        right = self.add(
-            f"SELECT * EXCLUDE (shift), {first} + shift AS {key} FROM {anchors} CROSS JOIN shifts"
-        )
+        anchors = self.add(f"SELECT * FROM {anchors}", kept=True)
+        right = self.add(" UNION ALL ".join(f"SELECT *, {first} + {i} AS {key} FROM {anchors}" for i in (0, 1)))
         joined = self.add(f"SELECT * FROM {left} JOIN {right} USING ({key})")
         return self._filtered(joined, [window.holds(time), *tests])
 
     def _renamed(self, events: str, member: str) -> str:
         return self.add(
-            f"SELECT {', '.join(f'{name} AS {member}_{name}' for name in self.columns)} FROM {events}"
+            f"SELECT {', '.join(f'{name} AS {member}_{name}' for name in self._member_columns)} FROM {events}"
         )
 
     def _filtered(self, rows: str, tests: list[str]) -> str:
