@@ -39,7 +39,9 @@ def names_in(node: ast.expr) -> set[str]:
 
 def rough_distance(where: list[ast.expr]) -> list[str]:
     """A cheap test in float32, if there is one, that no pair within the distance limit fails."""
-    squares = " + ".join(f"(delayed_{axis} - prompt_{axis}) * (delayed_{axis} - prompt_{axis})" for axis in "xyz")
+    squares = " + ".join(
+        f"(delayed_{axis} - prompt_{axis}) * (delayed_{axis} - prompt_{axis})" for axis in "xyz"
+    )
     for part in where:
         match part:
             case ast.Compare(ast.Name("distance"), [ast.LtE()], [ast.Constant(int() | float() as limit)]):
@@ -73,7 +75,9 @@ class Translator:
             case ast.Compare(left, operators, rights):
                 tests = list(map(self._comparison, [left, *rights], operators, rights))
                 greatest = left if isinstance(operators[0], ast.Gt | ast.GtE) else rights[-1]
-                if not isinstance(greatest, ast.Constant) and not isinstance(operators[0], ast.Eq | ast.NotEq):
+                if not isinstance(greatest, ast.Constant) and not isinstance(
+                    operators[0], ast.Eq | ast.NotEq
+                ):
                     # Both engines rank NaN above every number, where the search language has it fail.
                     tests.append(self._comparison(greatest, ast.Lt(), ast.Constant(3e38)))
                 return f"({' AND '.join(tests)})"

@@ -150,7 +150,9 @@ class _Planner:
         first = f"({window.start[0]} + ({window.start[1]})) // {width}"
         left = self.add(f"SELECT *, {time} // {width} AS {key} FROM {events}")
         anchors = self.add(f"SELECT * FROM {anchors}", kept=True)
-        right = self.add(" UNION ALL ".join(f"SELECT *, {first} + {i} AS {key} FROM {anchors}" for i in (0, 1)))
+        right = self.add(
+            " UNION ALL ".join(f"SELECT *, {first} + {i} AS {key} FROM {anchors}" for i in (0, 1))
+        )
         joined = self.add(f"SELECT * FROM {left} JOIN {right} USING ({key})")
         return self._filtered(joined, [window.holds(time), *tests])
 

@@ -1,0 +1,50 @@
+"""The analysts' traffic while two nodes are killed, and while two are paused.
+
+The fault comes a fifth of the way into a phase and lasts to its end. One of the two leads the catalog.
+"""
+
+import random
+from argparse import ArgumentParser, Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from threading import Timer
+
+from bench.harness import history, observatory, report
+from corrow.local import LocalCluster
+
+
+def add_arguments(parser: ArgumentParser) -> None:
+    history.add_arguments(parser)
+    observatory.add_arguments(parser)
+    parser.add_argument("--rounds", type=int, default=2, help="of each fault")
+
+
+@contextmanager
+def two_nodes_down(cluster: LocalCluster, fault: str, after: float) -> Iterator[None]:
+    with cluster.connect() as db:
+        leader = cluster.nodes[db.status(counters=False)["catalog"]["leader"]]
+    victims = [leader, random.choice([node for node in cluster.nodes if node is not leader])]
+    timers = [Timer(after, node.kill if fault == "killed" else node.pause) for node in victims]
+    for timer in timers:
+        timer.start()
+    try:
+        yield
+    finally:
+        for timer, node in zip(timers, victims, strict=True):
+            timer.join()
+            if node.paused:
+                node.resume()
+        cluster.start()
+
+
+def run(options: Namespace) -> None:
+    with history.local(options) as (cluster, loaded), observatory.warmed_up(loaded, options) as busy:
+        for fault in ("killed", "paused"):
+            disturbance = partial(two_nodes_down, cluster, fault, options.seconds / 5)
+            rounds = [busy.phase(f"two nodes {fault}", disturbance) for _ in range(options.rounds)]
+            for latest, snapshot, target in ((False, "a named snapshot", 1), (True, "latest", 3)):
+                p99s = [
+                    report.p99(observatory.seconds_of(outcomes, "reactor", latest)) for outcomes in rounds
+                ]
+                report.at_most(f"two {fault}: p99 on {snapshot}", p99s, target, "s")

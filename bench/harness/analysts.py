@@ -1,0 +1,94 @@
+"""Sends requests on time, from several processes, whether or not the earlier ones have been answered."""
+
+import multiprocessing
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from threading import Barrier
+
+import numpy as np
+
+import corrow
+from bench.harness import report
+from bench.harness.answers import Times, check_records, require, times_of
+from bench.harness.history import History
+from bench.harness.mix import Request
+from corrow.config import Config
+
+_MOST_IN_FLIGHT = 512  # For each process. A request that waits here still counts from when it was due.
+_RECORDS_COMPARED = 100  # Of a fetch. The client itself verifies the checksums of all.
+
+
+@dataclass
+class Outcome:
+    request: Request
+    seconds: float  # From when the request was due to its last row, or to its refusal.
+    times: Times | None = None  # None if refused. Just those in the stretch, unless the truth judges all.
+    fetch_seconds: float | None = None
+
+
+def send(
+    history: History,
+    users: Sequence[Config],
+    requests: Sequence[Request],
+    processes: int,
+    meanwhile: Callable[[], AbstractContextManager[object]],
+) -> list[Outcome]:
+    """`meanwhile` is entered as the first request is due, and left after the last answer."""
+    context = multiprocessing.get_context("spawn")
+    with context.Manager() as manager, ProcessPoolExecutor(processes, context) as pool:
+        ready = manager.Barrier(processes + 1, timeout=300)
+        shares = [[one for one in requests if one.user % processes == k] for k in range(processes)]
+        futures = [pool.submit(_send_share, history, users, share, ready) for share in shares]
+        ready.wait()
+        with meanwhile():
+            return [outcome for future in futures for outcome in future.result()]
+
+
+def _send_share(
+    history: History, users: Sequence[Config], requests: Sequence[Request], ready: Barrier
+) -> list[Outcome]:
+    snapshots = {
+        user: corrow.Database(users[user], history.dataset, timeout=60).snapshot()
+        for user in {request.user for request in requests}
+    }
+    ready.wait()
+    start = time.monotonic()
+    with ThreadPoolExecutor(_MOST_IN_FLIGHT) as pool:
+        futures = []
+        for request in requests:
+            due = start + request.at
+            time.sleep(max(0, due - time.monotonic()))
+            futures.append(pool.submit(_ask, history, snapshots[request.user], request, due))
+    return [future.result() for future in futures]
+
+
+def _ask(history: History, named: corrow.Snapshot, request: Request, due: float) -> Outcome:
+    db = named.db
+    try:
+        table = (db.snapshot() if request.latest else named).search(**request.search).table
+        outcome = Outcome(request, time.monotonic() - due)
+        if request.records and (wanted := table.slice(0, request.records)):
+            outcome.fetch_seconds, batches = report.timed(lambda: list(db.fetch(wanted["prompt_address"])))
+            head = wanted.slice(0, min(_RECORDS_COMPARED, len(batches[0])))
+            if head["prompt_time"][-1].as_py() < history.end:
+                fetched = [batches[0].slice(0, len(head))]
+                check_records(fetched, head["prompt_run"], head["prompt_event"], history.detector)
+    except corrow.RetryableError:
+        return Outcome(request, time.monotonic() - due)
+
+    if request.kind == "picks":
+        found = [
+            list(pick)
+            for pick in zip(table["prompt_run"].to_pylist(), table["prompt_event"].to_pylist(), strict=True)
+        ]
+        require(found == request.search["events"], f"{request} returns the events picked")
+    times = times_of(table)
+    prompts = times[:, 0]
+    in_scope = (prompts >= request.scope[0]) & (prompts < request.scope[1])
+    require(in_scope.all() and (np.diff(prompts) >= 0).all(), f"{request} returns rows in scope and in order")
+    kept = slice(None) if request.cuts else slice(*np.searchsorted(prompts, request.stretch))
+    outcome.times = times[kept].copy()
+    return outcome

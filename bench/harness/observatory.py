@@ -1,0 +1,120 @@
+"""The observatory at work: analysts and live ingest on one cluster, with every answer checked."""
+
+import os
+from argparse import ArgumentParser, Namespace
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from dataclasses import replace
+
+from bench.harness import analysts, report
+from bench.harness.analysts import Outcome
+from bench.harness.audit import Audit
+from bench.harness.daq import Daq
+from bench.harness.detector import FULL_RECORD_BYTES
+from bench.harness.history import History
+from bench.harness.mix import SHARES, Mix
+
+Disturbance = Callable[[], AbstractContextManager[object]]
+
+
+def add_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("--rate", type=float, default=50, help="searches a second")
+    parser.add_argument("--seconds", type=float, default=30, help="of each phase")
+    parser.add_argument("--users", type=int, default=400, help="each with a credential and a connection")
+    parser.add_argument("--processes", type=int, default=8, help="that the users share")
+    parser.add_argument("--kinds", nargs="+", choices=SHARES, default=list(SHARES), help="of search")
+    parser.add_argument("--whole-history", action="store_true", help="in every search, not in a third")
+    parser.add_argument("--live-raw-bytes", type=int, default=FULL_RECORD_BYTES, help="in the live run")
+    parser.add_argument("--no-ingest", action="store_true", help="leave out the live run")
+
+
+class Observatory:
+    def __init__(self, history: History, options: Namespace) -> None:
+        self._history = history
+        self._options = options
+        self._audit = Audit(history)
+        self._mix = Mix(history, self._audit.stretches, int.from_bytes(os.urandom(4)), options.users)
+        self._db = history.connect()
+        self._names = [f"bench-{os.urandom(4).hex()}-{user}" for user in range(options.users)]
+        with ThreadPoolExecutor(8) as pool:
+            self._users = list(pool.map(self._db.add_user, self._names))
+
+    def close(self) -> None:
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(self._db.remove_user, self._names))
+
+    def warm_up(self) -> None:
+        """One search of each kind over the whole history, whose times show what a cold start costs."""
+        for kind in self._options.kinds:
+            search = self._mix.requests(rate=100, seconds=1, kinds=[kind], whole=True)[0].search
+            seconds, _ = report.timed(lambda: self._db.snapshot().search(**search))  # noqa: B023
+            report.note(f"first {kind} search", f"{report.number(1000 * seconds)} ms")
+
+    def phase(self, title: str, disturbance: Disturbance = nullcontext) -> list[Outcome]:
+        """Runs the traffic for `--seconds`, prints the latencies, and checks the answers."""
+        options = self._options
+        requests = self._mix.requests(options.rate, options.seconds, options.kinds, options.whole_history)
+        print(f"\n{title}: {len(requests)} searches in {options.seconds:g} s", flush=True)
+
+        @contextmanager
+        def meanwhile() -> Iterator[None]:
+            with ExitStack() as stack:
+                delays = None if options.no_ingest else stack.enter_context(self._daq().in_background())
+                stack.enter_context(disturbance())
+                yield
+                if delays:
+                    report.latencies("  live batches acknowledged", delays.result())
+
+        outcomes = analysts.send(self._history, self._users, requests, options.processes, meanwhile)
+        for kind in options.kinds:
+            if seconds := seconds_of(outcomes, kind):
+                report.latencies(f"  {kind}", seconds)
+        if fetches := [outcome.fetch_seconds for outcome in outcomes if outcome.fetch_seconds]:
+            report.latencies("  fetches", fetches)
+        self._check([outcome for outcome in outcomes if outcome.times is not None], len(outcomes))
+        return outcomes
+
+    def _daq(self) -> Daq:
+        history = self._history
+        detector = replace(history.detector, raw_bytes=self._options.live_raw_bytes)
+        latest = self._db.runs()[-1]
+        if latest["live"]:  # An interrupted benchmark left it open.
+            self._db.open_run(latest["run"]).close()
+        seconds = min(self._options.seconds, detector.run_seconds)
+        return Daq(history.config, history.dataset, detector, latest["run"] + 1, seconds)
+
+    def _check(self, answered: Sequence[Outcome], asked: int) -> None:
+        rows = planted = 0
+        for outcome in answered:
+            request, times = outcome.request, outcome.times
+            assert times is not None
+            if request.kind != "picks":  # Those were checked on arrival.
+                rows += self._audit.check_stretch(times, request.search, request.stretch, request.scope)
+            if request.cuts:
+                planted += self._audit.check_truth(times, request.cuts, request.scope)
+        checked = f"{rows:,} rows compared with Polars, {planted:,} with the truth"
+        report.note("  answers", f"{len(answered)} right ({checked}), {asked - len(answered)} refused")
+
+
+def seconds_of(outcomes: Sequence[Outcome], kind: str, latest: bool | None = None) -> list[float]:
+    """A refused search counts with the whole time that its client kept trying."""
+    chosen = (outcome for outcome in outcomes if outcome.request.kind == kind)
+    return [outcome.seconds for outcome in chosen if latest in (None, outcome.request.latest)]
+
+
+def judge_slowdown(quiet: Sequence[Outcome], disturbed: Sequence[Outcome]) -> None:
+    before, after = (report.p99(seconds_of(outcomes, "reactor")) for outcomes in (quiet, disturbed))
+    report.at_most("others' p99, standard search with vetoes", [after / before], 2, "times the quiet one")
+    before, after = (report.p99([outcome.seconds for outcome in outcomes]) for outcomes in (quiet, disturbed))
+    report.at_most("others' p99, all searches", [after / before], 2, "times the quiet one")
+
+
+@contextmanager
+def warmed_up(history: History, options: Namespace) -> Iterator[Observatory]:
+    observatory = Observatory(history, options)
+    try:
+        observatory.warm_up()
+        yield observatory
+    finally:
+        observatory.close()

@@ -1,0 +1,24 @@
+"""400 analysts at 50 searches a second, during live ingest; here or on any cluster.
+
+Arrivals don't wait for answers, and every answer is checked. With --config it adds users for the while, and one
+short run to the dataset for each phase; faults can be injected from outside once a phase's title has appeared.
+"""
+
+from argparse import ArgumentParser, Namespace
+
+from bench.harness import history, observatory, report
+
+
+def add_arguments(parser: ArgumentParser) -> None:
+    history.add_arguments(parser, remote=True)
+    observatory.add_arguments(parser)
+    parser.add_argument("--phases", type=int, default=3, help="how many times to measure")
+    parser.add_argument("--target-ms", type=float, default=100, help="for the p99")
+
+
+def run(options: Namespace) -> None:
+    with history.anywhere(options) as loaded, observatory.warmed_up(loaded, options) as busy:
+        phases = [busy.phase(f"phase {k + 1}") for k in range(options.phases)]
+    if "reactor" in options.kinds:
+        p99s = [1000 * report.p99(observatory.seconds_of(outcomes, "reactor")) for outcomes in phases]
+        report.at_most("\nstandard search with vetoes, p99", p99s, options.target_ms, "ms")
