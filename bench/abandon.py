@@ -5,9 +5,10 @@ import sys
 import time
 from argparse import ArgumentParser, Namespace
 
+from corrow.local import LocalCluster
+
 from bench.harness import bursts, processes, report, setup
 from bench.harness.answers import require
-from corrow.local import LocalCluster
 
 # A hundred billion candidates, whose test no index can decide.
 _CLIENT = """import sys, corrow

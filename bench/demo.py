@@ -7,21 +7,13 @@ from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
-
-from bench.harness import report, setup
-from bench.harness.answers import (
-    LITHIUM,
-    REACTOR,
-    check_against_truth,
-    check_records,
-    passing,
-    require,
-    times_of,
-)
-from bench.harness.detector import FULL_RECORD_BYTES, Detector
-from bench.harness.searches import VETOED, example
 from corrow import Database, Result
 from corrow.local import LocalCluster
+
+from bench.harness import report, setup
+from bench.harness.answers import check_against_truth, check_records, passing, require, times_of
+from bench.harness.detector import FULL_RECORD_BYTES, LITHIUM, REACTOR, Detector
+from bench.harness.searches import VETOED, example
 
 
 def generate_and_load(cluster: LocalCluster, parts: dict[Detector, range]) -> pa.Table:
@@ -86,8 +78,8 @@ def demonstrate() -> None:
         with cluster:
             report.note("Started 7 nodes", f"{seconds:.1f} s; the detector's seed is {history.seed}")
             truth = generate_and_load(cluster, parts)
-            db = cluster.connect()
-            fetch(db, search(db, truth), parts)
+            with cluster.connect() as db:
+                fetch(db, search(db, truth), parts)
 
 
 if __name__ == "__main__":

@@ -10,8 +10,9 @@ from contextlib import contextmanager
 from functools import partial
 from threading import Timer
 
-from bench.harness import history, observatory, report
 from corrow.local import LocalCluster
+
+from bench.harness import history, observatory, report
 
 
 def add_arguments(parser: ArgumentParser) -> None:

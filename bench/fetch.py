@@ -11,12 +11,12 @@ from statistics import median
 
 import numpy as np
 import pyarrow as pa
+from corrow import Database
+from corrow.local import LocalCluster, LocalNode
 
 from bench.harness import report, setup
 from bench.harness.answers import check_records, require
 from bench.harness.detector import FULL_RECORD_BYTES
-from corrow import Database
-from corrow.local import LocalCluster, LocalNode
 
 
 def add_arguments(parser: ArgumentParser) -> None:

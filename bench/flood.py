@@ -8,11 +8,12 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from random import Random
 
-from bench.harness import history, observatory, report
-from bench.harness.searches import LOOSE, VETOED
 from corrow import RetryableError
 from corrow.config import Config
 from corrow.wire import Call, Node, encode
+
+from bench.harness import history, observatory, report
+from bench.harness.searches import LOOSE, VETOED
 
 
 def add_arguments(parser: ArgumentParser) -> None:

@@ -7,10 +7,11 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 from random import Random
 
+from corrow import Snapshot
+
 from bench.harness import history, report
 from bench.harness.answers import require
 from bench.harness.searches import VETOED, Search, example
-from corrow import Snapshot
 
 _DT = {"of": "dt", "bins": 100, "range": ["0 ns", "1 ms"]}
 _ENERGY = {"of": "prompt.energy", "bins": 100, "range": [0, 12]}

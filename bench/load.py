@@ -8,9 +8,10 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 from functools import partial
 
+from corrow import Database
+
 from bench.harness import report, setup
 from bench.harness.answers import require
-from corrow import Database
 
 _COPIES = 3
 

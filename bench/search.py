@@ -1,6 +1,6 @@
 """Pair searches beside DuckDB, Polars, a hand-written C++ loop and the baseline commit.
 
-The engines take turns on the same cores and the same freshly seeded data. Cut values differ from turn to turn,
+The engines take turns on the same cores and the same freshly seeded data. Cut values differ every turn,
 and all answers must agree. Corrow is timed through the Python client, with TLS. With --alone only Corrow is
 timed, and the last line is one figure: the median of the first search named, in milliseconds.
 """
@@ -71,7 +71,7 @@ def run(options: Namespace) -> None:
         print(f"{len(events):,} entries on {options.nodes} nodes", flush=True)
         if options.alone:
             return _time_alone(options, clusters["Corrow"], Polars(events))
-        peers = [peer(events) for peer in (DuckDb, Polars) if peer.name.lower() in rivals]
+        peers: list[SqlEngine] = [peer(events) for peer in (DuckDb, Polars) if peer.name.lower() in rivals]
         loop = EventLoop(events) if "loop" in rivals and not options.rows else None
         for name in options.searches:
             timings = _contest(CASES[name], options, clusters, peers, loop)

@@ -1,6 +1,6 @@
 """Searches in a 10 s shower at 25, 50 and 100 times the usual rate.
 
-In a shower the pairs that qualify grow with the rate squared too, so the standard search is shown by the pair.
+In a shower the pairs that qualify grow with the rate squared too, so times are also shown per pair.
 A search within 100 mm, which few pass, shows whether the time follows the candidates instead.
 """
 
@@ -10,11 +10,12 @@ from dataclasses import replace
 from random import Random
 from statistics import median
 
+from corrow import Snapshot
+
 from bench.harness import bursts, report, setup
 from bench.harness.contest import take_turns
 from bench.harness.peers import EventLoop
 from bench.harness.searches import STANDARD, Cuts
-from corrow import Snapshot
 
 _RATES = (25_000, 50_000, 100_000)
 _CUTS = {"standard": STANDARD, "within 100 mm": replace(STANDARD, distance=100)}
@@ -33,7 +34,8 @@ def measure(label: str, snapshot: Snapshot, loop: EventLoop, questions: list[Cut
     timings = take_turns(engines, questions)
     ours, theirs = (median(seconds) for seconds in timings.seconds.values())
     pairs = int(timings.last_answer)
-    times = f"{1000 * ours:.1f} ms (worst {1000 * max(timings.seconds['Corrow']):.1f}; the loop {1000 * theirs:.1f})"
+    worst = max(timings.seconds["Corrow"])
+    times = f"{1000 * ours:.1f} ms (worst {1000 * worst:.1f}; the loop {1000 * theirs:.1f})"
     report.note(label, f"{times} for {pairs:,} pairs, {report.number(1e9 * ours / max(pairs, 1))} ns each")
     return ours
 

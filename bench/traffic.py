@@ -1,7 +1,7 @@
 """400 analysts at 50 searches a second, during live ingest; here or on any cluster.
 
-Arrivals don't wait for answers, and every answer is checked. With --config it adds users for the while, and one
-short run to the dataset for each phase; faults can be injected from outside once a phase's title has appeared.
+Arrivals don't wait for answers, and every answer is checked. On the cluster of --config it adds users while
+it runs, and a short run to the dataset in each phase. The line "started" is the cue for faults from outside.
 """
 
 from argparse import ArgumentParser, Namespace

@@ -1,4 +1,4 @@
-"""Single searches over the whole history, here or on any cluster: standard, off-time, and one that no skim serves.
+"""Standard, off-time and skimless searches of the whole history, one at a time; here or on any cluster.
 
 Each answer is compared with Polars on several stretches, and the standard search with the truth throughout.
 The first turn is shown apart: it is cold if the nodes have just started with an empty page cache.

@@ -8,14 +8,14 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from threading import Barrier
 
-import numpy as np
-
 import corrow
+import numpy as np
+from corrow.config import Config
+
 from bench.harness import report
 from bench.harness.answers import Times, check_records, require, times_of
 from bench.harness.history import History
 from bench.harness.mix import Request
-from corrow.config import Config
 
 _MOST_IN_FLIGHT = 512  # For each process. A request that waits here still counts from when it was due.
 _RECORDS_COMPARED = 100  # Of a fetch. The client itself verifies the checksums of all.

@@ -6,8 +6,8 @@ from random import Random
 import numpy as np
 import pyarrow.compute as pc
 
-from bench.harness.answers import LITHIUM, Times, check_against_truth, require
-from bench.harness.detector import SECOND
+from bench.harness.answers import Times, check_against_truth, require
+from bench.harness.detector import LITHIUM, SECOND
 from bench.harness.history import History
 from bench.harness.mix import Span
 from bench.harness.peers import Polars, frame_of
@@ -18,7 +18,7 @@ _STRETCH_STEPS = 6
 
 
 class Audit:
-    """`stretches` are ten minutes each. They straddle run edges drawn at random, but the last ends the history."""
+    """`stretches` last ten minutes. They straddle run edges drawn at random, and one ends the history."""
 
     def __init__(self, history: History, stretches: int = 8) -> None:
         steps = len(history.runs) * history.detector.run_seconds // _STEP

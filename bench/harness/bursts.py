@@ -3,10 +3,11 @@
 from argparse import Namespace
 from typing import Any
 
-from bench.harness import setup
-from bench.harness.peers import EventLoop, frame_of
 from corrow import Snapshot
 from corrow.local import LocalCluster
+
+from bench.harness import setup
+from bench.harness.peers import EventLoop, frame_of
 
 _PAIRS_A_SECOND = 9e6  # Of the standard search, with the source at 100 kHz.
 

@@ -10,10 +10,10 @@ from pathlib import Path
 from queue import Queue
 from threading import Thread
 
+import corrow
 import numpy as np
 import pyarrow as pa
 
-import corrow
 from bench.harness.answers import require
 from bench.harness.detector import SECOND, Detector
 
@@ -28,7 +28,7 @@ class Daq:
     batch_seconds: float = 0.1
 
     def record(self) -> list[float]:
-        """For each batch, the seconds from its last moment to its acknowledgement, with any time spent behind."""
+        """For each batch, the seconds from its last moment to its acknowledgement, backlog included."""
         count = round(self.seconds / self.batch_seconds)
         start = self.detector.start(self.run)
         untils = [start + round((k + 1) * self.batch_seconds * SECOND) for k in range(count)]
@@ -63,7 +63,8 @@ class Daq:
 
 def _cut_at(batches: Iterable[pa.RecordBatch], untils: list[int]) -> Iterator[pa.Table]:
     """The events before each of `untils` in turn."""
-    pending, ends = [], iter(untils)
+    pending: list[pa.RecordBatch] = []
+    ends = iter(untils)
     until = next(ends)
     for batch in batches:
         while (cut := int(np.searchsorted(batch["time"], until))) < len(batch):

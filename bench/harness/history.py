@@ -7,9 +7,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import corrow
+from corrow.local import LocalCluster
+
 from bench.harness import setup
 from bench.harness.detector import Detector
-from corrow.local import LocalCluster
 
 
 @dataclass(frozen=True)

@@ -62,6 +62,7 @@ class Observatory:
             with ExitStack() as stack:
                 delays = None if options.no_ingest else stack.enter_context(self._daq().in_background())
                 stack.enter_context(disturbance())
+                print("  started", flush=True)
                 yield
                 if delays:
                     report.latencies("  live batches acknowledged", delays.result())

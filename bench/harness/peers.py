@@ -1,10 +1,8 @@
-"""The engines that Corrow is timed against and checked by. Each has the events in memory before it is timed."""
+"""The engines that Corrow is timed against and checked by. Each has the events in memory beforehand."""
 
 import ctypes
-import shutil
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
-from pathlib import Path
 
 import duckdb
 import numpy as np
@@ -13,7 +11,7 @@ import pyarrow as pa
 
 from bench.harness import setup
 from bench.harness.answers import Times, digest, times_of
-from bench.harness.searches import Cuts, Search
+from bench.harness.searches import CHECKOUT, Cuts, Search
 from bench.harness.sql_plan import Step, plan
 
 
@@ -94,7 +92,7 @@ class EventLoop:
     name = "C++ loop"
 
     def __init__(self, events: pl.DataFrame) -> None:
-        library = ctypes.CDLL(Path(shutil.which("corrow-sim") or "").with_name("libevent_loop.so"))
+        library = ctypes.CDLL(str(CHECKOUT / "build/release/bin/libevent_loop.so"))
         self._count_pairs = library.count_pairs
         self._count_pairs.restype = ctypes.c_uint64
         self._columns = [events[name].to_numpy() for name in ("time", "energy", "x", "y", "z")]

@@ -12,6 +12,8 @@ from pathlib import Path
 
 from corrow.local import LocalCluster
 
+_TIMES = ["prompt_time", "delayed_time"]
+
 
 def make_cold(cluster: LocalCluster) -> None:
     """Restarts the nodes, with none of their data in the page cache."""
@@ -36,9 +38,8 @@ def main(folder: str, nodes: str, settings: str) -> None:
             start = time.perf_counter()
             result = search(**request["search"])
             seconds = time.perf_counter() - start
-            if not request["count"]:
-                result = result.table.select(["prompt_time", "delayed_time"]).to_pydict()
-            print(json.dumps({"seconds": seconds, "answer": result}), flush=True)
+            answer = result if isinstance(result, int) else result.table.select(_TIMES).to_pydict()
+            print(json.dumps({"seconds": seconds, "answer": answer}), flush=True)
 
 
 if __name__ == "__main__":

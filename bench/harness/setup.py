@@ -9,9 +9,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from bench.harness.detector import Detector
 from corrow import Database
 from corrow.local import LocalCluster
+
+from bench.harness.detector import Detector
 
 
 def add_arguments(parser: ArgumentParser, cores: int, entries: float | None = None) -> None:

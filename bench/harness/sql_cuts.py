@@ -11,9 +11,19 @@ import numpy as np
 _UNITS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9, "mm": 1, "m": 1000, "MeV": 1, "GeV": 1000}
 _QUANTITY = re.compile(rf"([\d.]+) ({'|'.join(_UNITS)})\b")
 _FLOAT32 = {"energy", "x", "y", "z", "ux", "uy", "uz"}
-_SIGNS = {
-    **{ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">=", ast.Eq: "=", ast.NotEq: "<>"},
-    **{ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.BitAnd: "&", ast.And: " AND ", ast.Or: " OR "},
+_SIGNS: dict[type, str] = {
+    ast.Lt: "<",
+    ast.LtE: "<=",
+    ast.Gt: ">",
+    ast.GtE: ">=",
+    ast.Eq: "=",
+    ast.NotEq: "<>",
+    ast.Add: "+",
+    ast.Sub: "-",
+    ast.Mult: "*",
+    ast.BitAnd: "&",
+    ast.And: " AND ",
+    ast.Or: " OR ",
 }
 
 
