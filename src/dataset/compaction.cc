@@ -112,24 +112,23 @@ void claim_compaction(Transaction& transaction, const std::string& dataset, Vers
   transaction.put(key::untidy(id), std::move(job));
 }
 
-void compact(Context& context, const std::stop_token& stop) {
-  for (bool more = true; more && !stop.stop_requested();) {
-    std::vector<std::shared_ptr<const pb::Untidy>> jobs;
-    context.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
-      if (job->node() == context.options.self) jobs.push_back(job);
-    });
-    more = false;
-    // One run whose segments are out of reach does not hold up the others.
-    std::exception_ptr failure;
-    for (const auto& job : jobs) {
-      try {
-        more |= compact_once(context, *job);
-      } catch (const Error&) {
-        failure = std::current_exception();
-      }
+bool compact(Context& context) {
+  std::vector<std::shared_ptr<const pb::Untidy>> jobs;
+  context.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
+    if (job->node() == context.options.self) jobs.push_back(job);
+  });
+  bool merged = false;
+  // One run whose segments are out of reach does not hold up the others.
+  std::exception_ptr failure;
+  for (const auto& job : jobs) {
+    try {
+      merged |= compact_once(context, *job);
+    } catch (const Error&) {
+      failure = std::current_exception();
     }
-    if (failure && !more) std::rethrow_exception(failure);
   }
+  if (failure && !merged) std::rethrow_exception(failure);
+  return merged;
 }
 
 }  // namespace corrow::dataset

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <stop_token>
-
 #include "dataset/context.h"
 
 // Merges the small segments that live batches make. It falls to the node that last wrote to the run, so it
@@ -11,8 +9,8 @@ namespace corrow::dataset {
 // Makes the run's compaction the job of `node`.
 void claim_compaction(Transaction& transaction, const std::string& dataset, VersionId id, NodeId node);
 
-// Merges all that is due on this node.
-void compact(Context& context, const std::stop_token& stop);
+// Makes one merge in each run of this node that is due for one. False if none was.
+bool compact(Context& context);
 
 // The segments [first, end) to merge next, given each one's rows, if any.
 std::optional<std::pair<size_t, size_t>> choose_merge(std::span<const uint32_t> rows, size_t full_rows,

@@ -18,11 +18,12 @@ struct Datasets::State {
   dataset::Stagings stagings{context};
   dataset::Loads loads{context, stagings};
   dataset::Appends appends{context};
-  std::jthread reclaimer = run_periodically("reclaiming loads", context.options.upkeep_period,
-                                            [this](const std::stop_token&) { stagings.upkeep(); });
-  std::jthread compactor =
-      run_periodically("compaction", context.options.upkeep_period,
-                       [this](const std::stop_token& stop) { dataset::compact(context, stop); });
+  std::jthread upkeep =
+      run_periodically("datasets", context.options.upkeep_period, [this](const std::stop_token& stop) {
+        do {
+          stagings.upkeep();
+        } while (dataset::compact(context) && !stop.stop_requested());
+      });
 };
 
 Datasets::Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,

@@ -21,6 +21,20 @@ void check_disjoint(const Range& runs, Span span, Number number) {
   }
 }
 
+// All of a dataset's loads publish by swapping one record, and losing that race would cost a whole upload. So
+// this goes on for as long as the catalog answers, within reason.
+void transact_patiently(Catalog& catalog, const std::function<void(Transaction&)>& body) {
+  constexpr int kMostTries = 4;
+  for (int tries = 1;; ++tries) {
+    try {
+      return catalog.transact(body);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry || tries == kMostTries) throw;
+    }
+    catalog.sync();
+  }
+}
+
 Json report_run(const UploadedRun& run, uint32_t version, bool changed) {
   return {{"run", run.number}, {"version", version}, {"rows", run.rows}, {"changed", changed}};
 }
@@ -130,7 +144,7 @@ Json Publication::publish(Staging& staging) {
   }
   staging.record(runs);
   Json report;
-  context_.catalog.transact([&](Transaction& transaction) {
+  transact_patiently(context_.catalog, [&](Transaction& transaction) {
     const auto table = context_.tables.latest(transaction, request_.dataset);
     if (const auto receipt = transaction.get<pb::Receipt>(request_.receipt)) {
       report = report_done(*table, receipt->write());

@@ -140,26 +140,61 @@ pb::Staging Staging::require_open(Transaction& transaction) const {
   return *staging;
 }
 
-void Staging::store(const std::function<std::vector<ObjectId>()>& write,
-                    const std::set<uint32_t>& raw_of_runs) {
-  const std::string key = std::format("{}{:016x}", key::staged(write_), random_id());
-  pb::Staged staged;
-  staged.mutable_raw_of_runs()->Add(raw_of_runs.begin(), raw_of_runs.end());
-  const auto write_and_list = [&] {
-    std::vector<ObjectId> objects = write();
-    staged.clear_objects();
-    for (const ObjectId& object : objects) {
+// Objects that one worker has written.
+struct Staging::Delivery {
+  std::vector<ObjectId> objects;
+  const std::set<uint32_t>& raw_of_runs;
+  std::string key;
+  std::optional<bool> whole;  // Once it is decided: none of their volumes was sealed first.
+};
+
+void Staging::commit(Transaction& transaction, Delivery& delivery) {
+  if (!transaction.get<pb::Staged>(delivery.key)) {
+    pb::Staged staged;
+    staged.mutable_raw_of_runs()->Add(delivery.raw_of_runs.begin(), delivery.raw_of_runs.end());
+    for (const ObjectId& object : delivery.objects) {
+      if (commit_object(transaction, object) == Commit::kSealed) continue;
       pb::Staged::Object& record = *staged.add_objects();
       record.set_volume(object.volume);
       record.set_number(object.number);
     }
-    return objects;
-  };
-  write_and_commit(context_, write_and_list, [&](Transaction& transaction) {
-    require_open(transaction);
-    if (staged.objects().empty() || transaction.get<pb::Staged>(key)) return false;
-    transaction.put(key, staged);
-    return true;
+    transaction.put(delivery.key, std::move(staged));
+  }
+  delivery.whole =
+      std::cmp_equal(transaction.get<pb::Staged>(delivery.key)->objects_size(), delivery.objects.size());
+}
+
+// The workers' objects share volumes, so separate transactions would collide. Whoever has the turn commits
+// for all who wait.
+bool Staging::deliver(Delivery delivery) {
+  std::unique_lock queue(queue_mutex_);
+  waiting_.push_back(&delivery);
+  queue.unlock();
+  std::lock_guard turn(turn_mutex_);
+  if (!failure_ && !delivery.whole) {
+    queue.lock();
+    const std::vector<Delivery*> group = std::exchange(waiting_, {});
+    queue.unlock();
+
+    try {
+      context_.catalog.transact([&](Transaction& transaction) {
+        require_open(transaction);
+        for (Delivery* member : group) commit(transaction, *member);
+      });
+    } catch (const std::exception&) {
+      failure_ = current_error();
+    }
+  }
+  if (failure_) throw Error(*failure_);
+  return *delivery.whole;
+}
+
+void Staging::store(const std::function<std::vector<ObjectId>()>& write,
+                    const std::set<uint32_t>& raw_of_runs) {
+  until_unsealed([&] {
+    std::vector<ObjectId> objects = write();
+    return objects.empty() || deliver({std::move(objects), raw_of_runs,
+                                       std::format("{}{:016x}", key::staged(write_), random_id())});
   });
 }
 

@@ -64,12 +64,22 @@ class Staging {
   void publish(Transaction& transaction, std::span<const pb::Change::Run> published) const;
 
  private:
+  struct Delivery;
+
   pb::Staging require_open(Transaction& transaction) const;
+  static void commit(Transaction& transaction, Delivery& delivery);
+  // False if the objects must be written again.
+  bool deliver(Delivery delivery);
   void store(const std::function<std::vector<ObjectId>()>& write, const std::set<uint32_t>& raw_of_runs);
 
   Stagings& stagings_;
   Context& context_;
   const uint64_t write_ = random_id();
+
+  std::mutex queue_mutex_;
+  std::vector<Delivery*> waiting_;
+  std::mutex turn_mutex_;
+  std::optional<Error> failure_;  // Of a commit. It ends the load, and `waiting_` is not read again.
 };
 
 }  // namespace corrow::dataset

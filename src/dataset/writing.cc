@@ -88,24 +88,31 @@ std::vector<ObjectId> objects_of(std::span<const SegmentInfo> segments) {
   return segments | std::views::transform(object_of) | std::ranges::to<std::vector>();
 }
 
+void until_unsealed(const std::function<bool()>& attempt) {
+  for (int writes = 0; writes < kMostWrites; ++writes) {
+    if (attempt()) return;
+  }
+  fail(Fault::kRetry, "storage kept moving while the data was written");
+}
+
 void write_and_commit(Context& context, const std::function<std::vector<ObjectId>()>& write,
                       const std::function<bool(Transaction&)>& record) {
-  for (int writes = 1;; ++writes) {
+  until_unsealed([&] {
     const std::vector<ObjectId> objects = write();
-    bool sealed = false;
     try {
-      return context.catalog.transact([&](Transaction& transaction) {
-        sealed = false;
+      context.catalog.transact([&](Transaction& transaction) {
         if (!record(transaction)) return;
         for (const ObjectId& object : objects) {
-          sealed = commit_object(transaction, object) == Commit::kSealed;
-          if (sealed) fail(Fault::kRetry, "storage kept moving while the data was written");
+          if (commit_object(transaction, object) == Commit::kSealed)
+            fail(Fault::kMissing, "its volume is sealed");
         }
       });
-    } catch (const Error&) {
-      if (!sealed || writes == kMostWrites) throw;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing) throw;
+      return false;
     }
-  }
+    return true;
+  });
 }
 
 }  // namespace corrow::dataset

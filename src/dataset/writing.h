@@ -29,6 +29,10 @@ std::vector<SegmentInfo> write_segments(Context& context, Table& events, size_t 
 
 std::vector<ObjectId> objects_of(std::span<const SegmentInfo> segments);
 
+// Repeats `attempt`, which writes and commits objects, for as long as it returns false because a volume was
+// sealed in between. Throws kRetry after a few times.
+void until_unsealed(const std::function<bool()>& attempt);
+
 // Commits the objects that `write` stores, in one transaction with what `record` writes about them. If a
 // volume is sealed in between, it calls `write` again. `record` follows the rules of Catalog::transact, and
 // returns false if there is nothing to do: an earlier try landed, or the objects are not wanted any more.
