@@ -65,10 +65,14 @@ void Inspector::take_inventory() {
   report(losses);
 }
 
-void Inspector::start() {
-  follower_ = run_periodically("inspect", 200ms, [this](const std::stop_token&) { follow_up(); });
-  scrubber_ =
-      run_periodically("scrub", context_.options.scrub_pause, std::bind_front(&Inspector::scrub, this));
+void Inspector::tick(const std::stop_token& stop) {
+  if (!scrubbing_.valid() && Clock::now() >= next_scrub_) {
+    scrubbing_ = std::async(std::launch::async, &Inspector::scrub, this, stop);
+  } else if (scrubbing_.valid() && scrubbing_.wait_for(0s) == std::future_status::ready) {
+    next_scrub_ = Clock::now() + context_.options.scrub_pause;
+    scrubbing_.get();
+  }
+  follow_up();
 }
 
 void Inspector::suspect(FragmentId id) {
@@ -107,7 +111,7 @@ void Inspector::scrub(const std::stop_token& stop) {
       scrub_rate_.pay(std::max(bytes, kSeekBytes), stop);
     });
     if (!loss) continue;
-    // The follower reports it, and keeps trying while the catalog is out of reach.
+    // follow_up() reports it, and keeps trying while the catalog is out of reach.
     std::lock_guard lock(mutex_);
     for (const uint32_t number : numbers_in(loss->objects)) suspects_.insert({id, number});
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <thread>
+#include <future>
 
 #include "cluster/context.h"
 #include "cluster/throttle.h"
@@ -15,8 +15,9 @@ class Inspector {
 
   // Looks for every fragment that this node should have, by name alone. Throws kRetry.
   void take_inventory();
-  // Starts scrubbing, and following up suspicions.
-  void start();
+  // Follows up suspicions, and starts a scrub if one is due. That runs until it is done or `stop` is set.
+  // For one thread at a time.
+  void tick(const std::stop_token& stop);
   // A read of this fragment failed. That may be the reader's mistake, so it is checked first.
   void suspect(FragmentId id);
 
@@ -39,8 +40,8 @@ class Inspector {
   Throttle scrub_rate_{context_.options.scrub_bytes_per_second};
   std::mutex mutex_;
   std::set<FragmentId> suspects_;
-  std::jthread follower_;
-  std::jthread scrubber_;
+  Clock::time_point next_scrub_;
+  std::future<void> scrubbing_;
 };
 
 }  // namespace corrow::cluster

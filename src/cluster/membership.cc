@@ -8,7 +8,6 @@ namespace {
 // Up to here each node has the configured lifetime. Beyond, the cluster's heartbeats a second stay the same.
 constexpr int64_t kNodesAtFullRate = 250;
 constexpr size_t kVolumesAtOnce = 256;
-constexpr Duration kTick = 200ms;
 constexpr Duration kProbePause = 3s;
 
 }  // namespace
@@ -65,9 +64,10 @@ void Membership::fence_volumes() {
 void Membership::come_up() {
   beat();
   context_.catalog.sync();
-  heartbeat_ = run_periodically("heartbeat", std::min(kTick, context_.options.down_after / 4),
-                                [this](const std::stop_token&) { beat(); });
-  disk_watch_ = run_periodically("disk", kTick, [this](const std::stop_token&) { report_disk(); });
+  heartbeat_ = run_periodically("heartbeat", context_.options.down_after / 8, [this](const std::stop_token&) {
+    beat();
+    report_disk();
+  });
 }
 
 Duration Membership::lifetime() {
@@ -92,6 +92,7 @@ void Membership::report_disk() {
     context_.store.probe();
     next_probe_ = Clock::now() + kProbePause;
   }
+  context_.counters["disk_free_bytes"] = static_cast<int64_t>(context_.store.free_bytes());
   const bool unwritable = !context_.store.writable();
   if ((*context_.map.roster())[context_.self].unwritable == unwritable) return;
   context_.catalog.transact([&](Transaction& transaction) {

@@ -29,7 +29,6 @@ class Membership {
   Clock::time_point next_beat_;
   Clock::time_point next_probe_;
   std::jthread heartbeat_;
-  std::jthread disk_watch_;
 };
 
 }  // namespace corrow::cluster

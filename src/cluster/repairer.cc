@@ -7,7 +7,6 @@
 namespace corrow::cluster {
 namespace {
 
-constexpr Duration kReviewPause = 200ms;
 // After a failed job; long enough for the next choices of successor to have their turn.
 constexpr Duration kRest = 5s;
 // A look at the balance reads every volume, so a large cluster takes fewer.
@@ -15,12 +14,12 @@ constexpr Duration kRebalancePauseForEachVolume = 1ms;
 
 }  // namespace
 
-void Repairer::start() {
+Repairer::Repairer(Context context, Reader& reader, VolumeLocks& locks)
+    : context_(context), reader_(reader), locks_(locks) {
   subscription_ = context_.catalog.subscribe(std::string(kVolumePrefix), [this](const std::string& key) {
     std::lock_guard lock(mutex_);
     to_review_.insert(volume_id(key));
   });
-  reviewer_ = run_periodically("repair", kReviewPause, std::bind_front(&Repairer::review, this));
 }
 
 // Looks at every volume only after a node has changed.
@@ -56,7 +55,7 @@ std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   return job;
 }
 
-void Repairer::review(const std::stop_token& stop) {
+void Repairer::tick(const std::stop_token& stop) {
   const auto roster = context_.map.roster();
   const auto unsettled = find_unsettled(roster);
   std::vector<Job> jobs;

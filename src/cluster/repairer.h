@@ -12,14 +12,15 @@ namespace corrow::cluster {
 // In a settled cluster it makes no calls.
 class Repairer {
  public:
-  Repairer(Context context, Reader& reader, VolumeLocks& locks)
-      : context_(context), reader_(reader), locks_(locks) {}
-  void start();
+  Repairer(Context context, Reader& reader, VolumeLocks& locks);
+
+  // Reviews the cluster and starts jobs, which run until they are done or `stop` is set. For one thread at a
+  // time.
+  void tick(const std::stop_token& stop);
 
  private:
   static constexpr unsigned kWorkers = 4;
 
-  void review(const std::stop_token& stop);
   VolumeList find_unsettled(const std::shared_ptr<const Roster>& roster);
   std::optional<Job> find_rebalance(const Roster& roster);
   void work(const std::stop_token& stop);
@@ -30,7 +31,7 @@ class Repairer {
   VolumeLocks& locks_;
   Throttle throttle_{context_.options.repair_bytes_per_second};
 
-  // For the reviewing thread alone.
+  // For tick() alone.
   RepairPlanner planner_{context_.self, context_.options.repair_delay};
   std::shared_ptr<const Roster> reviewed_roster_;
 
@@ -43,7 +44,6 @@ class Repairer {
 
   std::shared_ptr<void> subscription_;
   ThreadPool workers_{kWorkers};
-  std::jthread reviewer_;  // Its stop token is the workers' too.
 };
 
 }  // namespace corrow::cluster

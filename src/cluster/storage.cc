@@ -12,6 +12,8 @@
 namespace corrow {
 namespace {
 
+constexpr Duration kTick = 250ms;
+
 StorageOptions checked(StorageOptions options) {
   const uint64_t data = options.raw_data_fragments;
   if (data < 1 || options.raw_parity_fragments < 2 || data + options.raw_parity_fragments > kMostFragments) {
@@ -56,6 +58,7 @@ struct Storage::State {
   cluster::VolumeLocks locks;
   cluster::Sweeper sweeper{context, locks};
   cluster::Repairer repairer{context, reader, locks};
+  std::jthread upkeep;  // Stopping it stops all the work that it started.
 };
 
 Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
@@ -67,9 +70,11 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   state_->membership.come_up();
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
-  state_->inspector.start();
-  state_->sweeper.start();
-  state_->repairer.start();
+  state_->upkeep = run_periodically("storage", kTick, [state = state_.get()](const std::stop_token& stop) {
+    state->repairer.tick(stop);
+    state->inspector.tick(stop);
+    state->sweeper.tick(stop);
+  });
 }
 
 Storage::~Storage() = default;

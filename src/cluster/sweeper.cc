@@ -1,7 +1,5 @@
 #include "cluster/sweeper.h"
 
-#include "base/threads.h"
-
 namespace corrow::cluster {
 namespace {
 
@@ -22,16 +20,13 @@ Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
 
 }  // namespace
 
-void Sweeper::start() {
-  thread_ = run_periodically("sweep", std::min(kLongestPause, context_.options.sweep_grace / 4),
-                             std::bind_front(&Sweeper::pass, this));
-}
-
 bool Sweeper::past_grace(Clock::time_point since) const {
   return Clock::now() - since > context_.options.sweep_grace;
 }
 
-void Sweeper::pass(const std::stop_token& stop) {
+void Sweeper::tick(const std::stop_token& stop) {
+  if (Clock::now() < next_pass_) return;
+  next_pass_ = Clock::now() + std::min(kLongestPause, context_.options.sweep_grace / 4);
   std::set<uint64_t> ids = context_.map.holdings();
   ids.insert_range(context_.store.volumes());
   std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <thread>
+#include <stop_token>
 
 #include "cluster/context.h"
 #include "cluster/volume_locks.h"
@@ -12,7 +12,9 @@ namespace corrow::cluster {
 class Sweeper {
  public:
   Sweeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {}
-  void start();
+
+  // Goes over the disk if it is time to. For one thread at a time.
+  void tick(const std::stop_token& stop);
 
  private:
   // A file, whether it is finished, and whether its object was committed when it was found useless.
@@ -27,7 +29,6 @@ class Sweeper {
     std::optional<Clock::time_point> foreign_since;  // Set while this node has no part in it.
   };
 
-  void pass(const std::stop_token& stop);
   void visit(uint64_t id, Memory& memory);
   void sweep_foreign(uint64_t id, Memory& memory);
   void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);
@@ -38,7 +39,7 @@ class Sweeper {
   Context context_;
   VolumeLocks& locks_;
   std::map<uint64_t, Memory> memories_;
-  std::jthread thread_;
+  Clock::time_point next_pass_;
 };
 
 }  // namespace corrow::cluster

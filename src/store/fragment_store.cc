@@ -139,7 +139,21 @@ void FragmentStore::probe() {
   }
 }
 
-FragmentFile FragmentStore::open(FragmentId id) { return {id, files_.open(path_of(id, true))}; }
+uint64_t FragmentStore::free_bytes() {
+  try {
+    return files_.space(root_).available;
+  } catch (const Error&) {
+    return 0;
+  }
+}
+
+FragmentFile FragmentStore::open(FragmentId id) {
+  try {
+    return {id, files_.open(path_of(id, true))};
+  } catch (const Error& error) {
+    throw Error(Fault::kMissing, error.what());  // A file that can't be opened is as good as lost.
+  }
+}
 
 bool FragmentStore::verify(FragmentId id, const std::function<void(size_t)>& pace) {
   try {

@@ -40,6 +40,8 @@ class FragmentStore {
   void remove(const Entry& entry);
   void remove_volume(uint64_t volume);
 
+  // 0 if the disk does not say.
+  uint64_t free_bytes();
   // False after a write has failed.
   bool writable() const { return !full_ && !sync_failed_; }
   // Makes a disk that was full writable if it takes bytes again. One whose sync failed never is: later
