@@ -8,6 +8,8 @@
 // The compiled form of an expression: a list of loops, each over one chunk of rows.
 namespace corrow::expr {
 
+inline constexpr size_t kMostChunkRows = 512;
+
 // How values are held between steps. An integer takes the first that holds all its possible values.
 enum class Rep : uint8_t { kBool, kInt, kUInt, kWide, kReal };
 

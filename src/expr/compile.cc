@@ -11,6 +11,8 @@
 namespace corrow::expr {
 namespace {
 
+// Of two events that windows join. Leaves room for `abs` and a constant within 64 bits.
+constexpr Bounds kTimeDifferences{-(Wide{1} << 62), Wide{1} << 62};
 constexpr Bounds kShiftCounts{0, 63};
 constexpr Bounds kConstantShiftCounts{0, 126};
 
@@ -102,9 +104,9 @@ class Compiler {
       case Source::kRho:
       case Source::kDistance:
         return emitter_.emit(kernels_.length(node.input.source), parts, Rep::kReal, Rep::kReal);
-      case Source::kDt:  // Both events lie in a window, so the difference fits.
+      case Source::kDt:
         return emitter_.emit(kernels_.apply(Op::kSubtract, Rep::kInt), parts, Rep::kInt, Rep::kInt,
-                             Bounds::of(Type::kInt64));
+                             kTimeDifferences);
       default:
         return parts.front();
     }

@@ -12,6 +12,7 @@ namespace corrow::expr {
 namespace {
 
 constexpr size_t kMaxSteps = 256;
+constexpr size_t kRowsAtOnce = 2048;  // So that the 128-bit values in between stay in cache.
 
 bool is_float(Type type) { return type == Type::kFloat32 || type == Type::kFloat64; }
 
@@ -67,7 +68,7 @@ std::optional<Type> fixed_type(std::string_view name, Type source) {
 }
 
 template <class T>
-Column to_column(const std::vector<Wide>& values, Type type, const Span& span, uint64_t first_row) {
+Bytes narrowed(const std::vector<Wide>& values, Type type, const Span& span, uint64_t first_row) {
   Column column{{"", type}, Bytes(values.size() * sizeof(T), 0)};
   for (size_t row = 0; row < values.size(); ++row) {
     if (!std::in_range<T>(values[row]))
@@ -76,7 +77,7 @@ Column to_column(const std::vector<Wide>& values, Type type, const Span& span, u
                       values[row], first_row + row, type_name(type)));
     column.values<T>()[row] = static_cast<T>(values[row]);
   }
-  return column;
+  return std::move(column.data);
 }
 
 }  // namespace
@@ -126,24 +127,33 @@ Column Derivation::compute(Step& step, const Table& batch) {
   if (root.op == Op::kInput && (!fixed || fixed == table.columns[0].field.type))
     return std::move(table.columns[0]);
 
-  Type type = fixed.value_or(natural);
-  if (type == Type::kBool) return evaluate_plainly(step.value, table);
+  Column column{{"", fixed.value_or(natural)}};
+  column.data.reserve(table.rows * width(column.field.type));
+  for (size_t first = 0; first < table.rows; first += kRowsAtOnce)
+    column.data += step.compute(table.slice(first, std::min(kRowsAtOnce, table.rows - first)),
+                                rows_seen_ + first, column.field.type);
+  return column;
+}
+
+Bytes Derivation::Step::compute(const Table& rows, uint64_t first_row, Type type) {
+  if (type == Type::kBool) return evaluate_plainly(value, rows).data;
   if (type == Type::kFloat64) {
-    std::vector<double> reals = evaluate_reals(step.value, {table, rows_seen_});
-    return {{"", type}, Bytes(reinterpret_cast<const char*>(reals.data()), reals.size() * sizeof(double))};
+    std::vector<double> reals = evaluate_reals(value, {rows, first_row});
+    return {reinterpret_cast<const char*>(reals.data()), reals.size() * sizeof(double)};
   }
-  Integers integers = evaluate_integers(step.value, {table, rows_seen_});
-  if (step.name == "time") {
-    step.coarsest = std::max(step.coarsest, integers.coarsest);
-    step.rounded |= integers.first_rounded.has_value();
+  Integers integers = evaluate_integers(value, {rows, first_row});
+  const Span& span = value.root().span;
+  if (name == "time") {
+    coarsest = std::max(coarsest, integers.coarsest);
+    rounded |= integers.first_rounded.has_value();
   } else if (integers.first_rounded) {
-    root.span.refuse(std::format("this is not a whole number in row {}. Round it down with `//`.",
-                                 rows_seen_ + *integers.first_rounded));
+    span.refuse(std::format("this is not a whole number in row {}. Round it down with `//`.",
+                            first_row + *integers.first_rounded));
   }
-  auto convert = type == Type::kUInt32   ? to_column<uint32_t>
-                 : type == Type::kUInt64 ? to_column<uint64_t>
-                                         : to_column<int64_t>;
-  return convert(integers.values, type, root.span, rows_seen_);
+  auto narrow = type == Type::kUInt32   ? narrowed<uint32_t>
+                : type == Type::kUInt64 ? narrowed<uint64_t>
+                                        : narrowed<int64_t>;
+  return narrow(integers.values, type, span, first_row);
 }
 
 std::vector<std::string> Derivation::notes() const {

@@ -35,6 +35,8 @@ class Derivation {
     Expression value;
     double coarsest = 0;  // The largest step between neighbouring source floats so far, in ns.
     bool rounded = false;
+
+    Bytes compute(const Table& rows, uint64_t first_row, Type type);
   };
   Column compute(Step& step, const Table& batch);
 

@@ -10,7 +10,6 @@ namespace {
 // A chunk's values should stay in the first-level cache. Its rows are a multiple of the cache line's bytes,
 // so that every slot starts on one.
 constexpr size_t kChunkBytes = 32768;
-constexpr size_t kMostChunkRows = 512;
 
 uint32_t rep_width(Rep rep) {
   return visit_rep(rep, [](auto value) { return sizeof(value); });

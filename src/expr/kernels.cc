@@ -199,6 +199,22 @@ class TargetKernels final : public Kernels {
       return std::sqrt(dx * dx + dy * dy + dz * dz);
     });
   }
+
+  size_t list_rows(Slot passed, const Frame& frame, uint32_t* out) const override {
+    namespace hn = hwy::HWY_NAMESPACE;
+    const hn::CappedTag<uint32_t, 16> numbers;
+    const hn::Rebind<uint8_t, decltype(numbers)> bytes;
+    const uint8_t* flags = frame.read<uint8_t>(passed);
+    const size_t rows = frame.rows;
+    auto row = hn::Iota(numbers, frame.first);
+    size_t count = 0;
+    for (size_t i = 0; i < rows; i += hn::Lanes(numbers)) {
+      auto keep = hn::Ne(hn::PromoteTo(numbers, hn::Load(bytes, flags + i)), hn::Zero(numbers));
+      count += hn::CompressStore(row, hn::And(keep, hn::FirstN(numbers, rows - i)), numbers, out + count);
+      row = hn::Add(row, hn::Set(numbers, hn::Lanes(numbers)));
+    }
+    return count;
+  }
 };
 
 const Kernels* target_kernels() {

@@ -22,6 +22,10 @@ class Kernels {
   virtual Kernel order() const = 0;
   // kR, kRho or kDistance, from the kReal values of Input::supplied().
   virtual Kernel length(Source source) const = 0;
+
+  // Writes the row numbers at which the kBool `passed` is true, and returns how many. `out` has room for a
+  // chunk.
+  virtual size_t list_rows(Slot passed, const Frame& frame, uint32_t* out) const = 0;
 };
 
 }  // namespace corrow::expr

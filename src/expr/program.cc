@@ -1,11 +1,10 @@
 #include "expr/program.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "base/error.h"
-#include "expr/code.h"
+#include "expr/kernels.h"
 
 namespace corrow::expr {
 namespace {
@@ -38,17 +37,6 @@ void for_each_value(const Code& code, std::span<const Values> inputs, size_t row
   });
 }
 
-// Eight rows at a time, since most cuts pass few. A slot has room to read past the last row.
-void append_passing(const uint8_t* passed, const Frame& frame, std::vector<uint32_t>& out) {
-  static_assert(std::endian::native == std::endian::little);
-  for (size_t i = 0; i < frame.rows; i += 8) {
-    uint64_t eight = 0;
-    std::memcpy(&eight, passed + i, 8);
-    if (frame.rows - i < 8) eight &= (uint64_t{1} << 8 * (frame.rows - i)) - 1;
-    for (; eight != 0; eight &= eight - 1) out.push_back(frame.first + i + std::countr_zero(eight) / 8);
-  }
-}
-
 }  // namespace
 
 Program::Program(const Expression& expression, const Layout& layout)
@@ -68,8 +56,10 @@ void Program::test(std::span<const Values> inputs, std::span<uint8_t> out) const
 void Program::select(std::span<const Values> inputs, size_t rows, std::vector<uint32_t>& out) const {
   check(code_->rep == Rep::kBool, "only a cut selects");
   out.clear();
-  run(*code_, inputs, rows,
-      [&](const Frame& frame) { append_passing(frame.read<uint8_t>(code_->result), frame, out); });
+  run(*code_, inputs, rows, [&](const Frame& frame) {
+    std::array<uint32_t, kMostChunkRows> passed;
+    out.append_range(std::span(passed).first(Kernels::best().list_rows(code_->result, frame, passed.data())));
+  });
 }
 
 void Program::evaluate(std::span<const Values> inputs, std::span<double> out) const {
