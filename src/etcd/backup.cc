@@ -40,7 +40,7 @@ std::unique_ptr<Download> download_backup(Client& client) {
   std::unique_ptr<Download> backup;
   client.call([&](Link& member, Context& context) {
     // A snapshot is one member's own state; after a linearizable read on it, that is current.
-    backup = std::make_unique<Backup>(member, read_current(member, std::move(context)).revision());
+    backup = std::make_unique<Backup>(member, client.read_current(member, std::move(context)).revision());
   });
   return backup;
 }

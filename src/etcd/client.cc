@@ -15,8 +15,9 @@ constexpr Duration kShortestTry = 250ms;
 constexpr Duration kLongestTry = 2s;
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTimePerByte = 200ns;
-constexpr Duration kPauseBetweenRounds = 25ms;
+constexpr Duration kPauseGrowth = 10ms;  // With each round of all voters.
 constexpr Duration kLocalProbation = 2s;
+constexpr Duration kAskStrangersAfter = 2s;
 constexpr size_t kStrangersPerDiscovery = 8;
 
 std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
@@ -27,6 +28,8 @@ std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);  // Despite its name, the time to connect in.
+  // Without this, gRPC would dial every node that was ever asked, for ever.
+  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, 1000);
   // After a partition, a fresh connection is quicker than TCP's next retransmission.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
@@ -52,14 +55,6 @@ void expect_ok(const grpc::Status& status) {
   if (!status.ok()) throw Error(Fault::kRetry, status.error_message());
 }
 
-api::ResponseHeader read_current(Link& member, Context&& context) {
-  api::RangeRequest request;
-  request.set_key(kAllKeys);
-  api::RangeResponse response;
-  expect_ok(member.kv.Range(&context, request, &response));
-  return response.header();
-}
-
 Client::Client(const EtcdOptions& options, const Directory& directory)
     : options_(options),
       directory_(directory),
@@ -72,7 +67,7 @@ void Client::call(const Try& attempt, size_t bytes) {
   const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
   const auto give_up = Clock::now() + kCallTimeout + transfer;
   Duration patience = std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry);
-  for (size_t tries = 1;; ++tries) {
+  for (int tries = 1;; ++tries) {
     Link& member = best();
     const auto start = Clock::now();
     try {
@@ -88,7 +83,8 @@ void Client::call(const Try& attempt, size_t bytes) {
         fail(Fault::kRetry, "the catalog has no quorum in reach ({})", error.what());
     }
     if (Clock::now() - start >= patience) patience = std::min(patience * 5 / 4, kLongestTry);
-    if (tries % options_.founders.size() == 0) std::this_thread::sleep_for(kPauseBetweenRounds);
+    const auto [rounds, rest] = std::div(tries, static_cast<int>(options_.founders.size()));
+    if (rest == 0) std::this_thread::sleep_for(rounds * kPauseGrowth);
   }
 }
 
@@ -127,6 +123,27 @@ void Client::favour_local() {
   if (Clock::now() - local.failed_at.load() > kLocalProbation) local.failed_at = Clock::time_point();
 }
 
+// etcd 3.4 drops a read that reaches a leader before its first commit, and then holds up every read on the
+// member that asked for some 6 s. Erasing a key that does not exist takes the way of a write instead, and
+// makes no revision.
+api::ResponseHeader Client::read_current(Link& member, Context&& context) {
+  if (Clock::now() < reads_stuck_until_.load()) {
+    api::TxnRequest request;
+    request.add_success()->mutable_erase()->set_key(kAllKeys);
+    api::TxnResponse response;
+    expect_ok(member.kv.Txn(&context, request, &response));
+    return response.header();
+  }
+  api::RangeRequest request;
+  request.set_key(kAllKeys);
+  api::RangeResponse response;
+  const grpc::Status status = member.kv.Range(&context, request, &response);
+  if (status.error_code() == grpc::DEADLINE_EXCEEDED)
+    reads_stuck_until_ = Clock::now() + 5s + 2 * options_.election_timeout;
+  expect_ok(status);
+  return response.header();
+}
+
 std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   Context context(timeout);
   api::MemberListResponse list;
@@ -148,11 +165,15 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
 }
 
 std::vector<Seat> Client::discover() {
-  const std::vector<NodeAddress> nodes = directory_.all();
-  for (size_t tries = 0; tries <= std::min(nodes.size(), kStrangersPerDiscovery); ++tries) {
-    Link& member = tries == 0 ? best() : link(nodes[next_stranger_++ % nodes.size()].id);
+  const bool voters_seem_gone = Clock::now() - discovered_at_ > kAskStrangersAfter;
+  const std::vector<NodeAddress> strangers = voters_seem_gone ? directory_.all() : std::vector<NodeAddress>();
+  for (size_t tries = 0; tries <= std::min(strangers.size(), kStrangersPerDiscovery); ++tries) {
+    Link& member = tries == 0 ? best() : link(strangers[next_stranger_++ % strangers.size()].id);
     try {
-      return read_seats(member, 2 * kShortestTry);
+      std::vector<Seat> seats = read_seats(member, 2 * kShortestTry);
+      discovered_at_ = Clock::now();
+      next_stranger_ = 0;  // Seats go to the lowest ids first.
+      return seats;
     } catch (const Error&) {
       blame(member);
     }

@@ -44,9 +44,6 @@ struct Context : grpc::ClientContext {
 // Throws kRetry unless `status` is OK.
 void expect_ok(const grpc::Status& status);
 
-// A linearizable read of nothing, after which the member has applied every commit so far. Throws kRetry.
-api::ResponseHeader read_current(Link& member, Context&& context);
-
 // Finds the members of this cluster's etcd, and sends each call to one that works. Safe to use from many
 // threads.
 class Client {
@@ -70,10 +67,13 @@ class Client {
   // The local member works, so calls may return to it.
   void favour_local();
 
+  // A linearizable read of nothing, after which `member` has applied every commit so far. Throws kRetry.
+  api::ResponseHeader read_current(Link& member, Context&& context);
+
   // The membership as `link` knows it, which calls then follow. Throws kRetry.
   std::vector<Seat> read_seats(Link& link, Duration timeout);
   // Reads the membership from a known voter, or else from a few of the other nodes in turn. Empty if none
-  // of them has a leader.
+  // of them has a leader. Call from one thread.
   std::vector<Seat> discover();
 
   std::vector<Seat> seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const;
@@ -84,7 +84,9 @@ class Client {
   const std::shared_ptr<grpc::ChannelCredentials> credentials_;
   std::atomic<uint64_t> etcd_cluster_ = 0;
   std::atomic<Duration> usual_latency_{};
-  std::atomic<size_t> next_stranger_ = 0;
+  std::atomic<Clock::time_point> reads_stuck_until_{};
+  Clock::time_point discovered_at_ = Clock::now();
+  size_t next_stranger_ = 0;
 
   std::mutex mutex_;
   std::map<NodeId, Link> links_;

@@ -15,7 +15,7 @@ using namespace etcd;
 
 constexpr Duration kBusyPeriod = 50ms;  // While members start or change.
 constexpr Duration kCalmPeriod = 250ms;
-constexpr Duration kDiscoveryPeriod = 3s;
+constexpr Duration kDiscoveryPeriod = 10s;
 constexpr Duration kLongestSettling = 30s;  // A node with a full disk, say, never gets its vote.
 constexpr Duration kStatusTimeout = 500ms;
 
@@ -30,6 +30,18 @@ struct Etcd::State {
         starter(options, directory, transport),
         steward(options, directory, transport, client) {}
 
+  // Most nodes never run a member, and so never need these threads.
+  void start_supervising() {
+    std::call_once(supervising, [this] {
+      poller = run_periodically("catalog member", kBusyPeriod, std::bind_front(&State::poll, this));
+      supervisor = run_periodically("catalog", kBusyPeriod, std::bind_front(&State::supervise, this));
+    });
+  }
+
+  bool has_a_part(const Report& own) const {
+    return own.has_log() || std::ranges::contains(options.founders, options.self);
+  }
+
   void supervise(const std::stop_token& stop) {
     const Report own = member.report();
     bool calm = true;
@@ -37,10 +49,10 @@ struct Etcd::State {
       calm = !steward.step(own);
     } else {
       steward.rest();
-      const bool has_a_part = own.has_log() || std::ranges::contains(options.founders, options.self);
+
       if (own.leader() != 0) {
         starter.rest();
-      } else if (has_a_part) {
+      } else if (has_a_part(own)) {
         calm = starter.step();
       }
     }
@@ -58,7 +70,11 @@ struct Etcd::State {
       settled = settled || has_settled(seats) || Clock::now() - *found_at > kLongestSettling;
       member.mark_founded();
     }
-    if (settled) sleep_for(seats.empty() ? kCalmPeriod : kDiscoveryPeriod, stop);
+    if (seats.empty()) {
+      sleep_for(kCalmPeriod, stop);
+    } else if (settled) {
+      sleep_for(kDiscoveryPeriod, stop);
+    }
   }
 
   bool has_settled(const std::vector<Seat>& seats) {
@@ -69,7 +85,7 @@ struct Etcd::State {
 
   // Throws kRetry unless `voter` is part of a quorum.
   Json describe(Link& voter) {
-    read_current(voter, Context(kStatusTimeout));
+    client.read_current(voter, Context(kStatusTimeout));
     const std::vector<Seat> seats = client.read_seats(voter, kStatusTimeout);
     Context context(kStatusTimeout);
     api::StatusResponse status;
@@ -92,7 +108,10 @@ struct Etcd::State {
   Steward steward;
   std::optional<Clock::time_point> found_at;
   std::atomic<bool> settled = false;
-  std::vector<std::jthread> threads;
+  std::once_flag supervising;
+  std::jthread poller;
+  std::jthread supervisor;
+  std::jthread discoverer;
 };
 
 Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory)
@@ -101,18 +120,17 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
   transport.serve(std::string(kOrderMethod), [state](const Bytes& request, const std::stop_token&) {
     Order order;
     check(order.ParseFromString(request), "an order parses");
-    return state->member.obey(order).SerializeAsString();
+    const Report report = state->member.obey(order);
+    if (report.running()) state->start_supervising();
+    return report.SerializeAsString();
   });
-  auto& threads = state->threads;
-  threads.push_back(run_periodically("catalog member", kBusyPeriod, std::bind_front(&State::poll, state)));
-  threads.push_back(run_periodically("catalog", kBusyPeriod, std::bind_front(&State::supervise, state)));
-  threads.push_back(
-      run_periodically("catalog discovery", kBusyPeriod, std::bind_front(&State::discover, state)));
+  if (state->has_a_part(state->member.report())) state->start_supervising();
+  state->discoverer =
+      run_periodically("catalog discovery", kBusyPeriod, std::bind_front(&State::discover, state));
 }
 
 Etcd::~Etcd() {
-  for (std::jthread& thread : state_->threads) thread.request_stop();
-  state_->threads.clear();
+  state_->supervisor = {};
   const Report own = state_->member.report();
   if (own.leader() != 0 && own.leader() == own.member()) state_->steward.hand_over(own.member());
 }

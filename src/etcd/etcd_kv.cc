@@ -33,15 +33,6 @@ Kv::Revision EtcdKv::note(const api::ResponseHeader& header) {
   return header.revision();
 }
 
-api::RangeResponse EtcdKv::read(const api::RangeRequest& request) {
-  api::RangeResponse response;
-  client_.call([&](Link& member, Context& context) {
-    expect_ok(member.kv.Range(&context, request, &response));
-    note(response.header());
-  });
-  return response;
-}
-
 std::optional<Kv::Revision> EtcdKv::write(const api::TxnRequest& request) {
   api::TxnResponse response;
   client_.call(
@@ -55,8 +46,9 @@ std::optional<Kv::Revision> EtcdKv::write(const api::TxnRequest& request) {
 
 Kv::Revision EtcdKv::revision() {
   Revision revision = 0;
-  client_.call(
-      [&](Link& member, Context& context) { revision = note(read_current(member, std::move(context))); });
+  client_.call([&](Link& member, Context& context) {
+    revision = note(client_.read_current(member, std::move(context)));
+  });
   return revision;
 }
 
@@ -67,6 +59,7 @@ Kv::Listing EtcdKv::list() {
   request.set_range_end(kAllKeys);
   request.set_limit(kPageKeys);
   request.set_revision(listing.revision);
+  request.set_serializable(true);
   for (bool more = true; more;) {
     std::vector<Entry> page;
     client_.call(
@@ -136,24 +129,35 @@ bool EtcdKv::renew(uint64_t lease) {
   return response.seconds() > 0;
 }
 
+bool EtcdKv::still_holds(const std::string& key, const Kept& kept) {
+  api::RangeRequest request;
+  request.set_key(key);
+  request.set_serializable(true);
+  api::RangeResponse response;
+  client_.call([&](Link& member, Context& context) {
+    expect_ok(member.kv.Range(&context, request, &response));
+    if (note(response.header()) < kept.written) fail(Fault::kRetry, "the member is behind");
+  });
+  return !response.kvs().empty() && response.kvs(0).lease() == kept.lease &&
+         response.kvs(0).value() == sealed(key, kept.value);
+}
+
 void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lifetime) {
   std::unique_lock lock(mutex_);
-  uint64_t lease = leases_[{key, lifetime}];
+  Kept kept = kept_[key];
   lock.unlock();
-  if (lease == 0 || !renew(lease)) {
-    lease = grant(lifetime);
-    lock.lock();
-    leases_[{key, lifetime}] = lease;
-    lock.unlock();
+  if (kept.lifetime != lifetime || !renew(kept.lease)) {
+    kept.lease = grant(lifetime);
+    kept.lifetime = lifetime;
+  } else if (kept.value == value && still_holds(key, kept)) {
+    return;
   }
-
-  api::RangeRequest lookup;
-  lookup.set_key(key);
-  const api::RangeResponse now = read(lookup);
-  if (!now.kvs().empty() && now.kvs(0).lease() == lease && now.kvs(0).value() == sealed(key, value)) return;
   api::TxnRequest request;
-  add_put(request, key, value).set_lease(lease);
-  write(request);
+  add_put(request, key, value).set_lease(kept.lease);
+  kept.written = write(request).value();
+  kept.value = value;
+  lock.lock();
+  kept_[key] = std::move(kept);
 }
 
 }  // namespace corrow::etcd

@@ -19,21 +19,29 @@ class EtcdKv : public Kv {
 
  private:
   class Watch;
+  // What keep_alive() last wrote to a key.
+  struct Kept {
+    uint64_t lease = 0;
+    Duration lifetime{};
+    Bytes value;
+    Revision written = 0;
+  };
 
   // Throws kRetry if the member's copy is damaged.
   static Bytes checked_value(const api::KeyValue& stored);
   // Every answer passes through here. Returns its revision.
   Revision note(const api::ResponseHeader& header);
-  api::RangeResponse read(const api::RangeRequest& request);
+
   std::optional<Revision> write(const api::TxnRequest& request);
   uint64_t grant(Duration lifetime);
   // False if the lease has expired.
   bool renew(uint64_t lease);
+  bool still_holds(const std::string& key, const Kept& kept);
 
   Client& client_;
   std::atomic<Revision> latest_ = 0;  // The highest that any member has shown.
   std::mutex mutex_;
-  std::map<std::pair<std::string, Duration>, uint64_t> leases_;
+  std::map<std::string, Kept> kept_;
 };
 
 }  // namespace corrow::etcd

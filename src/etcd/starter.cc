@@ -41,10 +41,9 @@ bool Starter::step() {
   const auto plan = plan_start(options_.founders, reports);
   if (!plan) {
     possible_since_.reset();
-    if (Clock::now() - led_at_ > kQuietAtFirst &&
-        std::exchange(logged_obstacle_, plan.error()) != plan.error())
+    if (has_waited_long() && std::exchange(logged_obstacle_, plan.error()) != plan.error())
       spdlog::warn("catalog: no quorum: {}", plan.error());
-    return false;
+    return has_waited_long();
   }
   const Duration patience = plan->under_way ? election_patience_ : kWaitForOrders;
   auto may_yet_elect = [&](const Report& report) {
@@ -91,6 +90,8 @@ std::string Starter::obstacle() {
   return plan_start(options_.founders, reports).error_or("the members are starting");
 }
 
+bool Starter::has_waited_long() const { return Clock::now() - led_at_.load() > kQuietAtFirst; }
+
 // Asks the founders, then whoever votes according to their logs; and everyone, if they have no logs.
 Reports Starter::look_around() {
   std::set<NodeId> asked;
@@ -106,7 +107,9 @@ Reports Starter::look_around() {
         next.insert_range(voters.seats() | std::views::transform(&Seat::node));
     }
     auto wants_restore = std::ranges::any_of(reports | std::views::values, &Report::has_backup);
-    if (next.empty() || wants_restore)
+    auto has_answered = [&](NodeId node) { return reports.contains(node); };
+    if ((next.empty() || wants_restore) &&
+        (std::ranges::all_of(options_.founders, has_answered) || has_waited_long()))
       next.insert_range(directory_.all() | std::views::transform(&NodeAddress::id));
     std::erase_if(next, [&](NodeId node) { return asked.contains(node) || !directory_.find(node); });
   }
@@ -122,8 +125,10 @@ bool Starter::is_due(const StartPlan& plan, const Reports& reports) const {
 void Starter::start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost) {
   Order order;
   order.set_kind(Order::STOP);
-  const Reports stopped =
-      send_orders(transport_, addressed(order, reports, [](NodeId) { return true; }), kOrderTimeout);
+  auto is_involved = [&](NodeId node) {
+    return kind != Order::FOUND || std::ranges::contains(options_.founders, node);
+  };
+  const Reports stopped = send_orders(transport_, addressed(order, reports, is_involved), kOrderTimeout);
   const auto plan = plan_start(options_.founders, stopped, lost);
   if (!plan || plan->kind != kind)
     fail(Fault::kRetry, "the nodes changed while the catalog was being started");

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/transport.h"
 #include "etcd/options.h"
 #include "etcd/start_plan.h"
@@ -13,8 +15,8 @@ class Starter {
   Starter(const EtcdOptions& options, const Directory& directory, Transport& transport)
       : options_(options), directory_(directory), transport_(transport) {}
 
-  // Looks at the other nodes, and starts the catalog if it is safe and this node's turn. True if some
-  // member has a leader. Call from one thread.
+  // Looks at the other nodes, and starts the catalog if it is safe and this node's turn. False if it is
+  // worth calling again soon. Call from one thread.
   bool step();
 
   // Some member has a leader. Call from step()'s thread.
@@ -27,6 +29,7 @@ class Starter {
   std::string obstacle();
 
  private:
+  bool has_waited_long() const;
   Reports look_around();
   bool is_due(const StartPlan& plan, const Reports& reports) const;
   void start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost);
@@ -37,7 +40,7 @@ class Starter {
   Transport& transport_;
   std::optional<Clock::time_point> possible_since_;
   std::string logged_obstacle_;
-  Clock::time_point led_at_ = Clock::now();
+  std::atomic<Clock::time_point> led_at_ = Clock::now();
   Duration election_patience_ = kFirstElectionPatience;
 
   static constexpr Duration kFirstElectionPatience = 10s;

@@ -78,7 +78,7 @@ bool Steward::step(const Report& own) {
 // Linearizable, which etcd 3.4's list of members alone is not.
 std::vector<Seat> Steward::read_seats() {
   Link& local = client_.link(options_.self);
-  read_current(local, Context(kChangeTimeout));
+  client_.read_current(local, Context(options_.election_timeout));
   return client_.read_seats(local, kChangeTimeout);
 }
 

@@ -101,7 +101,7 @@ class EtcdKv::Watch {
 
   bool has_quorum(Link& member) {
     try {
-      kv_.note(read_current(member, Context(1s)));
+      kv_.note(kv_.client_.read_current(member, Context(1s)));
       return true;
     } catch (const Error&) {
       return false;
