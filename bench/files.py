@@ -15,11 +15,11 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import tables
 import uproot
-
-from bench.harness import report, setup
 from corrow import Result
 from corrow.local import LocalCluster
 from corrow.sources import ReadOptions, open_events
+
+from bench.harness import report, setup
 
 Write = Callable[[pa.Table, Path], None]
 Read = Callable[[Path], object]
@@ -32,7 +32,7 @@ def add_arguments(parser: ArgumentParser) -> None:
 
 def run(options: Namespace) -> None:
     detector = setup.detector(options)
-    events = detector.table(detector.runs_for(options.entries)).combine_chunks()
+    events = pa.Table.from_batches(detector.batches(detector.runs_for(options.entries))).combine_chunks()
     with setup.cluster(options) as cluster:
         for name, (write, read) in FORMATS.items():
             path = cluster.folder / f"events.{name}"

@@ -44,12 +44,17 @@ def submit(task: Callable[[], T]) -> Future[T]:
 
 
 def in_order(tasks: Iterable[Callable[[], T]], at_once: int) -> Iterator[T]:
-    """Yields each task's result, running up to `at_once` ahead of the reader."""
+    """Yields each task's result, running up to `at_once` ahead of the reader.
+
+    It starts with two and doubles, so that a slow link is not flooded before its speed is known.
+    """
     running: deque[Future[T]] = deque()
+    finished = 0
     for task in tasks:
         running.append(submit(task))
-        if len(running) == at_once:
+        if len(running) >= min(at_once, 2 + finished):
             yield running.popleft().result()
+            finished += 1
     while running:
         yield running.popleft().result()
 

@@ -164,6 +164,7 @@ VARIANTS = {
     "empty rows": CLEAN.replace("\n", "\n\n,,,,\n  \n"),
     "trailing separator": CLEAN.replace("\n", ",\n"),
     "quoted": "".join('"' + line.replace(",", '","') + '"\n' for line in CLEAN.splitlines()),
+    "whole numbers with a point": CLEAN.replace(",1,0,", ",1.0,0.0,"),
     "hexadecimal": CLEAN.replace("18446744073709551615", "0xFFFFFFFFFFFFFFFF"),
 }
 
@@ -171,7 +172,9 @@ VARIANTS = {
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_csv_as_people_save_it(tmp_path, variant):
     (tmp_path / "a.csv").write_bytes(VARIANTS[variant].encode())
-    assert read(tmp_path / "a.csv").to_pydict() == {
+    found = read(tmp_path / "a.csv")
+    assert found.schema.types == [pa.int64(), pa.int64(), pa.int64(), pa.float64(), pa.uint64()]
+    assert found.to_pydict() == {
         "time": [T0, T0 + 1],
         "run": [1, 1],
         "event": [0, 1],

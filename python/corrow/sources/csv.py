@@ -23,6 +23,7 @@ _MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
 _HEAD_BYTES = 1 << 16
 _BLOCK_BYTES = 2 << 20
 _BLOCKS_AT_ONCE = 6
+_LIKE_A_NUMBER = r"^\s*[-+]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
 _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
 
 
@@ -103,6 +104,11 @@ def _decimal_mark(sample: pa.RecordBatch) -> str:
     return "."
 
 
+def _whole(name: str, texts: pa.Array) -> pa.Array:
+    """Run 7.0 is run 7. Not so a time, where a point means seconds."""
+    return pc.replace_substring_regex(texts, r"[.,]00?\s*$", "") if name in ("run", "event") else texts
+
+
 class _Cells:
     """Turns one file's text into numbers."""
 
@@ -112,22 +118,23 @@ class _Cells:
         self._decimal = decimal
 
     def first_type(self, name: str, texts: pa.Array) -> pa.DataType:
-        """A column is text only if it starts with text; text among numbers is a mistake to point out."""
+        """A column is text only if most of it is; text among numbers is a mistake to point out."""
         if known := self._widened.get((self._file, name)):
             return known
         if name in _FLOATS or (len(texts) and texts.null_count == len(texts)):
             return pa.float64()
         if pc.any(pc.match_substring_regex(texts, r"(?i)^\s*0x")).as_py():
             return pa.uint64()
-        present = texts.drop_null()
-        ends = (present, present[:1], present[-1:], present[len(present) // 2 :][:1])
-        return next(filter(None, (self._type_for(part, _TYPES) for part in ends)), pa.string())
+        if kind := self._type_for(_whole(name, texts), _TYPES):
+            return kind
+        numeric = pc.sum(pc.match_substring_regex(texts, _LIKE_A_NUMBER)).as_py()
+        return pa.float64() if 2 * numeric >= len(texts) - texts.null_count else pa.string()
 
     def parse(self, block: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
         columns = []
         for field, texts in zip(schema, block.columns, strict=True):
             numbers = texts if field.type == pa.string() else self._cast(texts, field.type)
-            if numbers is None:
+            if numbers is None and (numbers := self._cast(_whole(field.name, texts), field.type)) is None:
                 raise self._misfit(field, texts)
             columns.append(numbers)
         return pa.RecordBatch.from_arrays(columns, schema=schema)
