@@ -1,5 +1,7 @@
 #include "dataset/event_numbers.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 
 #include "dataset/events.h"
@@ -8,7 +10,7 @@
 namespace corrow::dataset {
 namespace {
 
-using NumberedRow = std::pair<uint64_t, uint32_t>;
+using NumberedRow = hwy::K64V64;
 
 // Bounds the memory of a look-up in a full segment.
 constexpr uint32_t kReadRows = 1 << 20;
@@ -16,8 +18,9 @@ constexpr uint32_t kReadRows = 1 << 20;
 std::vector<NumberedRow> by_number(const Table& events) {
   std::vector<NumberedRow> rows;
   rows.reserve(events.rows);
-  for (uint64_t number : numbers_of(events)) rows.emplace_back(number, rows.size());
-  if (!std::ranges::is_sorted(rows)) std::ranges::stable_sort(rows);
+  for (uint64_t number : numbers_of(events)) rows.push_back({.value = rows.size(), .key = number});
+  if (!std::ranges::is_sorted(numbers_of(events)))
+    hwy::VQSort(rows.data(), rows.size(), hwy::SortAscending());
   return rows;
 }
 
@@ -29,23 +32,29 @@ void fail_duplicate(Fault fault, uint32_t run, uint64_t event) {
 }
 
 EventNumbers::EventNumbers(const Table& events) : rows_(by_number(events)) {
-  const auto twice = std::ranges::adjacent_find(rows_, {}, &NumberedRow::first);
-  if (twice != rows_.end()) fail_duplicate(Fault::kInput, runs_of(events)[0], twice->first);
+  const auto twice = std::ranges::adjacent_find(rows_, {}, &NumberedRow::key);
+  if (twice != rows_.end()) fail_duplicate(Fault::kInput, runs_of(events)[0], twice->key);
+}
+
+void check_unique(const Table& events) {
+  const auto numbers = numbers_of(events);
+  if (std::ranges::adjacent_find(numbers, std::greater_equal()) != numbers.end())
+    const EventNumbers checked(events);
 }
 
 template <class Found>
 void EventNumbers::match(ByteSource& source, std::span<const SegmentInfo> segments, Found found) const {
   for (const SegmentInfo& segment : segments) {
-    const auto least = std::ranges::lower_bound(rows_, segment.min_event, {}, &NumberedRow::first);
-    if (least == rows_.end() || least->first > segment.max_event) continue;
+    const auto least = std::ranges::lower_bound(rows_, segment.min_event, {}, &NumberedRow::key);
+    if (least == rows_.end() || least->key > segment.max_event) continue;
     for (uint64_t first = 0; first < segment.rows; first += kReadRows) {
       const Table stored =
           read_rows(source, segment, first, std::min<uint64_t>(kReadRows, segment.rows - first));
       const std::vector<NumberedRow> theirs = by_number(stored);
-      auto ours = std::ranges::lower_bound(rows_, theirs.front().first, {}, &NumberedRow::first);
-      for (const auto& [number, stored_row] : theirs) {
-        while (ours != rows_.end() && ours->first < number) ++ours;
-        if (ours != rows_.end() && ours->first == number) found(ours->second, stored, stored_row);
+      auto ours = std::ranges::lower_bound(rows_, theirs.front().key, {}, &NumberedRow::key);
+      for (const auto& [stored_row, number] : theirs) {
+        while (ours != rows_.end() && ours->key < number) ++ours;
+        if (ours != rows_.end() && ours->key == number) found(ours->value, stored, stored_row);
       }
     }
   }
@@ -66,7 +75,7 @@ void EventNumbers::take_addresses(ByteSource& source, std::span<const SegmentInf
     to[row] = stored.columns.back().values<Address>()[stored_row];
     taken[row] = true;
   });
-  std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.second]; });
+  std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.value]; });
 }
 
 }  // namespace corrow::dataset

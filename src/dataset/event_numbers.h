@@ -1,5 +1,8 @@
 #pragma once
 
+#include <hwy/base.h>
+
+#include <optional>
 #include <span>
 
 #include "base/error.h"
@@ -26,8 +29,11 @@ class EventNumbers {
   template <class Found>
   void match(ByteSource& source, std::span<const SegmentInfo> segments, Found found) const;
 
-  std::vector<std::pair<uint64_t, uint32_t>> rows_;  // Number and row, by number.
+  std::vector<hwy::K64V64> rows_;  // Each number with its row, by number.
 };
+
+// Throws kInput if a number appears twice. Quick if the numbers rise.
+void check_unique(const Table& events);
 
 [[noreturn]] void fail_duplicate(Fault fault, uint32_t run, uint64_t event);
 

@@ -1,5 +1,7 @@
 #include "dataset/events.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -192,12 +194,17 @@ std::optional<std::vector<uint32_t>> event_order(const Table& events) {
     return EventKey{times[row], numbers[row]};
   };
   if (std::ranges::is_sorted(rows, {}, key)) return std::nullopt;
-  std::vector<std::pair<EventKey, uint32_t>> keyed;
-  keyed.reserve(events.rows);
-  for (size_t row : rows) keyed.emplace_back(key(row), row);
-  // A merge sort, since the input is often a few sorted stretches.
-  std::ranges::stable_sort(keyed, {}, [](const auto& entry) { return entry.first; });
-  return keyed | std::views::values | std::ranges::to<std::vector>();
+  // Flipping the sign bit orders signed times as unsigned keys.
+  std::vector<hwy::K64V64> keyed(events.rows);
+  for (size_t row : rows)
+    keyed[row] = {.value = row, .key = static_cast<uint64_t>(key(row).time) ^ (uint64_t{1} << 63)};
+  hwy::VQSort(keyed.data(), keyed.size(), hwy::SortAscending());
+  for (auto ties :
+       keyed | std::views::chunk_by([](const auto& a, const auto& b) { return a.key == b.key; })) {
+    if (ties.size() > 1)
+      std::ranges::sort(ties, {}, [&](const hwy::K64V64& entry) { return key(entry.value); });
+  }
+  return std::vector<uint32_t>(std::from_range, keyed | std::views::transform(&hwy::K64V64::value));
 }
 
 void sort_events(Table& events) {

@@ -47,10 +47,13 @@ void merge_sequences(ByteSource& source, std::span<const Sequence> sequences, si
       const EventKey last = key_of(reader.held, reader.held.rows - 1);
       if (!reader.unread.empty()) bound = std::min(bound.value_or(last), last);
     }
-    Table ready;
-    for (Reader& reader : readers) {
-      const size_t count = bound ? reader.rows_up_to(*bound) : reader.held.rows;
-      if (count > 0) append_to(ready, split_front(reader.held, count));
+    std::vector<TableRange> ranges;
+    for (const Reader& reader : readers) {
+      ranges.push_back({&reader.held, 0, bound ? reader.rows_up_to(*bound) : reader.held.rows});
+    }
+    Table ready = concatenate(readers.front().held.schema(), ranges);
+    for (auto&& [reader, range] : std::views::zip(readers, ranges)) {
+      if (range.rows > 0) reader.held = reader.held.slice(range.rows, reader.held.rows - range.rows);
     }
     sort_events(ready);
     emit(std::move(ready));

@@ -17,35 +17,41 @@ constexpr size_t kMostSortBytes = 128 << 20;
 }  // namespace
 
 void RunWriter::add(Table events) {
-  append_to(buffer_, std::move(events));
-  const size_t segment_rows = full_segment_rows(sink_.context, buffer_.schema());
+  const size_t segment_rows = full_segment_rows(sink_.context, events.schema());
   const size_t sortable =
-      std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / (buffer_.bytes() / buffer_.rows));
+      std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / (events.bytes() / events.rows));
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
   // The latest rows stay behind, so that rows which arrive a little late still find their place.
   const size_t slack = unit / 16;
-  if (buffer_.rows > unit + slack) cut((buffer_.rows - slack) / unit * unit);
+  buffer_.add(std::move(events));
+  while (buffer_.rows() > unit + slack) cut(unit);
 }
 
 void RunWriter::flush() {
-  if (buffer_.rows > 0) cut(buffer_.rows);
+  if (buffer_.rows() > 0) cut(buffer_.rows());
 }
 
 void RunWriter::cut(size_t rows) {
-  sort_events(buffer_);
-  Table front = split_front(buffer_, rows);
+  Table front = buffer_.take(rows);
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
   if (!inherited_.empty()) addresses_of(front);
   // Scattered rows come this way again after the merge, when their event numbers lie closer together.
   if (!scattered_ || sink_.staging == nullptr) {
-    EventNumbers numbers(front);
-    for (const Sequence& version : inherited_) {
-      numbers.take_addresses(sink_.context.reader, version, addresses_of(front));
+    if (inherited_.empty()) {
+      check_unique(front);
+    } else {
+      inherit_addresses(front);
     }
     raw_digest_ += dataset::raw_digest(front);
   }
   if (sink_.staging != nullptr) store(std::move(front));
+}
+
+void RunWriter::inherit_addresses(Table& rows) const {
+  EventNumbers numbers(rows);
+  for (const Sequence& version : inherited_)
+    numbers.take_addresses(sink_.context.reader, version, addresses_of(rows));
 }
 
 void RunWriter::store(Table rows) {

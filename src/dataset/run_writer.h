@@ -2,6 +2,7 @@
 
 #include "dataset/events.h"
 #include "dataset/merge.h"
+#include "dataset/row_buffer.h"
 #include "dataset/staging.h"
 #include "dataset/task_window.h"
 
@@ -23,7 +24,7 @@ class RunWriter {
   RunWriter(Sink sink, uint32_t run, std::vector<Sequence> inherited)
       : sink_(sink), run_(run), inherited_(std::move(inherited)) {}
 
-  // This and the next two throw kInput for a duplicate event.
+  // `events` has rows, in event order. This and the next two throw kInput for a duplicate event.
   void add(Table events);
   // Frees the buffer.
   void flush();
@@ -36,13 +37,14 @@ class RunWriter {
 
  private:
   void cut(size_t rows);
+  void inherit_addresses(Table& rows) const;
   void store(Table rows);
   std::vector<SegmentInfo> join_sequences() const;
 
   Sink sink_;
   uint32_t run_;
   std::vector<Sequence> inherited_;
-  Table buffer_;
+  RowBuffer buffer_;
   std::vector<Sequence> sequences_;
   std::optional<EventKey> last_;  // Of the last sequence.
   bool scattered_ = false;        // Some sequence does not follow the one before.
