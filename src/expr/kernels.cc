@@ -31,6 +31,7 @@ Kernel each_row(Function) {
   };
 }
 
+// NOLINTBEGIN(bugprone-signed-char-misuse): an int8 column holds numbers, and its sign must extend.
 template <class Stored, class Out>
 HWY_INLINE void read_values(const Stored* __restrict data, const Values& values, const Frame& frame,
                             Out* __restrict out) {
@@ -45,6 +46,7 @@ HWY_INLINE void read_values(const Stored* __restrict data, const Values& values,
     for (size_t i = 0; i < rows; ++i) out[i] = static_cast<Out>(data[i]);
   }
 }
+// NOLINTEND(bugprone-signed-char-misuse)
 
 template <class Stored, class Out>
 void load_values(const Step& step, const Frame& frame) {

@@ -104,7 +104,7 @@ class SearchReader {
   SearchSpec spec() && { return std::move(spec_); }
 
  private:
-  static const SpecEntry& checked(const SpecEntry& search) {
+  static SpecEntry checked(const SpecEntry& search) {
     search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
                   "events", "gap_margin"});
     return search;
