@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dataset/bulk_read.h"
 #include "dataset/compaction.h"
 #include "dataset/digest.h"
 #include "dataset/event_numbers.h"
@@ -47,7 +48,7 @@ Table rows_to_store(const LiveBatch& batch, const pb::Version& version, size_t f
 }
 
 // Throws kConflict unless the batch's first `count` rows are all that is saved for their stretch of time.
-void compare_resent(ByteSource& source, const LiveBatch& batch, size_t count, const pb::Version& version,
+void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, const pb::Version& version,
                     std::span<const SegmentInfo> segments) {
   const Nanos end = std::min(batch.until, version.live().span().end());
   const Nanos start = batch.since.value_or(count > 0 ? times_of(batch.events).front() : end);
@@ -62,7 +63,7 @@ void compare_resent(ByteSource& source, const LiveBatch& batch, size_t count, co
   for (const SegmentInfo& segment : segments) {
     if (segment.last_time < start || segment.first_time >= end) continue;
     const uint32_t first = rows_before(source, segment, start);
-    const Table stored = read_rows(source, segment, first, rows_before(source, segment, end) - first);
+    const Table stored = read_rows_in_bulk(source, segment, first, rows_before(source, segment, end) - first);
     rows += stored.rows;
     fields += fields_digest(stored);
     raw += raw_digest(stored);

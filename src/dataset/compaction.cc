@@ -4,9 +4,9 @@
 #include <numeric>
 #include <ranges>
 
+#include "dataset/bulk_read.h"
 #include "dataset/events.h"
 #include "dataset/writing.h"
-#include "index/segment_rows.h"
 
 namespace corrow::dataset {
 namespace {
@@ -32,7 +32,8 @@ void count_merge(Context& context, Transaction& transaction, const pb::Untidy& j
 
 void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row) {
   Table rows;
-  for (const SegmentInfo& input : inputs) append_to(rows, read_rows(context.reader, input, 0, input.rows));
+  for (const SegmentInfo& input : inputs)
+    append_to(rows, read_rows_in_bulk(context.reader, input, 0, input.rows));
   std::vector<SegmentInfo> merged;
   const auto write = [&] { return objects_of(merged = write_segments(context, rows, rows.rows)); };
   write_and_commit(context, write, [&](Transaction& transaction) {

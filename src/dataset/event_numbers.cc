@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "dataset/bulk_read.h"
 #include "dataset/events.h"
-#include "index/segment_rows.h"
 
 namespace corrow::dataset {
 namespace {
@@ -43,13 +43,13 @@ void check_unique(const Table& events) {
 }
 
 template <class Found>
-void EventNumbers::match(ByteSource& source, std::span<const SegmentInfo> segments, Found found) const {
+void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segments, Found found) const {
   for (const SegmentInfo& segment : segments) {
     const auto least = std::ranges::lower_bound(rows_, segment.min_event, {}, &NumberedRow::key);
     if (least == rows_.end() || least->key > segment.max_event) continue;
     for (uint64_t first = 0; first < segment.rows; first += kReadRows) {
       const Table stored =
-          read_rows(source, segment, first, std::min<uint64_t>(kReadRows, segment.rows - first));
+          read_rows_in_bulk(source, segment, first, std::min<uint64_t>(kReadRows, segment.rows - first));
       const std::vector<NumberedRow> theirs = by_number(stored);
       auto ours = std::ranges::lower_bound(rows_, theirs.front().key, {}, &NumberedRow::key);
       for (const auto& [stored_row, number] : theirs) {
@@ -60,7 +60,7 @@ void EventNumbers::match(ByteSource& source, std::span<const SegmentInfo> segmen
   }
 }
 
-std::optional<uint64_t> EventNumbers::find_any(ByteSource& source,
+std::optional<uint64_t> EventNumbers::find_any(ObjectReader& source,
                                                std::span<const SegmentInfo> segments) const {
   std::optional<uint64_t> shared;
   match(source, segments,
@@ -68,7 +68,7 @@ std::optional<uint64_t> EventNumbers::find_any(ByteSource& source,
   return shared;
 }
 
-void EventNumbers::take_addresses(ByteSource& source, std::span<const SegmentInfo> segments,
+void EventNumbers::take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments,
                                   std::span<Address> to) {
   std::vector<bool> taken(to.size());
   match(source, segments, [&](uint32_t row, const Table& stored, uint32_t stored_row) {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "dataset/bulk_read.h"
 #include "dataset/events.h"
-#include "index/segment_rows.h"
 
 namespace corrow::dataset {
 namespace {
@@ -15,10 +15,10 @@ struct Reader {
   uint32_t next_row = 0;  // In the first of them.
   Table held;
 
-  void fill(ByteSource& source, size_t rows) {
+  void fill(ObjectReader& source, size_t rows) {
     while (!unread.empty() && held.rows < rows) {
       const auto count = static_cast<uint32_t>(std::min<size_t>(rows, unread.front().rows - next_row));
-      append_to(held, read_rows(source, unread.front(), next_row, count));
+      append_to(held, read_rows_in_bulk(source, unread.front(), next_row, count));
       next_row += count;
       if (next_row < unread.front().rows) continue;
       unread = unread.subspan(1);
@@ -35,7 +35,7 @@ struct Reader {
 
 }  // namespace
 
-void merge_sequences(ByteSource& source, std::span<const Sequence> sequences, size_t memory_rows,
+void merge_sequences(ObjectReader& source, std::span<const Sequence> sequences, size_t memory_rows,
                      const std::function<void(Table)>& emit) {
   std::vector<Reader> readers;
   for (const Sequence& sequence : sequences) readers.push_back({sequence});

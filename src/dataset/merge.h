@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "cluster/objects.h"
 #include "index/timeline.h"
 
 namespace corrow::dataset {
@@ -11,7 +12,7 @@ namespace corrow::dataset {
 using Sequence = std::vector<SegmentInfo>;
 
 // Passes all rows of one run's sequences to `emit` in event order, holding about `memory_rows` at a time.
-void merge_sequences(ByteSource& source, std::span<const Sequence> sequences, size_t memory_rows,
+void merge_sequences(ObjectReader& source, std::span<const Sequence> sequences, size_t memory_rows,
                      const std::function<void(Table)>& emit);
 
 }  // namespace corrow::dataset

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "dataset/bulk_read.h"
 #include "dataset/digest.h"
 #include "dataset/event_numbers.h"
-#include "index/segment_rows.h"
 
 namespace corrow::dataset {
 namespace {
@@ -100,7 +100,7 @@ std::vector<SegmentInfo> RunWriter::join_sequences() const {
     Table suspects;
     for (const SegmentInfo& segment : sequence) {
       if (segments.empty() || segment.min_event > highest) continue;
-      append_to(suspects, read_rows(sink_.context.reader, segment, 0, segment.rows));
+      append_to(suspects, read_rows_in_bulk(sink_.context.reader, segment, 0, segment.rows));
     }
     if (suspects.rows > 0) {
       const auto twice = EventNumbers(suspects).find_any(sink_.context.reader, segments);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cluster/objects.h"
+#include "index/timeline.h"
+
+namespace corrow::dataset {
+
+// As read_rows, but fetches the pieces together. A full segment has thousands, and a call for each would take
+// far longer than decoding them.
+Table read_rows_in_bulk(ObjectReader& reader, const SegmentInfo& segment, uint32_t first, uint32_t count);
+
+}  // namespace corrow::dataset
