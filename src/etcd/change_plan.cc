@@ -41,8 +41,13 @@ std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
   if (learner != seats.end()) return std::nullopt;
 
   const bool needs_replacing = vacant != voters.end() || dead != voters.end();
-  if (!spares.empty() && (voters.size() < wanted || (needs_replacing && voters.size() <= full_strength)))
+  if (!spares.empty() && (voters.size() < wanted || (needs_replacing && voters.size() <= full_strength))) {
+    // A new member's start waits 10 s for each member that hangs, so those go first.
+    auto silent = std::ranges::find(voters, State::kSilent, &SeatHealth::state);
+    if (silent != voters.end() && voters.size() > full_strength)
+      return MemberChange{Kind::kRemove, silent->seat.node()};
     return MemberChange{Kind::kAdmit, spares.front()};
+  }
   if (voters.size() < full_strength) return std::nullopt;
   if (vacant != voters.end()) return MemberChange{Kind::kRemove, vacant->seat.node()};
   // A member that is stuck on a node that works is replaced by a new one on that node.

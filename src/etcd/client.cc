@@ -65,7 +65,7 @@ Client::Client(const EtcdOptions& options, const Directory& directory)
 
 void Client::call(const Try& attempt, size_t bytes) {
   const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
-  const auto give_up = Clock::now() + kCallTimeout + transfer;
+  auto give_up = Clock::now() + kCallTimeout;
   Duration patience = std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry);
   for (int tries = 1;; ++tries) {
     Link& member = best();
@@ -79,6 +79,8 @@ void Client::call(const Try& attempt, size_t bytes) {
     } catch (const Error& error) {
       if (error.fault() != Fault::kRetry) throw;
       blame(member);
+      // Time that a try may have spent moving bytes does not count, up to a point.
+      if (tries <= 2) give_up += std::min(transfer, Clock::now() - start);
       if (Clock::now() > give_up)
         fail(Fault::kRetry, "the catalog has no quorum in reach ({})", error.what());
     }

@@ -7,8 +7,9 @@ namespace corrow::etcd {
 namespace {
 
 // etcd walks all remaining keys for each page, so pages are long.
-constexpr int64_t kPageKeys = 8192;
-constexpr size_t kPageBytes = 16 << 20;  // A generous guess, which only sets the timeout.
+constexpr int64_t kFirstPageKeys = 8192;
+constexpr int64_t kMostPageKeys = 65536;
+constexpr int64_t kPageBytes = 32 << 20;
 
 api::RequestOp::Put& add_put(api::TxnRequest& request, const std::string& key, const Bytes& value) {
   auto& put = *request.add_success()->mutable_put();
@@ -57,13 +58,15 @@ Kv::Listing EtcdKv::list() {
   api::RangeRequest request;
   request.set_key(kAllKeys);
   request.set_range_end(kAllKeys);
-  request.set_limit(kPageKeys);
+  int64_t page_keys = kFirstPageKeys;
   request.set_revision(listing.revision);
   request.set_serializable(true);
   for (bool more = true; more;) {
     std::vector<Entry> page;
     client_.call(
         [&](Link& member, Context& context) {
+          request.set_limit(page_keys);
+          page_keys -= page_keys / 4;  // For the next try, in case this page is too large to arrive in time.
           api::RangeResponse response;
           expect_ok(member.kv.Range(&context, request, &response));
           note(response.header());
@@ -71,6 +74,8 @@ Kv::Listing EtcdKv::list() {
           for (const auto& kv : response.kvs())
             page.push_back({kv.key(), checked_value(kv), kv.mod_revision()});
           more = response.more();
+          page_keys =
+              std::clamp<int64_t>(kPageBytes * page.size() / response.ByteSizeLong(), 1, kMostPageKeys);
         },
         kPageBytes);
     if (more) request.set_key(page.back().key + '\0');

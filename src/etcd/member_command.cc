@@ -49,7 +49,7 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
       std::format("--quota-backend-bytes={}", 8ULL << 30),
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=2m",
-      "--snapshot-count=10000",
+      "--snapshot-count=2000",
       "--logger=zap",
       "--log-level=error",
   };

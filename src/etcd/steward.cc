@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "etcd/names.h"
 #include "etcd/orders.h"
+#include "etcd/upkeep.h"
 
 namespace corrow::etcd {
 namespace {
@@ -13,7 +16,8 @@ using State = SeatHealth::State;
 constexpr Duration kChangeTimeout = 2s;
 constexpr Duration kShunnedFor = 3s;
 constexpr size_t kCandidatesPerStep = 8;
-constexpr int64_t kWorthDefragmenting = 64 << 20;
+constexpr Duration kComparisonPeriod = 10min;
+constexpr Duration kComparisonPause = 2s;
 
 // etcd's start waits 10 s for each paused member, and then the database must cross the network.
 Duration catch_up_time(int64_t bytes) { return 30s + bytes * 200ns; }
@@ -63,7 +67,7 @@ bool Steward::step(const Report& own) {
   if (!all_following_ && !wants_spares) return true;  // Look for spares before deciding.
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
   if (!change) {
-    if (all_following_) defragment(seats_, reports);
+    if (std::ranges::none_of(seats_, &Seat::learner)) care_for_databases(reports, own);
     return !all_following_;
   }
   if (change->kind == MemberChange::Kind::kAdmit) {
@@ -91,6 +95,8 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
     const bool starts_afresh = state == State::kFollowing || !following_at_.contains(seat.member());
     const auto since = following_at[seat.member()] = starts_afresh ? now : following_at_[seat.member()];
     health.push_back({seat, state, now - since});
+    if (state == State::kFollowing && diverged_.contains(seat.member()) && seat.node() != options_.self)
+      health.back() = {seat, State::kStruggling, Duration::max()};
   }
   following_at_ = std::move(following_at);
   return health;
@@ -150,18 +156,38 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat) {
   }
 }
 
-// A member serves nothing while it defragments, so it is done to one follower at a time.
-void Steward::defragment(const std::vector<Seat>& seats, const Reports& reports) {
-  for (const Seat& seat : seats) {
-    const Report& report = reports.at(seat.node());
-    if (report.bytes() - report.bytes_in_use() < std::max(kWorthDefragmenting, report.bytes_in_use()))
-      continue;
-    if (seat.node() == options_.self && seats.size() > 1) return hand_over(seat.member());
-    spdlog::info("catalog: defragmenting the member on node {}", seat.node());
-    Context context(catch_up_time(report.bytes()));
-    api::Nothing response;
-    return expect_ok(client_.link(seat.node()).maintenance.Defragment(&context, {}, &response));
+void Steward::care_for_databases(const Reports& reports, const Report& own) {
+  Reports following;
+  for (const Seat& seat : seats_) {
+    if (state_of(seat, reports) == State::kFollowing) following[seat.node()] = reports.at(seat.node());
   }
+  compare_databases(following);
+  const auto bloated = all_following_ ? find_bloated(following) : std::nullopt;
+  if (seats_.size() > 1 && (diverged_.contains(own.member()) || bloated == options_.self)) {
+    hand_over(own.member());
+  } else if (bloated) {
+    defragment(client_.link(*bloated), following.at(*bloated));
+  }
+}
+
+// Soon after a member is first seen to follow, and then now and again.
+void Steward::compare_databases(const Reports& following) {
+  auto members =
+      following | std::views::values | std::views::transform(&Report::member) | std::ranges::to<std::set>();
+  const Duration period = std::ranges::includes(compared_, members) ? kComparisonPeriod : kComparisonPause;
+  if (Clock::now() < compared_at_ + period) return;
+  const int64_t revision =
+      client_.read_current(client_.link(options_.self), Context(kChangeTimeout)).revision();
+  std::this_thread::sleep_for(options_.election_timeout / 5);  // For that revision to reach the followers.
+  const Comparison comparison = compare_hashes(client_, following, revision, quorum(seats_.size()));
+  compared_ = comparison.answered;
+  diverged_ = comparison.diverged;
+  compared_at_ = Clock::now();
+}
+
+void Steward::rest() {
+  following_at_.clear();
+  compared_.clear();
 }
 
 void Steward::hand_over(uint64_t own_member) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/transport.h"
 #include "etcd/change_plan.h"
 #include "etcd/client.h"
@@ -15,7 +17,7 @@ class Steward {
   // Makes at most one change. False if every seat is in order. `own` is this node's report.
   bool step(const Report& own);
   // This node's member does not lead.
-  void rest() { following_at_.clear(); }
+  void rest();
   // Passes the lead to another voter, which spares the catalog an election.
   void hand_over(uint64_t own_member);
 
@@ -25,7 +27,8 @@ class Steward {
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
   void admit(NodeId node, const Report& report, uint32_t generation);
   void carry_out(const MemberChange& change, const Seat& seat);
-  void defragment(const std::vector<Seat>& seats, const Reports& reports);
+  void care_for_databases(const Reports& reports, const Report& own);
+  void compare_databases(const Reports& following);
 
   const EtcdOptions& options_;
   const Directory& directory_;
@@ -38,6 +41,9 @@ class Steward {
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;
+  Clock::time_point compared_at_;
+  std::set<uint64_t> compared_;  // Members.
+  std::set<uint64_t> diverged_;  // Members.
 };
 
 }  // namespace corrow::etcd

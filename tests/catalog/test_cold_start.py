@@ -55,3 +55,17 @@ def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
     cluster.start()  # They were not lost after all.
     probes.wait_for_voters(cluster, range(7))
     assert probes.committed(cluster) == {"before", "after"}
+
+
+def test_a_member_whose_database_has_rotted_is_replaced(make_cluster):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "spelt-right")
+    node = cluster.nodes[3]
+    database = node.data / "etcd/data/member/snap/db"
+    probes.wait_for(cluster, lambda _: b"spelt-right" in database.read_bytes())
+    probes.kill(cluster)
+    database.write_bytes(database.read_bytes().replace(b"spelt-right", b"spelt-wrong"))
+
+    cluster.start()
+    assert probes.committed(cluster) == {"spelt-right"}
+    probes.wait_for(cluster, lambda s: "ordered to JOIN" in node.log.read_text() and len(s["voters"]) == 5)

@@ -58,6 +58,11 @@ TEST(ChangePlan, DeadVotersAreDroppedWhileFiveRemain) {
   EXPECT_EQ(next("fffQQ"), "wait");
 }
 
+TEST(ChangePlan, ASilentVoterIsDroppedRatherThanHoldUpALearner) {
+  EXPECT_EQ(next("fffffq", {9}), "remove 5");
+  EXPECT_EQ(next("ffffq", {9}), "admit 9");
+}
+
 TEST(ChangePlan, OneOfFiveVotersIsReplacedBeforeItIsRemoved) {
   EXPECT_EQ(next("ffffQ", {9}, 5), "admit 9");
   EXPECT_EQ(next("ffffv", {9}, 5), "admit 9");

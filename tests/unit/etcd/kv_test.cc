@@ -85,6 +85,50 @@ TEST_F(KvTest, KeyLivesWhileItIsKeptAlive) {
   EXPECT_EQ(follower.once_it_has(5).at(4), "short=1");
 }
 
+TEST_F(KvTest, WatchOfCompactedHistoryFails) {
+  kv.commit({}, {{"a", "1"}});
+  kv.commit({}, {{"a", std::nullopt}, {"b", "1"}});
+  ASSERT_TRUE(members.etcdctl({"compact", "--physical", "3"}));
+  // Revision 3 is still there, but not its erasure.
+  EXPECT_THAT([&] { kv.watch(2, {}, [](auto...) { FAIL(); }); },
+              testing::Throws<Error>(testing::Property(&Error::fault, Fault::kMissing)));
+}
+
+TEST_F(KvTest, RefusesADamagedValue) {
+  ASSERT_TRUE(members.etcdctl({"put", "key", "without its checksum"}));
+  EXPECT_THAT([&] { kv.list(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("damaged")));
+}
+
+TEST_F(KvTest, SpaceIsGivenBackAfterCompaction) {
+  for (int i = 0; i < 24; ++i) kv.commit({}, {{"big", Bytes(3 << 20, 'x')}});
+  const auto last = kv.commit({}, {{"big", "small"}});
+  EXPECT_TRUE(eventually([&] { return members[1].status()["bytes"] > 64 << 20; }));
+  ASSERT_TRUE(members.etcdctl({"compact", "--physical", std::to_string(*last)}));
+  EXPECT_TRUE(eventually([&] {
+    kv.commit({}, {{"small", "1"}});  // etcd frees pages only as it goes on writing.
+    const Json status = members[1].status();
+    return status["quorum"] == true && status["bytes"] < 8 << 20;
+  }));
+}
+
+TEST_F(KvTest, AnotherClustersMemberAndDiskAreRefused) {
+  EtcdOptions foreign = members.options;
+  foreign.cluster_id = "another";
+  foreign.self = 1;
+  foreign.directory = members.folder_of(0);
+  LossyNetwork network;
+  auto transport = network.attach(1);
+  EXPECT_THAT([&] { Etcd(foreign, *transport, members.directory); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("belongs to the cluster test")));
+
+  foreign.directory = members.folder / "foreign";
+  Etcd stranger(foreign, *transport, members.directory);
+  EXPECT_THAT([&] { stranger.kv().commit({}, {{"a", "1"}}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("not a member of this cluster")));
+  transport->close();
+  EXPECT_TRUE(kv.list().entries.empty());
+}
+
 TEST(Members, WatchAndCommitsOutliveEveryFounder) {
   TestMembers members(3, 6);
   ASSERT_TRUE(members.settles_on(5, {0, 1, 2}));

@@ -81,6 +81,14 @@ class TestMembers {
   }
   Etcd& operator[](NodeId node) { return *nodes_[node].etcd; }
   std::filesystem::path folder_of(NodeId node) const { return folder / std::to_string(node); }
+  // Runs etcd's own client on node 0's member.
+  bool etcdctl(const std::vector<std::string>& arguments) {
+    std::vector<std::string> command = {
+        "etcdctl", std::format("--endpoints=https://127.0.0.1:{}", directory.find(0)->etcd_client_port),
+        "--cacert=" + options.tls.authority, "--cert=" + options.tls.certificate, "--key=" + options.tls.key};
+    command.append_range(arguments);
+    return Process(command, {}).wait();
+  }
   bool settles_on(NodeId asked, const std::vector<NodeId>& voters) {
     return eventually([&] { return (*this)[asked].status()["voters"] == Json(voters); });
   }

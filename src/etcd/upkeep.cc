@@ -1,0 +1,66 @@
+#include "etcd/upkeep.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+namespace corrow::etcd {
+namespace {
+
+constexpr int64_t kWorthDefragmenting = 64 << 20;
+
+Duration time_to_read(const Report& report) { return 2s + report.bytes() * 30ns; }
+
+std::optional<api::HashResponse> hash_of(Link& member, const Report& report, int64_t revision) {
+  Context context(time_to_read(report));
+  api::HashRequest request;
+  request.set_revision(revision);
+  api::HashResponse response;
+  return member.maintenance.HashKV(&context, request, &response).ok() ? std::optional(response)
+                                                                      : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<NodeId> find_bloated(const Reports& following) {
+  for (const auto& [node, report] : following) {
+    if (report.bytes() - report.bytes_in_use() > std::max(kWorthDefragmenting, report.bytes_in_use()))
+      return node;
+  }
+  return std::nullopt;
+}
+
+void defragment(Link& member, const Report& report) {
+  spdlog::info("catalog: defragmenting the member on node {}", member.node);
+  Context context(5 * time_to_read(report));
+  api::Nothing response;
+  expect_ok(member.maintenance.Defragment(&context, {}, &response));
+}
+
+Comparison compare_hashes(Client& client, const Reports& following, int64_t revision, size_t enough) {
+  std::map<NodeId, std::future<std::optional<api::HashResponse>>> answers;
+  for (const auto& [node, report] : following) {
+    answers[node] = std::async(std::launch::async, hash_of, std::ref(client.link(node)), report, revision);
+  }
+  std::map<NodeId, api::HashResponse> hashes;
+  for (auto& [node, answer] : answers) {
+    if (auto hash = answer.get()) hashes[node] = *hash;
+  }
+
+  Comparison comparison;
+  for (const auto& [node, own] : hashes) {
+    comparison.answered.insert(following.at(node).member());
+    std::map<uint32_t, size_t> votes;
+    for (const auto& [other, theirs] : hashes) {
+      // Hashes of histories that were compacted at different points can't be compared.
+      const bool contradicts = theirs.compacted() == own.compacted() && theirs.hash() != own.hash();
+      if (contradicts && ++votes[theirs.hash()] == enough) {
+        spdlog::warn("catalog: the database on node {} differs from the others", node);
+        comparison.diverged.insert(following.at(node).member());
+      }
+    }
+  }
+  return comparison;
+}
+
+}  // namespace corrow::etcd
