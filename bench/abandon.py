@@ -44,7 +44,7 @@ def leave(cluster: LocalCluster, cancel: bool) -> float:
         try:
             seconds_until(cluster, busy=True)
             time.sleep(1.5)
-            searches = db.status(counters=False)["searches"]
+            searches = db.status()["searches"]
             require(searches, "the search is still running")
             if cancel:
                 for search in searches:

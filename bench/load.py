@@ -45,7 +45,7 @@ def run(options: Namespace) -> None:
                 "load",
                 *map(str, files),
             ]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(command, check=True, capture_output=True)
 
         ways: dict[str, Callable[[str], object]] = {
             "corrow-sim": lambda dataset: detector.load(cluster.config, runs, dataset),

@@ -52,7 +52,9 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--baseline", metavar="COMMIT", help="instead of the one in journal/baseline.md")
     parser.add_argument("--turns", type=int, default=5, help="timed, after one to warm up")
     parser.add_argument("--rows", action="store_true", help="time returning the pairs, not counting them")
-    parser.add_argument("--alone", action="store_true", help="time only Corrow; Polars checks it afterwards")
+    parser.add_argument(
+        "--alone", action="store_true", help="time only Corrow; answers are checked afterwards"
+    )
 
 
 def run(options: Namespace) -> None:
@@ -70,7 +72,7 @@ def run(options: Namespace) -> None:
         events = frame_of(detector.batches(runs))
         print(f"{len(events):,} entries on {options.nodes} nodes", flush=True)
         if options.alone:
-            return _time_alone(options, clusters["Corrow"], Polars(events))
+            return _time_alone(options, clusters["Corrow"], Polars(events), EventLoop(events))
         peers: list[SqlEngine] = [peer(events) for peer in (DuckDb, Polars) if peer.name.lower() in rivals]
         loop = EventLoop(events) if "loop" in rivals and not options.rows else None
         for name in options.searches:
@@ -118,13 +120,20 @@ def _judge(case: Case, timings: Timings, peers: list[str]) -> None:
         report.at_least("  Corrow over the baseline", timings.gain(["baseline"]), 1, "times")
 
 
-def _time_alone(options: Namespace, cluster: versions.Version, checker: SqlEngine) -> None:
+def _time_alone(options: Namespace, cluster: versions.Version, polars: Polars, loop: EventLoop) -> None:
+    def right_answer(cuts: Cuts) -> int | str:
+        return (
+            polars.answer(cuts.search(), not options.rows)
+            if options.rows or cuts.vetoes
+            else loop.count(cuts)
+        )
+
     medians = []
     for name in options.searches:
         questions = _questions(CASES[name], options)
         outcomes = list(map(_corrow(cluster, CASES[name], options), questions))
         for cuts, (_, answer) in zip(questions, outcomes, strict=True):
-            expected = checker.answer(cuts.search(), count=not options.rows)
+            expected = right_answer(cuts)
             require(answer == expected, f"{cuts} gives {expected}, not {answer}")
         seconds = [seconds for seconds, _ in outcomes[1:]]
         report.latencies(name, seconds)
