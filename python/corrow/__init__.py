@@ -1,5 +1,6 @@
 """Client for Corrow, a distributed event index for delayed-coincidence searches. Start with `connect`."""
 
+import os
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
@@ -11,6 +12,9 @@ if TYPE_CHECKING:
     from corrow.result import Result, read_result
     from corrow.search_file import read_search
     from corrow.snapshot import Snapshot
+
+# gRPC would print a line whenever a node stops, which is no news to a client that just asks another.
+os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
 
 __version__ = "0.1.0"
 __all__ = [

@@ -43,11 +43,17 @@ def run(arguments: Sequence[str]) -> int:
     return 0
 
 
+class _WithoutPandas:
+    """No command needs pandas, but Arrow imports it wherever it is installed, which doubles the start-up."""
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError(name=name)
+
+
 def main() -> NoReturn:
-    os.environ.setdefault("GRPC_VERBOSITY", "NONE")
-    # Start-up time: NumPy would start a thread for each core, and Arrow would import pandas just to look.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    sys.modules["pandas"] = None  # type: ignore[assignment]
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # NumPy would start a thread for each core.
+    sys.meta_path.insert(0, _WithoutPandas())
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that unfinished files are removed.
     warnings.formatwarning = lambda message, *_, **__: f"corrow: {message}\n"
     status = run(sys.argv[1:])

@@ -49,7 +49,9 @@ def read_table(path: Path) -> pa.Table:
 def _branch_type(kind: pa.DataType) -> Any:
     if kind == pa.binary():
         return "var * uint8"
-    return np.dtype((np.uint8, ADDRESS.byte_width) if kind == ADDRESS else kind.to_pandas_dtype())
+    if kind == ADDRESS:
+        return np.dtype((np.uint8, ADDRESS.byte_width))
+    return pa.nulls(0, kind).to_numpy(zero_copy_only=False).dtype
 
 
 def _branch(column: pa.Array) -> Any:
