@@ -76,5 +76,6 @@ def parse():
     return parser.parse_args()
 
 
-arguments = parse()
-sys.exit(arguments.run(arguments))
+if __name__ == "__main__":
+    parsed = parse()
+    sys.exit(parsed.run(parsed))

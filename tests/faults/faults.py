@@ -6,6 +6,8 @@ import signal
 import time
 from contextlib import contextmanager, suppress
 
+from .network import processes
+
 FAULTS = {}
 
 
@@ -23,10 +25,9 @@ def controlled(machine, name, value):
 
 @contextmanager
 def cut(machines, links):
-    machines.network.cuts.extend(links)
+    machines.network.links.add(links, 1)
     yield
-    for link in links:
-        machines.network.cuts.remove(link)
+    machines.network.links.add(links, -1)
 
 
 def others(machines, victim):
@@ -171,7 +172,7 @@ def full_disk(machines, victim, rng):
     """The shim does not reach etcd, so a limit on the size of its files stands in."""
 
     def limit_etcd(size):
-        for pid, node in machines.processes().items():
+        for pid, node in processes(machines.folders).items():
             if node == victim.id and pid != victim.node.pid:
                 with suppress(ProcessLookupError):
                     resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))

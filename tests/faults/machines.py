@@ -93,16 +93,9 @@ class Machines(list):
         subprocess.run(["g++", "-O2", "-shared", "-fPIC", "-o", shim, source], check=True)
         super().__init__(Machine(node, shim) for node in cluster.nodes)
         nodes = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"]
-        ports = {port: node["id"] for node in nodes for key, port in node.items() if key.endswith("_port")}
-        self.network = Network(ports, self.processes)
-
-    def processes(self):
-        """The node of each process id."""
-        groups, found = {machine.node.pid: machine.id for machine in self}, {}
-        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-            with suppress(OSError, KeyError):
-                found[pid] = groups[os.getpgid(pid)]
-        return found
+        ports = [[port for key, port in node.items() if key.endswith("_port")] for node in nodes]
+        self.folders = [node.folder for node in cluster.nodes]
+        self.network = Network(ports, self.folders)
 
     def cut_power(self, machines):
         end_all([machine.node for machine in machines], signal.SIGKILL)
@@ -133,7 +126,8 @@ def wait_for_redundancy(cluster, survivors, seconds=RECOVERY_SECONDS):
                     and [node["id"] for node in status["nodes"] if node["state"] == "up"] == survivors
                     and status["redundancy"]["degraded_volumes"] == 0
                     and status["redundancy"]["tolerates"] >= 2
-                    and len(set(status["catalog"]["voters"]) & set(survivors)) >= min(7, len(survivors))
+                    and len(status["catalog"]["voters"]) >= min(7, len(survivors))
+                    and set(status["catalog"]["voters"]) <= set(survivors)
                 ):
                     return
             time.sleep(0.2)

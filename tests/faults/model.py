@@ -35,13 +35,12 @@ class Model:
 
     def _add_swap(self, record, call):
         request, run = call["request"], call["request"]["run"]
-        current = self.swaps[run][-1][1] if self.swaps[run] else 1
         if call["op"] == "revert":
             table = self.versions[run, request["version"]]
         else:
             table = record.table(request["table"])
         if "raw" not in table.column_names:
-            table = table.append_column("raw", self._kept_records(run, current, table["event"]))
+            table = table.append_column("raw", self._kept_records(run, table["event"]))
         if snapshot := self.snapshots.get(call.get("answer", {}).get("id")):
             version = snapshot["runs"].get(run)
         else:  # It failed, and may have landed.
@@ -50,14 +49,13 @@ class Model:
             self.contradictions.append(call)
         self.swaps[run].append((call, version))
 
-    def _kept_records(self, run, current, events):
-        """Each event keeps its record of the current version, or else of the latest version that had one."""
-        raw = pa.nulls(len(events), pa.string())
-        for version in [current, *sorted((v for r, v in self.versions if r == run), reverse=True)]:
-            old = self.versions[run, version]
-            if "raw" in old.column_names:
-                raw = pc.coalesce(raw, old["raw"].take(pc.index_in(events, old["event"])))
-        return raw
+    def _kept_records(self, run, events):
+        """Each event keeps its record of the current version, or else of the last current one that had it."""
+        order = [*(version for _, version in reversed(self.swaps[run])), 1]
+        old = pa.concat_tables([self.versions[run, version] for version in order], promote_options="default")
+        if "raw" not in old.column_names:
+            return pa.nulls(len(events), pa.string())
+        return old["raw"].take(pc.index_in(events, old["event"]))
 
     def events(self, snapshot, start, end):
         """The snapshot's events with start <= time < end."""

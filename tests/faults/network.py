@@ -1,85 +1,127 @@
 """A network that can be cut, without root.
 
-Nodes listen on BEHIND, and a relay on each port of their public address passes the bytes on. It tells which
-node made a connection from /proc, so etcd's connections are cut too. Bytes on a cut link wait, and arrive
-late when it is mended, as they do with TCP.
+Nodes listen on BEHIND, and a relay on each port of their public address passes the bytes on. It asks the
+kernel which node made each connection, so etcd's connections are cut too. Bytes on a cut link wait, and
+arrive late when it is mended, as they do with TCP.
 """
 
 import asyncio
+import multiprocessing
 import os
-import threading
-import time
+import socket
+import struct
 from contextlib import suppress
-from pathlib import Path
 
 PUBLIC, BEHIND = "127.0.0.1", "127.0.0.2"
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 
 
-def connections(processes):
-    """The node that holds each connection, by (its port, the other end's). `processes` maps ids to nodes."""
-    holders = {}
-    for pid, node in processes.items():
+def socket_inode(source, target):
+    """Of the TCP socket at the address `source` that is connected to `target`. See sock_diag(7)."""
+    hosts = [socket.inet_aton(host) for host, _ in [source, target]]
+    request = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, 2**32 - 1)
+    request += struct.pack("!HH16s16sIq", source[1], target[1], *hosts, 0, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("=IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, 1, 0, 0) + request)
+        answer = kernel.recv(4096)
+    found = struct.unpack_from("=H", answer, 4)[0] == SOCK_DIAG_BY_FAMILY
+    return struct.unpack_from("=I", answer, 84)[0] if found else None
+
+
+def processes(folders):
+    """The node of each process id, given the nodes' folders."""
+    groups, found = {}, {}
+    for node, folder in enumerate(folders):
+        with suppress(OSError, ValueError):
+            groups[int((folder / "pid").read_text())] = node
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError, KeyError):
+            found[pid] = groups[os.getpgid(pid)]
+    return found
+
+
+def holder(inode, folders):
+    """The node that has this socket open, or None."""
+    for pid, node in processes(folders).items():
         with suppress(OSError):
-            for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            for descriptor in os.listdir(f"/proc/{pid}/fd"):
                 with suppress(OSError):
-                    holders[os.readlink(descriptor)] = node
-    tables = filter(Path.exists, [Path("/proc/net/tcp"), Path("/proc/net/tcp6")])
-    rows = [line.split() for table in tables for line in table.read_text().splitlines()[1:]]
-    return {
-        (int(row[1][-4:], 16), int(row[2][-4:], 16)): holders[f"socket:[{row[9]}]"]
-        for row in rows
-        if f"socket:[{row[9]}]" in holders
-    }
+                    if os.readlink(f"/proc/{pid}/fd/{descriptor}") == f"socket:[{inode}]":
+                        return node
+    return None
+
+
+class Links:
+    """How many faults cut each link (from, to), in memory shared with the relays. A client is the node None."""
+
+    def __init__(self, nodes):
+        self.side = nodes + 1
+        self.cuts = multiprocessing.RawArray("i", self.side**2)
+
+    def _place(self, link):
+        source, target = (0 if node is None else node + 1 for node in link)
+        return source * self.side + target
+
+    def add(self, links, change):
+        for link in links:
+            self.cuts[self._place(link)] += change
+
+    def is_cut(self, link):
+        return self.cuts[self._place(link)] > 0
 
 
 class Network:
-    def __init__(self, ports, processes):
-        """`ports` maps each port to its node, and `processes()` each process id."""
-        self.ports, self.processes = ports, processes
-        self.cuts = []  # Links (from, to) that pass nothing. A client is the node None.
-        self.callers, self.callers_time = {}, 0.0
-        self.listening = threading.Event()
-        self.thread = threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True)
-        self.thread.start()
-        assert self.listening.wait(30), "the relays did not start"
+    """The relays have a process for each node, so that a busy one delays no other."""
+
+    def __init__(self, ports, folders):
+        """`ports` and `folders` have an entry for each node."""
+        self.links = Links(len(ports))
+        self.relays = []
+        for node, own in enumerate(ports):
+            listeners = [socket.create_server((PUBLIC, port)) for port in own]
+            relay = Relay(node, listeners, self.links, folders)
+            self.relays.append(multiprocessing.get_context("spawn").Process(target=relay.run, daemon=True))
+            self.relays[-1].start()
+            for listener in listeners:
+                listener.close()
 
     def close(self):
-        self.stop()
-        self.thread.join()
+        for relay in self.relays:
+            relay.kill()
+            relay.join()
+
+
+class Relay:
+    def __init__(self, node, listeners, links, folders):
+        self.node, self.listeners, self.links, self.folders = node, listeners, links, folders
+
+    def run(self):
+        asyncio.run(self._serve())
 
     async def _serve(self):
-        stopping, loop = asyncio.Event(), asyncio.get_running_loop()
-        self.stop = lambda: loop.call_soon_threadsafe(stopping.set)
-        servers = [await asyncio.start_server(self._relay, PUBLIC, port) for port in self.ports]
-        self.listening.set()
-        await stopping.wait()
-        for server in servers:
-            server.close()
+        for listener in self.listeners:
+            await asyncio.start_server(self._relay, sock=listener)
+        await asyncio.to_thread(multiprocessing.parent_process().join)
+        os._exit(0)
 
     async def _relay(self, reader, writer):
-        port = writer.get_extra_info("sockname")[1]
-        source_port = (writer.get_extra_info("peername") or (None, 0))[1]
-        node, opened = self.ports[port], time.monotonic()
-
-        def is_cut(inward):
-            others = [link[not inward] for link in list(self.cuts) if link[inward] == node]
-            if others and self.callers_time < opened:  # Costly, so only when a link of this node is cut.
-                self.callers_time, self.callers = time.monotonic(), connections(self.processes())
-            return self.callers.get((source_port, port)) in others
-
-        with suppress(OSError, asyncio.CancelledError):
-            behind_reader, behind_writer = await asyncio.open_connection(BEHIND, port)
+        source, target = writer.get_extra_info("peername"), writer.get_extra_info("sockname")
+        with suppress(OSError):
+            if not (inode := source and socket_inode(source, target)):
+                raise ConnectionResetError
+            behind_reader, behind_writer = await asyncio.open_connection(BEHIND, target[1])
+            caller = await asyncio.to_thread(holder, inode, self.folders)
             await asyncio.gather(
-                self._pump(reader, behind_writer, lambda: is_cut(True)),
-                self._pump(behind_reader, writer, lambda: is_cut(False)),
+                self._pump(reader, behind_writer, (caller, self.node)),
+                self._pump(behind_reader, writer, (self.node, caller)),
             )
         writer.close()
 
-    async def _pump(self, reader, writer, is_cut):
+    async def _pump(self, reader, writer, link):
         with suppress(OSError):
             while True:
                 data = await reader.read(1 << 18)
-                while is_cut():
+                while self.links.is_cut(link):
                     await asyncio.sleep(0.05)
                 if not data:
                     break

@@ -27,11 +27,21 @@ def episodes(rng, kinds):
         yield from rng.sample(hands, len(hands))
 
 
+def victims(machines, rng):
+    """Two machines. Half the time one of them leads the catalog, which a blind draw would seldom hit."""
+    drawn, place = rng.sample(machines, 2), rng.randrange(4)
+    with machines.cluster.connect() as db:
+        leader = db.status(counters=False)["catalog"]["leader"]
+    if place < 2 and leader is not None and machines[leader] not in drawn:
+        drawn[place] = machines[leader]
+    return drawn
+
+
 def run_episode(machines, workload, kinds, seed, hold):
     rng = random.Random(seed)
     seconds = rng.choice(hold)
     with ExitStack() as mend:
-        for kind, victim in zip(kinds, rng.sample(machines, 2), strict=False):
+        for kind, victim in zip(kinds, victims(machines, rng), strict=False):
             choices = random.Random(rng.random())  # Its own, since what it draws depends on the disk.
             time.sleep(rng.choice([0, 0, 0.3]))
             if kind in CLUSTER_FAULTS:
