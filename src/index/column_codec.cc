@@ -9,10 +9,6 @@
 namespace corrow {
 namespace {
 
-// The fields of an address that are stored as they are. Its volume comes before them, and its offset after.
-constexpr std::array kAddressFields = {&Address::object, &Address::fragment, &Address::length,
-                                       &Address::checksum, &Address::seal};
-
 // The unsigned integer as wide as T.
 template <class T>
 using WordOf = std::conditional_t<
@@ -34,33 +30,44 @@ void encode_values(std::span<const T> values, Bytes& out) {
     encode_each(values, [](T value) { return static_cast<uint64_t>(value); }, out);
 }
 
-// A record mostly starts where the one before it ends, so the offset is stored as the gap between them.
+// Where a record most likely starts: at the end of the one before it, or else at the start of a fragment.
+uint32_t expected_offset(const Address& address, const Address& before) {
+  bool follows = address.volume == before.volume && address.object == before.object &&
+                 address.fragment == before.fragment;
+  return follows ? before.offset + before.length : 0;
+}
+
 void encode_values(std::span<const Address> addresses, Bytes& out) {
   encode_each(addresses, &Address::volume, out);
-  for (auto field : kAddressFields) encode_each(addresses, field, out);
-  uint32_t end = 0;
-  auto gap = [&end](const Address& address) {
-    auto signed_gap = static_cast<int32_t>(address.offset - end);
-    end = address.offset + address.length;
+  encode_each(addresses, &Address::object, out);
+  encode_each(addresses, &Address::fragment, out);
+  Address before;
+  auto gap = [&before](const Address& address) {
+    auto signed_gap = static_cast<int32_t>(address.offset - expected_offset(address, before));
+    before = address;
     return static_cast<uint64_t>(signed_gap);
   };
   encode_each(addresses, gap, out);
+  encode_each(addresses, &Address::length, out);
+  encode_each(addresses, &Address::checksum, out);
+  encode_each(addresses, &Address::seal, out);
 }
 
 void decode_addresses(WireReader& in, std::span<Address> addresses) {
-  Buffer scratch(addresses.size() * sizeof(uint64_t));
-  std::span<uint64_t> wide = scratch.as<uint64_t>();
-  decode_words(in, wide);
-  for (size_t i = 0; i < addresses.size(); ++i) addresses[i].volume = wide[i];
-  for (auto field : kAddressFields) {
-    decode_words(in, wide);
-    for (size_t i = 0; i < addresses.size(); ++i) addresses[i].*field = wide[i];
-  }
-  decode_words(in, wide);
-  uint32_t end = 0;
-  for (size_t i = 0; i < addresses.size(); ++i) {
-    addresses[i].offset = end + wide[i];
-    end = addresses[i].offset + addresses[i].length;
+  size_t rows = addresses.size();
+  Buffer wide(rows * sizeof(uint64_t));
+  decode_words(in, wide.as<uint64_t>());
+  std::array<std::span<uint32_t>, 6> fields;
+  Buffer narrow(fields.size() * rows * sizeof(uint32_t));
+  for (size_t i = 0; i < fields.size(); ++i)
+    decode_words(in, fields[i] = narrow.as<uint32_t>().subspan(i * rows, rows));
+  auto [objects, fragments, gaps, lengths, checksums, seals] = fields;
+  std::span<const uint64_t> volumes = wide.as<uint64_t>();
+  Address before;
+  for (size_t i = 0; i < rows; ++i) {
+    Address address{volumes[i], objects[i], fragments[i], gaps[i], lengths[i], checksums[i], seals[i]};
+    address.offset += expected_offset(address, before);
+    addresses[i] = before = address;
   }
 }
 
@@ -84,8 +91,8 @@ void encode_piece(Type type, std::string_view values, Bytes& out) {
   visit_type(type, [&]<class T>(T) {
     encode_values(std::span(reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T)), out);
   });
-  // Plain values are read in place, which is worth more than a saving of under a quarter.
-  if ((out.size() - start) * 4 < values.size() * 3) return;
+  // Plain values are read in place, which is worth more than a saving of under a seventh.
+  if ((out.size() - start) * 7 < values.size() * 6) return;
   out.resize(start);
   out += values;
 }

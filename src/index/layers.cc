@@ -11,7 +11,9 @@ namespace {
 using Rows = std::vector<uint32_t>;
 using Marks = std::vector<uint8_t>;
 
-constexpr size_t kHighBandShare = 8;
+constexpr size_t kHighBandShare = 10;
+constexpr size_t kWidestHighBandShare = 3;
+constexpr double kBelowUsualThresholds = 0.69;  // MeV. Published selections start at 0.7 or higher.
 constexpr size_t kFloorSamples = 4096;
 constexpr size_t kNeighboursShare = 14;
 constexpr size_t kHighNeighboursShare = 50;
@@ -78,8 +80,9 @@ std::vector<ColumnSummary> summarise(const Table& table, const Rows& rows) {
   return summary;
 }
 
-// Marks the most energetic rows. The floor comes from events taken evenly in time, not by row, so that a
-// calibration burst does not lift it above the thresholds that the rest of the segment is searched with.
+// Marks the most energetic tenth of the rows, or up to a third if the usual thresholds need it. The floor
+// comes from events taken evenly in time, not by row, so that a calibration burst does not lift it above the
+// thresholds that the rest of the segment is searched with.
 Marks mark_high_band(const Table& table) {
   Marks high(table.rows);
   std::vector<double> energy = widened(table, "energy");
@@ -94,9 +97,10 @@ Marks mark_high_band(const Table& table) {
     if (!std::isnan(energy[row])) sample.push_back(energy[row]);
   }
   if (sample.empty()) return high;
-  auto floor = sample.end() - 1 - sample.size() / kHighBandShare;
-  std::ranges::nth_element(sample, floor);
-  for (size_t row = 0; row < table.rows; ++row) high[row] = energy[row] > *floor;
+  std::ranges::sort(sample, std::greater());
+  double floor = std::clamp(kBelowUsualThresholds, sample[sample.size() / kWidestHighBandShare],
+                            sample[sample.size() / kHighBandShare]);
+  for (size_t row = 0; row < table.rows; ++row) high[row] = energy[row] > floor;
   return high;
 }
 

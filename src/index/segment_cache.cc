@@ -50,6 +50,11 @@ class Shard {
     return static_cast<int64_t>(held()) - before;
   }
 
+  size_t skim_bytes() {
+    std::lock_guard lock(mutex_);
+    return bytes_[kSkim];
+  }
+
  private:
   static constexpr size_t kEntryOverhead = 256;
 
@@ -67,6 +72,12 @@ class Shard {
   std::array<std::list<Entry>, 2> lists_;
   std::array<size_t, 2> bytes_{};
 };
+
+bool worth_keeping(const PieceId& piece) {
+  const Layer& layer = piece.layer;
+  if (!is_band(layer.kind) || piece.block == 0 || piece.block + 1 == layer.blocks.size()) return true;
+  return layer.kind == LayerKind::kHighBand && piece.footer.type(piece.column) != Type::kAddress;
+}
 
 }  // namespace
 
@@ -105,13 +116,31 @@ std::shared_ptr<const Footer> SegmentCache::footer(const SegmentInfo& segment) {
 std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece) {
   const Layer& layer = piece.layer;
   Address address = piece.address();
-  bool kept = layer.kind != LayerKind::kLowBand || piece.block == 0 || piece.block + 1 == layer.blocks.size();
+  bool kept = worth_keeping(piece);
   if (auto found = kept ? state_->shard(address).find(address) : nullptr)
     return std::static_pointer_cast<const Buffer>(std::move(found));
   auto values = std::make_shared<const Buffer>(read_piece(state_->source, piece));
   if (piece.footer.small_body.empty()) state_->bytes_read += address.length;
   if (kept) state_->keep(address, values, values->size(), is_band(layer.kind) ? kBand : kSkim);
   return values;
+}
+
+bool SegmentCache::warm(const SegmentInfo& segment) {
+  // Skims have three quarters of each shard to themselves. The rest of the margin is for unevenness.
+  size_t held = 0;
+  for (Shard& shard : state_->shards) held += shard.skim_bytes();
+  if (held >= state_->capacity / 8 * 5) return false;
+  std::shared_ptr<const Footer> contents = footer(segment);
+  for (LayerKind kind : {LayerKind::kHighNeighbours, LayerKind::kFlagged}) {
+    const Layer* skim = contents->layer(kind);
+    for (size_t column = 0; skim && column <= contents->row_column(); ++column) {
+      bool only_for_results =
+          column == kRunColumn || column == kEventColumn || contents->type(column) == Type::kAddress;
+      if (kind == LayerKind::kFlagged && only_for_results) continue;
+      for (size_t block = 0; block < skim->blocks.size(); ++block) piece({*contents, *skim, block, column});
+    }
+  }
+  return true;
 }
 
 void SegmentCache::count_rows(const Layer& layer, size_t rows) {

@@ -19,12 +19,30 @@ const Buffer& Events::remembered(Kind kind, size_t index, Make make) const {
   return gathered_.emplace_back(kind, index, make()).values;
 }
 
+template <class Stored, class Out>
+void Events::gather(size_t column, Out* out) const {
+  Reader::ColumnView<Stored> view(*reader_, column);
+  for (Place place : places_) *out++ = static_cast<Out>(view[place]);
+}
+
 void Events::gather(size_t column, void* out) const {
-  visit_type(reader_->plan().schema()[column].type, [&]<class T>(T) {
-    std::ranges::transform(places_, static_cast<T*>(out), [reader = reader_, column](Place place) {
-      return reader->values<T>(place / kBlockRows, column)[place % kBlockRows];
-    });
+  visit_type(reader_->plan().schema()[column].type,
+             [&]<class T>(T) { gather<T, T>(column, static_cast<T*>(out)); });
+}
+
+kernels::Positions Events::positions() const {
+  kernels::Positions positions{};
+  std::ranges::transform(*reader_->plan().position_columns, positions.begin(), [this](size_t column) {
+    auto make = [&] {
+      Buffer values(size() * sizeof(double));
+      visit_type(reader_->plan().schema()[column].type, [&]<class T>(T) {
+        if constexpr (std::is_arithmetic_v<T>) gather<T, double>(column, values.as<double>().data());
+      });
+      return values;
+    };
+    return remembered(Kind::kWidened, column, make).as<double>().data();
   });
+  return positions;
 }
 
 const void* Events::values(size_t column) const {

@@ -19,20 +19,25 @@ class Events {
 
   Reader& reader() const { return *reader_; }
   size_t size() const { return places_.size(); }
+  Place place(size_t index) const { return places_[index]; }
   uint64_t row(size_t index) const { return reader_->row(places_[index]); }
   Events take(std::span<const uint32_t> indices) const;
+  Events part(size_t first, size_t count) const {
+    return {*reader_, {std::from_range, std::span(places_).subspan(first, count)}};
+  }
 
   // These stay valid as long as the list does.
   const void* values(size_t column) const;
   std::span<const Nanos> times() const { return {static_cast<const Nanos*>(values(kTimeColumn)), size()}; }
   std::span<const int64_t> rows() const;
   const uint8_t* in_class(size_t index) const;
+  kernels::Positions positions() const;
 
   // Appends to `out`, of the column's type, with nulls where an event's run lacks the column.
   void append_to(Column& out, size_t column) const;
 
  private:
-  enum class Kind { kColumn, kRows, kClass };
+  enum class Kind { kColumn, kWidened, kRows, kClass };
   struct Gathered {
     Kind kind;
     size_t index;
@@ -41,6 +46,8 @@ class Events {
 
   template <class Make>
   const Buffer& remembered(Kind kind, size_t index, Make make) const;
+  template <class Stored, class Out>
+  void gather(size_t column, Out* out) const;
   void gather(size_t column, void* out) const;
 
   Reader* reader_;

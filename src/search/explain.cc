@@ -10,6 +10,8 @@ namespace {
 constexpr std::array kLayerNames = {"low band", "high band", "neighbours", "high-band neighbours", "flagged"};
 static_assert(kLayerNames.size() == kLayerKinds);
 
+const char* name_of(LayerKind kind) { return kLayerNames[std::to_underlying(kind)]; }
+
 // Reads footers only. Tallies, for each role, the rows of each kind of layer that would serve it.
 class Explain : public Output {
  public:
@@ -27,7 +29,7 @@ class Explain : public Output {
         return (row - segment.first_row) * layer->rows / segment.stored.rows;
       };
       for (size_t role = 0; role < plan_.roles.size(); ++role)
-        for (const Layer* layer : choose_layers(plan_, role, *footer))
+        for (const Layer* layer : layers_for(plan_, role, *footer))
           page.tally[key(role, std::to_underlying(layer->kind))] +=
               before(layer, range.end) - before(layer, range.first);
     }
@@ -39,8 +41,7 @@ class Explain : public Output {
     int64_t scanned = 0;
     for (size_t role = 0; role < plan_.roles.size(); ++role) {
       roles.push_back(describe(role, total));
-      if (role == Plan::kPromptRole || (role == Plan::kDelayedRole && plan_.search().window))
-        scanned += roles.back()["rows"].get<int64_t>();
+      if (plan_.is_member(role)) scanned += roles.back()["rows"].get<int64_t>();
     }
     report["explain"] = {{"roles", roles}, {"rows", scanned}};
   }
@@ -64,9 +65,28 @@ class Explain : public Output {
     }
     return {{"role", plan_.roles[role].name},
             {"skim", skim},
-            {"why", "every search reads both bands"},
+            {"why", why(plan_.roles[role], skim, layers)},
             {"rows", rows},
             {"layers", layers}};
+  }
+
+  std::string why(const Role& role, const Json& skim, const Json& layers) const {
+    bool low = layers.contains(name_of(LayerKind::kLowBand));
+    bool high = layers.contains(name_of(LayerKind::kHighBand));
+    if (layers.empty()) return "no event in scope can pass its cut";
+    if (!skim.is_null()) {
+      std::string reason = skim == name_of(LayerKind::kFlagged)
+                               ? "its cut passes only events with a rare flag"
+                               : "only events with another within 2 ms and 3 m can matter";
+      return reason + (low || high ? "; some segments lack that skim, as in a burst" : "");
+    }
+    std::string_view reason = !plan_.request.skims ? "skims are off"
+                              : role.needs_lone_events.empty()
+                                  ? "these segments are too crowded to have a neighbour skim"
+                                  : role.needs_lone_events;
+    return std::format(
+        "{}; {}", reason,
+        low ? "its cut passes low energies, so it reads the low band" : "its cut needs only the high band");
   }
 
   const Plan& plan_;

@@ -5,7 +5,8 @@
 
 namespace corrow {
 
-// Disjoint layers of a segment that together hold every event that the search needs in `role`.
-std::vector<const Layer*> choose_layers(const Plan& plan, size_t role, const Footer& footer);
+// Disjoint layers of a segment that together hold every event that the search needs in `role`: the smallest
+// skim that is proved to hold them, or else the bands in which its cut can pass.
+std::vector<const Layer*> layers_for(const Plan& plan, size_t role, const Footer& footer);
 
 }  // namespace corrow

@@ -1,10 +1,10 @@
 #include "search/pairs.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "search/looks.h"
 #include "search/prompt_rows.h"
+#include "search/rarer_side.h"
 #include "search/window.h"
 
 namespace corrow {
@@ -12,18 +12,19 @@ namespace {
 
 using expr::Subject;
 
-constexpr ChunkLimits kPromptChunk{1 << 15, 32, 128};
 constexpr size_t kLargestBatch = 1 << 16;
+
+// Prompts are paired in groups whose columns stay in the processor's cache, unless their windows are so
+// crowded that loading those would then dominate.
+constexpr size_t kSmallestGroup = 2048;
+constexpr size_t kGroupPerWindow = 4;
+
+// With more pairs than this for each prompt, vetoing prompts first costs little and may save much.
+constexpr size_t kCrowdedPairs = 4;
 
 // A page works at least this many times as long as it took to load its events, since the next loads them
 // anew.
 constexpr int kWorkPerLoad = 2;
-
-Tuples part_of(const Tuples& tuples, size_t first, size_t end) {
-  Indices indices(end - first);
-  std::ranges::iota(indices, first);
-  return tuples.take(indices);
-}
 
 // The cursor only moves forward, and the page holds exactly the pairs that it has passed.
 class PairFinder {
@@ -44,7 +45,8 @@ class PairFinder {
   Page run() && {
     for (RowRange range : prompt_rows(reader_, {slice_.from.prompt, slice_.end})) {
       cursor_ = std::max(cursor_, {range.first});
-      while (cursor_.prompt < range.end && !full()) step(range.end);
+      bool look_back = delayed_is_rarer(reader_, range);
+      while (cursor_.prompt < range.end && !full()) step(range.end, look_back);
       page_.tally[kEntriesKey] += cursor_.prompt - range.first;
       if (cursor_.prompt < range.end) {
         page_.resume = cursor_;
@@ -62,32 +64,35 @@ class PairFinder {
   }
 
   // Works on the next chunk of prompts before row `end`.
-  void step(uint64_t end) {
-    // A prompt that an earlier page began is finished on its own.
-    if (cursor_.delayed > 0) end = cursor_.prompt + 1;
+  void step(uint64_t end, bool look_back) {
     Reader::Scope scope(reader_);
-    Scan scan(reader_, Plan::kPromptRole, {kAllTime}, {cursor_.prompt, end});
-    Tuples prompts(Subject::kPrompt, scan.next(kPromptChunk));
-    while (prompts.size() > 0) {
-      size_t finished = plan_.search().window ? pair_up(prompts) : take_singles(prompts);
-      if (finished == prompts.size()) break;
-      if (finished == 0 || full()) return;
-      prompts = part_of(prompts, finished, prompts.size());
+    // A prompt that an earlier page began is finished on its own.
+    PromptChunk chunk = cursor_.delayed > 0 ? all_prompts(reader_, {cursor_.prompt, cursor_.prompt + 1})
+                        : look_back         ? promising_prompts(reader_, {cursor_.prompt, end})
+                                            : all_prompts(reader_, {cursor_.prompt, end});
+    const Events& prompts = chunk.prompts;
+    for (size_t first = 0; first < prompts.size();) {
+      size_t size = plan_.search().window ? group_ : batch_;
+      Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
+      size_t finished = plan_.search().window ? pair_up(group) : take_singles(std::move(group));
+      if (finished == 0) return;
+      first += finished;
+      if (first == prompts.size()) break;
+      cursor_ = {prompts.row(first)};
+      if (full()) return;
     }
-    cursor_ = {scan.done() ? end : scan.row()};
+    cursor_ = {chunk.end};
   }
 
-  // This and pair_up() return how many of the prompts they finished. If not all, they move the cursor.
-  size_t take_singles(const Tuples& prompts) {
-    size_t count = std::min(batch_, prompts.size());
-    Tuples singles = part_of(prompts, 0, count);
+  size_t take_singles(Tuples singles) {
+    size_t count = singles.size();
     page_.tally[kWindowStepKey] += count;
     if (const auto& where = plan_.pair_condition.program) singles = singles.take(singles.select(*where));
     deliver(std::move(singles));
-    if (count < prompts.size()) cursor_ = {prompts[Subject::kPrompt].row(count)};
     return count;
   }
 
+  // Returns how many of the prompts it finished; or 0, if it stopped part way and has moved the cursor there.
   size_t pair_up(const Tuples& prompts) {
     auto started = Clock::now();
     Reader::Scope scope(reader_);
@@ -101,21 +106,53 @@ class PairFinder {
     size_t covered = scan.done() ? prompts.size()
                                  : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
     Spans spans = later_events(events, delayed, windows, std::max<size_t>(covered, 1));
-    limits_.until = std::max(limits_.until, Clock::now() + kWorkPerLoad * (Clock::now() - started));
+    if (cursor_ == slice_.from)
+      limits_.until = std::max(limits_.until, Clock::now() + kWorkPerLoad * (Clock::now() - started));
+    group_ = std::max(kSmallestGroup, kGroupPerWindow * spans.length(0));
+    if (!match(prompts, delayed, spans)) return 0;
+    if (covered == 0) cursor_ = {events.row(0), scan.row()};
+    return covered;
+  }
 
+  // False if the page filled up first.
+  bool match(const Tuples& prompts, const Events& delayed, Spans& spans) {
+    bool may_veto_prompts = !plan_.vetoes.empty() && plan_.request.output != SearchOutput::kCutFlow;
     Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
-    while (!matcher.done()) {
-      deliver(joined(prompts, delayed, matcher.next(batch_), Subject::kDelayed));
+    // The first batch is small, to see soon whether this is a crowd.
+    for (size_t batch = std::min(batch_, kSmallestGroup); !matcher.done(); batch = batch_) {
+      Matches matches = matcher.next(batch);
+      std::optional<Tuples> crowded = crowded_prompts(prompts, matches);
+      deliver(joined(prompts, delayed, matches, Subject::kDelayed), crowded);
+      if (crowded && !matcher.done() && std::exchange(may_veto_prompts, false)) {
+        veto_prompts(prompts, spans);
+        matcher.skip_finished_anchors();
+      }
       if (matcher.done()) break;
-      cursor_ = {events.row(matcher.anchor()), delayed.row(matcher.event())};
+      cursor_ = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
       if (!full()) continue;
       page_.tally[kWindowStepKey] +=
           spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()];
-      return 0;
+      return false;
     }
     page_.tally[kWindowStepKey] += spans.total(spans.first.size());
-    if (covered < prompts.size()) cursor_ = {events.row(covered), covered == 0 ? scan.row() : 0};
-    return covered;
+    return true;
+  }
+
+  // The distinct prompts of `matches`, if there are vetoes and each prompt has many.
+  std::optional<Tuples> crowded_prompts(const Tuples& prompts, const Matches& matches) const {
+    if (plan_.vetoes.empty()) return std::nullopt;
+    Indices distinct;
+    std::ranges::unique_copy(matches.anchors, std::back_inserter(distinct));
+    if (matches.size() <= kCrowdedPairs * distinct.size()) return std::nullopt;
+    return prompts.take(distinct);
+  }
+
+  // Empties the spans of the prompts that are vetoed whatever their partner.
+  void veto_prompts(const Tuples& prompts, Spans& spans) const {
+    for (const VetoPlan& veto : plan_.vetoes)
+      for (const Look& look : veto.surely)
+        for (uint32_t vetoed : anchors_where(prompts, look, true))
+          if (vetoed < spans.end.size()) spans.end[vetoed] = 0;
   }
 
   // For the first `count` prompts, the delayed events in its window that come after it in event order.
@@ -129,7 +166,8 @@ class PairFinder {
     return {locate(delayed.rows(), next_rows), end};
   }
 
-  void deliver(Tuples pairs) {
+  // In a crowd, a veto that sees nothing around the pairs' prompts need not look at each pair.
+  void deliver(Tuples pairs, const std::optional<Tuples>& crowded = std::nullopt) {
     if (pairs.size() == 0) return;
     if (plan_.near_where) {
       pairs.near = near_columns(pairs, plan_);
@@ -137,7 +175,9 @@ class PairFinder {
     }
     page_.tally[kWhereStepKey] += pairs.size();
     for (size_t veto = 0; veto < plan_.vetoes.size(); ++veto) {
-      pairs = apply_veto(std::move(pairs), plan_.vetoes[veto]);
+      auto sees_any = [&](const Look& look) { return !anchors_where(*crowded, look, true).empty(); };
+      if (!crowded || std::ranges::any_of(plan_.vetoes[veto].possibly, sees_any))
+        pairs = apply_veto(std::move(pairs), plan_.vetoes[veto]);
       page_.tally[kFirstVetoStepKey + veto] += pairs.size();
     }
     if (pairs.size() == 0) return;
@@ -152,6 +192,7 @@ class PairFinder {
   const Plan& plan_;
   const Output& output_;
   size_t batch_ = kLargestBatch;
+  size_t group_ = kSmallestGroup;
   Cursor cursor_;
   Page page_;
 };

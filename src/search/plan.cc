@@ -1,7 +1,9 @@
 #include "search/plan.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "index/layers.h"
 #include "search/reach.h"
 
 namespace corrow {
@@ -10,14 +12,23 @@ namespace {
 using expr::Expression;
 using expr::Subject;
 
-// The conjuncts of a cut that read no input of `source`, and those that do.
-std::pair<Expression, Expression> split_by(const Expression& cut, expr::Source source) {
-  std::vector<Expression> without;
-  std::vector<Expression> with;
-  for (const Expression& part : cut.conjuncts())
-    (std::ranges::contains(part.inputs(), source, &expr::Input::source) ? with : without).push_back(part);
-  if (with.empty()) return {cut, Expression()};
-  return {Expression::all_of(without), Expression::all_of(with)};
+constexpr double kFarthest = 1e100;  // Its square is finite.
+
+// Nullopt unless `where` fails for every distance above some finite one, and for NaN.
+std::optional<double> proved_radius(const Expression& where, const expr::Input& distance,
+                                    expr::Assumptions known) {
+  expr::ValueSet values = expr::implied(where, distance);
+  if (double radius = values.hull().high; !values.nan && radius >= 0 && radius < kFarthest) return radius;
+  // A cut on distance and time together may still keep within the skim.
+  known[distance] = expr::ValueSet::between(kNeighbourDistance, expr::kInfinity, true);
+  return expr::can_pass(where, known) ? std::nullopt : std::optional(kNeighbourDistance);
+}
+
+double largest_square_within(double radius) {
+  double squared = radius * radius;
+  while (std::sqrt(squared) > radius) squared = std::nextafter(squared, 0);
+  while (std::sqrt(std::nextafter(squared, INFINITY)) <= radius) squared = std::nextafter(squared, INFINITY);
+  return squared;
 }
 
 std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
@@ -39,27 +50,108 @@ class Planner {
     add_role("prompt", search.prompt);
     if (search.window) add_role("delayed", search.delayed);
     for (const ClassSpec& spec : search.classes) add_class(spec);
-    for (const LookSpec& spec : search.vetoes)
-      plan_.vetoes.push_back({spec.name, looks_of(spec, add_role(spec.name, spec.events))});
+    for (const LookSpec& spec : search.vetoes) add_veto(spec);
     for (const NearSpec& spec : search.near) add_near(spec);
-    auto [where, near_where] = split_by(search.where, expr::Source::kNear);
-    plan_.pair_condition = condition(where, Subject::kDelayed);
-    plan_.near_where = compile_cut(near_where);
+    add_where();
   }
 
  private:
-  std::optional<expr::Program> compile_cut(const Expression& cut) const {
-    return cut.passes_everything() ? std::nullopt : std::optional(plan_.compile(cut));
+  Offsets pair_window() const { return plan_.search().window.value_or(Offsets{}); }
+
+  // Where the end of a window can lie, from one of the anchor's events.
+  Offsets measured_from(Subject origin, WindowEnd end) const {
+    auto [low, high] = pair_window();
+    if (end.anchor == origin) return {end.offset, end.offset};
+    return end.anchor == Subject::kDelayed ? Offsets{end.offset + low, end.offset + high}
+                                           : Offsets{end.offset - high, end.offset - low};
   }
 
   size_t add_role(std::string name, const Expression& cut) {
-    auto [own_cut, class_cut] = split_by(cut, expr::Source::kClass);
-    plan_.roles.push_back({std::move(name), cut, compile_cut(own_cut), compile_cut(class_cut)});
+    plan_.roles.emplace_back(std::move(name), cut, plan_);
     return plan_.roles.size() - 1;
   }
 
+  void add_where() {
+    auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
+    plan_.near_where = plan_.compile_cut(near_where);
+    plan_.pair_condition = condition(where, Subject::kDelayed);
+    Role& prompt = plan_.roles[Plan::kPromptRole];
+    if (!plan_.search().window) {
+      prompt.needs_lone_events = "it is a search for single events";
+      return;
+    }
+    Look pairing{Plan::kDelayedRole,
+                 {Subject::kPrompt, pair_window().low},
+                 {Subject::kPrompt, pair_window().high},
+                 plan_.pair_condition};
+    prompt.needs_lone_events = plan_.roles[Plan::kDelayedRole].needs_lone_events =
+        plan_.request.output == SearchOutput::kCutFlow ? "a cut flow counts pairs at any distance"
+                                                       : why_not_neighbours(pairing);
+  }
+
+  // Finds the sphere that `where` implies, if any.
   Condition condition(const Expression& where, Subject visitor) const {
-    return {visitor, compile_cut(where)};
+    Condition whole{.visitor = visitor, .program = plan_.compile_cut(where)};
+    if (!plan_.position_columns || !where.uses(visitor)) return whole;
+    expr::Assumptions known;
+    if (visitor == Subject::kDelayed)
+      known[expr::Input::dt()] =
+          expr::ValueSet::between(0, std::nextafter(static_cast<double>(pair_window().high), INFINITY));
+    for (Subject centre : {Subject::kPrompt, Subject::kDelayed, Subject::kEvent}) {
+      if (centre == visitor || !where.uses(centre)) continue;
+      auto distance = visitor == Subject::kEvent ? expr::Input::distance(centre, visitor)
+                                                 : expr::Input::distance(visitor, centre);
+      std::optional<double> radius = proved_radius(where, distance, known);
+      if (!radius) continue;
+      known[distance] = expr::ValueSet::between(0, *radius);
+      whole.sphere = {centre, *radius, largest_square_within(*radius),
+                      plan_.compile_cut(left_to_test(where, known))};
+      break;
+    }
+    return whole;
+  }
+
+  // Empty if every match of `look` is a neighbour of one of its anchor's events, as the skim defines them.
+  std::string_view why_not_neighbours(const Look& look) const {
+    const auto& sphere = look.condition.sphere;
+    if (plan_.request.output == SearchOutput::kLiveTime) return "live time looks around moments, not events";
+    if (!sphere)
+      return "`where` is not proved to limit the distance (a negated limit passes events without a position)";
+    if (sphere->radius > kNeighbourDistance) return "`where` allows more than 3 m";
+    bool short_enough = measured_from(sphere->centre, look.from).low >= -kNeighbourTime &&
+                        measured_from(sphere->centre, look.to).high <= kNeighbourTime;
+    return short_enough ? "" : "its window reaches further than 2 ms";
+  }
+
+  void note_neighbours(const Look& look) {
+    if (std::string_view why = why_not_neighbours(look); !why.empty())
+      plan_.roles[look.role].needs_lone_events = why;
+  }
+
+  void add_veto(const LookSpec& spec) {
+    VetoPlan veto{spec.name, looks_of(spec, add_role(spec.name, spec.events))};
+    for (const Look& look : veto.looks) {
+      note_neighbours(look);
+      add_prompt_looks(look, veto);
+    }
+    plan_.vetoes.push_back(std::move(veto));
+  }
+
+  void add_prompt_looks(const Look& look, VetoPlan& veto) const {
+    Offsets from = measured_from(Subject::kPrompt, look.from);
+    Offsets to = measured_from(Subject::kPrompt, look.to);
+    const auto& program = look.condition.program;
+    bool needs_delayed =
+        program && std::ranges::contains(program->inputs(), Subject::kDelayed, &expr::Input::subject);
+    veto.possibly.push_back({look.role,
+                             {Subject::kPrompt, from.low},
+                             {Subject::kPrompt, to.high},
+                             needs_delayed ? Condition{} : look.condition});
+    // The times that all the prompt's pairs look at, short of those at which the event might be their own.
+    Offsets shared{from.high, std::min<Nanos>(to.low, -1)};
+    if (!needs_delayed && shared.low <= shared.high)
+      veto.surely.push_back(
+          {look.role, {Subject::kPrompt, shared.low}, {Subject::kPrompt, shared.high}, look.condition});
   }
 
   void add_class(const ClassSpec& spec) {
@@ -67,6 +159,7 @@ class Planner {
               {Subject::kEvent, spec.window.low},
               {Subject::kEvent, spec.window.high},
               condition(spec.where, Subject::kOther)};
+    note_neighbours(look);
     plan_.classes.push_back({spec.name, plan_.compile(spec.events), std::move(look)});
   }
 
@@ -105,6 +198,7 @@ class Planner {
   void add_near(const NearSpec& spec) {
     size_t role = add_role(spec.look.name, spec.look.events);
     NearPlan near{.looks = looks_of(spec.look, role), .pick_last = spec.pick_last};
+    for (const Look& look : near.looks) note_neighbours(look);
     if (spec.look.around == Around::kEither) near.overlap = around_both(spec.look, role);
     plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
     for (const NearSpec::Output& output : spec.outputs) {
@@ -143,6 +237,10 @@ expr::Program Plan::compile(const Expression& expression) const {
       if (!std::ranges::contains(assumed, input.name, &Field::name))
         assumed.push_back({input.name, Type::kInt64});
   return {expression, expr::Layout::of(assumed, "the runs in reach", &near_schema)};
+}
+
+std::optional<expr::Program> Plan::compile_cut(const Expression& cut) const {
+  return cut.passes_everything() ? std::nullopt : std::optional(compile(cut));
 }
 
 std::span<const Interval> Plan::prompt_times(size_t run) const {

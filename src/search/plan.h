@@ -6,22 +6,25 @@
 #include "base/error.h"
 #include "expr/program.h"
 #include "search/common_schema.h"
+#include "search/role.h"
 #include "search/spec.h"
 
 namespace corrow {
 
-// The events that play one part in a search: its prompts, its delayed events, those of a veto, and so on.
-struct Role {
-  std::string name;
-  expr::Expression cut;
-  std::optional<expr::Program> own_cut;    // The part that the event's own columns decide.
-  std::optional<expr::Program> class_cut;  // The part that needs other events.
-};
-
 // What an event in an anchor's window must satisfy to match it.
 struct Condition {
+  // The same condition in two steps: the event lies in a sphere, which a vector kernel tests, and passes
+  // `rest`.
+  struct Sphere {
+    expr::Subject centre;
+    double radius;
+    double squared;  // The largest float64 whose square root is at most `radius`.
+    std::optional<expr::Program> rest;
+  };
+
   expr::Subject visitor = expr::Subject::kEvent;  // What `program` calls that event.
-  std::optional<expr::Program> program;
+  std::optional<expr::Program> program;           // Nullopt if every event matches.
+  std::optional<Sphere> sphere;
 };
 
 // For each anchor, the events of a role that lie in a window and meet a condition, the anchor's own aside.
@@ -41,6 +44,10 @@ struct ClassPlan {
 struct VetoPlan {
   std::string name;
   std::vector<Look> looks;  // A match in any drops the pair.
+
+  // For crowds, where each prompt has many pairs, two sets of looks from the prompt alone.
+  std::vector<Look> surely;    // With a match in any, the veto drops all its pairs.
+  std::vector<Look> possibly;  // With a match in none, the veto drops none of them.
 };
 
 struct NearPlan {
@@ -60,6 +67,12 @@ struct Plan {
 
   // Throws kInput if some run in reach lacks a column that `expression` uses.
   expr::Program compile(const expr::Expression& expression) const;
+  // Nullopt if it passes everything.
+  std::optional<expr::Program> compile_cut(const expr::Expression& cut) const;
+
+  bool is_member(size_t role) const {
+    return role == kPromptRole || (role == kDelayedRole && search().window);
+  }
 
   const SearchSpec& search() const { return request.search; }
   const Schema& schema() const { return columns.schema; }

@@ -28,6 +28,26 @@ class Reader {
     size_t open_;
   };
 
+  // One column of all open blocks, for a loop during which no block opens or closes.
+  template <class T>
+  class ColumnView {
+   public:
+    ColumnView(Reader& reader, size_t column)
+        : reader_(reader), column_(column), data_(reader.data_.data() + column), stride_(reader.stride_) {}
+    T operator[](Place place) const {
+      const void* data = data_[place / kBlockRows * stride_];
+      if (!data) [[unlikely]]
+        data = reader_.load(place / kBlockRows, column_);
+      return static_cast<const T*>(data)[place % kBlockRows];
+    }
+
+   private:
+    Reader& reader_;
+    size_t column_;
+    const void* const* data_;
+    size_t stride_;
+  };
+
   Reader(const Plan& plan, SegmentCache& cache)
       : plan_(plan), cache_(cache), stride_(plan.schema().size() + 1) {}
 

@@ -1,7 +1,7 @@
 #include "search/scan.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
 
 #include "search/layer_choice.h"
 
@@ -9,7 +9,7 @@ namespace corrow {
 namespace {
 
 // Finding a window in a block costs about as much as testing this many rows.
-constexpr size_t kRowsPerLookup = 48;
+constexpr size_t kRowsPerLookup = 16;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
 
@@ -75,7 +75,7 @@ bool Scan::enter_segment() {
     rows_.first = std::max(rows_.first, segment_->first_row);
     footer_ = reader_.cache().footer(segment_->stored);
     tracks_.clear();
-    for (const Layer* layer : choose_layers(reader_.plan(), role_, *footer_)) tracks_.push_back({layer, 0});
+    for (const Layer* layer : layers_for(reader_.plan(), role_, *footer_)) tracks_.push_back({layer, 0});
     return true;
   }
   return false;
@@ -115,12 +115,25 @@ void Scan::read_stretch(std::vector<Place>& out) {
   for (const Track& track : tracks_) {
     size_t middle = out.size();
     if (track.bounds().first_row < end) read_block(track, rows_.first - base, end, out);
-    std::ranges::inplace_merge(
-        std::span(out).subspan(start), std::span(out).begin() + middle, {},
-        [this](Place place) { return reader_.local_rows(place / kBlockRows)[place % kBlockRows]; });
+    if (start < middle && middle < out.size()) interleave(std::span(out).subspan(start), middle - start);
   }
   rows_.first = base + end;
   if (end > shortest.last_row) time_ = std::max(time_, shortest.last_time);
+}
+
+// Merges two blocks' events, which meet at `middle`, by row.
+void Scan::interleave(std::span<Place> places, size_t middle) {
+  const std::vector<Place> apart(std::from_range, places);
+  const uint32_t* first_rows = reader_.local_rows(apart.front() / kBlockRows);
+  const uint32_t* second_rows = reader_.local_rows(apart.back() / kBlockRows);
+  size_t first = 0;
+  auto out = places.begin();
+  for (Place second : std::span(apart).subspan(middle)) {
+    uint32_t row = second_rows[second % kBlockRows];
+    while (first < middle && first_rows[apart[first] % kBlockRows] < row) *out++ = apart[first++];
+    *out++ = second;
+  }
+  std::copy(apart.begin() + first, apart.begin() + middle, out);
 }
 
 void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, std::vector<Place>& out) {
@@ -162,11 +175,13 @@ Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& 
   size_t rows = stretch.end - stretch.first;
   if (wanted.size() == 1 || wanted.size() * kRowsPerLookup > rows) return {};
 
+  std::vector<Nanos> edges;
+  for (const Interval& times : wanted) edges.insert(edges.end(), {times.start, times.end});
+  Indices found(edges.size());
+  kernels::locate({reader_.values<Nanos>(block, kTimeColumn) + stretch.first, rows}, edges, found.data());
   Indices among;
-  uint32_t at = stretch.first;
-  for (const Interval& times : wanted) {
-    at = find(at, times.start);
-    for (uint32_t end = find(at, times.end); at < end; ++at) among.push_back(at);
+  for (size_t i = 0; i < found.size(); i += 2) {
+    for (uint32_t at = found[i]; at < found[i + 1]; ++at) among.push_back(stretch.first + at);
     if (among.size() * 2 > rows) return {};
   }
   if (among.empty()) stretch.end = stretch.first;
@@ -190,24 +205,42 @@ Indices Scan::picked(uint32_t block, std::span<const EventId> picks, Stretch str
 
 // Appends the rows of `among`, or else of `stretch`, that pass the role's own cut.
 void Scan::apply_cut(uint32_t block, Stretch stretch, const Indices* among, std::vector<Place>& out) {
-  const Plan& plan = reader_.plan();
-  size_t rows = among ? among->size() : stretch.end - stretch.first;
-  uint32_t offset = among ? 0 : stretch.first;
-  Indices passed;
-  if (const auto& cut = plan.roles[role_].own_cut) {
-    std::vector<expr::Values> inputs;
-    for (const expr::Input& input : cut->inputs()) {
-      size_t column = index_of(plan.schema(), input.name);
-      const char* data = reader_.values<char>(block, column) + offset * width(plan.schema()[column].type);
-      inputs.push_back({data, among ? among->data() : nullptr});
-    }
-    cut->select(inputs, rows, passed);
-  } else {
-    passed.resize(rows);
-    std::ranges::iota(passed, 0);
+  const Role& role = reader_.plan().roles[role_];
+  if (among) return append_passing(block, role.own_cut, *among, out);
+  size_t rows = stretch.end - stretch.first;
+  if (const auto& filter = role.energy_filter) {
+    std::array<uint32_t, kBlockRows + kernels::kSlack> inside;
+    std::span energies(reader_.values<float>(block, filter->column) + stretch.first, rows);
+    size_t count = kernels::select_in_ranges(energies, filter->ranges, stretch.first, inside.data());
+    return append_passing(block, filter->rest, std::span(inside).first(count), out);
   }
-  for (uint32_t& index : passed) index = block * kBlockRows + (among ? (*among)[index] : offset + index);
-  out.insert(out.end(), passed.begin(), passed.end());
+  if (!role.own_cut)
+    return out.append_range(
+        std::views::iota(block * kBlockRows + stretch.first, block * kBlockRows + stretch.end));
+  Indices passed;
+  role.own_cut->select(bind(block, *role.own_cut, stretch.first, nullptr), rows, passed);
+  out.append_range(passed |
+                   std::views::transform([=](uint32_t i) { return block * kBlockRows + stretch.first + i; }));
+}
+
+void Scan::append_passing(uint32_t block, const std::optional<expr::Program>& cut,
+                          std::span<const uint32_t> rows, std::vector<Place>& out) {
+  auto place = std::views::transform([block](uint32_t row) { return block * kBlockRows + row; });
+  if (!cut || rows.empty()) return out.append_range(rows | place);
+  Indices passed;
+  cut->select(bind(block, *cut, 0, rows.data()), rows.size(), passed);
+  out.append_range(passed | std::views::transform([rows](uint32_t i) { return rows[i]; }) | place);
+}
+
+std::vector<expr::Values> Scan::bind(uint32_t block, const expr::Program& cut, uint32_t first,
+                                     const uint32_t* rows) {
+  const Schema& schema = reader_.plan().schema();
+  std::vector<expr::Values> inputs;
+  for (const expr::Input& input : cut.inputs()) {
+    size_t column = index_of(schema, input.name);
+    inputs.push_back({reader_.values<char>(block, column) + first * width(schema[column].type), rows});
+  }
+  return inputs;
 }
 
 }  // namespace corrow

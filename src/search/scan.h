@@ -51,10 +51,15 @@ class Scan {
   bool enter_segment();
   bool seek_in_segment();
   void read_stretch(std::vector<Place>& out);
+  void interleave(std::span<Place> places, size_t middle);
   void read_block(const Track& track, uint32_t first_row, uint32_t end_row, std::vector<Place>& out);
   Indices rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& stretch);
   Indices picked(uint32_t block, std::span<const EventId> picks, Stretch stretch);
   void apply_cut(uint32_t block, Stretch stretch, const Indices* among, std::vector<Place>& out);
+  void append_passing(uint32_t block, const std::optional<expr::Program>& cut, std::span<const uint32_t> rows,
+                      std::vector<Place>& out);
+  std::vector<expr::Values> bind(uint32_t block, const expr::Program& cut, uint32_t first,
+                                 const uint32_t* rows);
 
   Reader& reader_;
   size_t role_;

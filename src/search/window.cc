@@ -3,22 +3,25 @@
 #include <algorithm>
 
 #include "search/reach.h"
+#include "search/time_set.h"
 
 namespace corrow {
 namespace {
+
+// About a millisecond of the distance kernel.
+constexpr size_t kMostTried = 4 << 20;
+constexpr size_t kMostGridLookups = 1 << 14;
+
+// A grid pays where spans are this long, its events are tried this often, and this few of them are close.
+constexpr size_t kGridSpan = 768;
+constexpr size_t kGridTriesPerEvent = 64;
+constexpr size_t kGridTriesPerMatch = 256;
+constexpr size_t kGridTrial = 1 << 16;
 
 std::vector<Nanos> all_shifted(std::span<const Nanos> times, Nanos offset) {
   std::vector<Nanos> result(times.size());
   std::ranges::transform(times, result.begin(), [offset](Nanos time) { return shifted(time, offset); });
   return result;
-}
-
-// Adds `next`, which starts no earlier than the last of `united`.
-void unite(std::vector<Interval>& united, Interval next) {
-  if (!united.empty() && next.start <= united.back().end)
-    united.back().end = std::max(united.back().end, next.end);
-  else
-    united.push_back(next);
 }
 
 }  // namespace
@@ -29,21 +32,23 @@ Windows Windows::of(const Tuples& anchors, WindowEnd from, WindowEnd to) {
 }
 
 std::vector<Interval> Windows::united() const {
-  std::vector<Interval> stretches;
-  bool ascending = true;
-  for (size_t i = 0; i < start.size(); ++i) {
-    if (start[i] >= end[i]) continue;
-    if (stretches.empty() || start[i] >= stretches.back().start) {
-      unite(stretches, {start[i], end[i]});
-    } else {
-      stretches.push_back({start[i], end[i]});
-      ascending = false;
-    }
+  if (!std::ranges::is_sorted(start)) {
+    std::vector<Interval> all(start.size());
+    std::ranges::transform(start, end, all.begin(), [](Nanos from, Nanos to) { return Interval{from, to}; });
+    return corrow::united(std::move(all));
   }
-  if (ascending) return stretches;
-  std::ranges::sort(stretches);
-  std::vector<Interval> all;
-  for (Interval stretch : stretches) unite(all, stretch);
+  // Whether a window joins the last is a coin toss, so the loop does not branch on it.
+  std::vector<Interval> all(start.size() + 1);
+  size_t count = 0;
+  Interval open{kAllTime.start, kAllTime.start};
+  for (size_t i = 0; i < start.size(); ++i) {
+    bool apart = start[i] > open.end;
+    all[count] = open;
+    count += apart & (open.start < open.end);
+    open = {apart ? start[i] : open.start, std::max(open.end, end[i])};
+  }
+  all[count] = open;
+  all.resize(count + (open.start < open.end));
   return all;
 }
 
@@ -55,13 +60,7 @@ uint64_t Spans::total(size_t anchors) const {
 
 Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys) {
   Indices found(keys.size());
-  size_t at = 0;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (at > 0 && ascending[at - 1] >= keys[i])
-      at = std::ranges::lower_bound(ascending, keys[i]) - ascending.begin();
-    while (at < ascending.size() && ascending[at] < keys[i]) ++at;
-    found[i] = at;
-  }
+  kernels::locate(ascending, keys, found.data());
   return found;
 }
 
@@ -79,30 +78,75 @@ Matches Matches::take(const Indices& indices) const {
 }
 
 Matcher::Matcher(const Tuples& anchors, const Events& events, const Spans& spans, const Condition& condition)
-    : anchors_(anchors), events_(events), spans_(spans), condition_(condition) {
-  if (!done()) event_ = spans_.first[0];
+    : anchors_(anchors), events_(events), condition_(condition), walk_{spans.first, spans.end} {
+  if (!done()) walk_.event = walk_.first[0];
   skip_finished_anchors();
+  if (condition.sphere && grid_pays(spans))
+    grid_.emplace(events.positions(), events.size(), condition.sphere->radius, condition.sphere->squared);
+}
+
+bool Matcher::grid_pays(const Spans& spans) const {
+  if (events_.size() < kGridSpan) return false;
+  uint64_t total = spans.total(spans.first.size());
+  if (total <= spans.first.size() * kGridSpan || total < events_.size() * kGridTriesPerEvent) return false;
+  kernels::Walk trial = walk_;
+  constexpr size_t kTooMany = kGridTrial / kGridTriesPerMatch;
+  return scan_for_close(trial, kTooMany, kGridTrial).size() < kTooMany;
 }
 
 void Matcher::skip_finished_anchors() {
-  while (!done() && event_ >= spans_.end[anchor_])
-    if (++anchor_; !done()) event_ = spans_.first[anchor_];
+  while (!done() && walk_.event >= walk_.end[walk_.anchor])
+    if (++walk_.anchor; !done()) walk_.event = walk_.first[walk_.anchor];
 }
 
-Matches Matcher::candidates(size_t most) {
+Matches Matcher::all_candidates(size_t most) {
   Matches found;
   while (!done() && found.size() < most) {
-    found.anchors.push_back(anchor_);
-    found.events.push_back(event_++);
+    auto count =
+        static_cast<uint32_t>(std::min<size_t>(walk_.end[walk_.anchor] - walk_.event, most - found.size()));
+    for (uint32_t i = 0; i < count; ++i) {
+      found.anchors.push_back(walk_.anchor);
+      found.events.push_back(walk_.event + i);
+    }
+    walk_.event += count;
+    skip_finished_anchors();
+  }
+  return found;
+}
+
+Matches Matcher::scan_for_close(kernels::Walk& walk, size_t most, size_t most_tried) const {
+  const Condition::Sphere& sphere = *condition_.sphere;
+  size_t room = most + kernels::kSlack;
+  Buffer scratch(2 * room * sizeof(uint32_t));
+  uint32_t* anchors = scratch.as<uint32_t>().data();
+  uint32_t* events = anchors + room;
+  size_t found = kernels::find_close(walk, anchors_[sphere.centre].positions(), events_.positions(),
+                                     sphere.squared, most, most_tried, anchors, events);
+  return {{anchors, anchors + found}, {events, events + found}};
+}
+
+Matches Matcher::look_up_close(size_t most) {
+  const auto [xs, ys, zs] = anchors_[condition_.sphere->centre].positions();
+  Matches found;
+  for (size_t lookups = 0; !done() && found.size() < most && lookups < kMostGridLookups; ++lookups) {
+    uint32_t anchor = walk_.anchor;
+    grid_->find({xs[anchor], ys[anchor], zs[anchor]}, walk_.event, walk_.end[anchor], found.events);
+    walk_.event = found.events.size() > most ? found.events[most] : walk_.end[anchor];
+    found.events.resize(std::min(found.events.size(), most));
+    found.anchors.resize(found.events.size(), anchor);
     skip_finished_anchors();
   }
   return found;
 }
 
 Matches Matcher::next(size_t most) {
-  Matches found = candidates(most);
-  if (!condition_.program) return found;
-  return found.take(joined(anchors_, events_, found, condition_.visitor).select(*condition_.program));
+  Matches found = grid_               ? look_up_close(most)
+                  : condition_.sphere ? scan_for_close(walk_, most, kMostTried)
+                                      : all_candidates(most);
+  skip_finished_anchors();
+  const auto& left = condition_.sphere ? condition_.sphere->rest : condition_.program;
+  if (!left) return found;
+  return found.take(joined(anchors_, events_, found, condition_.visitor).select(*left));
 }
 
 Tuples joined(const Tuples& anchors, const Events& events, const Matches& matches, expr::Subject visitor) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "search/events.h"
+#include "search/grid.h"
 
 // The one window operator: for these anchors, visit those events in this window. Pairs, vetoes, classes and
 // near columns all run on it.
@@ -49,21 +50,24 @@ class Matcher {
   // At most about `most` matches. May be empty before the matcher is done.
   Matches next(size_t most);
 
-  bool done() const { return anchor_ == spans_.first.size(); }
+  bool done() const { return walk_.anchor == walk_.first.size(); }
   // The next to be tried.
-  uint32_t anchor() const { return anchor_; }
-  uint32_t event() const { return event_; }
+  uint32_t anchor() const { return walk_.anchor; }
+  uint32_t event() const { return walk_.event; }
+  // Call it after emptying any spans.
+  void skip_finished_anchors();
 
  private:
-  Matches candidates(size_t most);
-  void skip_finished_anchors();
+  Matches all_candidates(size_t most);
+  Matches scan_for_close(kernels::Walk& walk, size_t most, size_t most_tried) const;
+  Matches look_up_close(size_t most);
+  bool grid_pays(const Spans& spans) const;
 
   const Tuples& anchors_;
   const Events& events_;
-  const Spans& spans_;
   const Condition& condition_;
-  uint32_t anchor_ = 0;
-  uint32_t event_ = 0;
+  kernels::Walk walk_;
+  std::optional<Grid> grid_;
 };
 
 // Each match's anchor, with its event as `visitor`.

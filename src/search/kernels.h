@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+// The search's inner loops, compiled for several instruction sets. All give the same results.
+namespace corrow::kernels {
+
+// A kernel may write this many values past the last that it returns.
+inline constexpr size_t kSlack = 64;
+
+// Both ends are included.
+struct FloatRange {
+  float low;
+  float high;
+};
+
+// Writes `first + i` for each values[i] that lies in one of `ranges`, and returns how many.
+size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
+                        uint32_t* out);
+
+// For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
+void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out);
+
+// The x, y and z of some events. Eight readable values follow each.
+using Positions = std::array<const double*, 3>;
+
+// A walk over the events from first[a] to before end[a], for each anchor a in turn.
+struct Walk {
+  std::span<const uint32_t> first;
+  std::span<const uint32_t> end;
+  uint32_t anchor = 0;
+  uint32_t event = 0;
+};
+
+// Walks on, and writes each anchor and event whose `dx*dx + dy*dy + dz*dz` is at most `limit`. Stops soon
+// after `most` are found or `most_tried` are tried, and returns how many it found.
+size_t find_close(Walk& walk, const Positions& anchors, const Positions& events, double limit, size_t most,
+                  size_t most_tried, uint32_t* anchors_out, uint32_t* events_out);
+
+}  // namespace corrow::kernels
