@@ -15,8 +15,9 @@ ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
          [this](const std::string& key) { note_volume(volume_id(key), volume(volume_id(key)).get()); });
 
   const CatalogView view = catalog_.view();
-  view.scan<Member>(kMemberPrefix, [this](auto key, const auto& member) { note_member(key, *member); });
-  scan_volumes(view, [this](uint64_t id, const VolumePtr& volume) { note_volume(id, volume.get()); });
+  view.scan<Member>(kMemberPrefix,
+                    [this](std::string_view key, const auto& member) { note_member(key, *member); });
+  for (const auto& [id, volume] : all_volumes(view)) note_volume(id, volume.get());
 }
 
 void ClusterMap::note_member(std::string_view key, const Member& member) {
@@ -59,12 +60,6 @@ std::shared_ptr<const Roster> ClusterMap::roster() {
 std::set<uint64_t> ClusterMap::holdings() const {
   std::lock_guard lock(holdings_mutex_);
   return holdings_;
-}
-
-VolumeList ClusterMap::volumes() const {
-  VolumeList all;
-  scan_volumes(catalog_.view(), [&](uint64_t id, const VolumePtr& volume) { all.emplace_back(id, volume); });
-  return all;
 }
 
 }  // namespace corrow::cluster

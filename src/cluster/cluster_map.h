@@ -21,7 +21,7 @@ class ClusterMap {
   // The volumes where this node holds or inherits a slot.
   std::set<uint64_t> holdings() const;
   // All of them, to go through without holding up the catalog.
-  VolumeList volumes() const;
+  VolumeList volumes() const { return all_volumes(catalog_.view()); }
 
  private:
   void note_member(std::string_view key, const Member& member);

@@ -16,10 +16,10 @@ struct Census {
   size_t widest = 0;
 };
 
-Census take_census(const CatalogView& view, const Roster& roster) {
+Census take_census(const VolumeList& volumes, const Roster& roster) {
   Census census;
-  scan_volumes(view, [&](uint64_t, const VolumePtr& volume) {
-    if (!has_live_objects(*volume)) return;
+  for (const auto& [id, volume] : volumes) {
+    if (!has_live_objects(*volume)) continue;
     const int tolerance = roster.tolerance(*volume);
     ++census.volumes;
     census.tolerates = std::min(tolerance, census.tolerates.value_or(tolerance));
@@ -29,7 +29,7 @@ Census take_census(const CatalogView& view, const Roster& roster) {
       ++census.degraded_volumes;
       census.degraded_bytes += volume->slot_bytes() * volume->data_fragments();
     }
-  });
+  }
   return census;
 }
 
@@ -59,7 +59,8 @@ void require_enough_without(Transaction& transaction, NodeId node) {
   transaction.unguarded().scan<Member>(kMemberPrefix, [&](const std::string& key, const auto&) {
     staying += key != member_key(node) && !transaction.get<Member>(key)->draining();
   });
-  const size_t needed = std::max(kFewestNodes, take_census(transaction.unguarded(), {}).widest + 2);
+  const size_t needed =
+      std::max(kFewestNodes, take_census(all_volumes(transaction.unguarded()), {}).widest + 2);
   if (staying < needed) {
     fail(Fault::kConflict, "without node {} there would be {} nodes, and the data needs {}; add a node first",
          node, staying, needed);
@@ -78,7 +79,7 @@ void drain(Transaction& transaction, NodeId node, bool draining) {
 void remove_node(Transaction& transaction, NodeId node) {
   Member member = member_of(transaction, node);
   if (member.removed()) return;
-  if (const int64_t held = take_census(transaction.unguarded(), {}).volumes_of[node]; held > 0) {
+  if (const int64_t held = take_census(all_volumes(transaction.unguarded()), {}).volumes_of[node]; held > 0) {
     fail(Fault::kConflict, "node {} still holds {} volumes; drain it, and wait until it holds none", node,
          held);
   }
@@ -93,7 +94,7 @@ void remove_node(Transaction& transaction, NodeId node) {
 
 Json storage_status(Context context, const Directory& directory) {
   const auto roster = context.map.roster();
-  Census census = take_census(context.catalog.view(), *roster);
+  Census census = take_census(context.map.volumes(), *roster);
   Json nodes = Json::array();
   for (const auto& [id, state] : roster->nodes) {
     const NodeAddress address = directory.find(id).value();

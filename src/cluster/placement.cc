@@ -34,15 +34,24 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
   return last_hand_ = std::move(hand);
 }
 
-std::vector<NodeId> successors(const Roster& roster, uint64_t id, const Volume& volume, int slot) {
-  std::vector<std::tuple<int, uint64_t, NodeId>> ranked;
-  for (const auto& [node, state] : roster.nodes) {
-    if (state.takes_data() && !slot_of(volume, node) && !slot_inherited_by(volume, node)) {
-      ranked.emplace_back(roster.rack_mates(volume, slot, node), mix(id ^ mix(node)), node);
-    }
+bool can_inherit(const Roster& roster, const Volume& volume, NodeId node) {
+  return roster[node].takes_data() && !slot_of(volume, node) && !slot_inherited_by(volume, node);
+}
+
+std::optional<Precedence> precedence(const Roster& roster, uint64_t id, const Volume& volume, int slot,
+                                     NodeId node, size_t most) {
+  if (!can_inherit(roster, volume, node)) return std::nullopt;
+  const auto draw = [id](NodeId of) { return mix(id ^ mix(of)); };
+  const std::pair own(roster.rack_mates(volume, slot, node), draw(node));
+  Precedence found;
+  for (const NodeId other : roster.nodes | std::views::keys) {
+    if ((own.first == 0 && draw(other) >= own.second) || !can_inherit(roster, volume, other)) continue;
+    const std::pair theirs(roster.rack_mates(volume, slot, other), draw(other));
+    if (theirs >= own) continue;
+    found.worse_rack |= theirs.first < own.first;
+    if (++found.behind == most) return std::nullopt;
   }
-  std::ranges::sort(ranked);
-  return ranked | std::views::elements<2> | std::ranges::to<std::vector>();
+  return found;
 }
 
 }  // namespace corrow::cluster

@@ -20,8 +20,18 @@ class Dealer {
   std::vector<NodeId> last_hand_;
 };
 
-// The nodes that could take over `slot`, the first choice first. Every node works out the
-// same order (rendezvous hashing), and it differs from volume to volume, which spreads repair with no leader.
-std::vector<NodeId> successors(const Roster& roster, uint64_t id, const Volume& volume, int slot);
+bool can_inherit(const Roster& roster, const Volume& volume, NodeId node);
+
+// Where a node stands among those that could take over a slot.
+struct Precedence {
+  size_t behind = 0;        // This many others.
+  bool worse_rack = false;  // One of them would spread the volume over more racks.
+};
+
+// Every node works out the same order (rendezvous hashing), and it differs from volume to volume, which
+// spreads repair with no leader. nullopt if `node` is not among the first `most`, which is usually clear
+// after a few.
+std::optional<Precedence> precedence(const Roster& roster, uint64_t id, const Volume& volume, int slot,
+                                     NodeId node, size_t most);
 
 }  // namespace corrow::cluster

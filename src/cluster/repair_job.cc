@@ -28,6 +28,8 @@ class JobRun {
   // The claim seals the volume, so the objects to copy are all that it will ever have. It also keeps the
   // sweeper from the copies until the swap has landed or never can.
   void take_over() {
+    if (const VolumePtr volume = context_.map.volume(job_.volume))
+      context_.store.require_room(volume->slot_bytes());
     if (!claim()) return;
     const VolumePtr claimed = context_.map.volume(job_.volume);
     if (!claimed) return;

@@ -9,6 +9,9 @@ namespace {
 
 // How long each choice of successor has before the next may step in.
 constexpr Duration kTurn = 2s;
+constexpr size_t kMostChoices = 8;
+// The better placed are most likely just busy, and a slot in the wrong rack stays there.
+constexpr Duration kWorseRackWait = 5min;
 // A node that has lost slots of this size whole would be slow to refill them all by itself.
 constexpr uint64_t kWorthSpreading = 64 << 20;
 
@@ -47,20 +50,24 @@ std::optional<Job> RepairPlanner::job_for(const Roster& roster, uint64_t id, con
   for (int i = 0; i < volume.slots_size(); ++i) {
     const Slot& slot = volume.slots(i);
     if (has_able_heir(roster, slot)) continue;
-    const std::vector<NodeId> choices = needs_successor(roster, volume, slot, now)
-                                            ? successors(roster, id, volume, i)
-                                            : std::vector<NodeId>();
-    if (choices.empty()) {
-      if (slot.node() != self_ || roster.is_whole(volume, slot) || roster[self_].unwritable) continue;
+    const bool vacant = needs_successor(roster, volume, slot, now) &&
+                        std::ranges::any_of(roster.nodes | std::views::keys,
+                                            [&](NodeId node) { return can_inherit(roster, volume, node); });
+    if (vacant && is_own_turn(roster, id, volume, i, now)) return Job{Job::kTakeOver, id, i, slot.node()};
+    if (!vacant && slot.node() == self_ && !roster.is_whole(volume, slot) && !roster[self_].unwritable) {
       return Job{Job::kMend, id, i, self_};
-    }
-    const auto before = vacant_before_.find({id, i});
-    const auto since = vacant_since_[{id, i}] = before == vacant_before_.end() ? now : before->second;
-    if (std::ranges::contains(choices | std::views::take(1 + (now - since) / kTurn), self_)) {
-      return Job{Job::kTakeOver, id, i, slot.node()};
     }
   }
   return std::nullopt;
+}
+
+bool RepairPlanner::is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot,
+                                Clock::time_point now) {
+  const auto own = precedence(roster, id, volume, slot, self_, kMostChoices);
+  if (!own) return false;
+  const auto before = vacant_before_.find({id, slot});
+  const auto since = vacant_since_[{id, slot}] = before == vacant_before_.end() ? now : before->second;
+  return now - since >= (own->worse_rack ? kWorseRackWait : kTurn * static_cast<int>(own->behind));
 }
 
 std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& unsettled,

@@ -33,12 +33,13 @@ class RepairPlanner {
 
  private:
   std::optional<Job> job_for(const Roster& roster, uint64_t id, const Volume& volume, Clock::time_point now);
+  bool is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot, Clock::time_point now);
   bool needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
                        Clock::time_point now) const;
 
   const NodeId self_;
   const Duration delay_;
-  // For each slot that needs a successor and has no heir: since when.
+  // For each slot that needs a successor and might fall to this node: since when.
   std::map<std::pair<uint64_t, int>, Clock::time_point> vacant_since_, vacant_before_;
 };
 

@@ -55,7 +55,7 @@ std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   return job;
 }
 
-void Repairer::tick(const std::stop_token& stop) {
+std::vector<Job> Repairer::find_jobs() {
   const auto roster = context_.map.roster();
   const auto unsettled = find_unsettled(roster);
   std::vector<Job> jobs;
@@ -67,6 +67,15 @@ void Repairer::tick(const std::stop_token& stop) {
   if (jobs.empty() && all_whole) {
     if (const auto job = find_rebalance(*roster)) jobs.push_back(*job);
   }
+  return jobs;
+}
+
+void Repairer::tick(const std::stop_token& stop) {
+  const auto start = Clock::now();
+  if (start < next_review_) return;
+  std::vector<Job> jobs = find_jobs();
+  // After a whole rack is lost a review is real work, so reviews get at most a tenth of the time.
+  next_review_ = start + 10 * (Clock::now() - start);
   context_.counters["repair_jobs_left"] = std::ssize(jobs);
 
   std::lock_guard lock(mutex_);
@@ -103,6 +112,7 @@ void Repairer::work(const std::stop_token& stop) {
       spdlog::info("left off repair of volume {:016x}: {}", job.volume, error.what());
       std::lock_guard lock(mutex_);
       resting_[job.volume] = Clock::now() + kRest;
+      next_rebalance_ = Clock::now() + context_.options.rebalance_pause;
     }
   }
 }

@@ -21,6 +21,7 @@ class Repairer {
  private:
   static constexpr unsigned kWorkers = 4;
 
+  std::vector<Job> find_jobs();
   VolumeList find_unsettled(const std::shared_ptr<const Roster>& roster);
   std::optional<Job> find_rebalance(const Roster& roster);
   void work(const std::stop_token& stop);
@@ -34,6 +35,7 @@ class Repairer {
   // For tick() alone.
   RepairPlanner planner_{context_.self, context_.options.repair_delay};
   std::shared_ptr<const Roster> reviewed_roster_;
+  Clock::time_point next_review_;
 
   std::mutex mutex_;
   std::set<uint64_t> to_review_;                   // Unsettled at the last review, or changed since.

@@ -13,6 +13,14 @@ uint64_t volume_id(std::string_view key) {
   return id;
 }
 
+VolumeList all_volumes(const CatalogView& view) {
+  VolumeList all;
+  view.scan<Volume>(kVolumePrefix, [&](std::string_view key, VolumePtr volume) {
+    all.emplace_back(volume_id(key), std::move(volume));
+  });
+  return all;
+}
+
 void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool(Volume&)>& edit) {
   if (const auto stored = transaction.get<Volume>(volume_key(id))) {
     Volume volume = *stored;

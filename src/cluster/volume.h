@@ -19,12 +19,7 @@ inline constexpr std::string_view kVolumePrefix = "volume/";
 std::string volume_key(uint64_t volume);
 uint64_t volume_id(std::string_view key);
 
-// Calls visit(id, VolumePtr) for every volume.
-template <class Visit>
-void scan_volumes(const CatalogView& view, Visit visit) {
-  view.scan<Volume>(kVolumePrefix,
-                    [&](std::string_view key, const VolumePtr& volume) { visit(volume_id(key), volume); });
-}
+VolumeList all_volumes(const CatalogView& view);
 
 // Lets `edit` change a copy of the volume, if there is one, and writes the copy if it returns true.
 void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool(Volume&)>& edit);

@@ -42,6 +42,8 @@ class FragmentStore {
 
   // 0 if the disk does not say.
   uint64_t free_bytes();
+  // Throws unless `bytes` more would fit.
+  void require_room(uint64_t bytes);
   // False after a write has failed.
   bool writable() const { return !full_ && !sync_failed_; }
   // Makes a disk that was full writable if it takes bytes again. One whose sync failed never is: later
@@ -51,7 +53,6 @@ class FragmentStore {
  private:
   std::string path_of(uint64_t volume) const;
   std::string path_of(FragmentId id, bool finished) const;
-  void require_room(uint64_t bytes);
   void make_volume(uint64_t volume);
   void sync(const std::function<void()>& step);
   void resize(uint64_t volume, const std::function<uint64_t(uint64_t)>& new_size);

@@ -102,14 +102,26 @@ TEST(RepairPlan, WaitsForANodeToReturnAndThenForTheFirstChoice) {
   Roster roster = all_up(5);
   roster.nodes[0].up = false;
   const VolumeList volumes = {{8, copies_on({0, 1, 2})}};
-  const std::vector<NodeId> choices = successors(roster, 8, *volumes[0].second, 0);
-  RepairPlanner first(choices.at(0), 20s);
-  RepairPlanner second(choices.at(1), 20s);
+  const bool three_leads = precedence(roster, 8, *volumes[0].second, 0, 3, 1).has_value();
+  RepairPlanner first(three_leads ? 3 : 4, 20s);
+  RepairPlanner second(three_leads ? 4 : 3, 20s);
   const Clock::time_point down;
   EXPECT_TRUE(first.plan(roster, volumes, down + 19s).empty());
   EXPECT_EQ(first.plan(roster, volumes, down + 21s).size(), 1U);
   EXPECT_TRUE(second.plan(roster, volumes, down + 21s).empty());
   EXPECT_EQ(second.plan(roster, volumes, down + 30s).size(), 1U);
+}
+
+TEST(RepairPlan, ANodeInTheWrongRackLeavesABusyOneTime) {
+  Roster roster = all_up(5);
+  roster.nodes[0].up = false;
+  roster.nodes[1].rack = roster.nodes[4].rack = "shared";
+  const VolumeList volumes = {{8, copies_on({0, 1, 2})}};
+  RepairPlanner planner(4, 0s);
+  const Clock::time_point down;
+  EXPECT_TRUE(planner.plan(roster, volumes, down).empty());
+  EXPECT_TRUE(planner.plan(roster, volumes, down + 1min).empty());
+  EXPECT_EQ(planner.plan(roster, volumes, down + 1h).size(), 1U);
 }
 
 TEST(Hedging, LearnsWhatIsLateAndStaysWithinItsBudget) {

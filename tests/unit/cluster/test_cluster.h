@@ -1,8 +1,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
-
-#include <deque>
+#include <spdlog/spdlog.h>
 
 #include "cluster/roster.h"
 #include "cluster/storage.h"
@@ -79,6 +78,8 @@ class TestCluster {
 
   explicit TestCluster(NodeId count, StorageOptions options = quiet(), NodeId racks = 0)
       : options(std::move(options)), racks_(racks) {
+    // This also makes the logger before any thread does, in prebuilt code that ThreadSanitizer can't follow.
+    spdlog::set_level(spdlog::level::err);
     for (NodeId node = 0; node < count; ++node) start(node);
   }
 
