@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include "gateway/warmer.h"
+
 namespace corrow {
 
 Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, Directory& directory,
@@ -13,7 +15,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
                 counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, catalog_, peers, directory),
-      monitor_(peers.self(), searches_.running(), counters, peers, directory) {}
+      monitor_(peers.self(), searches_.running(), counters, peers, directory),
+      warmer_(keep_skims_warm(peers.self(), datasets_, storage_.reader(), cache_)) {}
 
 Node::~Node() { peers_.close(); }
 

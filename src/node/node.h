@@ -44,6 +44,7 @@ class Node {
   Fetches fetches_;
   Users users_;
   Monitor monitor_;
+  std::jthread warmer_;
 };
 
 }  // namespace corrow
