@@ -16,7 +16,7 @@
 #include <thread>
 
 #include "index/segment_writer.h"
-#include "search/search.h"
+#include "search/output.h"
 #include "sim/detector.h"
 
 namespace corrow {
@@ -105,7 +105,7 @@ int64_t run_search(const Json& request, const std::shared_ptr<Timeline>& timelin
     for (size_t i; (i = next++) < slices.size();) {
       for (std::optional<Cursor> from = slices[i].from; from;) {
         Page page = search.run({*from, slices[i].end}, {4 << 20, Clock::now() + 4ms}, cache);
-        count += search.report(page.tally)["count"].get<int64_t>();
+        count += page.tally[kCountKey];
         from = page.resume;
       }
     }
@@ -139,13 +139,17 @@ int main(int argc, char** argv) {
       count = run_search(request, timeline, cache, atoi(argv[3]));
       times.push_back(cpu_ms() - started);
     }
+    double planned = cpu_ms();
+    for (int i = 0; i < 20; ++i) Search(request, timeline);
+    planned = (cpu_ms() - planned) / 20;
     double first = times.front();
     times.erase(times.begin());
     std::ranges::sort(times);
     std::println(
-        "{:28} {:10} pairs  cpu ms: first {:8.2f} median {:8.2f} worst {:8.2f}  warm read {:5} MB  cached "
+        "{:28} {:10} pairs  cpu ms: plan {:.2f} first {:8.2f} median {:8.2f} worst {:8.2f}  warm read {:5} "
+        "MB  cached "
         "{:4} MB",
-        name, count, first, times[times.size() / 2], times.back(),
+        name, count, planned, first, times[times.size() / 2], times.back(),
         (counters["index_bytes_searched"] - read) >> 20, counters["index_cache_bytes"] >> 20);
   }
 }

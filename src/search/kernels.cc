@@ -14,17 +14,13 @@ namespace corrow::kernels::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// The first index whose value is not below `key`, which is probably a little after `near`.
-size_t gallop(std::span<const int64_t> values, size_t near, int64_t key) {
-  if (near > 0 && values[near - 1] >= key)
-    return std::ranges::lower_bound(values.first(near), key) - values.begin();
-  size_t length = 32;
-  for (; near + length < values.size() && values[near + length] < key; length *= 2) near += length;
-  for (length = std::min(length, values.size() - near); length > 0; length /= 2) {
+// Halves the range of every key in step, so that the processor overlaps their cache misses.
+void bisect_all(std::span<const int64_t> values, size_t first, std::span<const int64_t> keys, uint32_t* out) {
+  std::fill_n(out, keys.size(), first);
+  for (size_t length = values.size() - first; length > 0; length /= 2) {
     size_t half = length - length / 2;
-    near += half & -size_t{values[near + half - 1] < key};
+    for (size_t i = 0; i < keys.size(); ++i) out[i] += half & -size_t{values[out[i] + half - 1] < keys[i]};
   }
-  return near;
 }
 
 // Stores a whole vector: CompressStore is many times slower on some processors.
@@ -55,14 +51,16 @@ size_t select_in_ranges(std::span<const float> values, std::span<const FloatRang
 }
 
 // A vector of keys counts the values below each of them as they go by, with no branch for each key to
-// mispredict. Keys that lie far apart, or go back, are searched for one by one.
+// mispredict. Keys that lie far apart, or go back, are found by bisection.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {
   constexpr size_t kRound = 12;
-  constexpr size_t kFar = 384;
+  constexpr size_t kSparse = 24;
+  constexpr size_t kFar = 512;
   const hn::ScalableTag<int64_t> d;
   const hn::Rebind<uint32_t, decltype(d)> du;
   const int64_t* values = ascending.data();
   const size_t size = ascending.size();
+  if (size > keys.size() * kSparse) return bisect_all(ascending, 0, keys, out);
   size_t at = 0;
   for (size_t first = 0; first < keys.size(); first += hn::Lanes(d)) {
     const size_t count = std::min(hn::Lanes(d), keys.size() - first);
@@ -70,7 +68,8 @@ void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, u
     auto any_above = [&](size_t index) { return !hn::AllFalse(d, hn::Gt(key, hn::Set(d, values[index]))); };
     bool back = at > 0 && !hn::AllTrue(d, hn::Gt(key, hn::Set(d, values[at - 1])));
     if (back || (at + kFar < size && any_above(at + kFar))) {
-      for (size_t i = first; i < first + count; ++i) out[i] = at = gallop(ascending, at, keys[i]);
+      bisect_all(ascending, back ? 0 : at, keys.subspan(first, count), out + first);
+      at = out[first + count - 1];
       continue;
     }
     auto below = hn::Set(d, at);
