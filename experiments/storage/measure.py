@@ -14,12 +14,12 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
+import corrow
 import numpy as np
 import pyarrow as pa
-
-import corrow
-from bench.harness import report, setup
 from corrow.local import LocalCluster, LocalNode
+
+from bench.harness import report, setup
 
 RECORD_BYTES = 63_000
 BATCH_RECORDS = 143  # A tenth of a second at 90 MB/s.
