@@ -1,15 +1,17 @@
 """Raw records by address: verified, in order, and through several nodes at once."""
 
+import ctypes
+import platform
 import zlib
 from collections.abc import Generator, Iterator
 from contextlib import closing
 from functools import partial
-from itertools import pairwise
 from threading import Event
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from corrow import workers
@@ -27,6 +29,8 @@ _LAYOUT = np.dtype([("place", "V20"), ("length", "<u4"), ("checksum", "<u4"), ("
 _CHUNK_BYTES = 16 << 20
 _CHUNK_RECORDS = 16384
 _CHUNKS_AT_ONCE = 12
+_BIG_FETCH_BYTES = 256 << 20
+_CRC_TO_ZERO = 0x6DD90A9D  # The little-endian word whose CRC-32 is zero.
 
 
 def as_addresses(addresses: Any) -> pa.Array:
@@ -73,14 +77,19 @@ def record_bytes(records: pa.Array) -> tuple[NDArray[np.int32], memoryview]:
     return offsets - offsets[0], memoryview(data or b"")[offsets[0] : offsets[-1]]
 
 
-def count_intact(addresses: pa.Array, records: pa.Array) -> int:
-    """How many records, from the first, have the length and checksum that their addresses give."""
-    expected = fields(addresses)[["length", "checksum"]].tolist()
-    offsets, data = record_bytes(records)
-    for index, (promised, (start, end)) in enumerate(zip(expected, pairwise(offsets.tolist()), strict=False)):
-        if (end - start, zlib.crc32(data[start:end])) != promised:
-            return index
-    return min(len(addresses), len(records))
+def intact(addresses: pa.Array, records: pa.Array) -> bool:
+    """Whether each record has the length and checksum that its address gives.
+
+    A call to zlib for each record would hand the interpreter lock round 30,000 times a second. So each record
+    is followed by the four bytes that bring a right CRC back to zero, and one call checks them all.
+    """
+    expected = fields(addresses)
+    if not np.array_equal(np.diff(record_bytes(records)[0]), expected["length"]) or records.null_count:
+        return False
+    trailers = pa.py_buffer((expected["checksum"] ^ _CRC_TO_ZERO).astype("<u4"))
+    words = pa.Array.from_buffers(pa.binary(4), len(records), [None, trailers]).cast(pa.binary())
+    joined = pc.binary_join_element_wise(records, words, b"")
+    return zlib.crc32(record_bytes(joined)[1]) == 0
 
 
 def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
@@ -92,6 +101,8 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
 
 
 def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatch]:
+    if lengths(addresses).sum() > _BIG_FETCH_BYTES:
+        _keep_freed_memory()
     abandoned = Event()
     tasks = (
         partial(_fetch_chunk, db, chunk, index % LANES, abandoned)
@@ -105,6 +116,14 @@ def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatc
                     yield batch
     finally:
         abandoned.set()
+
+
+def _keep_freed_memory() -> None:
+    """glibc gives gRPC's receive buffers back to the kernel at once, so that every page received faults."""
+    if platform.libc_ver()[0] == "glibc":
+        trim_threshold, top_pad, mmap_threshold = -1, -2, -3  # From malloc.h.
+        for option, size in ((trim_threshold, 256 << 20), (top_pad, 64 << 20), (mmap_threshold, 32 << 20)):
+            ctypes.CDLL(None).mallopt(option, size)
 
 
 def _fetch_chunk(db: "Database", addresses: pa.Array, lane: int, abandoned: Event) -> list[pa.RecordBatch]:
@@ -136,7 +155,7 @@ def _download(dataset: str, wanted: pa.Array, call: Call) -> Generator[pa.Record
         asked, wanted = wanted[: batch.num_rows], wanted[batch.num_rows :]
         if not batch.num_rows:
             continue
-        if count_intact(asked, batch["raw"]) < batch.num_rows:
+        if not intact(asked, batch["raw"]):
             raise RetryableError(f"a record from {call.node.address} does not match its address's checksum")
         yield spread(asked, batch["raw"])
     if len(wanted):

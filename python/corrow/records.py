@@ -74,7 +74,7 @@ def _spooled(db: "Database", addresses: pa.Array, spool: BinaryIO) -> Iterator[p
             break
         buffers = [None, pa.py_buffer(offsets.astype(np.int32)), pa.py_buffer(data)]
         records = pa.Array.from_buffers(pa.binary(), len(wanted), buffers)
-        if fetch.count_intact(wanted, records) < len(wanted):
+        if len(wanted) and not fetch.intact(wanted, records):
             break
         yield fetch.spread(chunk, records)
         done, kept_bytes = done + len(chunk), kept_bytes + len(data)

@@ -4,8 +4,10 @@ Not a ThreadPoolExecutor: a call to a paused node blocks for seconds, and must n
 number of threads nor keep the program from exiting.
 """
 
+import atexit
 import os
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, wait
@@ -15,8 +17,12 @@ from typing import TypeVar
 T = TypeVar("T")
 _Inbox = SimpleQueue[Callable[[], None]]
 
+_EXIT_GRACE_SECONDS = 1.0
+
+_all: list[_Inbox] = []
 _idle: list[_Inbox] = []
 if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_all.clear)
     os.register_at_fork(after_in_child=_idle.clear)
 
 
@@ -25,7 +31,7 @@ def spawn(task: Callable[[], None]) -> None:
     try:
         inbox = _idle.pop()
     except IndexError:
-        inbox = SimpleQueue()
+        _all.append(inbox := SimpleQueue())
         threading.Thread(target=_serve, args=(inbox,), name="corrow", daemon=True).start()
     inbox.put(task)
 
@@ -72,6 +78,14 @@ def read_ahead(items: Iterator[T]) -> Generator[T, None, None]:
             yield found[0]
     finally:
         wait([coming])
+
+
+@atexit.register
+def _settle() -> None:
+    """Python ends its daemon threads by unwinding them, which aborts in the destructor of a Flight call."""
+    deadline = time.monotonic() + _EXIT_GRACE_SECONDS
+    while len(_idle) < len(_all) and time.monotonic() < deadline:
+        time.sleep(0.001)
 
 
 def _serve(inbox: _Inbox) -> None:

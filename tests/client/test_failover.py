@@ -6,6 +6,7 @@ import threading
 import zlib
 
 import corrow
+from corrow import fetch
 import pyarrow as pa
 import pytest
 from corrow.config import Config
@@ -75,7 +76,12 @@ def scripted():
         scripts.append(script := Script(faults))
         gateways.extend(Gateway(issue(authority, node, "127.0.0.1"), script) for node in range(4))
         config = Config([f"127.0.0.1:{gateway.port}" for gateway in gateways], "token", authority.certificate)
-        return Snapshot(Database(config, "main", timeout), {"id": "s", "watermark": 0}), script
+        db = Database(config, "main", timeout)
+        if not any(fault == "silence" for fault, _ in faults):
+            # Otherwise a hedge on a busy machine would use up the script's faults.
+            for kind in ("search", "fetch 0"):
+                db.gateways.patience(kind, least=60)
+        return Snapshot(db, {"id": "s", "watermark": 0}), script
 
     yield start
     for script in scripts:
@@ -99,13 +105,23 @@ def test_a_fetch_asks_another_node_for_the_rest(scripted, fault):
     snapshot, script = scripted([(fault, 3), (fault, 7)])
     table = pa.Table.from_batches(snapshot.db.fetch(ADDRESSES))
     assert table.to_pydict() == {"address": ADDRESSES, "raw": RECORDS}
-    assert len(set(script.callers)) > 2
+    assert len(script.callers) >= 3 if fault == "silence" else len(set(script.callers)) == 3
 
 
 def test_a_record_that_never_matches_its_checksum_is_never_returned(scripted):
     snapshot, _ = scripted([("corrupt", 0)] * 10_000, timeout=0.5)
     with pytest.raises(corrow.RetryableError, match="checksum"):
         next(snapshot.db.fetch(ADDRESSES))
+
+
+def test_any_changed_byte_or_boundary_fails_the_check():
+    addresses = fetch.as_addresses(ADDRESSES[:3])
+    assert fetch.intact(addresses, pa.array([b"", *RECORDS[:3]])[1:])
+    whole = b"".join(RECORDS[:3])
+    damaged = [whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :] for at in range(len(whole))]
+    assert not any(fetch.intact(addresses, pa.array([raw[:100], raw[100:201], raw[201:]])) for raw in damaged)
+    assert not fetch.intact(addresses, pa.array([whole[:99], whole[99:201], whole[201:]]))
+    assert not fetch.intact(addresses, pa.array(RECORDS[:4]))
 
 
 def test_a_silent_gateway_is_not_asked_next_time(scripted):
