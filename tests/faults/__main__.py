@@ -1,8 +1,10 @@
 """The long fault runs: `./dev run python -m tests.faults COMMAND`."""
 
 import argparse
+import re
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 from . import checker, planted, report, schedule
@@ -47,7 +49,8 @@ def plant(arguments):
 
 def judge(arguments, problems):
     print(*problems[:30], report.summary(arguments.folder / "record"), sep="\n")
-    print(f"{len(problems)} violations")
+    kinds = Counter(re.sub(r"line \d+, |(?<=:) .*", "", str(problem)) for problem in problems)
+    print(f"{len(problems)} violations", *(f"  {kind} {count}" for kind, count in kinds.items()), sep="\n")
     return bool(problems)
 
 

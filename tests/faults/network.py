@@ -52,7 +52,7 @@ def holder(inode, folders):
 
 
 class Links:
-    """How many faults cut each link (from, to), in memory shared with the relays. A client is the node None."""
+    """How many faults cut each link (from, to). The relays share it. A client is the node None."""
 
     def __init__(self, nodes):
         self.side = nodes + 1

@@ -19,7 +19,7 @@ class Events:
         table = table.sort_by([("time", "ascending"), ("run", "ascending"), ("event", "ascending")])
         self.columns = {name: table[name].to_numpy() for name in table.column_names}
         self.time = self.columns["time"]
-        self.classes = classes
+        self.classes = {name: {"events": c} if isinstance(c, str) else c for name, c in classes.items()}
         self._members = {}
 
     def passing(self, cut):
@@ -52,7 +52,9 @@ class Events:
         found = []
         for i, others in self.within(self.passing(definition["with"]), start, end):
             own, other = Rows(self, rows[i]), Rows(self, others)
-            scope = Rows(self, rows[i], {"other": other}, {"distance": own.distance(other)})
+            scope = Rows(
+                self, rows[i], {"other": other}, {"distance": own.distance(other), "dt": own.dt(other)}
+            )
             found.append(rows[i][(others != rows[i]) & passes(definition.get("where"), scope)])
         return np.concatenate(found)
 

@@ -19,6 +19,7 @@ UNITS = ENERGY | LENGTH | TIME
 QUANTITY = re.compile(rf"(?<![\w.])((?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)\s*({'|'.join(UNITS)})\b")
 
 ARITHMETIC = {ast.Add: operator.add, ast.Sub: operator.sub, ast.Mult: operator.mul}
+ARITHMETIC |= {ast.FloorDiv: operator.floordiv, ast.Mod: operator.mod}
 BITS = {
     ast.BitAnd: operator.and_,
     ast.BitOr: operator.or_,
@@ -105,6 +106,8 @@ def _value(node, scope):
             return ~_truth(_value(operand, scope))
         case ast.UnaryOp(ast.USub(), operand):
             return -exact(_value(operand, scope))
+        case ast.UnaryOp(ast.Invert(), operand):
+            return ~exact(_value(operand, scope))
         case ast.UnaryOp(ast.UAdd(), operand):
             return _value(operand, scope)
         case ast.BinOp(left, op, right):

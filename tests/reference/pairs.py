@@ -32,10 +32,10 @@ def in_scope(spec, run, event, time):
     return keep
 
 
-def edge(text, default):
+def edge(text):
     """A window's edge, such as "prompt - 1 ms", as its anchor and offset."""
     anchor = re.search(r"\b(prompt|delayed|member)\b", str(text))
-    return (anchor[1], constant(text.replace(anchor[1], "0"))) if anchor else (default, constant(text))
+    return (anchor[1], constant(text.replace(anchor[1], "0"))) if anchor else ("member", constant(text))
 
 
 class Pairs:
@@ -109,7 +109,8 @@ class Pairs:
 
     def _hits(self, veto):
         """Yields (pair, row) arrays, in order: every event that hits a pair."""
-        sides = list(self.rows) if "around" in veto else [None]
+        around = veto.get("around", "prompt")
+        sides = [around] if around in self.rows else list(self.rows)
         windows = [self._window(veto, side) for side in sides]
         start, end = np.min([w[0] for w in windows], axis=0), np.max([w[1] for w in windows], axis=0)
         for pairs, rows in self.events.within(self.events.passing(veto.get("events")), start, end):
@@ -117,17 +118,17 @@ class Pairs:
             hits = [
                 (low[pairs] <= time)
                 & (time <= high[pairs])
-                & passes(veto.get("where"), Rows(self.events, rows, members | {"member": members.get(side)}))
+                & passes(veto.get("where"), Rows(self.events, rows, members | {"member": members[side]}))
                 for side, (low, high) in zip(sides, windows, strict=True)
             ]
-            hit = np.all(hits, axis=0) if veto.get("around") == "both" else np.any(hits, axis=0)
+            hit = np.all(hits, axis=0) if around == "both" else np.any(hits, axis=0)
             for member in members.values():
                 hit &= rows != member.rows
             yield pairs[hit], rows[hit]
 
     def _window(self, veto, side):
-        edges = [edge(text, "member") for text in veto["window"]]
-        anchors = self.rows | {"member": self.rows.get(side)}
+        edges = [edge(text) for text in veto["window"]]
+        anchors = self.rows | {"member": self.rows[side]}
         return [self.events.time[anchors[anchor]] + offset for anchor, offset in edges]
 
     def _add_near(self, name, definition):
@@ -136,7 +137,7 @@ class Pairs:
         for pairs, rows in self._hits(definition):
             hit, first, sizes = np.unique(pairs, return_index=True, return_counts=True)
             count[hit] = sizes
-            picked[hit] = rows[first + sizes - 1 if definition.get("pick") == "last" else first]
+            picked[hit] = rows[first + sizes - 1 if definition.get("pick", "last") == "last" else first]
         self.near[f"{name}_count"] = np.ma.array(count, mask=np.zeros(len(self), dtype=bool))
         scope = Rows(self.events, picked, self._members(slice(None)))
         for column, text in definition.get("columns", {}).items():

@@ -4,6 +4,7 @@ import json
 import os
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from tests import reference
@@ -23,11 +24,18 @@ def shuffled(rng, table):
     return table.take(rng.permutation(len(table)))
 
 
+def retyped(rng, table):
+    """The same values, with some columns in wider types, so that runs differ in their schemas."""
+    wider = dict.fromkeys(["energy", "x", "z"], pa.float64()) | {"module": pa.int32(), "flags": pa.int64()}
+    changes = {name: kind for name, kind in wider.items() if rng.random() < 0.15}
+    return table.cast(pa.schema({field.name: changes.get(field.name, field.type) for field in table.schema}))
+
+
 def ingest(db, rng, table):
     """Loads the runs in any order, then appends the last in batches. Returns the snapshots of the batches."""
     last = table["run"][-1].as_py()
     for run in rng.permutation(sorted(set(table["run"].to_pylist()) - {last})):
-        db.load(shuffled(rng, table.filter(pc.field("run") == run)))
+        db.load(retyped(rng, shuffled(rng, table.filter(pc.field("run") == run))))
     live = table.filter(pc.field("run") == last)
     times = live["time"].to_numpy()
     untils = sorted({*rng.choice(times, 4).tolist(), int(times[-1]) + 1} - {int(times[0])})

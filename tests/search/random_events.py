@@ -51,9 +51,9 @@ def _spoil(rng, values, share):
     return values
 
 
-def dense(rng, size):
+def dense(rng, size, step=None):
     """Every window holds several events."""
-    step = int(rng.choice([1, US, 250 * US, 100 * MS]))
+    step = step or int(rng.choice([1, US, 250 * US, 100 * MS]))
     time = EPOCH + np.cumsum(rng.choice([0, 0, 1, 1, 1, 2, 3, 12], size) * step + (rng.random(size) < 0.05))
     energy = _spoil(rng, rng.choice(ENERGIES, size), 0.04)
     position = _spoil(rng, rng.choice([-1500.0, 0, 0, 0, 1500, 2000], (size, 3)), 0.02)

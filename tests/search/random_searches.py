@@ -99,6 +99,9 @@ class Searches:
             f"{of}energy * {of}quality {op} {self.pick(0.2, 1, 2)}",
             f"{of}energy ** 2 {op} {self.pick(4, 16)}",
             f"{self.pick('min', 'max')}({of}module, 1) {op} {of}flags",
+            f"{of}module {self.pick('//', '%')} {self.pick(2, -2)} {op} {self.pick(-1, 0, 1)}",
+            f"(~{of}flags & 3) {op} 2",
+            f"{of}mask - {of}module {op} {self.pick(*MASKS, 2.0**63)}",
             f"sqrt({of}quality) {op} 1",
             f"{self.pick('', 'not ')}isnan({of}{self.pick('energy', 'x', 'quality')})",
             f"{self.pick('', 'not ')}{of}good",
@@ -144,7 +147,12 @@ class Searches:
         if self.chance(0.7):
             definition |= {"with": self.cut(), "window": [duration(edge) for edge in self.offsets()]}
             if self.chance(0.5):
-                tests = [self.closeness("distance"), self.event_test("other."), "other.energy > energy"]
+                tests = [
+                    self.closeness("distance"),
+                    self.event_test("other."),
+                    "other.energy > energy",
+                    "dt != 0",
+                ]
                 definition["where"] = self.pick(*tests)
         return definition
 
@@ -162,7 +170,10 @@ class Searches:
     def veto(self):
         veto, members = {"events": self.pick(self.cut(), self.cut(), "(flags & 1) != 0")}, self.members
         if self.chance(0.35):
-            veto |= {"around": self.pick("either", "both"), "window": [duration(e) for e in self.offsets()]}
+            veto |= {
+                "around": self.pick("either", "both", self.pick(*members)),
+                "window": [duration(e) for e in self.offsets()],
+            }
             members = ["member", "member", *members]
         else:  # With two anchors, the window may come out reversed.
             veto["window"] = [anchored(self.pick(*members), edge) for edge in self.offsets()]
