@@ -2,16 +2,15 @@
 
 #include <algorithm>
 
-#include "dataset/bulk_read.h"
 #include "dataset/compaction.h"
 #include "dataset/digest.h"
 #include "dataset/event_numbers.h"
 #include "dataset/events.h"
+#include "dataset/resend.h"
 #include "dataset/snapshots.h"
 #include "dataset/task_window.h"
 #include "dataset/write_limits.h"
 #include "dataset/writing.h"
-#include "index/segment_rows.h"
 
 namespace corrow::dataset {
 
@@ -33,50 +32,6 @@ constexpr size_t kParallelWrites = 8;
 // A batch commits in one transaction, however small the setting makes segments.
 constexpr size_t kMostSegmentsInBatch = 1000;
 constexpr size_t kSegmentsInTask = 8;
-
-size_t rows_before(const Table& events, Nanos time) {
-  return events.rows == 0 ? 0 : std::ranges::lower_bound(times_of(events), time) - times_of(events).begin();
-}
-
-// The batch's rows [first, first + count), as they would be stored.
-Table rows_to_store(const LiveBatch& batch, const pb::Version& version, size_t first, size_t count) {
-  Table rows = batch.events.slice(first, count);
-  if (count == 0) return rows;
-  if (version.rows() > 0) rows = conform(std::move(rows), schema_of(version));
-  addresses_of(rows);
-  return rows;
-}
-
-// Throws kConflict unless the batch's first `count` rows are all that is saved for their stretch of time.
-void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, const pb::Version& version,
-                    std::span<const SegmentInfo> segments) {
-  const Nanos end = std::min(batch.until, version.live().span().end());
-  const Nanos start = batch.since.value_or(count > 0 ? times_of(batch.events).front() : end);
-  if (start >= end) return;
-  Table resent = rows_to_store(batch, version, 0, count);
-  if (count > 0 && !batch.records.empty())
-    describe_records(RawRecords(batch.records).first(count), addresses_of(resent));
-  // The saved rows' count and digests, less the resent rows'.
-  uint64_t rows = -count;
-  uint64_t fields = -fields_digest(resent);
-  uint64_t raw = -raw_digest(resent);
-  for (const SegmentInfo& segment : segments) {
-    if (segment.last_time < start || segment.first_time >= end) continue;
-    const uint32_t first = rows_before(source, segment, start);
-    const Table stored = read_rows_in_bulk(source, segment, first, rows_before(source, segment, end) - first);
-    rows += stored.rows;
-    fields += fields_digest(stored);
-    raw += raw_digest(stored);
-  }
-  if (rows == 0 && fields == 0 && raw == 0) return;
-  const std::string difference = rows != 0
-                                     ? std::format("{} events are saved, and it has {}", rows + count, count)
-                                 : fields != 0 ? "the events' values differ"
-                                               : "the raw records differ";
-  fail(Fault::kConflict,
-       "run {} is saved up to its watermark {}, and the batch differs from it in [{}, {}): {}", batch.who.run,
-       version.live().span().end(), start, end, difference);
-}
 
 // The time that the batch adds to the run.
 Interval step_of(const LiveBatch& batch, std::optional<Nanos> watermark) {
@@ -186,7 +141,7 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
 
 bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row) {
   const Interval step = step_of(batch, saved.watermark());
-  Table rows = rows_to_store(batch, *saved.version, first_new_row, batch.events.rows - first_new_row);
+  Table rows = batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row);
   if (rows.rows > 0) {
     const auto twice = EventNumbers(rows).find_any(context_.reader, saved.segments);
     if (twice) fail_duplicate(Fault::kConflict, batch.who.run, *twice);
@@ -236,7 +191,7 @@ Json Appends::run(const Json& request, const Upload& upload) {
     const Saved saved = read_saved(batch.who);
     size_t resent = 0;
     if (const std::optional<Nanos> watermark = saved.watermark()) {
-      resent = rows_before(batch.events, *watermark);
+      resent = batch.rows_before(*watermark);
       compare_resent(context_.reader, batch, resent, *saved.version, saved.segments);
       if (batch.until <= *watermark) break;
     }

@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kBatchTasks = 8;
 constexpr size_t kBatchBytes = 96 << 20;
 constexpr size_t kSegmentTasks = 16;
-constexpr size_t kSegmentBytesForEachCore = 160 << 20;
-constexpr size_t kMostSegmentBytes = 640 << 20;
+constexpr size_t kSegmentBytesForEachCore = 400 << 20;
+constexpr size_t kMostSegmentBytes = 1600 << 20;
 
 // What the runs that the upload seems to have moved on from may hold in memory together.
 constexpr size_t kIdleBufferBytes = 96 << 20;

@@ -41,6 +41,18 @@ LiveBatch::LiveBatch(const Json& request, const Upload& upload)
   }
 }
 
+size_t LiveBatch::rows_before(Nanos time) const {
+  return events.rows == 0 ? 0 : std::ranges::lower_bound(times_of(events), time) - times_of(events).begin();
+}
+
+Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t count) const {
+  Table rows = events.slice(first, count);
+  if (count == 0) return rows;
+  if (version.rows() > 0) rows = conform(std::move(rows), schema_of(version));
+  addresses_of(rows);
+  return rows;
+}
+
 void LiveBatch::receive(const Json& request, const Upload& upload) {
   expr::Derivation derivation(set_steps_of(request));
   size_t bytes = 0;

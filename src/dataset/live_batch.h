@@ -9,6 +9,10 @@ struct LiveBatch {
   // Throws kInput if the request or the events break a rule that needs no knowledge of the run.
   LiveBatch(const Json& request, const Upload& upload);
 
+  size_t rows_before(Nanos time) const;
+  // Rows [first, first + count) in the columns of the run `version`, with addresses yet to be filled in.
+  Table rows_to_store(const pb::Version& version, size_t first, size_t count) const;
+
   LiveWriter who;
   Nanos until;
   std::optional<Nanos> since;

@@ -25,7 +25,7 @@ class Loads {
   Context& context_;
   Stagings& stagings_;
   // Each load's memory is bounded, and so is their number.
-  std::counting_semaphore<> slots_{std::clamp(core_count(), 4U, 16U)};
+  std::counting_semaphore<> slots_{std::clamp(core_count(), 2U, 16U)};
   // Workers spend much of their time waiting for disks on other machines.
   ThreadPool pool_{16 + core_count()};
 };

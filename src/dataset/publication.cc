@@ -54,7 +54,7 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
       declared = std::move(shares[index]);
     } else if (const RunTable::Entry* old = base.find(run.number)) {
       const auto replaced = version_of(view, old->id);
-      if (replaced->declared()) declared = inherit_recorded(recorded_of(*replaced), run.events);
+      if (replaced->declared()) declared = inherit_recorded(recorded_of(*replaced), uploaded.runs, index);
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
     pb::Version version;

@@ -39,7 +39,14 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
   return shares;
 }
 
-std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared, Interval events) {
+std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared,
+                                                      std::span<const UploadedRun> runs, size_t index) {
+  const Interval events = runs[index].events;
+  for (Interval& on : declared) {
+    if (index > 0) on.start = std::max(on.start, runs[index - 1].events.end);
+    if (index + 1 < runs.size()) on.end = std::min(on.end, runs[index + 1].events.start);
+  }
+  std::erase_if(declared, [](Interval on) { return on.start >= on.end; });
   if (declared.empty() || !overlap({declared.front().start, declared.back().end}, events))
     return std::nullopt;
   declared.front().start = std::min(declared.front().start, events.start);

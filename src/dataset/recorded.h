@@ -13,8 +13,9 @@ namespace corrow::dataset {
 std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> declared,
                                                   std::span<const UploadedRun> runs);
 
-// What an earlier version declared, stretched at its ends to hold the new version's events. nullopt if the
-// events have moved away from it altogether.
-std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared, Interval events);
+// What an earlier version of `runs[index]` declared, stretched at its ends to hold the new version's events,
+// and cut back from those of its neighbours. nullopt if the events have moved away from it altogether.
+std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared,
+                                                      std::span<const UploadedRun> runs, size_t index);
 
 }  // namespace corrow::dataset

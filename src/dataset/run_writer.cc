@@ -60,7 +60,8 @@ void RunWriter::store(Table rows) {
   const size_t step = segment_rows * kSegmentsInTask;
   sequences_.emplace_back();
   const auto submit = [&](Table part) {
-    const size_t bytes = part.bytes();
+    // With the address column and the encoded copy that storing adds.
+    const size_t bytes = (part.bytes() + part.rows * sizeof(Address)) * 3 / 2;
     sink_.window.submit(
         bytes,
         [staging = sink_.staging, part = std::move(part), segment_rows]() mutable {

@@ -172,6 +172,9 @@ TEST(Load, DeclaredLiveTimeIsSharedAmongTheRuns) {
 
   site[0].reprocess({{310, 2, 0}, {450, 2, 1}});
   EXPECT_EQ(site[0].timeline()->runs[1].recorded, (std::vector<Interval>{{300, 451}}));
+  site[0].reprocess({{110, 1, 0}, {320, 1, 1}, {330, 2, 0}});
+  EXPECT_EQ(site[0].timeline()->runs[0].recorded, (std::vector<Interval>{{100, 120}, {140, 321}}));
+  EXPECT_EQ(site[0].timeline()->runs[1].recorded, (std::vector<Interval>{{321, 451}}));
 }
 
 TEST(Load, ARunMayHaveMoreSegmentsThanOneCommitHolds) {
