@@ -4,6 +4,8 @@ from bisect import bisect_left
 from dataclasses import dataclass
 from itertools import accumulate
 
+import pyarrow as pa
+
 from tests import reference
 
 from .model import Model, UnknownVersion
@@ -30,8 +32,8 @@ def check(directory):
     return list(Checker(Record(directory)).violations())
 
 
-def pairs_of(table, *names):
-    return zip(*(table[name].to_pylist() for name in names), strict=True)
+def rows_of(table, *names):
+    return zip(*(table[name].to_numpy().tolist() for name in names), strict=True)
 
 
 class Checker:
@@ -138,22 +140,24 @@ class Checker:
 
     def is_torn(self, table, events):
         """Some row comes from another version of its run than the snapshot's."""
-        editions = set(pairs_of(events, "run", "edition"))
-        return not editions.issuperset(pairs_of(table, "prompt_run", "prompt_edition"))
+        editions = set(rows_of(events, "run", "edition"))
+        return not editions.issuperset(rows_of(table, "prompt_run", "prompt_edition"))
 
     def learn_addresses(self, call, table, events, versions):
-        written = {(run, event): raw for run, event, raw in pairs_of(events, "run", "event", "raw")}
-        for member in ["prompt", "delayed"] if "dt" in table.column_names else ["prompt"]:
-            for run, event, address in pairs_of(
-                table, f"{member}_run", f"{member}_event", f"{member}_address"
-            ):
-                raw = written[run, event]
-                if (address is None) != (raw is None) or self.digests.setdefault(address, raw) != raw:
-                    yield Violation(RAW, call, f"event {event} of run {run} has another record's address")
-                    return
-                if self.addresses.setdefault((run, versions[run], event), address) != address:
-                    yield Violation(EXACT, call, f"the address of event {event} of run {run} has changed")
-                    return
+        members = ["prompt", "delayed"] if "dt" in table.column_names else ["prompt"]
+        columns = ["run", "event", "address"]
+        found = [
+            table.select([f"{each}_{name}" for name in columns]).rename_columns(columns) for each in members
+        ]
+        found = pa.concat_tables(found).group_by(columns, use_threads=False).aggregate([])
+        found = found.join(events.select(["run", "event", "raw"]), ["run", "event"], use_threads=False)
+        for run, event, address, raw in rows_of(found, *columns, "raw"):
+            if (address is None) != (raw is None) or self.digests.setdefault(address, raw) != raw:
+                yield Violation(RAW, call, f"event {event} of run {run} has another record's address")
+                return
+            if self.addresses.setdefault((run, versions[run], event), address) != address:
+                yield Violation(EXACT, call, f"the address of event {event} of run {run} has changed")
+                return
 
     def fetches(self):
         for call in self.record.answered("fetch"):
@@ -164,6 +168,6 @@ class Checker:
                     RAW, call, f"asked for {len(asked)} records; got {len(got)}, or in another order"
                 )
             elif any(
-                self.digests.get(address, raw) != raw for address, raw in pairs_of(got, "address", "raw")
+                self.digests.get(address, raw) != raw for address, raw in rows_of(got, "address", "raw")
             ):
                 yield Violation(RAW, call, "a record's bytes are not those written")

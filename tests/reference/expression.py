@@ -78,6 +78,14 @@ def _binary(op, left, right):
     return (ARITHMETIC | BITS)[op](*_alike(left, right))
 
 
+def _compare(op, left, right):
+    """Python compares an integer with a float exactly, but slowly. Small integers are exact as floats."""
+    left, right = exact(left), exact(right)
+    if all(each.dtype != object or (abs(real(each)) < 2**53).all() for each in [left, right]):
+        left, right = real(left), real(right)
+    return COMPARISONS[op](left, right)
+
+
 def _call(name, arguments):
     if name == "sqrt":
         return np.sqrt(real(*arguments))
@@ -117,7 +125,7 @@ def _value(node, scope):
             return reduce(join, (_truth(_value(each, scope)) for each in operands))
         case ast.Compare(first, ops, rest):
             values = [_value(each, scope) for each in [first, *rest]]
-            links = (COMPARISONS[type(op)](*_alike(*values[i : i + 2])) for i, op in enumerate(ops))
+            links = (_compare(type(op), *values[i : i + 2]) for i, op in enumerate(ops))
             return reduce(operator.and_, (np.asarray(link, dtype=bool) for link in links))
     raise ValueError(f"not in the language: {ast.unparse(node)}")
 
