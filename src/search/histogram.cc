@@ -64,8 +64,12 @@ class Histogram : public Output {
     }
     std::vector<uint32_t> counts(cells_);
     for (uint32_t cell : places) ++counts[cell];
-    for (size_t cell = 0; cell < cells_; ++cell)
-      if (counts[cell] > 0) page.tally[kFirstOutputKey + cell] += counts[cell];
+    auto next = page.tally.begin();
+    for (size_t cell = 0; cell < cells_; ++cell) {
+      if (counts[cell] == 0) continue;
+      while (next != page.tally.end() && next->first < kFirstOutputKey + cell) ++next;
+      page.tally.try_emplace(next, kFirstOutputKey + cell)->second += counts[cell];
+    }
   }
 
   void report(const Tally& total, Json& report) const override {
