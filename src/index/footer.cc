@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
 constexpr uint32_t kVersion = 1;
-constexpr size_t kSmallSegmentBytes = 64 << 10;
+constexpr size_t kTailBytes = 64 << 10;  // Whole layers are read with the contents, up to this much in all.
 
 struct Trailer {
   uint32_t contents_length;
@@ -51,7 +51,7 @@ void validate(const Layer& layer, const Footer& footer, const SegmentInfo& segme
       require_well_formed(piece.length <= layer.block_rows(b) * width(footer.type(column)),
                           "a piece is no longer than its plain values");
       require_well_formed(
-          uint64_t{piece.offset} + piece.length <= segment.footer.offset + footer.small_body.size(),
+          uint64_t{piece.offset} + piece.length <= segment.footer.offset + footer.tail.size(),
           "a piece lies before the table of contents");
     }
   }
@@ -90,7 +90,9 @@ Address append_footer(const Footer& footer, Bytes& object) {
   if (object.size() > std::numeric_limits<uint32_t>::max())
     fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
          footer.schema.size());
-  if (object.size() <= kSmallSegmentBytes) start = 0;
+  for (const auto& layer : footer.layers)
+    if (layer && !layer->pieces.empty() && object.size() - layer->pieces.front().offset <= kTailBytes)
+      start = std::min<size_t>(start, layer->pieces.front().offset);
   std::string_view range = std::string_view(object).substr(start);
   return {.offset = static_cast<uint32_t>(start),
           .length = static_cast<uint32_t>(range.size()),
@@ -108,9 +110,7 @@ Footer parse_footer(std::string_view bytes, const SegmentInfo& segment) {
 
   WireReader in(bytes);
   Footer footer{.address = segment.footer,
-                .small_body = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
-  require_well_formed(footer.small_body.empty() || segment.footer.offset == 0,
-                      "a small segment is read whole");
+                .tail = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
   footer.schema = parse_schema(in);
   uint64_t band_rows = 0;
   while (!in.done()) {

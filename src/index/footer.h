@@ -74,8 +74,8 @@ struct Footer {
   Schema schema;
   // By kind. A band without rows is absent. A skim that is absent promises nothing.
   std::array<std::optional<Layer>, kLayerKinds> layers;
-  Address address;   // Where it was read.
-  Bytes small_body;  // Of a small segment, all its pieces, so that it costs one read.
+  Address address;  // Where it was read.
+  Bytes tail;       // The pieces from `address.offset` on: the last layers, if small, come in the same read.
 
   const Layer* layer(LayerKind kind) const {
     const auto& found = layers[std::to_underlying(kind)];
@@ -86,7 +86,7 @@ struct Footer {
   size_t bytes() const;
 };
 
-// Completes `object`, which holds the pieces, and returns the range that parse_footer needs.
+// Completes `object`, which holds the layers' pieces in order, and returns the range that parse_footer needs.
 Address append_footer(const Footer& footer, Bytes& object);
 
 // `bytes` are those at `segment.footer`. Throws kInternal if they are malformed.

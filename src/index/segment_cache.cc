@@ -120,7 +120,7 @@ std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece) {
   if (auto found = kept ? state_->shard(address).find(address) : nullptr)
     return std::static_pointer_cast<const Buffer>(std::move(found));
   auto values = std::make_shared<const Buffer>(read_piece(state_->source, piece));
-  if (piece.footer.small_body.empty()) state_->bytes_read += address.length;
+  if (!piece.in_tail()) state_->bytes_read += address.length;
   if (kept) state_->keep(address, values, values->size(), is_band(layer.kind) ? kBand : kSkim);
   return values;
 }

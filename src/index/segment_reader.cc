@@ -27,10 +27,10 @@ Buffer read_piece(ByteSource& source, const PieceId& piece) {
   const auto& [footer, layer, block, column] = piece;
   Address address = piece.address();
   Buffer stored(address.length);
-  if (footer.small_body.empty())
-    source.read(address, stored.as<char>());
-  else
-    footer.small_body.copy(stored.as<char>().data(), address.length, address.offset);
+  if (piece.in_tail())
+ footer.tail.copy(stored.as<char>().data(), address.length, address.offset - footer.address.offset);
+ else
+ source.read(address, stored.as<char>());
   Buffer values = decode_piece(footer.type(column), layer.block_rows(block), std::move(stored));
 
   const BlockBounds& bounds = layer.blocks[block];

@@ -13,6 +13,7 @@ struct PieceId {
   size_t column;
 
   Address address() const;
+  bool in_tail() const { return layer.piece(block, column).offset >= footer.address.offset; }
 };
 
 Footer read_footer(ByteSource& source, const SegmentInfo& segment);
