@@ -4,13 +4,13 @@ import math
 import os
 import warnings
 from collections.abc import Generator, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
 from corrow import times, workers
-from corrow.errors import InputError
+from corrow.errors import DeniedError, InputError
 from corrow.gateways import Patience
 from corrow.progress import Progress
 from corrow.sources import ReadOptions, Source, Steps, WidenedError, common_schema, fit, open_events
@@ -32,6 +32,7 @@ def load_runs(
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
     options = ReadOptions.of(set, **reading)
+    events = list(events) if isinstance(events, Iterator) else events  # It may have to be read twice.
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
     if live is not None:
         request["live"] = times.intervals(live, "live")
@@ -91,8 +92,20 @@ def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
         lambda: work, Patience(math.inf), lambda sent: isinstance(sent, int) and sent > furthest
     )
     total = None if None in counts else sum(filter(None, counts))
-    with closing(stream), Progress("loading", " events", total) as progress:
+    with closing(stream), Progress("loading", " events", total) as progress, _hinting(sources[0], request):
         while isinstance(message := next(stream), int):
             progress.add(max(message - furthest, 0))
             furthest = max(furthest, message)
     return message
+
+
+@contextmanager
+def _hinting(source: Source, request: Json) -> Iterator[None]:
+    """A first dry run fails for want of `set`, whose author needs to know what the file has."""
+    try:
+        yield
+    except InputError as error:
+        if not request["dry_run"] or isinstance(error, DeniedError):
+            raise
+        columns = ", ".join(f"{field.name} ({field.type})" for field in source.schema)
+        raise InputError(f"{error}\n{source.name} has {columns}") from None

@@ -1,6 +1,7 @@
 """A fixed view of a dataset, and the questions that it answers."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import closing
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
@@ -79,11 +80,12 @@ class Snapshot:
 
         query = self._query(search)
 
-        def batches() -> Iterator[pa.RecordBatch]:
+        def batches() -> Generator[pa.RecordBatch, None, None]:
             yield from query.batches(limited=True)
             yield Result.no_rows(query.schema)
 
-        save_result(path, batches(), lambda: self._origin(query))
+        with closing(batches()) as stream:
+            save_result(path, stream, lambda: self._origin(query))
         return int(query.report["count"])
 
     def count(self, /, **search: Any) -> int:

@@ -4,6 +4,7 @@ import json
 import threading
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
+from datetime import timedelta
 from typing import Any
 
 import pyarrow as pa
@@ -131,7 +132,9 @@ def encode(request: Json) -> bytes:
 
 
 def _plain(value: Any) -> Any:
-    """The JSON form of dates, of NumPy and Arrow values, and of ranges and sets."""
+    """The JSON form of dates and durations, of NumPy and Arrow values, and of ranges and sets."""
+    if isinstance(value, timedelta):
+        return pa.scalar(value, pa.duration("ns")).value
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if getattr(getattr(value, "dtype", None), "kind", "") in ("M", "m"):

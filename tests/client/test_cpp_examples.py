@@ -27,7 +27,9 @@ def test_the_writer_resumes_a_run_and_the_search_finds_its_pairs(db, cluster, da
     with socket.socket() as dead_node:
         dead_node.bind(("127.0.0.1", 0))
         config = Config.read(cluster.config)
-        replace(config, nodes=[f"127.0.0.1:{dead_node.getsockname()[1]}", *config.nodes]).write(tmp_path / "client.toml")
+        replace(config, nodes=[f"127.0.0.1:{dead_node.getsockname()[1]}", *config.nodes]).write(
+            tmp_path / "client.toml"
+        )
         assert run("example_daq_writer", tmp_path / "client.toml", dataset, 7, T0, 3).returncode == 0
         printed = run("example_search", tmp_path / "client.toml", dataset, tmp_path / "search.toml").stdout
     assert printed == "7 0 200000\n7 2 200000\n7 4 200000\n"

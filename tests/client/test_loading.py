@@ -77,6 +77,7 @@ def test_a_dry_run_shows_ranges_and_units_and_saves_nothing(db, cli, tmp_path):
     ]
     assert next(line for line in lines if line[:1] == ["x"])[2:5] == ["mm", "0.000", "90000.000"]
     assert db.snapshot().runs == {1: 1}
+    assert "flags (uint32)" in cli("load", "a.parquet", "--dry-run", "--skip", "time", status=2).stderr
 
 
 def test_a_csv_column_may_turn_out_to_be_floats_far_into_the_file(db, tmp_path):
@@ -132,6 +133,7 @@ def test_an_exception_leaves_the_run_live_and_a_clean_exit_ends_it(db):
     table = events()
     with pytest.raises(KeyError), db.open_run(1) as first:
         assert first.watermark is None
+        first.append(table.slice(0, 0), until=T0)
         assert first.append(table.slice(0, 15), until=T0 + 50 * MS).count(**SEARCH) == 5
         raise KeyError
     with db.open_run(1) as second:

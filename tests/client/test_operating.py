@@ -68,7 +68,7 @@ def test_a_long_search_can_be_ended(db, cli, cluster, dataset, tmp_path, how):
     command = [sys.executable, "-m", "corrow", "search", "slow.toml", "-o", "pairs.parquet"]
 
     def searches():
-        return [search for search in db.status(counters=False)["searches"] if search["user"] == name]
+        return [search for search in db.status()["searches"] if search["user"] == name]
 
     with subprocess.Popen([*command, "--dataset", dataset, "--config", "user.toml"], cwd=tmp_path) as process:
         try:
@@ -111,6 +111,14 @@ def test_up_down_and_the_failure_of_any_gateway(tmp_path):
         assert run(["snapshot", "--config", str(cluster.config), "--timeout", "0.3"]) == 75
         assert run(["up", str(folder)]) == 0
         assert snapshot.search(**SEARCH).table.equals(result.table)
+
+
+def test_up_says_why_a_node_stopped(tmp_path, capsys):
+    assert run(["up", str(tmp_path), "--nodes", "5", "--setting", "no_such_thing=1"]) != 0
+    assert "no_such_thing" in capsys.readouterr().err
+    assert not any(node.running for node in LocalCluster(tmp_path).nodes)
+    with LocalCluster.up(tmp_path, settings={"no_such_thing": None}) as cluster:
+        assert cluster.connect().status()["ready"]
 
 
 def test_a_stale_pid_file_harms_no_other_process(tmp_path):

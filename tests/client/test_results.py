@@ -2,14 +2,17 @@
 
 import json
 import struct
+import sys
+from datetime import date, timedelta
 
+import numpy as np
 import corrow
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import uproot
-from corrow import fetch
+from corrow import fetch, progress
 
 from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, expected_pairs, pairs_of, record
 
@@ -176,6 +179,20 @@ def test_good_run_lists(db, tmp_path):
     ]:
         with pytest.raises(corrow.InputError, match=cause):
             count(text)
+
+
+def test_long_work_shows_a_bar_only_to_a_terminal(snapshot, monkeypatch, capsys):
+    monkeypatch.setattr(progress, "_DELAY_SECONDS", 0)
+    list(snapshot.search(**SEARCH).fetch())
+    assert capsys.readouterr().err == ""
+    monkeypatch.setattr(sys.stderr, "isatty", lambda: True)
+    list(snapshot.search(**SEARCH).fetch())
+    assert "fetching: 100%" in capsys.readouterr().err
+
+
+def test_numpy_and_datetime_values_are_exact(snapshot):
+    scope = {"runs": np.array([1]), "times": [[date(2026, 1, 1), np.datetime64(T0 + 10 * MS + 1, "ns")]]}
+    assert snapshot.count(**SEARCH | {"window": [np.int64(0), timedelta(microseconds=200)]}, **scope) == 2
 
 
 def test_display_and_plot(snapshot, tmp_path):

@@ -62,7 +62,7 @@ def init(options: Options) -> None:
 def _add_settings(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--segment-rows", type=int, metavar="N", help="rows in a full segment")
     parser.add_argument(
-        "--setting", action="append", default=[], metavar="NAME=VALUE", help="any node setting"
+        "--setting", action="append", default=[], metavar="NAME=VALUE", help="NAME= resets it"
     )
 
 
@@ -82,4 +82,4 @@ def _parse_setting(text: str) -> tuple[str, Any]:
     try:
         return name, tomllib.loads(f"value = {value}")["value"]
     except tomllib.TOMLDecodeError:
-        return name, value
+        return name, value or None

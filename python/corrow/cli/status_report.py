@@ -38,7 +38,8 @@ def _catalog(catalog: Json) -> str:
 
 
 def _redundancy(redundancy: Json) -> str:
-    spare = redundancy["tolerates"]
+    if (spare := redundancy["tolerates"]) is None:
+        return "Data: unknown without a quorum"
     line = (
         f"Data: can lose {spare} more machine{'' if spare == 1 else 's'}"
         if spare >= 0

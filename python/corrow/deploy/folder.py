@@ -57,11 +57,13 @@ class ClusterFolder:
         return added
 
     def change_settings(self, settings: Mapping[str, Any]) -> None:
-        """Each node takes them up when it next starts."""
+        """Each node takes them up when it next starts. None goes back to the default."""
         for node_id in range(len(self.hosts()) if settings else 0):
             path = self.node_folder(node_id) / "node.toml"
             config = read_toml(path)
-            write_toml(path, config | {"settings": config["settings"] | dict(settings)})
+            merged = config["settings"] | dict(settings)
+            config["settings"] = {name: value for name, value in merged.items() if value is not None}
+            write_toml(path, config)
 
     def _found(self) -> None:
         from corrow.deploy.authority import new_authority
