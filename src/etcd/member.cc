@@ -145,6 +145,7 @@ Report Member::make_report() {
   report.set_running(process_.has_value());
   report.set_member(status_.header().member_id());
   report.set_leader(status_.leader());
+  report.set_revision(status_.header().revision());
   report.set_bytes(status_.bytes());
   report.set_bytes_in_use(status_.bytes_in_use());
   report.set_generation(generation_);

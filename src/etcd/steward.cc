@@ -2,11 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "etcd/names.h"
 #include "etcd/orders.h"
-#include "etcd/upkeep.h"
 
 namespace corrow::etcd {
 namespace {
@@ -49,34 +46,47 @@ bool Steward::step(const Report& own) {
   if (following_at_.empty()) seats_ = read_seats();
   const bool wants_spares = !all_following_ || seats_.size() < options_.founders.size();
   std::vector<NodeId> spares = wants_spares ? candidates(seats_) : std::vector<NodeId>();
-  std::set<NodeId> nodes(spares.begin(), spares.end());
-  nodes.insert_range(seats_ | std::views::transform(&Seat::node));
-  nodes.erase(kUnknownNode);
-  const Reports reports = survey(transport_, nodes);
+  const Reports reports = hear_from(spares);
 
   // The membership must be no older than the reports, or a member that has just joined could be erased.
   const std::vector<Seat> before = std::exchange(seats_, read_seats());
   if (!std::ranges::equal(before, seats_, {}, &Seat::member, &Seat::member)) return true;
+
+  const std::vector<SeatHealth> health = assess(seats_, reports);
+  Reports following;
+  for (const SeatHealth& each : health) {
+    if (each.state == State::kFollowing) following[each.seat.node()] = reports.at(each.seat.node());
+  }
+  all_following_ = following.size() == seats_.size();
+  if (!all_following_ && !wants_spares) return true;  // Look for spares before deciding.
+
+  const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
+  const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
+  if (admitting || !change) compare_databases(following, admitting);
+  if (compared_.diverged.contains(own.member())) {
+    hand_over(own.member());
+  } else if (admitting) {
+    admit(change->node, reports.at(change->node), own.generation());
+  } else if (change) {
+    carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node));
+  } else if (all_following_) {
+    defragment_one(following, own);
+  }
+  if (change) seats_ = read_seats();
+  return change || std::ranges::any_of(seats_, &Seat::learner);
+}
+
+// Asks the seated nodes and `spares`, and drops from `spares` those that do not answer.
+Reports Steward::hear_from(std::vector<NodeId>& spares) {
+  std::set<NodeId> nodes(spares.begin(), spares.end());
+  nodes.insert_range(seats_ | std::views::transform(&Seat::node));
+  nodes.erase(kUnknownNode);
+  Reports reports = survey(transport_, nodes);
   std::erase_if(spares, [&](NodeId node) {
     if (!reports.contains(node)) failed_at_[node] = Clock::now();
     return !reports.contains(node);
   });
-
-  const std::vector<SeatHealth> health = assess(seats_, reports);
-  all_following_ = std::ranges::count(health, State::kFollowing, &SeatHealth::state) == std::ssize(health);
-  if (!all_following_ && !wants_spares) return true;  // Look for spares before deciding.
-  const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
-  if (!change) {
-    if (std::ranges::none_of(seats_, &Seat::learner)) care_for_databases(reports, own);
-    return !all_following_;
-  }
-  if (change->kind == MemberChange::Kind::kAdmit) {
-    admit(change->node, reports.at(change->node), own.generation());
-  } else {
-    carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node));
-  }
-  seats_ = read_seats();
-  return true;
+  return reports;
 }
 
 // Linearizable, which etcd 3.4's list of members alone is not.
@@ -95,7 +105,8 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
     const bool starts_afresh = state == State::kFollowing || !following_at_.contains(seat.member());
     const auto since = following_at[seat.member()] = starts_afresh ? now : following_at_[seat.member()];
     health.push_back({seat, state, now - since});
-    if (state == State::kFollowing && diverged_.contains(seat.member()) && seat.node() != options_.self)
+    if (state == State::kFollowing && compared_.diverged.contains(seat.member()) &&
+        seat.node() != options_.self)
       health.back() = {seat, State::kStruggling, Duration::max()};
   }
   following_at_ = std::move(following_at);
@@ -156,38 +167,29 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat) {
   }
 }
 
-void Steward::care_for_databases(const Reports& reports, const Report& own) {
-  Reports following;
-  for (const Seat& seat : seats_) {
-    if (state_of(seat, reports) == State::kFollowing) following[seat.node()] = reports.at(seat.node());
-  }
-  compare_databases(following);
-  const auto bloated = all_following_ ? find_bloated(following) : std::nullopt;
-  if (seats_.size() > 1 && (diverged_.contains(own.member()) || bloated == options_.self)) {
+// Before a learner copies this member's database, soon after a member is first seen, and now and again.
+void Steward::compare_databases(const Reports& following, bool admitting) {
+  auto members =
+      following | std::views::values | std::views::transform(&Report::member) | std::ranges::to<std::set>();
+  const Duration period =
+      std::ranges::includes(compared_.answered, members) ? kComparisonPeriod : kComparisonPause;
+  if (!admitting && Clock::now() < compared_at_ + period) return;
+  compared_ = compare_hashes(client_, following);
+  compared_at_ = Clock::now();
+}
+
+void Steward::defragment_one(const Reports& following, const Report& own) {
+  const auto bloated = find_bloated(following);
+  if (bloated == options_.self && following.size() > 1) {
     hand_over(own.member());
   } else if (bloated) {
     defragment(client_.link(*bloated), following.at(*bloated));
   }
 }
 
-// Soon after a member is first seen to follow, and then now and again.
-void Steward::compare_databases(const Reports& following) {
-  auto members =
-      following | std::views::values | std::views::transform(&Report::member) | std::ranges::to<std::set>();
-  const Duration period = std::ranges::includes(compared_, members) ? kComparisonPeriod : kComparisonPause;
-  if (Clock::now() < compared_at_ + period) return;
-  const int64_t revision =
-      client_.read_current(client_.link(options_.self), Context(kChangeTimeout)).revision();
-  std::this_thread::sleep_for(options_.election_timeout / 5);  // For that revision to reach the followers.
-  const Comparison comparison = compare_hashes(client_, following, revision, quorum(seats_.size()));
-  compared_ = comparison.answered;
-  diverged_ = comparison.diverged;
-  compared_at_ = Clock::now();
-}
-
 void Steward::rest() {
   following_at_.clear();
-  compared_.clear();
+  compared_ = {};
 }
 
 void Steward::hand_over(uint64_t own_member) {

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <set>
-
 #include "base/transport.h"
 #include "etcd/change_plan.h"
 #include "etcd/client.h"
+#include "etcd/upkeep.h"
 
 namespace corrow::etcd {
 
@@ -14,7 +13,7 @@ class Steward {
  public:
   Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client);
 
-  // Makes at most one change. False if every seat is in order. `own` is this node's report.
+  // Makes at most one change. True if another may be due soon. `own` is this node's report.
   bool step(const Report& own);
   // This node's member does not lead.
   void rest();
@@ -23,12 +22,13 @@ class Steward {
 
  private:
   std::vector<Seat> read_seats();
+  Reports hear_from(std::vector<NodeId>& spares);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
   void admit(NodeId node, const Report& report, uint32_t generation);
   void carry_out(const MemberChange& change, const Seat& seat);
-  void care_for_databases(const Reports& reports, const Report& own);
-  void compare_databases(const Reports& following);
+  void defragment_one(const Reports& following, const Report& own);
+  void compare_databases(const Reports& following, bool admitting);
 
   const EtcdOptions& options_;
   const Directory& directory_;
@@ -42,8 +42,7 @@ class Steward {
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;
   Clock::time_point compared_at_;
-  std::set<uint64_t> compared_;  // Members.
-  std::set<uint64_t> diverged_;  // Members.
+  Comparison compared_;
 };
 
 }  // namespace corrow::etcd

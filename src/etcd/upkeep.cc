@@ -37,7 +37,9 @@ void defragment(Link& member, const Report& report) {
   expect_ok(member.maintenance.Defragment(&context, {}, &response));
 }
 
-Comparison compare_hashes(Client& client, const Reports& following, int64_t revision, size_t enough) {
+Comparison compare_hashes(Client& client, const Reports& following) {
+  int64_t revision = std::numeric_limits<int64_t>::max();
+  for (const auto& [node, report] : following) revision = std::min(revision, report.revision());
   std::map<NodeId, std::future<std::optional<api::HashResponse>>> answers;
   for (const auto& [node, report] : following) {
     answers[node] = std::async(std::launch::async, hash_of, std::ref(client.link(node)), report, revision);
@@ -54,7 +56,7 @@ Comparison compare_hashes(Client& client, const Reports& following, int64_t revi
     for (const auto& [other, theirs] : hashes) {
       // Hashes of histories that were compacted at different points can't be compared.
       const bool contradicts = theirs.compacted() == own.compacted() && theirs.hash() != own.hash();
-      if (contradicts && ++votes[theirs.hash()] == enough) {
+      if (contradicts && ++votes[theirs.hash()] == quorum(hashes.size())) {
         spdlog::warn("catalog: the database on node {} differs from the others", node);
         comparison.diverged.insert(following.at(node).member());
       }

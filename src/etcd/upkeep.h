@@ -17,9 +17,9 @@ void defragment(Link& member, const Report& report);
 // Members, by id.
 struct Comparison {
   std::set<uint64_t> answered;
-  std::set<uint64_t> diverged;  // Their keys differ from those that `enough` others agree on.
+  std::set<uint64_t> diverged;  // Their keys differ from those that a majority agrees on.
 };
-// Compares the databases up to `revision`. etcd never notices by itself that one has rotted.
-Comparison compare_hashes(Client& client, const Reports& following, int64_t revision, size_t enough);
+// etcd never notices by itself that a database has rotted.
+Comparison compare_hashes(Client& client, const Reports& following);
 
 }  // namespace corrow::etcd
