@@ -8,12 +8,16 @@ namespace {
 using State = SeatHealth::State;
 using Kind = MemberChange::Kind;
 
+bool is_dead(const SeatHealth& health, Duration catch_up_time) {
+  return health.ailing_for > (health.state == State::kStarting ? catch_up_time : kDeadAfter);
+}
+
 std::optional<MemberChange> advance_learner(const SeatHealth& learner, Duration catch_up_time) {
-  if (learner.state == State::kFollowing) return MemberChange{Kind::kPromote, learner.seat.node()};
-  const Duration allowed = learner.state == State::kStruggling ? catch_up_time : kDeadAfter;
   // A vacant learner is never started again under the same id: a promotion of it may still be on its way.
-  if (learner.state == State::kVacant || learner.ailing_for > allowed)
+  if (learner.state == State::kVacant || is_dead(learner, catch_up_time))
     return MemberChange{Kind::kRemove, learner.seat.node()};
+  if (learner.state == State::kFollowing || learner.state == State::kStarting)
+    return MemberChange{Kind::kPromote, learner.seat.node()};
   return std::nullopt;
 }
 
@@ -28,17 +32,13 @@ std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
   // Otherwise the leader's quorum rests on a member that looks dead from here, and must not be removed.
   if (following < quorum(voters.size())) return std::nullopt;
 
-  auto learner = std::ranges::find_if(seats, [](const SeatHealth& s) { return s.seat.learner(); });
-  if (learner != seats.end()) {
-    if (auto change = advance_learner(*learner, catch_up_time)) return change;
-  }
-
   const size_t full_strength = 2 * failures_tolerated(wanted) + 1;
   auto vacant = std::ranges::find(voters, State::kVacant, &SeatHealth::state);
-  auto dead = std::ranges::find_if(voters, [](const SeatHealth& s) { return s.ailing_for > kDeadAfter; });
+  auto dead = std::ranges::find_if(voters, [&](const SeatHealth& s) { return is_dead(s, catch_up_time); });
   if (dead != voters.end() && voters.size() > full_strength)
     return MemberChange{Kind::kRemove, dead->seat.node()};
-  if (learner != seats.end()) return std::nullopt;
+  auto learner = std::ranges::find_if(seats, [](const SeatHealth& s) { return s.seat.learner(); });
+  if (learner != seats.end()) return advance_learner(*learner, catch_up_time);
 
   const bool needs_replacing = vacant != voters.end() || dead != voters.end();
   if (!spares.empty() && (voters.size() < wanted || (needs_replacing && voters.size() <= full_strength))) {
@@ -51,7 +51,7 @@ std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
   if (voters.size() < full_strength) return std::nullopt;
   if (vacant != voters.end()) return MemberChange{Kind::kRemove, vacant->seat.node()};
   // A member that is stuck on a node that works is replaced by a new one on that node.
-  if (dead != voters.end() && dead->state == State::kStruggling)
+  if (dead != voters.end() && dead->state != State::kSilent)
     return MemberChange{Kind::kRemove, dead->seat.node()};
   return std::nullopt;
 }

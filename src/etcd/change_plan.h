@@ -15,6 +15,7 @@ struct SeatHealth {
   enum class State {
     kFollowing,   // Its member runs and knows the leader.
     kVacant,      // Its node answers but runs no member: it has restarted, so its disk is not trusted.
+    kStarting,    // Its member runs but has never answered, which it does only some time after it takes part.
     kStruggling,  // Its member runs but knows no leader.
     kSilent,      // Its node does not answer.
   };
@@ -31,7 +32,8 @@ struct MemberChange {
 };
 
 // The next single step towards `wanted` working voters, if there is one. `spares` are nodes that answer and
-// have no seat, the best first. A learner that runs gets `catch_up_time` to follow.
+// have no seat, the best first. A member that is starting gets `catch_up_time` to follow.
+// etcd refuses a promotion until the learner has caught up.
 //
 // Every quorum keeps more members than the failures tolerated, so a commit always survives them. Where two
 // are tolerated, a dead voter is dropped only while five remain, and a fifth only to be replaced at once.

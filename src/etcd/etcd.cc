@@ -64,10 +64,11 @@ struct Etcd::State {
   }
 
   void discover(const std::stop_token& stop) {
+    const bool runs = member.report().running();
     const std::vector<Seat> seats = client.discover();
     if (!seats.empty()) {
       if (!found_at) found_at = Clock::now();
-      settled = settled || has_settled(seats) || Clock::now() - *found_at > kLongestSettling;
+      settled = settled || has_settled(seats, runs) || Clock::now() - *found_at > kLongestSettling;
       member.mark_founded();
     }
     if (seats.empty()) {
@@ -77,9 +78,9 @@ struct Etcd::State {
     }
   }
 
-  bool has_settled(const std::vector<Seat>& seats) {
+  bool has_settled(const std::vector<Seat>& seats, bool runs) const {
     auto own = std::ranges::find(seats, options.self, &Seat::node);
-    if (own != seats.end()) return !own->learner() && own->member() == member.report().member();
+    if (own != seats.end()) return !own->learner() && runs;
     return std::cmp_greater_equal(std::ranges::count(seats, false, &Seat::learner), options.founders.size());
   }
 

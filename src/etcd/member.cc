@@ -143,6 +143,7 @@ Report Member::make_report() {
   Report report;
   report.set_ticket(ticket_);
   report.set_running(process_.has_value());
+  report.set_starting(process_ && !has_answered_);
   report.set_member(status_.header().member_id());
   report.set_leader(status_.leader());
   report.set_revision(status_.header().revision());

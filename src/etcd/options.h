@@ -12,7 +12,7 @@ struct EtcdOptions {
   std::string program = "etcd";  // Restoring a backup also runs this name with "ctl" added.
   TlsFiles tls;
   std::string listen;  // The IP address that the member binds; if empty, the node's host.
-  std::chrono::milliseconds election_timeout = 500ms;
+  Duration election_timeout = 500ms;
 };
 
 }  // namespace corrow

@@ -24,6 +24,7 @@ State state_of(const Seat& seat, const Reports& reports) {
   if (found == reports.end()) return State::kSilent;
   const Report& report = found->second;
   if (!report.running()) return State::kVacant;
+  if (report.starting()) return State::kStarting;
   return report.member() == seat.member() && report.leader() != 0 ? State::kFollowing : State::kStruggling;
 }
 

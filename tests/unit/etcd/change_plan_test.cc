@@ -9,11 +9,14 @@ namespace {
 
 using State = SeatHealth::State;
 
-// One letter a node: following, vacant, struggling or silent ('q'), in capitals if that has lasted. The node
-// after a '+' is a learner.
+// One letter a node: following, vacant, starting ('b'), struggling or silent ('q'), in capitals if that has
+// lasted. The node after a '+' is a learner.
 std::string next(std::string_view picture, const std::vector<NodeId>& spares = {}, size_t wanted = 7) {
-  const std::map<char, State> states = {
-      {'f', State::kFollowing}, {'v', State::kVacant}, {'s', State::kStruggling}, {'q', State::kSilent}};
+  const std::map<char, State> states = {{'f', State::kFollowing},
+                                        {'v', State::kVacant},
+                                        {'b', State::kStarting},
+                                        {'s', State::kStruggling},
+                                        {'q', State::kSilent}};
   std::vector<SeatHealth> seats;
   bool learner = false;
   for (char letter : picture) {
@@ -37,7 +40,9 @@ TEST(ChangePlan, ARestartedVoterIsRemovedAdmittedAndPromoted) {
   EXPECT_EQ(next("ffffffv"), "remove 6");
   EXPECT_EQ(next("ffffff", {6}), "admit 6");
   EXPECT_EQ(next("ffffff+s"), "wait");
+  EXPECT_EQ(next("ffffff+b"), "promote 6");
   EXPECT_EQ(next("ffffff+f"), "promote 6");
+  EXPECT_EQ(next("ffffffb"), "wait");
 }
 
 TEST(ChangePlan, SeveralRestartedVotersRejoinOneAtATime) {
@@ -46,6 +51,7 @@ TEST(ChangePlan, SeveralRestartedVotersRejoinOneAtATime) {
 }
 
 TEST(ChangePlan, ALearnerThatStallsIsEvicted) {
+  EXPECT_EQ(next("ffffff+B"), "remove 6");
   EXPECT_EQ(next("ffffff+S"), "remove 6");
   EXPECT_EQ(next("ffffff+Q"), "remove 6");
   EXPECT_EQ(next("ffffff+v"), "remove 6");
