@@ -13,6 +13,7 @@ namespace {
 // A request that was forwarded to a dead leader is never answered, so a try must be short.
 constexpr Duration kShortestTry = 250ms;
 constexpr Duration kLongestTry = 2s;
+constexpr int kShortTimeouts = 5;  // Enough for an election and two paused members. More mean slow disks.
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTimePerByte = 200ns;
 constexpr Duration kPauseGrowth = 10ms;  // With each round of all voters.
@@ -67,7 +68,7 @@ void Client::call(const Try& attempt, size_t bytes) {
   const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
   auto give_up = Clock::now() + kCallTimeout;
   Duration patience = std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry);
-  for (int tries = 1;; ++tries) {
+  for (int tries = 1, timeouts = 0;; ++tries) {
     Link& member = best();
     const auto start = Clock::now();
     try {
@@ -84,7 +85,8 @@ void Client::call(const Try& attempt, size_t bytes) {
       if (Clock::now() > give_up)
         fail(Fault::kRetry, "the catalog has no quorum in reach ({})", error.what());
     }
-    if (Clock::now() - start >= patience) patience = std::min(patience * 5 / 4, kLongestTry);
+    if (Clock::now() - start >= patience && ++timeouts >= kShortTimeouts)
+      patience = std::min(2 * patience, kLongestTry);
     const auto [rounds, rest] = std::div(tries, static_cast<int>(options_.founders.size()));
     if (rest == 0) std::this_thread::sleep_for(rounds * kPauseGrowth);
   }
