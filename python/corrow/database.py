@@ -1,5 +1,6 @@
 """A connection to one dataset of a cluster."""
 
+import math
 import os
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
     from corrow.live_run import LiveRun
 
 DEFAULT_TIMEOUT = 60.0
+# A second node may race the first at these. Not so `add_user`, whose loser could undo a later removal.
+_HARMLESS_IF_LATE = ("open_run", "close_run", "revert", "tag")
 
 
 def connect(
@@ -129,7 +132,8 @@ class Database:
 
     def action(self, name: str, /, **request: Any) -> Json:
         """Any action of docs/protocol.md, on this dataset."""
-        return self.gateways.write(name, {"dataset": self.dataset, **request})
+        patience = 1.0 if name in _HARMLESS_IF_LATE else math.inf
+        return self.gateways.write(name, {"dataset": self.dataset, **request}, patience)
 
     def read(self, name: str, /, **request: Any) -> Json:
         """The same, quicker, for an action that changes nothing."""

@@ -29,6 +29,7 @@ _LAYOUT = np.dtype([("place", "V20"), ("length", "<u4"), ("checksum", "<u4"), ("
 _CHUNK_BYTES = 16 << 20
 _CHUNK_RECORDS = 16384
 _CHUNKS_AT_ONCE = 12
+_LEAST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
 _BIG_FETCH_BYTES = 256 << 20
 _CRC_TO_ZERO = 0x6DD90A9D  # The little-endian word whose CRC-32 is zero.
 
@@ -130,14 +131,12 @@ def _fetch_chunk(db: "Database", addresses: pa.Array, lane: int, abandoned: Even
     wanted = addresses.drop_null() if addresses.null_count else addresses
     batches: list[pa.RecordBatch] = []
     if len(wanted):
-        # Requests of very different sizes take very different times.
-        size_class = int(lengths(wanted).sum() >> 19).bit_length() // 2
-        patience = db.gateways.patience(f"fetch {size_class}", least=0.025 * 2 ** max(size_class - 1, 0))
+        patience = db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS)
 
         def resume() -> Work[pa.RecordBatch]:
             return partial(_download, db.dataset, wanted[sum(batch.num_rows for batch in batches) :])
 
-        with closing(db.gateways.stream(resume, patience, lane=lane)) as stream:
+        with closing(db.gateways.stream(resume, patience, first=db.gateways.responsive(lane))) as stream:
             for batch in stream:
                 if abandoned.is_set():
                     return []

@@ -72,21 +72,23 @@ class Gateways:
         body = encode(request)
         return self.once(lambda call: call.action(action, body), self.patience(action, least_patience))
 
-    def write(self, action: str, request: Json) -> Json:
-        """An action that is sent again only when a try has failed."""
+    def write(self, action: str, request: Json, least_patience: float = math.inf) -> Json:
+        """An action that by default is sent again only when a try has failed."""
         body = encode(request)
-        self.prefer_responsive()
-        return self.once(lambda call: call.action(action, body), Patience(math.inf))
+        return self.once(lambda call: call.action(action, body), Patience(least_patience), self.responsive())
 
-    def prefer_responsive(self) -> None:
-        """Puts a node that answers in front, since a write to a paused one would wait for seconds."""
-        self.once(Call.ping, self.patience("ping"))
+    def responsive(self, lane: int = 0) -> Node:
+        """A node that has just answered a ping; different lanes get different nodes.
 
-    def once(self, ask: Callable[[Call], T], patience: Patience) -> T:
+        Pings are raced in place of requests that it would be costly to make twice.
+        """
+        return self.once(Call.ping, self.patience("ping"), self.pick([], lane))
+
+    def once(self, ask: Callable[[Call], T], patience: Patience, first: Node | None = None) -> T:
         def work(call: Call) -> Generator[T, None, None]:
             yield ask(call)
 
-        with closing(self.stream(lambda: work, patience)) as answers:
+        with closing(self.stream(lambda: work, patience, first=first)) as answers:
             return next(answers)
 
     def stream(
@@ -94,16 +96,15 @@ class Gateways:
         resume: Callable[[], Work[T]],
         patience: Patience,
         is_progress: Callable[[T], bool] = lambda _: True,
-        lane: int = 0,
+        first: Node | None = None,
     ) -> Generator[T, None, None]:
         """Yields a request's messages, moving from node to node. Closing it cancels the request.
 
         `resume` is called for each try, and must give work that starts after the last message yielded.
-        Streams in different lanes go through different nodes.
         """
-        return _Race(self, resume, patience, lane).messages(is_progress)
+        return _Race(self, resume, patience, first).messages(is_progress)
 
-    def pick(self, lane: int, busy: list[Node]) -> Node | None:
+    def pick(self, busy: list[Node], lane: int = 0) -> Node | None:
         now = time.monotonic()
         free = [node for node in self._nodes[: LANES + len(busy)] if node not in busy]
         sound = [node for node in free if self._avoid_until.get(node, 0) < now] or free[:1]
@@ -146,12 +147,12 @@ class _Race(Generic[T]):
     """The tries at one request. All start from the same place, so the first to answer cancels the others."""
 
     def __init__(
-        self, gateways: Gateways, resume: Callable[[], Work[T]], patience: Patience, lane: int
+        self, gateways: Gateways, resume: Callable[[], Work[T]], patience: Patience, first: Node | None
     ) -> None:
         self._gateways = gateways
         self._resume = resume
         self._patience = patience
-        self._lane = lane
+        self._first = first
         self._inbox: SimpleQueue[tuple[_Try, Any]] = SimpleQueue()
         self._tries: list[_Try] = []
         self._failures: list[RetryableError] = []  # Since the last progress.
@@ -200,7 +201,9 @@ class _Race(Generic[T]):
 
     def _start(self, now: float) -> None:
         self._next_try = now + self._patience.first() * 2 ** len(self._tries)
-        if node := self._gateways.pick(self._lane, [attempt.call.node for attempt in self._tries]):
+        node = self._first or self._gateways.pick([attempt.call.node for attempt in self._tries])
+        self._first = None
+        if node is not None:
             attempt, work = _Try(Call(node), now, SimpleQueue()), self._resume()
             self._tries.append(attempt)
             workers.spawn(lambda: attempt.pump(work, self._inbox))

@@ -54,8 +54,7 @@ class LiveRun:
 
         # The cluster acknowledges rows that it already has, so a silent node can be raced by a second.
         gateways = self._db.gateways
-        gateways.prefer_responsive()
-        answer = gateways.once(send, gateways.patience("append", least=1.0))
+        answer = gateways.once(send, gateways.patience("append", least=1.0), gateways.responsive())
         self.watermark = until if self.watermark is None else max(self.watermark, until)
         return Snapshot.after(self._db, answer)
 

@@ -86,11 +86,11 @@ def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
             for answer in upload:
                 yield sent if answer is None else answer
 
-    db.gateways.prefer_responsive()
-    # A try starts again from the first row, so it makes progress only past the furthest of the others.
-    stream = db.gateways.stream(
-        lambda: work, Patience(math.inf), lambda sent: isinstance(sent, int) and sent > furthest
-    )
+    def is_progress(message: int | Json) -> bool:
+        """A try starts again from the first row, so it gains only past the furthest of the others."""
+        return isinstance(message, int) and message > furthest
+
+    stream = db.gateways.stream(lambda: work, Patience(math.inf), is_progress, db.gateways.responsive())
     total = None if None in counts else sum(filter(None, counts))
     with closing(stream), Progress("loading", " events", total) as progress, _hinting(sources[0], request):
         while isinstance(message := next(stream), int):

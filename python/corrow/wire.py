@@ -79,10 +79,11 @@ class Call:
         if (reader := self._reader) is not None:
             reader.cancel()
 
-    def ping(self) -> None:
-        """Returns once the node has shown that it is running."""
+    def ping(self) -> Node:
+        """Returns the node, once it has shown that it is running."""
         with _Translated(self.node), suppress(NotImplementedError):
             self.node.client.list_actions(self.node.options)
+        return self.node
 
     def action(self, name: str, request: bytes) -> Json:
         with _Translated(self.node):

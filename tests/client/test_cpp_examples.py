@@ -5,8 +5,8 @@ import subprocess
 from dataclasses import replace
 
 import pyarrow as pa
-
 from corrow.config import Config
+
 from tests.client.samples import SEARCH, SEARCH_TOML, T0
 
 

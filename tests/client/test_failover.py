@@ -6,9 +6,9 @@ import threading
 import zlib
 
 import corrow
-from corrow import fetch
 import pyarrow as pa
 import pytest
+from corrow import fetch
 from corrow.config import Config
 from corrow.database import Database
 from corrow.deploy.authority import issue, new_authority
@@ -79,7 +79,7 @@ def scripted():
         db = Database(config, "main", timeout)
         if not any(fault == "silence" for fault, _ in faults):
             # Otherwise a hedge on a busy machine would use up the script's faults.
-            for kind in ("search", "fetch 0"):
+            for kind in ("search", "fetch"):
                 db.gateways.patience(kind, least=60)
         return Snapshot(db, {"id": "s", "watermark": 0}), script
 

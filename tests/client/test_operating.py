@@ -114,7 +114,7 @@ def test_up_down_and_the_failure_of_any_gateway(tmp_path):
 
 
 def test_up_says_why_a_node_stopped(tmp_path, capsys):
-    assert run(["up", str(tmp_path), "--nodes", "5", "--setting", "no_such_thing=1"]) != 0
+    assert run(["up", str(tmp_path), "--nodes", "5", "--setting", "no_such_thing=1"]) == 2
     assert "no_such_thing" in capsys.readouterr().err
     assert not any(node.running for node in LocalCluster(tmp_path).nodes)
     with LocalCluster.up(tmp_path, settings={"no_such_thing": None}) as cluster:

@@ -5,8 +5,8 @@ import struct
 import sys
 from datetime import date, timedelta
 
-import numpy as np
 import corrow
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -96,6 +96,21 @@ def test_fetch_keeps_the_order_asked_over_many_requests(db, monkeypatch):
     found = pa.Table.from_batches(db.fetch(addresses.take(order)))
     assert found["raw"].to_pylist() == [event and record(1, event) for event in order]
     assert found["address"].equals(addresses.take(order))
+
+
+def test_a_fetch_through_many_gateways_asks_for_each_record_once(db, monkeypatch):
+    monkeypatch.setattr(fetch, "_LEAST_PATIENCE_SECONDS", 60)
+    monkeypatch.setattr(fetch, "_CHUNK_BYTES", 100)
+    addresses = db.load(events(pairs=100)).search().table["prompt_address"]
+    asked, download = [], fetch._download
+
+    def counted(dataset, wanted, call):
+        asked.extend(wanted.to_pylist())
+        return download(dataset, wanted, call)
+
+    monkeypatch.setattr(fetch, "_download", counted)
+    assert sum(batch.num_rows for batch in db.fetch(addresses)) == 300
+    assert sorted(asked) == sorted(addresses.to_pylist())
 
 
 def test_records_go_to_a_ttree(snapshot, cli, tmp_path):

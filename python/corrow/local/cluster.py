@@ -135,7 +135,8 @@ def _check_running(nodes: list[LocalNode]) -> None:
     for node in nodes:
         if not node.running:
             last_lines = node.log.read_text(errors="replace").splitlines()[-5:]
-            raise Error("\n".join([f"node {node.id} has stopped. The end of {node.log}:", *last_lines]))
+            kind = InputError if node.exit_status == InputError.exit_status else Error
+            raise kind("\n".join([f"node {node.id} has stopped. The end of {node.log}:", *last_lines]))
 
 
 def _obstacle(probe: Future[dict[str, Any]]) -> str | None:

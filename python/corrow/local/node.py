@@ -41,6 +41,11 @@ class LocalNode:
     def paused(self) -> bool:
         return self.running and _stat(self.pid or 0)[:1] == ["T"]
 
+    @property
+    def exit_status(self) -> int | None:
+        """Known only once a node that this process started has ended."""
+        return None if self._child is None or self.running else self._child.wait()
+
     def start(self) -> None:
         """Starts the node unless it is running, and returns at once."""
         start_all([self])
