@@ -18,6 +18,7 @@ from corrow import RetryableError
 from corrow.config import Config, new_token
 from corrow.local import LocalCluster
 from corrow.wire import Call, Node, encode
+
 from tests.catalog import probes
 
 

@@ -49,7 +49,6 @@ struct Etcd::State {
       calm = !steward.step(own);
     } else {
       steward.rest();
-
       if (own.leader() != 0) {
         starter.rest();
       } else if (has_a_part(own)) {
