@@ -48,7 +48,16 @@ planner turns that proof off for live time, and a test with only lone events gua
 The aim is at most 1.2 times a count. CPU time in one process, on 4 million events at 1 kHz, best of seven, on a
 shared machine. The axes are `dt` in 50 bins, and then also `prompt.energy` in 100.
 
-HIST
+| Search | Pairs | Count, ms | Tally updated each batch: 1-D, 2-D | Cells saved up for a page (kept), worse of two runs |
+|---|---|---|---|---|
+| Every pair within 1 ms | 4,003,459 | 141 to 160 | 1.15, 1.88 | 1.16, 1.36 |
+| 10 ms and 10 m | 7,205,101 | 223 to 248 | 1.33, 2.15 | 1.23, 1.40 |
+| 1 ms and 2 m | 8,775 | 4 to 5 | 1.04, 1.38 | 1.05, 1.20 |
+| Off-time, with energy cuts | 253,968 | 180 to 313 | 1.03, 1.12 | 1.03, 1.04 |
 
-A batch is counted into a dense array and then merged into the page's sparse tally. Walking the tally once for that,
-instead of looking up each bin, took the first row from 1.16 and 1.49 to 1.10 and 1.30 before the scan was tuned.
+**Wrong guess:** that batches would be large enough to hide the tally, a sorted map. Merging each batch in one walk
+of the map looked good against the untuned scan (1.10 and 1.30 on the first row), but against the tuned one that walk
+was 9% of the profile. Saving up cells removed it.
+
+**The aim is missed where there are about as many pairs as events,** chiefly in two dimensions: each axis has to
+gather and bin a value for every pair, and a count never reads it.

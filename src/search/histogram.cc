@@ -20,7 +20,7 @@ class Axis {
   }
 
   // Takes each pair's cell among the axes so far to its cell with this one added.
-  void refine(const Tuples& pairs, Indices& places) const {
+  void refine(const Tuples& pairs, std::span<uint32_t> places) const {
     std::vector<double> values(pairs.size());
     program_.evaluate(pairs.bind(program_), values);
     for (size_t i = 0; i < values.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
@@ -47,29 +47,53 @@ class Axis {
   double bins_per_unit_;
 };
 
+// Takes one page's pairs. They come in small batches, and a Tally is slow to update, so their cells are saved
+// up.
+class PageFiller : public Output {
+ public:
+  PageFiller(const std::vector<Axis>& axes, size_t cells) : axes_(axes), cells_(cells) {}
+
+  bool needs_near() const override { return std::ranges::any_of(axes_, &Axis::needs_near); }
+
+  void add(const Tuples& pairs, Page& page) const override {
+    saved_.resize(saved_.size() + pairs.size());
+    for (const Axis& axis : axes_) axis.refine(pairs, std::span(saved_).last(pairs.size()));
+    if (saved_.size() >= kMostSaved) flush(page.tally);
+  }
+
+  void flush(Tally& tally) const {
+    if (saved_.size() * kCellsPerLookUp < cells_) {
+      for (uint32_t cell : saved_) ++tally[kFirstOutputKey + cell];
+    } else {
+      std::vector<uint32_t> counts(cells_);
+      for (uint32_t cell : saved_) ++counts[cell];
+      for (size_t cell = 0; cell < cells_; ++cell)
+        if (counts[cell] > 0) tally[kFirstOutputKey + cell] += counts[cell];
+    }
+    saved_.clear();
+  }
+
+ private:
+  static constexpr size_t kMostSaved = 1 << 18;
+  // About how many cells can be cleared and scanned in the time of one look-up in a Tally.
+  static constexpr size_t kCellsPerLookUp = 16;
+
+  const std::vector<Axis>& axes_;
+  size_t cells_;
+  mutable Indices saved_;  // Unlike other outputs, this one belongs to a single thread.
+};
+
 class Histogram : public Output {
  public:
   explicit Histogram(const Plan& plan) {
     for (const AxisSpec& spec : plan.request.axes) cells_ *= axes_.emplace_back(spec, plan).cells();
   }
 
-  bool needs_near() const override { return std::ranges::any_of(axes_, &Axis::needs_near); }
-
-  void add(const Tuples& pairs, Page& page) const override {
-    Indices places(pairs.size());
-    for (const Axis& axis : axes_) axis.refine(pairs, places);
-    if (places.size() * kCellsPerLookUp < cells_) {
-      for (uint32_t cell : places) ++page.tally[kFirstOutputKey + cell];
-      return;
-    }
-    std::vector<uint32_t> counts(cells_);
-    for (uint32_t cell : places) ++counts[cell];
-    auto next = page.tally.begin();
-    for (size_t cell = 0; cell < cells_; ++cell) {
-      if (counts[cell] == 0) continue;
-      while (next != page.tally.end() && next->first < kFirstOutputKey + cell) ++next;
-      page.tally.try_emplace(next, kFirstOutputKey + cell)->second += counts[cell];
-    }
+  Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
+    PageFiller filler(axes_, cells_);
+    Page page = filler.run(slice, limits, reader);
+    filler.flush(page.tally);
+    return page;
   }
 
   void report(const Tally& total, Json& report) const override {
@@ -81,9 +105,6 @@ class Histogram : public Output {
   }
 
  private:
-  // About how many cells can be cleared and scanned in the time of one look-up in a Tally.
-  static constexpr size_t kCellsPerLookUp = 16;
-
   std::vector<Axis> axes_;
   size_t cells_ = 1;
 };
