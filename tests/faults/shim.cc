@@ -2,20 +2,26 @@
 // FAULT_CONTROLS names a file that holds Controls, and FAULT_SYNC_LOG the log.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/futex.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/time.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
 
 namespace {
+
+constexpr time_t kLongestUptime = 1'000'000'000;
 
 struct Controls {
   std::atomic<int64_t> clock_offset_s, disk_full, sync_fails, sync_delay_ms;
@@ -52,6 +58,17 @@ int sync_and_log(int (*real)(int), int fd) {
   return result;
 }
 
+// A wait for a time on the wall clock goes on for longer if that clock is set back meanwhile. `wait` takes a
+// time on the true clock, and returns ETIMEDOUT, another error or 0.
+template <class Wait>
+int wait_for_wall_clock(const timespec& deadline, Wait wait) {
+  while (true) {
+    const int64_t offset = controls().clock_offset_s;
+    const int result = wait(timespec{std::max<int64_t>(deadline.tv_sec - offset, 0), deadline.tv_nsec});
+    if (result != ETIMEDOUT || controls().clock_offset_s >= offset) return result;
+  }
+}
+
 }  // namespace
 
 extern "C" {
@@ -86,6 +103,28 @@ int clock_gettime(clockid_t clock, timespec* now) noexcept {
   const int result = real(clock, now);
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += controls().clock_offset_s;
   return result;
+}
+
+int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex, const timespec* deadline) {
+  REAL(pthread_cond_timedwait);
+  if (deadline->tv_sec < kLongestUptime) return real(condition, mutex, deadline);  // On the monotonic clock.
+  return wait_for_wall_clock(*deadline, [&](const timespec& time) { return real(condition, mutex, &time); });
+}
+
+long syscall(long number, ...) noexcept {
+  REAL(syscall);
+  long a[6];
+  va_list arguments;
+  va_start(arguments, number);
+  for (long& each : a) each = va_arg(arguments, long);
+  va_end(arguments);
+  if (number != SYS_futex || !(a[1] & FUTEX_CLOCK_REALTIME) || a[3] == 0) {
+    return real(number, a[0], a[1], a[2], a[3], a[4], a[5]);
+  }
+  errno = wait_for_wall_clock(*reinterpret_cast<const timespec*>(a[3]), [&](const timespec& time) {
+    return real(number, a[0], a[1], a[2], &time, a[4], a[5]) < 0 ? errno : 0;
+  });
+  return errno == 0 ? 0 : -1;
 }
 
 }  // extern "C"

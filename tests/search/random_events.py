@@ -84,3 +84,14 @@ def sparse(rng, size):
     energy, position = _spoil(rng, energy[order], 0.001), _spoil(rng, position[order], 0.0005)
     table = _table(rng, time[order], energy, position, flags[order], 3)
     return Sample(table, spans, [*spans, 50 * MS, 300 * MS], lengths)
+
+
+def burst(rng, size):
+    """Windows hold a thousand events, of which few are close. Some pile up at one point."""
+    time = EPOCH + np.cumsum(rng.choice([0, 1, 1, 2], size) * US + (rng.random(size) < 0.001) * 3 * MS)
+    position = rng.integers(-24, 25, (size, 3)) * 500.0
+    position[rng.random(size) < 0.02] = 0
+    energy = _spoil(rng, rng.choice(ENERGIES, size), 0.01)
+    flags = rng.choice([0, 1, 2], size, p=[0.98, 0.01, 0.01])
+    table = _table(rng, time, energy, _spoil(rng, position, 0.001), flags, 2)
+    return Sample(table, [0, US, 40 * US, MS, 2 * MS], [0, US, 5 * US, 40 * US], [0, 500, 1500, 2500, 3000])

@@ -1,0 +1,60 @@
+"""Crowded windows, and results of many pages."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow.config import Config
+from corrow.wire import Call, Node
+
+from tests import reference
+
+from . import random_events
+from .harness import check_search, seeds
+from .random_searches import Searches
+
+pytestmark = pytest.mark.filterwarnings("ignore:The veto .* spans both members")
+
+
+@pytest.mark.parametrize("segment_rows", [1500, 4_194_304])
+def test_close_pairs_in_a_burst(make_cluster, segment_rows):
+    cluster = make_cluster(segment_rows=segment_rows)
+    for seed in seeds(1):
+        sample = random_events.burst(np.random.default_rng([segment_rows, seed]), 4000)
+        snapshot = cluster.connect(f"seed-{seed}").load(sample.table)
+        for number in range(15):
+            searches = Searches(f"{segment_rows} {seed} {number}", sample)
+            close = f"distance {searches.pick('<', '<=')} {searches.length()}"
+            spec = {key: value for key, value in searches.draw().items() if key != "near"}
+            if "window" in spec:
+                spec |= {"window": [searches.pick(0, "40 us"), searches.pick("1 ms", "2 ms")], "where": close}
+                spec |= searches.pick({}, {"delayed": "energy >= 0"})
+            else:
+                around = {
+                    "window": ["prompt - 2 ms", "prompt"],
+                    "where": close.replace("e ", "e(prompt) ", 1),
+                }
+                spec["near"] = {"close": around | {"columns": {"id": "event"}}}
+            check_search(snapshot, sample.table, spec, f"seed {seed}, search {number}")
+
+
+def test_any_node_goes_on_from_any_cursor(cluster, db):
+    """One prompt has more pairs than fit in a page, so some cursors lie within a prompt's pairs."""
+    size = 150_000
+    table = pa.table({"time": np.arange(size) // 3, "run": np.ones(size, int), "event": np.arange(size)})
+    spec = {"prompt": "event < 4", "window": ["0 ns", "1 s"]}
+    request = {"op": "search", "dataset": db.dataset, "snapshot": db.load(table).id, "search": spec}
+    expected, config = reference.search(table, spec), Config.read(cluster.config)
+
+    batches, done = [], False
+    while not done:
+        call = Call(Node(config.nodes[len(batches) % len(config.nodes)], config))
+        for batch, note in call.download(json.dumps(request).encode()):
+            request["cursor"], done = note["cursor"], note.get("done")
+            if batch.num_rows or done:
+                batches.append(batch)
+                break
+        call.cancel()
+    assert len(batches) > 4
+    reference.assert_same(pa.Table.from_batches(batches), expected)
