@@ -62,7 +62,9 @@ void write_run(const sim::Detector& detector, uint32_t run, const std::string& p
 }
 
 std::shared_ptr<Timeline> open_runs(const std::string& folder, uint32_t runs, Files& files) {
-  sim::Detector detector{.run_seconds = static_cast<int64_t>(setting("RUN_SECONDS", 4000)), .dirt = setting("DIRT", 1), .user_columns = !getenv("STANDARD_COLUMNS")};
+  sim::Detector detector{.run_seconds = static_cast<int64_t>(setting("RUN_SECONDS", 4000)),
+                         .dirt = setting("DIRT", 1),
+                         .user_columns = !getenv("STANDARD_COLUMNS")};
   if (getenv("SHOWER")) detector.showers = {100};
   if (getenv("SOURCE")) detector.source_bursts = {100};
   std::filesystem::create_directories(folder);

@@ -50,9 +50,8 @@ void validate(const Layer& layer, const Footer& footer, const SegmentInfo& segme
       const PiecePlace& piece = layer.piece(b, column);
       require_well_formed(piece.length <= layer.block_rows(b) * width(footer.type(column)),
                           "a piece is no longer than its plain values");
-      require_well_formed(
-          uint64_t{piece.offset} + piece.length <= segment.footer.offset + footer.tail.size(),
-          "a piece lies before the table of contents");
+      require_well_formed(uint64_t{piece.offset} + piece.length <= segment.footer.offset + footer.tail.size(),
+                          "a piece lies before the table of contents");
     }
   }
 }
@@ -109,8 +108,7 @@ Footer parse_footer(std::string_view bytes, const SegmentInfo& segment) {
          trailer.version, kVersion);
 
   WireReader in(bytes);
-  Footer footer{.address = segment.footer,
-                .tail = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
+  Footer footer{.address = segment.footer, .tail = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
   footer.schema = parse_schema(in);
   uint64_t band_rows = 0;
   while (!in.done()) {

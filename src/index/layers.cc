@@ -15,11 +15,10 @@ constexpr size_t kHighBandShare = 10;
 constexpr size_t kWidestHighBandShare = 3;
 constexpr double kBelowUsualThresholds = 0.69;  // MeV. Published selections start at 0.7 or higher.
 constexpr size_t kFloorSamples = 4096;
-constexpr size_t kNeighboursShare = 14;
-constexpr size_t kHighNeighboursShare = 50;
+constexpr size_t kSkimsShare = 8;
 constexpr size_t kFlaggedShare = 40;
 
-// A skim may hold one row in `share`; in a small segment more, since a few dozen rows cost little.
+// One row in `share`; in a small segment more, since a few dozen rows cost little.
 size_t allowance(size_t rows, size_t share) { return std::max(rows / share, std::min<size_t>(rows / 2, 64)); }
 
 uint64_t time_between(Nanos earlier, Nanos later) {
@@ -207,19 +206,25 @@ std::vector<LayerRows> choose_layers(const Table& rows) {
   if (!low.empty()) layers.push_back({LayerKind::kLowBand, low, summarise(rows, low)});
   if (!high.empty()) layers.push_back({LayerKind::kHighBand, high, summarise(rows, high)});
 
-  auto offer = [&](LayerKind kind, Rows skim, size_t share) {
-    if (skim.size() <= allowance(rows.rows, share)) layers.push_back({kind, std::move(skim)});
+  // The skims share one allowance, in order of what they save for each row that they hold.
+  size_t room = allowance(rows.rows, kSkimsShare);
+  Marks is_flagged = mark_flagged(rows);
+  if (Rows flagged = rows_marked(is_flagged, 1); !flagged.empty()) {
+    room -= flagged.size();
+    layers.push_back({LayerKind::kFlagged, std::move(flagged), summarise(rows, rows_marked(is_flagged, 0))});
+  }
+  auto offer = [&](LayerKind kind, Rows skim) {
+    if (skim.size() > room) return;
+    room -= skim.size();
+    layers.push_back({kind, std::move(skim)});
   };
   if (NeighbourFinder finder(rows); finder.has_positions()) {
+    if (!high.empty()) offer(LayerKind::kHighNeighbours, finder.among(high));
     Rows all(rows.rows);
     std::ranges::iota(all, 0);
-    offer(LayerKind::kNeighbours, finder.among(all), kNeighboursShare);
-    if (!high.empty()) offer(LayerKind::kHighNeighbours, finder.among(high), kHighNeighboursShare);
+    offer(LayerKind::kNeighbours, finder.among(all));
   }
-
-  Marks is_flagged = mark_flagged(rows);
-  if (Rows flagged = rows_marked(is_flagged, 1); !flagged.empty())
-    layers.push_back({LayerKind::kFlagged, std::move(flagged), summarise(rows, rows_marked(is_flagged, 0))});
+  std::ranges::sort(layers, {}, &LayerRows::kind);
   return layers;
 }
 

@@ -18,7 +18,7 @@ struct LayerRows {
   std::vector<ColumnSummary> summary;
 };
 
-// The bands of a segment's rows, and those skims that are small enough to be worth storing.
+// The bands of a segment's rows, and those skims that are small enough to be worth storing, in order of kind.
 std::vector<LayerRows> choose_layers(const Table& rows);
 
 }  // namespace corrow

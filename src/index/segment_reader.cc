@@ -28,9 +28,9 @@ Buffer read_piece(ByteSource& source, const PieceId& piece) {
   Address address = piece.address();
   Buffer stored(address.length);
   if (piece.in_tail())
- footer.tail.copy(stored.as<char>().data(), address.length, address.offset - footer.address.offset);
- else
- source.read(address, stored.as<char>());
+    footer.tail.copy(stored.as<char>().data(), address.length, address.offset - footer.address.offset);
+  else
+    source.read(address, stored.as<char>());
   Buffer values = decode_piece(footer.type(column), layer.block_rows(block), std::move(stored));
 
   const BlockBounds& bounds = layer.blocks[block];

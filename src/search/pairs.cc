@@ -12,7 +12,11 @@ namespace {
 
 using expr::Subject;
 
+// Pairs go through the vetoes in batches. A page starts with a small one, since a pair may cost anything from
+// a nanosecond up, and sizes the next by the time that took.
+constexpr size_t kFirstBatch = 1 << 10;
 constexpr size_t kLargestBatch = 1 << 16;
+constexpr Duration kLongestBatch = 30ms;
 
 // Prompts are paired in groups whose columns stay in the processor's cache, unless their windows are so
 // crowded that loading those would then dominate.
@@ -22,8 +26,7 @@ constexpr size_t kGroupPerWindow = 4;
 // With more pairs than this for each prompt, vetoing prompts first costs little and may save much.
 constexpr size_t kCrowdedPairs = 4;
 
-// A page works at least this many times as long as it took to load its events, since the next loads them
-// anew.
+// In a crowd a page works this many times as long as it took to get going, since the next must start anew.
 constexpr int kWorkPerLoad = 2;
 
 // The cursor only moves forward, and the page holds exactly the pairs that it has passed.
@@ -39,7 +42,8 @@ class PairFinder {
     page_.rows = Table::zeros(output.schema());
     size_t row_bytes = 0;
     for (const Column& column : page_.rows.columns) row_bytes += width(column.field.type);
-    if (row_bytes > 0) batch_ = std::min(limits.bytes / row_bytes + 1, kLargestBatch);
+    if (row_bytes > 0) largest_batch_ = std::min(limits.bytes / row_bytes + 1, kLargestBatch);
+    batch_ = std::min(kFirstBatch, largest_batch_);
   }
 
   Page run() && {
@@ -61,6 +65,15 @@ class PairFinder {
     bool has_rows = page_.rows.rows > 0;
     return cursor_ > slice_.from &&
            ((has_rows && page_.rows.bytes() >= limits_.bytes) || Clock::now() >= limits_.until);
+  }
+
+  // After a batch that left more to do.
+  void pace(Clock::time_point began) {
+    auto now = Clock::now();
+    size_t affordable = batch_ * kLongestBatch / std::max(now - began, Duration(1));
+    batch_ = std::min(std::max(affordable, kFirstBatch), largest_batch_);
+    if (std::exchange(got_going_, true) || started_ >= limits_.until) return;
+    limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
   }
 
   // Works on the next chunk of prompts before row `end`.
@@ -85,16 +98,17 @@ class PairFinder {
   }
 
   size_t take_singles(Tuples singles) {
+    auto began = Clock::now();
     size_t count = singles.size();
     page_.tally[kWindowStepKey] += count;
     if (const auto& where = plan_.pair_condition.program) singles = singles.take(singles.select(*where));
     deliver(std::move(singles));
+    if (count == batch_) pace(began);
     return count;
   }
 
   // Returns how many of the prompts it finished; or 0, if it stopped part way and has moved the cursor there.
   size_t pair_up(const Tuples& prompts) {
-    auto started = Clock::now();
     Reader::Scope scope(reader_);
     const Events& events = prompts[Subject::kPrompt];
     Offsets window = *plan_.search().window;
@@ -106,8 +120,6 @@ class PairFinder {
     size_t covered = scan.done() ? prompts.size()
                                  : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
     Spans spans = later_events(events, delayed, windows, std::max<size_t>(covered, 1));
-    if (cursor_ == slice_.from)
-      limits_.until = std::max(limits_.until, Clock::now() + kWorkPerLoad * (Clock::now() - started));
     group_ = std::max(kSmallestGroup, kGroupPerWindow * spans.length(0));
     if (!match(prompts, delayed, spans)) return 0;
     if (covered == 0) cursor_ = {events.row(0), scan.row()};
@@ -118,9 +130,9 @@ class PairFinder {
   bool match(const Tuples& prompts, const Events& delayed, Spans& spans) {
     bool may_veto_prompts = !plan_.vetoes.empty() && plan_.request.output != SearchOutput::kCutFlow;
     Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
-    // The first batch is small, to see soon whether this is a crowd.
-    for (size_t batch = std::min(batch_, kSmallestGroup); !matcher.done(); batch = batch_) {
-      Matches matches = matcher.next(batch);
+    while (!matcher.done()) {
+      auto began = Clock::now();
+      Matches matches = matcher.next(batch_);
       std::optional<Tuples> crowded = crowded_prompts(prompts, matches);
       deliver(joined(prompts, delayed, matches, Subject::kDelayed), crowded);
       if (crowded && !matcher.done() && std::exchange(may_veto_prompts, false)) {
@@ -128,6 +140,7 @@ class PairFinder {
         matcher.skip_finished_anchors();
       }
       if (matcher.done()) break;
+      pace(began);
       cursor_ = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
       if (!full()) continue;
       page_.tally[kWindowStepKey] +=
@@ -191,7 +204,10 @@ class PairFinder {
   Reader& reader_;
   const Plan& plan_;
   const Output& output_;
-  size_t batch_ = kLargestBatch;
+  size_t largest_batch_ = kLargestBatch;
+  size_t batch_;
+  const Clock::time_point started_ = Clock::now();
+  bool got_going_ = false;
   size_t group_ = kSmallestGroup;
   Cursor cursor_;
   Page page_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "index/segment_cache.h"
@@ -48,11 +49,14 @@ class Reader {
     size_t stride_;
   };
 
-  Reader(const Plan& plan, SegmentCache& cache)
-      : plan_(plan), cache_(cache), stride_(plan.schema().size() + 1) {}
+  Reader(const Plan& plan, SegmentCache& cache, std::stop_token abandoned)
+      : plan_(plan), cache_(cache), abandoned_(std::move(abandoned)), stride_(plan.schema().size() + 1) {}
 
   const Plan& plan() const { return plan_; }
   SegmentCache& cache() { return cache_; }
+  void stop_if_abandoned() const {
+    if (abandoned_.stop_requested()) fail(Fault::kRetry, "the search was abandoned");
+  }
 
   // Returns the block's number among the open ones.
   uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
@@ -89,6 +93,7 @@ class Reader {
 
   const Plan& plan_;
   SegmentCache& cache_;
+  std::stop_token abandoned_;
   size_t stride_;
   std::vector<Block> blocks_;
   std::vector<const void*> data_;  // By block, then column; null until it is read.

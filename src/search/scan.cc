@@ -37,6 +37,7 @@ Events Scan::next(const ChunkLimits& limits) {
     if (places.size() >= limits.events || kept >= limits.blocks_kept * kBlockRows ||
         seen >= limits.blocks_seen)
       break;
+    reader_.stop_if_abandoned();
     size_t open = reader_.open_blocks();
     size_t found = places.size();
     read_stretch(places);

@@ -55,7 +55,7 @@ std::vector<Slice> Search::slices(Cursor from) const {
 Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
-  Reader reader(state_->plan, cache);
+  Reader reader(state_->plan, cache, limits.abandoned);
   return state_->output->run(slice, limits, reader);
 }
 

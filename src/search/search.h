@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "base/json.h"
 #include "index/segment_cache.h"
@@ -38,6 +39,7 @@ struct Page {
 struct PageLimits {
   size_t bytes;
   Clock::time_point until;
+  std::stop_token abandoned;  // Ends even a page whose few pairs look through vast windows, with kRetry.
 };
 
 // One search on one snapshot. Knows nothing of the network. Safe to use from many threads.

@@ -15,6 +15,7 @@ struct Driving {
   size_t page_bytes = 1 << 20;
   bool hurried = false;     // Every page is out of time at once.
   uint64_t slice_rows = 0;  // Splits the slices into parts of this many rows, unless 0.
+  std::stop_token abandoned;
 };
 
 struct Answer {
@@ -40,7 +41,8 @@ class TestSnapshot {
       uint64_t step = driving.slice_rows > 0 ? driving.slice_rows : whole.end;
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {
         for (std::optional<Cursor> from = Cursor{first}; from;) {
-          PageLimits limits{driving.page_bytes, driving.hurried ? Clock::now() : Clock::time_point::max()};
+          PageLimits limits{driving.page_bytes, driving.hurried ? Clock::now() : Clock::time_point::max(),
+                            driving.abandoned};
           Page page = search.run({*from, std::min(first + step, whole.end)}, limits, cache_);
           check(!page.resume || *page.resume > *from, "a page makes progress");
           answer.rows.append(page.rows);
@@ -51,6 +53,10 @@ class TestSnapshot {
     }
     answer.report = search.report(total);
     return answer;
+  }
+
+  void warm() {
+    for (const Timeline::Segment& segment : timeline_->segments) cache_.warm(segment.stored);
   }
 
   Counters counters;

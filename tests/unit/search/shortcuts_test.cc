@@ -1,0 +1,120 @@
+// Each shortcut is taken where it should be, and gives the answer of the same search written so that it can't
+// be.
+
+#include <gmock/gmock.h>
+
+#include "random_events.h"
+
+namespace corrow {
+namespace {
+
+class Shortcuts : public testing::Test {
+ protected:
+  static TestSnapshot& quiet() {
+    static TestSnapshot snapshot(runs_of(random_events({300'000, 1e6, 40000}, 5)), [] { return 200'000; });
+    return snapshot;
+  }
+  // 100 kHz.
+  static TestSnapshot& crowded() {
+    static TestSnapshot snapshot(runs_of(random_events({30'000, 1e4, 12000}, 6)), [] { return 20'000; });
+    return snapshot;
+  }
+
+  // The skim of each role.
+  static Json skims(const Json& search) {
+    Answer plain = quiet().search({{"search", search}, {"skims", false}});
+    EXPECT_GT(plain.rows.rows, 0) << search;
+    expect_same_rows(quiet().search({{"search", search}}).rows, plain.rows);
+    Json report = quiet().search({{"search", search}, {"output", "explain"}}).report;
+    Json used = Json::array();
+    for (const Json& role : report["explain"]["roles"]) used.push_back(role["skim"]);
+    return used;
+  }
+};
+
+TEST_F(Shortcuts, NeighbourSkimServesUpToItsLimitsAndNoFurther) {
+  auto pairs = [](const char* end, const char* where) -> Json {
+    return {{"window", {"0 ns", end}}, {"where", where}};
+  };
+  const Json served = Json::array({"neighbours", "neighbours"});
+  const Json unserved = Json::array({nullptr, nullptr});
+  EXPECT_EQ(skims(pairs("2 ms", "distance <= 3 m")), served);
+  EXPECT_EQ(skims(pairs("1 ms", "distance + dt * (1 m / 1 ms) < 2 m")), served);
+  EXPECT_EQ(skims(pairs("2000001 ns", "distance <= 3 m")), unserved);
+  EXPECT_EQ(skims(pairs("2 ms", "distance <= 3000.001 mm")), unserved);
+  EXPECT_EQ(skims(pairs("1 ms", "not (distance > 1.5 m)")), unserved);
+}
+
+TEST_F(Shortcuts, EachRoleHasItsOwnProof) {
+  Json search = Json::parse(R"json({
+      "prompt": "energy > 0.7", "delayed": "energy > 1", "window": ["0 ns", "1 ms"], "where": "distance <= 1.5 m",
+      "vetoes": [{"events": "(flags & 1) != 0", "window": ["prompt - 5 ms", "prompt"]},
+                 {"events": "(flags & 1) == 0 and energy > 3", "window": ["prompt - 1 ms", "prompt"]},
+                 {"window": ["prompt - 1 ms", "delayed + 1 ms"], "where": "distance(prompt) <= 2 m"},
+                 {"window": ["prompt - 2 ms", "prompt"], "where": "distance(delayed) <= 2 m"}]})json");
+  EXPECT_EQ(skims(search), Json::array({"high-band neighbours", "high-band neighbours", "flagged", nullptr,
+                                        "neighbours", nullptr}));
+  search["delayed"] = "energy > 0.2";
+  EXPECT_EQ(skims(search)[0], "neighbours");
+}
+
+TEST_F(Shortcuts, AWarmSearchWithMuonVetoesReadsNothing) {
+  TestSnapshot snapshot(runs_of(random_events({100'000, 1e6, 40000}, 5)), [] { return 100'000; });
+  snapshot.warm();
+  int64_t read = snapshot.counters["index_bytes_searched"];
+  Answer answer = snapshot.search(Json::parse(R"json({"search": {
+      "prompt": "energy > 0.7", "delayed": "energy > 1", "window": ["0 ns", "1 ms"], "where": "distance <= 1.5 m",
+      "vetoes": [{"events": "flags != 0", "window": ["prompt - 9 ms", "prompt"], "where": "distance(prompt) < 20 m"}]}})json"));
+  EXPECT_GT(answer.rows.rows, 0);
+  EXPECT_EQ(snapshot.counters["index_bytes_searched"], read);
+  EXPECT_EQ(snapshot.counters["band_rows_searched"], 0);
+}
+
+TEST_F(Shortcuts, LookingBackFromRareDelayedEventsLosesNoPair) {
+  for (const Json& window : {Json::array({"0 ns", "1 ms"}), Json::array({"3 ms", "40 ms"})}) {
+    Json search = {{"delayed", "energy >= 3.5"}, {"window", window}, {"where", "distance <= 4 m"}};
+    Table looked_back = quiet().search({{"search", search}}, {.hurried = true, .slice_rows = 70'001}).rows;
+    search["delayed"] = "";
+    search["where"] = "distance <= 4 m and delayed.energy >= 3.5";
+    EXPECT_GT(looked_back.rows, 10);
+    expect_same_rows(looked_back, quiet().search({{"search", search}}).rows);
+  }
+}
+
+TEST_F(Shortcuts, TheGridFindsWhatTheEvaluatorFinds) {
+  Json search = {{"prompt", "energy > 0.7"}, {"window", {"0 ns", "30 ms"}}, {"where", "distance <= 0.5 m"}};
+  Table by_grid = crowded().search({{"search", search}}, {.page_bytes = 30'000}).rows;
+  search["where"] = "not (distance > 0.5 m) and not isnan(distance)";
+  EXPECT_GT(by_grid.rows, 1000);
+  expect_same_rows(by_grid, crowded().search({{"search", search}}).rows);
+}
+
+// A near is computed pair by pair, so it checks the vetoes that a crowd decides by prompt.
+TEST_F(Shortcuts, VetoingByPromptDropsTheSamePairs) {
+  Json looks = Json::parse(R"json([
+      {"events": "flags != 0 and energy > 0.7", "window": ["prompt - 3 ms", "prompt"]},
+      {"events": "energy >= 3.5", "window": ["delayed - 1 ms", "delayed + 100 us"], "where": "distance(prompt) < 6 m"},
+      {"events": "flags != 0 and energy > 2", "around": "either", "window": ["-2 ms", "0 ns"], "where": "distance(member) < 9 m"}])json");
+  Json pairs = {{"prompt", "energy > 0.7"}, {"window", {"0 ns", "500 us"}}};
+  for (const Json& look : looks) {
+    Json vetoed = pairs;
+    Json counted = pairs;
+    vetoed["vetoes"] = Json::array({look});
+    counted["near"] = {{"seen", look}};
+    counted["where"] = "seen_count == 0";
+    Json expected = crowded().search({{"search", counted}, {"output", "count"}}).report["count"];
+    EXPECT_GT(expected, 1000);
+    EXPECT_EQ(crowded().search({{"search", vetoed}, {"output", "count"}}).report["count"], expected);
+    EXPECT_EQ(crowded().search({{"search", vetoed}, {"output", "cut_flow"}}).report["count"], expected);
+  }
+}
+
+TEST_F(Shortcuts, AnAbandonedPageStops) {
+  std::stop_source source;
+  source.request_stop();
+  EXPECT_THAT([&] { quiet().search({{"search", Json::object()}}, {.abandoned = source.get_token()}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("abandoned")));
+}
+
+}  // namespace
+}  // namespace corrow
