@@ -2,9 +2,9 @@
 
 import time
 
+import corrow
 import pytest
 
-import corrow
 from tests.ingest.events import SECOND, assert_holds, make_run, shuffled, time_at
 
 

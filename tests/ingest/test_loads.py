@@ -2,11 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
 
-import corrow
 from tests.ingest.events import EPOCH, SECOND, assert_holds, make_run, shuffled, time_at
 
 
