@@ -14,6 +14,7 @@ class Prefetched : public ByteSource {
   explicit Prefetched(ObjectReader& reader) : reader_(reader) {}
 
   void fetch(std::span<const Address> addresses) {
+    if (addresses.empty()) return;
     std::vector<std::span<char>> rooms;
     for (const Address& address : addresses) rooms.emplace_back(held_[address] = Bytes(address.length, '\0'));
     try {
@@ -42,7 +43,8 @@ std::vector<Address> pieces_of(const Footer& footer, uint32_t first, uint32_t co
     for (size_t block = 0; band != nullptr && block < band->blocks.size(); ++block) {
       if (band->blocks[block].last_row < first || band->blocks[block].first_row >= first + count) continue;
       for (size_t column = 0; column <= footer.row_column(); ++column) {
-        pieces.push_back(PieceId{footer, *band, block, column}.address());
+        const PieceId piece{footer, *band, block, column};
+        if (!piece.in_tail()) pieces.push_back(piece.address());
       }
     }
   }
@@ -57,7 +59,7 @@ Table read_rows_in_bulk(ObjectReader& reader, const SegmentInfo& segment, uint32
   Prefetched source(reader);
   source.fetch({&segment.footer, 1});
   const Footer footer = read_footer(source, segment);
-  if (footer.small_body.empty()) source.fetch(pieces_of(footer, first, count));
+  source.fetch(pieces_of(footer, first, count));
   return read_rows(source, segment, first, count);
 }
 

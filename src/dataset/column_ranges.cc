@@ -1,6 +1,7 @@
 #include "dataset/column_ranges.h"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "dataset/events.h"
@@ -20,7 +21,7 @@ void widen(Json& range, std::span<const T> values) {
   if (!range["min"].is_null()) bounds = {range["min"].get<T>(), range["max"].get<T>()};
   auto nans = range["nans"].get<uint64_t>();
   for (const T value : values) {
-    if (std::floating_point<T> && value != value) {
+    if (std::isnan(+value)) {
       ++nans;
     } else {
       bounds = bounds ? std::pair(std::min(bounds->first, value), std::max(bounds->second, value))

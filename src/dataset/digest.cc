@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -21,7 +22,7 @@ uint64_t mix(uint64_t x) {
 template <class T>
 uint64_t bits_of(T value) {
   if constexpr (std::floating_point<T>) {
-    return value != value ? ~uint64_t{0} : std::bit_cast<uint64_t>(static_cast<double>(value));
+    return std::isnan(value) ? ~uint64_t{0} : std::bit_cast<uint64_t>(static_cast<double>(value));
   } else {
     return static_cast<uint64_t>(+value);
   }

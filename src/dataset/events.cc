@@ -31,26 +31,29 @@ bool fits(From value) {
          static_cast<long double>(static_cast<To>(value)) == wide;
 }
 
+template <class From, class To>
+void convert_values(const Column& column, Column& converted, uint64_t first_row) {
+  if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
+    const std::span<const From> from = column.values<From>();
+    const std::span<To> to = converted.values<To>();
+    for (size_t row = 0; row < from.size(); ++row) {
+      if (!fits<To>(from[row])) {
+        fail(Fault::kInput, "column '{}', row {}: {} does not fit the column's type, {}", column.field.name,
+             first_row + row, from[row], type_name(converted.field.type));
+      }
+      to[row] = static_cast<To>(+from[row]);
+    }
+  } else {
+    fail(Fault::kInput, "column '{}' must hold numbers", column.field.name);
+  }
+}
+
 void convert(Column& column, Type type, uint64_t first_row) {
   if (column.field.type == type) return;
-  Column converted{{column.field.name, type},
-                   Bytes(column.data.size() / width(column.field.type) * width(type), 0)};
+  const size_t rows = column.data.size() / width(column.field.type);
+  Column converted{{column.field.name, type}, Bytes(rows * width(type), 0), std::move(column.valid)};
   visit_type(column.field.type, [&]<class From>(From) {
-    visit_type(type, [&]<class To>(To) {
-      if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
-        const std::span<const From> from = column.values<From>();
-        const std::span<To> to = converted.values<To>();
-        for (size_t row = 0; row < from.size(); ++row) {
-          if (!fits<To>(from[row])) {
-            fail(Fault::kInput, "column '{}', row {}: {} does not fit the column's type, {}",
-                 column.field.name, first_row + row, from[row], type_name(type));
-          }
-          to[row] = static_cast<To>(+from[row]);
-        }
-      } else {
-        fail(Fault::kInput, "column '{}' must hold numbers", column.field.name);
-      }
-    });
+    visit_type(type, [&]<class To>(To) { convert_values<From, To>(column, converted, first_row); });
   });
   column = std::move(converted);
 }
@@ -146,9 +149,8 @@ Table to_events(Table batch, const std::optional<RawColumn>& raw, uint64_t first
     if (is_measurement(column.field.name) && !is_float(column.field.type)) {
       if (column.field.type == Type::kBool)
         fail(Fault::kInput, "column '{}' must hold numbers", column.field.name);
-      Bytes valid = std::move(column.valid);
+
       convert(column, Type::kFloat64, first_row);
-      column.valid = std::move(valid);
     }
     remove_nulls(column, first_row);
     events.columns.push_back(std::move(column));
