@@ -87,17 +87,20 @@ class Experiment:
         time.sleep(2)
         self.cluster.wait_ready()
         read, busy = setup.counter(self.db, "raw_bytes_read"), self.node_seconds()
+        hedged = setup.counter(self.db, "hedged_bytes")
         own = sum(resource.getrusage(resource.RUSAGE_SELF)[:2])
         with trouble():
             seconds, sizes = zip(*(self.fetch_once(count) for _ in range(times)), strict=True)
         busy, own = self.node_seconds() - busy, sum(resource.getrusage(resource.RUSAGE_SELF)[:2]) - own
         time.sleep(1)
         read = setup.counter(self.db, "raw_bytes_read") - read
+        hedged = setup.counter(self.db, "hedged_bytes") - hedged
         gigabytes = sum(sizes) / 1e9
         report.latencies(f"{count} records, {label}", seconds)
         report.note(
             "",
-            f"{gigabytes / sum(seconds):.2f} GB/s, read {read / sum(sizes):.3f} times, CPU s/GB: nodes "
+            f"{gigabytes / sum(seconds):.2f} GB/s, read {read / sum(sizes):.3f} times, "
+            f"hedged {hedged / sum(sizes):.1%}, CPU s/GB: nodes "
             f"{busy / gigabytes:.2f}, client {own / gigabytes:.2f}; load {os.getloadavg()[0]:.0f}",
         )
 

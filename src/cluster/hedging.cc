@@ -7,6 +7,9 @@ namespace corrow::cluster {
 namespace {
 
 constexpr Duration kLeastDelay = 3ms;
+// A call that is this late may overdraw the budget, which those that are barely late keep near empty.
+constexpr Duration kLeastUrgentDelay = 20ms;
+constexpr int64_t kOverdraft = 8 << 20;
 // A call that is this late is hedged whatever it costs.
 constexpr Duration kLeastHopelessDelay = 500ms;
 constexpr int64_t kBytesToEarnOne = 50;
@@ -33,7 +36,8 @@ bool Hedging::grant(size_t bytes, Duration waited, size_t cost) {
   const Estimate& estimate = estimate_for(bytes);
   const Duration delay = estimate.mean + 4 * estimate.deviation;
   if (waited > std::max(4 * delay, kLeastHopelessDelay)) return true;
-  if (waited < delay || budget_ < static_cast<int64_t>(cost)) return false;
+  const int64_t credit = waited > std::max(2 * delay, kLeastUrgentDelay) ? kOverdraft : 0;
+  if (waited < delay || budget_ + credit < static_cast<int64_t>(cost)) return false;
   budget_ -= cost;
   return true;
 }

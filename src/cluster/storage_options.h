@@ -12,9 +12,9 @@ struct StorageOptions {
   NodeAddress self;
   std::string directory;  // For this node's objects; made if absent.
 
-  // Raw packs are coded once the cluster has three more nodes than fragments, and are three copies until
+  // Raw packs are coded once the cluster has two more nodes than fragments, and are three copies until
   // then. With 1 data fragment they are always three copies.
-  uint32_t raw_data_fragments = 6;
+  uint32_t raw_data_fragments = 7;
   uint32_t raw_parity_fragments = 3;
 
   Duration down_after = 5s;        // Without a heartbeat. Longer in a cluster of over 250 nodes.

@@ -42,7 +42,7 @@ ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::str
 // Copies also serve while too few nodes are well for the code: they survive two failures as well.
 Code Writer::raw_code() const {
   const Code code{context_.options.raw_data_fragments, context_.options.raw_parity_fragments};
-  const bool fits = code.data > 1 && context_.map.roster()->staying() >= code.width() + 3 &&
+  const bool fits = code.data > 1 && context_.map.roster()->staying() >= code.width() + 2 &&
                     packs_.candidates(0).size() >= code.width();
   return fits ? code : Code();
 }

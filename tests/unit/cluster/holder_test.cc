@@ -39,23 +39,30 @@ TEST(Holder, MalformedRequestsAreRefusedOrHarmless) {
   EXPECT_TRUE(cluster.read_back(holder));
 }
 
+// The right size with the wrong bytes, or any size.
+Bytes malformed_reply(const Bytes& request, const std::stop_token&) {
+  std::vector<Range> ranges(request.size() / sizeof(Range));
+  std::ranges::copy(request, room_in(std::span(ranges)).begin());
+  size_t size = 0;
+  for (const Range& range : ranges) size += range.length + sizeof(Outcome);
+  const unsigned kind = random_id() % 3;
+  return kind == 0 ? Bytes(size, 0) : random_bytes(kind == 1 ? size : random_id() % (2 * size));
+}
+
 TEST(Holder, AMalformedReplyNeverBecomesAnAnswer) {
   TestCluster cluster(5);
-  cluster.fill(0, 5);
-  std::atomic<unsigned> calls = 0;
-  for (const NodeId node : {1, 2}) {
-    cluster[node].peers.serve(std::string(kReadMethod), [&](const Bytes& request, const std::stop_token&) {
-      std::vector<Range> ranges(request.size() / sizeof(Range));
-      std::ranges::copy(request, room_in(std::span(ranges)).begin());
-      size_t size = 0;
-      for (const Range& range : ranges) size += range.length + sizeof(Outcome);
-      const unsigned kind = calls++ % 3;
-      return kind == 0 ? Bytes(size, 0) : random_bytes(kind == 1 ? size : random_id() % (2 * size));
-    });
+  cluster.saved = cluster.write_pack(0, 10, 5000);
+  cluster.commit(cluster.saved[0].object());
+  const auto holders = cluster.nodes_of(cluster.saved[0].address.volume);
+  NodeId reader = 0;
+  while (std::ranges::contains(holders, reader)) ++reader;
+  for (const NodeId node : holders) cluster[node].peers.serve(std::string(kReadMethod), malformed_reply);
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_EQ(fault_of([&] { cluster.read_back(reader); }), Fault::kRetry);
   }
-  for (int round = 0; round < 30; ++round) EXPECT_TRUE(cluster.read_back(round % 5));
-  EXPECT_GT(calls, 0U);
-  for (const NodeId node : {1, 2}) cluster.crash(node);
+  cluster.crash(holders[0]);
+  cluster.start(holders[0]);
+  EXPECT_TRUE(cluster.read_back(reader));
 }
 
 }  // namespace

@@ -129,10 +129,13 @@ TEST(Hedging, LearnsWhatIsLateAndStaysWithinItsBudget) {
   constexpr size_t kBytes = 1 << 20;
   for (int i = 0; i < 200; ++i) hedging.learn(kBytes, 20ms);
   EXPECT_FALSE(hedging.grant(kBytes, 15ms, kBytes));
-  int granted = 0;
-  for (int i = 0; i < 200; ++i) granted += hedging.grant(kBytes, 40ms, kBytes);
-  EXPECT_GE(granted, 3);
-  EXPECT_LE(granted, 4);
+  const auto granted = [&](Duration waited) {
+    int count = 0;
+    while (count < 100 && hedging.grant(kBytes, waited, kBytes)) ++count;
+    return count;
+  };
+  EXPECT_EQ(granted(30ms), 3);  // Just under 2% of 200.
+  EXPECT_EQ(granted(100ms), 8);
   EXPECT_TRUE(hedging.grant(kBytes, 1s, kBytes));
 }
 

@@ -127,7 +127,7 @@ TEST_P(Churn, LosesNothingThatWasCommitted) {
   options.repair_delay = options.scrub_pause = options.rebalance_pause = 100ms;
   options.raw_data_fragments = 2;
   options.raw_parity_fragments = 2;
-  const NodeId nodes = 6 + GetParam() % 2;  // Copies, or the code.
+  const NodeId nodes = 5 + GetParam() % 3;  // Copies, or the code.
   TestCluster cluster(nodes, options);
   cluster.network.set_faults(0.0005, 2ms);
   const auto fill = [&] {
@@ -154,7 +154,7 @@ TEST_P(Churn, LosesNothingThatWasCommitted) {
   EXPECT_TRUE(cluster.read_back(2));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Churn, testing::Range<uint64_t>(0, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, Churn, testing::Range<uint64_t>(0, 3));
 
 }  // namespace
 }  // namespace corrow::cluster

@@ -64,11 +64,11 @@ TEST(ReadWrite, TwelveNodesCodeRawRecordsAndSurviveThreeLosses) {
   TestCluster cluster(12);
   cluster.saved = cluster.write_pack(0, 1000, 4000);
   ASSERT_EQ(cluster.commit(cluster.saved[0].object()), Commit::kDone);
-  EXPECT_LT(cluster.total("raw_bytes_stored"), 1.52 * bytes_in(cluster.saved, kRaw));
+  EXPECT_LT(cluster.total("raw_bytes_stored"), 1.45 * bytes_in(cluster.saved, kRaw));
   EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 3);
 
   const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
-  for (const int slot : {0, 3, 7}) cluster.destroy(nodes[slot]);
+  for (const int slot : {0, 3, 8}) cluster.destroy(nodes[slot]);
   EXPECT_TRUE(cluster.read_back(cluster.any()));
   cluster.destroy(nodes[1]);
   EXPECT_EQ(fault_of([&] { cluster.read_back(cluster.any()); }), Fault::kRetry);
@@ -81,7 +81,7 @@ TEST(ReadWrite, ARebuildPassesOverARottenFragment) {
   ASSERT_EQ(cluster.commit(pack), Commit::kDone);
   const auto nodes = cluster.nodes_of(pack.volume);
   cluster.destroy(nodes[0]);
-  for (const int slot : {1, 6}) {
+  for (const int slot : {1, 7}) {
     cluster.disks[nodes[slot]].damage(*cluster.file_of(nodes[slot], pack),
                                       [](Bytes& file) { file[99] ^= 1; });
   }

@@ -28,14 +28,28 @@ TEST(Repair, AfterTwoNodesAreDestroyedAndRepairedTwoMoreCanGo) {
 }
 
 TEST(Repair, RebuildsDataAndParityFragments) {
-  TestCluster cluster(12, prompt_repair());
+  TestCluster cluster(13, prompt_repair());
   cluster.saved = cluster.write_pack(0, 40, 700'000);
   cluster.saved.append_range(cluster.write_pack(0, 2, 100));  // Most of its fragments are empty.
   for (const Saved* one : {&cluster.saved.front(), &cluster.saved.back()}) cluster.commit(one->object());
   const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
   for (const int slot : {0, 5, 8}) cluster.destroy(nodes[slot]);
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
-  for (const int slot : {1, 2, 6}) cluster.destroy(nodes[slot]);
+  for (const int slot : {1, 2, 7}) cluster.destroy(nodes[slot]);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+TEST(Repair, WithTooFewNodesItRestoresAllThatItCan) {
+  TestCluster cluster(12, prompt_repair());
+  cluster.saved = cluster.write_pack(0, 40, 1000);
+  cluster.commit(cluster.saved[0].object());
+  const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
+  for (const int slot : {0, 1, 2}) cluster.destroy(nodes[slot]);
+  ASSERT_TRUE(eventually([&] {
+    const auto now = cluster.nodes_of(cluster.saved[0].address.volume);
+    return std::ranges::includes(std::set(std::from_range, now), cluster.running());
+  }));
+  for (const int slot : {3, 4}) cluster.destroy(nodes[slot]);
   EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
