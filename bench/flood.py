@@ -63,6 +63,7 @@ def run(options: Namespace) -> None:
         ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool,
     ):
         db = loaded.connect()
+        pool.submit(flood, Config.read(loaded.config), loaded.dataset, 1, 0).result()  # Starts the process.
 
         @contextmanager
         def flooding() -> Iterator[None]:

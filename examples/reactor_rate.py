@@ -1,0 +1,97 @@
+"""From a search to the reactor rate per live day and the neutron's capture time.
+
+corrow-sim --config cluster/client.toml --runs 216 --low-energy-hz 0    # ten days
+python examples/reactor_rate.py cluster/client.toml
+"""
+
+import math
+import sys
+from dataclasses import dataclass
+from typing import Any
+
+import corrow
+import numpy as np
+
+MICROSECOND = 1000
+DAY = 86_400 * 10**9
+ON_TIME = (0, 1000 * MICROSECOND)
+OFF_TIME = (2 * 10**9, 4 * 10**9)
+VOLUME_SHARE = (17.2 / 17.7) ** 3
+HYDROGEN_SHARE = 0.99  # The other captures fail the delayed energy cut.
+
+# Each veto looks around one member, so that it costs off-time pairs what it costs on-time ones.
+SELECTION: dict[str, Any] = {
+    "prompt": "0.7 <= energy <= 12 and r < 17.2 m and not muon",
+    "delayed": "1.9 <= energy <= 2.5 and not muon",
+    "where": "distance <= 1.5 m",
+    "classes": {"muon": {"events": "(flags & 1) != 0"}},
+    "vetoes": [
+        {"name": "after a muon", "events": "muon", "around": "either", "window": ["-3 ms", "0 ns"]},
+        {
+            "name": "near a good track",
+            "events": "(flags & 2) != 0",
+            "window": ["prompt - 1.2 s", "prompt"],
+            "where": "line_distance(prompt, x, y, z, ux, uy, uz) <= 3 m",
+        },
+        {"name": "after a bad track", "events": "(flags & 4) != 0", "window": ["prompt - 1.2 s", "prompt"]},
+    ],
+}
+
+
+@dataclass(frozen=True)
+class Measurement:
+    value: float
+    error: float  # Statistical.
+
+    def __str__(self) -> str:
+        return f"{self.value:.1f} +- {self.error:.1f}"
+
+
+@dataclass(frozen=True)
+class Analysis:
+    pairs: int
+    accidentals: float
+    live_days: float
+    capture_microseconds: Measurement
+    reactor_per_day: Measurement  # In the whole detector, before any cut.
+
+
+def fit_capture_time(dt: Any, accidentals: float) -> Measurement:
+    """Maximum likelihood, on a histogram, for an exponential over a known flat background."""
+    counts, edges = dt.to_numpy()
+    lifetimes = np.arange(50, 600, 0.1)
+    shares = -np.diff(np.exp(-np.outer(1 / lifetimes, edges / MICROSECOND)))
+    expected = (counts.sum() - accidentals) * shares / shares.sum(axis=1, keepdims=True) + accidentals / len(
+        counts
+    )
+    likelihood = (counts * np.log(expected)).sum(axis=1)
+    within_one_sigma = lifetimes[likelihood >= likelihood.max() - 0.5]
+    return Measurement(lifetimes[likelihood.argmax()], np.ptp(within_one_sigma) / 2)
+
+
+def analyse(snapshot: corrow.Snapshot) -> Analysis:
+    dt = snapshot.histogram({"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}, window=ON_TIME, **SELECTION)
+    pairs = int(dt.sum(flow=True))
+    off_time = snapshot.count(window=OFF_TIME, **SELECTION)
+    scale = (ON_TIME[1] - ON_TIME[0]) / (OFF_TIME[1] - OFF_TIME[0])
+    accidentals = scale * off_time
+    if pairs <= accidentals:
+        raise SystemExit(f"{pairs} pairs, and {accidentals:.1f} expected by chance: load more runs")
+    live_days = sum(snapshot.live_time(window=ON_TIME, **SELECTION)["live"].to_pylist()) / DAY
+    capture = fit_capture_time(dt, accidentals)
+
+    fitted_share = snapshot.count(prompt="flags == 0 and not isnan(x)") / snapshot.count(prompt="flags == 0")
+    window_share = 1 - math.exp(-ON_TIME[1] / MICROSECOND / capture.value)
+    exposure = live_days * VOLUME_SHARE * HYDROGEN_SHARE * window_share * fitted_share**2
+    rate = Measurement((pairs - accidentals) / exposure, math.sqrt(pairs + scale**2 * off_time) / exposure)
+    return Analysis(pairs, accidentals, live_days, capture, rate)
+
+
+if __name__ == "__main__":
+    with corrow.connect(*sys.argv[1:]) as db:
+        found = analyse(db.snapshot())
+    print(
+        f"{found.pairs} pairs in {found.live_days:.2f} live days, {found.accidentals:.1f} of them by chance"
+    )
+    print(f"reactor rate: {found.reactor_per_day} a day")
+    print(f"capture time: {found.capture_microseconds} us")

@@ -1,0 +1,16 @@
+"""The example analysis."""
+
+from bench.harness.detector import Detector
+from examples.reactor_rate import analyse
+
+
+def test_the_analysis_recovers_the_reactor_rate_and_the_capture_time(cluster, db):
+    detector = Detector(
+        seed=1, run_seconds=1000, gap_seconds=100, low_energy_hz=0, dirt=25, reactor_per_day=40_000
+    )
+    detector.load(cluster.config, range(1, 5), db.dataset)
+    found = analyse(db.snapshot())
+    rate, capture = found.reactor_per_day, found.capture_microseconds
+    assert found.accidentals > 0.05 * found.pairs, "the subtraction matters"
+    assert abs(rate.value - 40_000) < 2.5 * rate.error < 4000
+    assert abs(capture.value - 200) < 2.5 * capture.error < 25

@@ -1,0 +1,73 @@
+"""Every search file in examples/, on generated data, against the brute-force reference, DuckDB and Polars."""
+
+import corrow
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from bench.harness.answers import check_against_truth, times_of
+from bench.harness.detector import Detector
+from bench.harness.peers import DuckDb, EventLoop, Polars, frame_of
+from bench.harness.searches import CHECKOUT, EXAMPLES, LOOSE, OFF_TIME, STANDARD, VETOED
+from tests import reference
+
+# Bright reactors give every selection pairs to find and to veto; a faint shower gives Daya Bay its 6 MeV
+# captures and a showering muon.
+DETECTOR = Detector(
+    seed=5,
+    run_seconds=20,
+    low_energy_hz=20,
+    reactor_per_day=4e6,
+    shower=39,
+    burst_seconds=3,
+    burst_hz=4000,
+    user_columns=True,
+)
+RUNS = range(1, 4)
+
+
+@pytest.fixture(scope="module")
+def events():
+    return DETECTOR.events(RUNS)
+
+
+@pytest.fixture(scope="module")
+def peers(events):
+    frame = frame_of(events.to_batches())
+    return DuckDb(frame), Polars(frame)
+
+
+@pytest.fixture(scope="module")
+def snapshot(cluster):
+    DETECTOR.load(cluster.config, RUNS, "examples")
+    with cluster.connect("examples") as db:
+        yield db.snapshot()
+
+
+@pytest.mark.parametrize("name", EXAMPLES)
+def test_agrees_with_the_reference_and_the_peers(name, snapshot, events, peers):
+    search = corrow.read_search(CHECKOUT / "examples" / f"{name}.toml")
+    table = snapshot.search(**search).table
+    assert 0 < len(table) < snapshot.count(**search | {"vetoes": []}), "some pairs pass and some are vetoed"
+    reference.assert_same(table, reference.search(events, search))
+    for peer in peers:
+        assert np.array_equal(times_of(table), peer.times(search)), peer.name
+
+
+@pytest.mark.parametrize("cuts", [STANDARD, LOOSE, OFF_TIME])
+def test_every_rival_of_the_benchmarks_counts_the_same(cuts, snapshot, events, peers):
+    counts = {peer.answer(cuts.search(), True, way) for peer in peers for way in range(peer.formulations)}
+    assert (
+        counts == {snapshot.count(**cuts.search())} == {EventLoop(frame_of(events.to_batches())).count(cuts)}
+    )
+
+
+def test_the_truth_judges_an_answer(snapshot):
+    truth = DETECTOR.truth(RUNS)
+    truth = truth.filter(pa.compute.less(truth["delayed_time"], snapshot.watermark))
+    found = times_of(snapshot.search(**VETOED.search()).table)
+    assert check_against_truth(found, truth, VETOED) > 1000
+    with pytest.raises(Exception, match="every planted pair"):
+        check_against_truth(found[20:], truth, VETOED)
+    with pytest.raises(Exception, match="no planted pair"):
+        check_against_truth(times_of(snapshot.search(**STANDARD.search()).table), truth, VETOED)
