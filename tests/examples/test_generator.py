@@ -41,7 +41,7 @@ def test_loads_and_reprocesses_runs_with_their_records_and_recorded_time(cluster
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [
-        ([], "Outputs"),
+        ([], "--parquet"),
         (["--stream", "--runs=0"], "--runs"),
         (["--stream", "--gap-seconds=4000"], "--gap-seconds"),
         (["--config=missing.toml"], "missing.toml"),
