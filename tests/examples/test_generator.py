@@ -61,6 +61,14 @@ def test_a_conflict_is_reported_and_not_retried(cluster, db):
     assert "run 1" in done.stderr and "next node" not in done.stderr
 
 
+def test_a_load_goes_round_dead_nodes(make_cluster):
+    cluster = make_cluster()
+    for node in cluster.nodes[:2]:
+        node.kill()
+    DETECTOR.load(cluster.config, range(1, 6))
+    assert cluster.connect().snapshot().count() == len(DETECTOR.events(range(1, 6)))
+
+
 def output_of(module, options=""):
     return subprocess.check_output([sys.executable, "-m", module, *options.split()], cwd=CHECKOUT, text=True)
 
