@@ -63,7 +63,7 @@ TEST(Splitting, ManyBlocksGiveTheUnsplitAnswer) {
 TEST(Splitting, CrowdsGiveTheUnsplitAnswer) { expect_any_split_to_agree({2500, 2e4, 12000}, 2, 900); }
 
 TEST(Splitting, PairsAndVetoesAgreeWithAPlainLoop) {
-  std::vector<TestEvent> events = random_events({40'000, 1e5, 12000}, 7);
+  std::vector<TestEvent> events = random_events({120'000, 1e5, 12000}, 7);
   auto distance = [](const TestEvent& a, const TestEvent& b) {
     double dx = double{a.x} - b.x, dy = double{a.y} - b.y, dz = double{a.z} - b.z;
     return std::sqrt(dx * dx + dy * dy + dz * dz);
