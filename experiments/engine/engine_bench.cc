@@ -4,8 +4,10 @@
 //
 // SEARCHES.json maps names to search requests. Segments are written to FOLDER on first use. Set SHOWER or
 // SOURCE to put a 10 s burst in run 1, DIRT to multiply the radioactivity, and RAW to a mean record size.
+// RUN_SECONDS, STANDARD_COLUMNS, CACHE_MB and MS (how long to repeat each search) do as they say.
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -125,6 +127,8 @@ int64_t run_search(const Json& request, const std::shared_ptr<Timeline>& timelin
 int main(int argc, char** argv) {
   using namespace corrow;
   setlinebuf(stdout);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // As corrowd does.
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
   Files files;
   auto timeline = open_runs(argv[1], atoi(argv[2]), files);
   Json searches = Json::parse(std::ifstream(argv[4]));

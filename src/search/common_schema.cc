@@ -35,10 +35,18 @@ Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vect
     Interval& span = spans[segment.run];
     span = {std::min(span.start, segment.stored.first_time), shifted(segment.stored.last_time, 1)};
   }
+  // Live time looks around every moment of a run's recording, not only around its events.
+  auto recorded_span = [&](size_t run) -> Interval {
+    const std::vector<Interval>& recorded = timeline.runs[run].recorded;
+    if (recorded.empty()) return spans[run];
+    return {std::min(spans[run].start, recorded.front().start),
+            std::max(spans[run].end, recorded.back().end)};
+  };
   std::vector<Interval> reached;
   for (size_t run = 0; run < spans.size(); ++run) {
     for (Interval times : scope[run]) {
-      times = {std::max(times.start, spans[run].start), std::min(times.end, spans[run].end)};
+      Interval span = recorded_span(run);
+      times = {std::max(times.start, span.start), std::min(times.end, span.end)};
       if (times.start < times.end)
         reached.push_back({shifted(times.start, reach.low), shifted(times.end, reach.high)});
     }
