@@ -15,7 +15,7 @@ from statistics import median
 from bench.harness import report, setup, versions
 from bench.harness.answers import require
 from bench.harness.contest import Outcome, Timings, best_formulation, take_turns
-from bench.harness.peers import DuckDb, EventLoop, Polars, SqlEngine, frame_of
+from bench.harness.peers import DuckDb, EventLoop, Polars, PolarsByHand, SqlEngine, frame_of
 from bench.harness.searches import CHECKOUT, LOOSE, MILLISECOND, OFF_TIME, STANDARD, VETOED, Cuts, Search
 
 
@@ -41,6 +41,7 @@ CASES = {
     "late-and-low": Case(replace(STANDARD, prompt=(0.45, 12), window=(0, 3 * MILLISECOND)), 1),
 }
 RIVALS = ["duckdb", "polars", "loop", "baseline"]
+Counter = EventLoop | PolarsByHand
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -74,12 +75,13 @@ def run(options: Namespace) -> None:
         if options.alone:
             return _time_alone(options, clusters["Corrow"], Polars(events), EventLoop(events))
         peers: list[SqlEngine] = [peer(events) for peer in (DuckDb, Polars) if peer.name.lower() in rivals]
-        loop = EventLoop(events) if "loop" in rivals and not options.rows else None
+        by_hand: dict[str, Counter] = {"polars": PolarsByHand(events), "loop": EventLoop(events)}
+        counters = [counter for name, counter in by_hand.items() if name in rivals and not options.rows]
         for name in options.searches:
-            timings = _contest(CASES[name], options, clusters, peers, loop)
+            timings = _contest(CASES[name], options, clusters, peers, counters)
             print(f"\n{name}: all agree, last on {timings.last_answer}")
             timings.show(len(events))
-            _judge(CASES[name], timings, [peer.name for peer in peers])
+            _judge(CASES[name], timings)
 
 
 def _questions(case: Case, options: Namespace) -> list[Cuts]:
@@ -92,15 +94,18 @@ def _contest(
     options: Namespace,
     clusters: dict[str, versions.Version],
     peers: list[SqlEngine],
-    loop: EventLoop | None,
+    counters: list[Counter],
 ) -> Timings:
     def by_search(engine: Callable[[Search], Outcome]) -> Callable[[Cuts], Outcome]:
         return lambda cuts: engine(cuts.search())
 
+    def counting(counter: Counter) -> Callable[[Cuts], Outcome]:
+        return lambda cuts: report.timed(lambda: counter.count(cuts))
+
     warm_up, *timed = _questions(case, options)
     engines = {name: _corrow(cluster, case, options) for name, cluster in clusters.items()}
-    if loop and not case.cuts.vetoes:
-        engines[loop.name] = lambda cuts: report.timed(lambda: loop.count(cuts))
+    if not case.cuts.vetoes:
+        engines |= {counter.name: counting(counter) for counter in counters}
     take_turns(engines, [warm_up])
     for peer in peers:
         engines[peer.name] = by_search(best_formulation(peer, warm_up.search(), not options.rows))
@@ -111,8 +116,8 @@ def _corrow(cluster: versions.Version, case: Case, options: Namespace) -> Callab
     return lambda cuts: cluster.search(cuts.search() | {"skims": case.skims}, count=not options.rows)
 
 
-def _judge(case: Case, timings: Timings, peers: list[str]) -> None:
-    if peers:
+def _judge(case: Case, timings: Timings) -> None:
+    if peers := [peer.name for peer in (DuckDb, Polars, PolarsByHand) if peer.name in timings.seconds]:
         report.at_least("  Corrow over the faster peer", timings.gain(peers), case.over_peers, "times")
     if EventLoop.name in timings.seconds and case.over_loop:
         report.at_least("  Corrow over the loop", timings.gain([EventLoop.name]), case.over_loop, "times")

@@ -12,6 +12,7 @@ import pyarrow as pa
 from bench.harness import setup
 from bench.harness.answers import Times, digest, times_of
 from bench.harness.searches import CHECKOUT, Cuts, Search
+from bench.harness.sql_cuts import float32_limit
 from bench.harness.sql_plan import Step, plan
 
 
@@ -84,6 +85,44 @@ class Polars(SqlEngine):
             rows = context.execute(step.sql)
             context.register(step.name, collect(rows) if step.kept else rows)
         return collect(rows).to_arrow()
+
+
+class PolarsByHand:
+    """Counting written for Polars alone, which takes about a quarter less time than the general plan.
+
+    Like the loop, it knows neither vetoes nor a volume cut.
+    """
+
+    name = "Polars, by hand"
+
+    def __init__(self, events: pl.DataFrame) -> None:
+        self._events = events.select("time", "energy", "x", "y", "z")
+
+    def count(self, cuts: Cuts) -> int:
+        def band(low: float, high: float) -> pl.Expr:
+            return pl.col("energy").is_between(float32_limit(low, True), float32_limit(high, False))
+
+        def squared_distance(kind: type[pl.DataType]) -> pl.Expr:
+            x, y, z = ((pl.col(f"{axis}_right").cast(kind) - pl.col(axis).cast(kind)) ** 2 for axis in "xyz")
+            return x + y + z
+
+        time = pl.col("time")
+        start, end = cuts.window
+        wanted = band(min(cuts.prompt[0], cuts.delayed[0]), max(cuts.prompt[1], cuts.delayed[1]))
+        events = self._events.lazy().filter(wanted).collect(engine="streaming").lazy()
+        prompts = events.filter(band(*cuts.prompt)).with_columns(bucket=time // (end - start))
+        delayed = events.filter(band(*cuts.delayed))
+        twice = pl.concat(delayed.with_columns(bucket=(time - end) // (end - start) + i) for i in (0, 1))
+        later = prompts.join(twice, on="bucket").filter(
+            (pl.col("time_right") - time).is_between(max(start, 1), end)
+        )
+        found = [later.filter(squared_distance(pl.Float32) <= 1.001 * cuts.distance**2)]
+        if start == 0:
+            tied = events.filter((time == time.shift(1)) | (time == time.shift(-1))).with_row_index()
+            ties = tied.filter(band(*cuts.prompt)).join(tied.filter(band(*cuts.delayed)), on="time")
+            found.append(ties.filter(pl.col("index_right") > pl.col("index")))
+        near = pl.concat(pairs.select("^[xyz](_right)?$") for pairs in found).collect(engine="streaming")
+        return len(near.filter(squared_distance(pl.Float64).sqrt() <= cuts.distance))
 
 
 class EventLoop:

@@ -143,8 +143,12 @@ def _length(parts: list[str]) -> str:
 
 
 def _as_float32(limit: float, round_up: bool) -> str:
+    return f"CAST({float32_limit(limit, round_up):.17e} AS REAL)"
+
+
+def float32_limit(limit: float, round_up: bool) -> float:
     """The float32 limit that gives the same answers, which spares the engine widening a whole column."""
     near = np.float32(limit)
     if float(near) < limit if round_up else float(near) > limit:
         near = np.nextafter(near, np.float32(np.inf if round_up else -np.inf))
-    return f"CAST({float(near):.17e} AS REAL)"
+    return float(near)

@@ -7,16 +7,17 @@ import pytest
 
 from bench.harness.answers import check_against_truth, times_of
 from bench.harness.detector import Detector
-from bench.harness.peers import DuckDb, EventLoop, Polars, frame_of
+from bench.harness.peers import DuckDb, EventLoop, Polars, PolarsByHand, frame_of
 from bench.harness.searches import CHECKOUT, EXAMPLES, LOOSE, OFF_TIME, STANDARD, VETOED
 from tests import reference
 
-# Bright reactors give every selection pairs to find and to veto; a faint shower gives Daya Bay its 6 MeV
+# Bright reactors and dirt give every selection pairs to find and to veto; a faint shower gives Daya Bay its 6 MeV
 # captures and a showering muon.
 DETECTOR = Detector(
     seed=5,
     run_seconds=20,
     low_energy_hz=20,
+    dirt=15,
     reactor_per_day=4e6,
     shower=39,
     burst_seconds=3,
@@ -57,9 +58,15 @@ def test_agrees_with_the_reference_and_the_peers(name, snapshot, events, peers):
 @pytest.mark.parametrize("cuts", [STANDARD, LOOSE, OFF_TIME])
 def test_every_rival_of_the_benchmarks_counts_the_same(cuts, snapshot, events, peers):
     counts = {peer.answer(cuts.search(), True, way) for peer in peers for way in range(peer.formulations)}
-    assert (
-        counts == {snapshot.count(**cuts.search())} == {EventLoop(frame_of(events.to_batches())).count(cuts)}
-    )
+    counts |= {rival(frame_of(events.to_batches())).count(cuts) for rival in (EventLoop, PolarsByHand)}
+    assert counts == {snapshot.count(**cuts.search())}
+
+
+def test_the_rivals_count_a_tie_once():
+    events = {"time": [5, 5, 5, 6], **{name: pa.array([2] * 4, pa.float32()) for name in ("energy", *"xyz")}}
+    frame = frame_of([pa.record_batch(events)])
+    assert {rival(frame).count(STANDARD) for rival in (EventLoop, PolarsByHand)} == {6}
+    assert {rival(frame).answer(STANDARD.search(), count=True) for rival in (DuckDb, Polars)} == {6}
 
 
 def test_the_truth_judges_an_answer(snapshot):
