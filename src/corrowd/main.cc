@@ -55,6 +55,20 @@ bool join(Daemon& daemon, const sigset_t& stop) {
   return false;
 }
 
+// Until a signal comes. Memory that a load has left free goes back to the kernel, for the page cache.
+void serve(const sigset_t& stop) {
+  constexpr timespec kPause{.tv_sec = 5};
+  constexpr size_t kMostFreeBytes = 256 << 20;
+  size_t free_after_trim = 0;  // Trimmed pages still count as free.
+  while (sigtimedwait(&stop, nullptr, &kPause) < 0) {
+    const size_t free = mallinfo2().fordblks;
+    free_after_trim = std::min(free_after_trim, free);
+    if (free < free_after_trim + kMostFreeBytes) continue;
+    malloc_trim(0);
+    free_after_trim = mallinfo2().fordblks;
+  }
+}
+
 int run(const std::string& file) {
   const sigset_t stop = prepare_process();
   try {
@@ -63,8 +77,7 @@ int run(const std::string& file) {
     Daemon daemon(std::move(config));
     if (join(daemon, stop)) {
       spdlog::info("serving");
-      int signal = 0;
-      sigwait(&stop, &signal);
+      serve(stop);
     }
     spdlog::info("stopping");
     return 0;

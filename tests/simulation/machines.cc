@@ -62,11 +62,10 @@ void Machines::cut_power(NodeId id) {
   // The world stops hearing from the node before its disk is frozen, so it promises nothing that the disk
   // lacks.
   ended->dead = true;
-  network_.isolate(id, true);
+  network_.unplug(id);
   ended->link.sever();
   disks_[id] = ended->disk.image();
   ended->peers.close();
-  network_.isolate(id, false);
 }
 
 void Machines::isolate(NodeId id, bool isolated) {

@@ -132,7 +132,8 @@ TEST_P(Simulation, KeepsThePromises) {
   swap(client, 1);
   client.action("open_run", {{"run", model::kLiveRun}, {"writer", "daq"}});
   append(client, 0);
-  std::vector<Json> snapshots = {latest(client)};
+  const Json first = latest(client);
+  std::vector<Json> snapshots = {first};
 
   machines_.set_noisy(true);
   {
@@ -143,14 +144,15 @@ TEST_P(Simulation, KeepsThePromises) {
                [&](SimulatedClient& analyst) {
                  verify(analyst, snapshots.emplace_back(latest(analyst)), model::search());
                }),
-        repeat(4, [&, first = snapshots[0]](SimulatedClient& analyst) {
-          verify(analyst, first, model::search());
-        })};
+        repeat(4, [&](SimulatedClient& analyst) { verify(analyst, first, model::search()); })};
     for (int fault = 0; fault < kFaults; ++fault) inject_fault();
     machines_.set_noisy(false);
     for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
     for (std::jthread& thread : clients) thread.request_stop();
   }
+
+  EXPECT_GT(saved_version_, 1);
+  EXPECT_FALSE(model::pairs(seed_, saved_version_, saved_until_).empty());
 
   // A last power cut, from which the victims never return.
   for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);

@@ -33,6 +33,14 @@ class LossyNetwork {
     isolated ? void(isolated_.insert(node)) : void(isolated_.erase(node));
   }
 
+  // The node's transport fails all calls from now on, in both directions, without waiting for its handlers.
+  void unplug(NodeId node) {
+    std::unique_lock lock(mutex_);
+    std::shared_ptr<Host> host = hosts_.at(node);
+    lock.unlock();
+    host->closed.request_stop();
+  }
+
  private:
   struct Host {
     std::map<std::string, Handler, std::less<>> handlers;
@@ -126,6 +134,8 @@ class LossyNetwork {
       Error error = current_error();
       reply = std::unexpected(Error(error.fault(), error.what()));
     }
+    // A node that died meanwhile says nothing, whatever its handler went on to do.
+    if (host->closed.stop_requested()) reply = refusal("the node is down");
     leave(*host);
     return reply;
   }

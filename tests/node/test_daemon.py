@@ -1,0 +1,99 @@
+"""What an operator relies on in corrowd itself: its configuration, its ports and its metrics."""
+
+import shutil
+import socket
+import subprocess
+import tomllib
+import urllib.request
+
+import pyarrow as pa
+import pytest
+import tomli_w
+from pyarrow import flight
+
+from corrow.config import Config
+
+
+def run_node(folder):
+    return subprocess.run(["corrowd", folder / "node.toml"], capture_output=True, text=True, timeout=60)
+
+
+def edit_config(folder, **changes):
+    path = folder / "node.toml"
+    path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | changes))
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"settings": {"segment_row": 5}}, "no setting 'segment_row'"),
+        ({"settings": {"segment_rows": 2.5}}, "whole number"),
+        ({"settings": {"raw_parity_fragments": 1}}, "from 2 to"),
+        ({"settings": {"cache_bytes": "1 GB"}}, "must be a number"),
+        ({"id": 77}, "does not list node 77"),
+        ({"listen": 7}, "'listen' is missing or has the wrong type"),
+        ({"tls": {"authority": "no.pem", "certificate": "node.pem", "key": "node.key"}}, "can't read"),
+        ({}, "can't listen"),
+    ],
+)
+def test_a_bad_configuration_is_refused_with_its_cause(cluster, tmp_path, changes, cause):
+    folder = shutil.copytree(
+        cluster.nodes[0].folder, tmp_path / "node", ignore=shutil.ignore_patterns("data")
+    )
+    edit_config(folder, **changes)
+    ended = run_node(folder)
+    assert ended.returncode == 2
+    assert cause in ended.stderr
+
+
+def test_a_disk_from_another_cluster_or_node_is_refused_and_left_alone(make_cluster):
+    ours, theirs = make_cluster(), make_cluster()
+    for donor in (theirs.nodes[4], ours.nodes[3]):
+        node = ours.nodes[4]
+        node.wipe()
+        donor.kill()
+        shutil.copytree(donor.data, node.data)
+        before = sorted(node.data.rglob("*"))
+        assert run_node(node.folder).returncode == 2
+        assert sorted(node.data.rglob("*")) == before
+
+
+def test_the_peer_port_answers_only_this_clusters_nodes(cluster, make_cluster):
+    port = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"][0]["peer_port"]
+    authority = Config.read(cluster.config).authority.encode()
+
+    def refusal(holder):
+        identity = holder and {
+            "cert_chain": (holder.folder / "node.pem").read_bytes(),
+            "private_key": (holder.folder / "node.key").read_bytes(),
+        }
+        client = flight.FlightClient(
+            f"grpc+tls://127.0.0.1:{port}", tls_root_certs=authority, **identity or {}
+        )
+        with pytest.raises((flight.FlightError, pa.ArrowException, OSError)) as refused:
+            client.list_actions(flight.FlightCallOptions(timeout=30))
+        return str(refused.value)
+
+    # Only a caller that got through the handshake hears from the node itself.
+    assert "the node is not ready" in refusal(cluster.nodes[1])
+    assert "the node is not ready" not in refusal(None)
+    assert "the node is not ready" not in refusal(make_cluster().nodes[1])
+
+
+def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster):
+    cluster = make_cluster()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    node = cluster.nodes[0]
+    node.stop()
+    edit_config(node.folder, metrics=address)
+    cluster.start()
+    cluster.connect().load(pa.table({"time": [1, 2], "run": [1, 1], "event": [0, 1]}))
+
+    text = urllib.request.urlopen(f"http://{address}/metrics", timeout=30).read().decode()
+    assert 'corrow_nodes{state="up"} 5' in text
+    assert "corrow_catalog_quorum 1" in text
+    assert "corrow_redundancy_tolerates 2" in text
+    assert "corrow_raw_bytes_read 0" in text
+    token = Config.read(cluster.config).token
+    assert all(token not in shown for shown in [text, *(node.log.read_text() for node in cluster.nodes)])
