@@ -10,6 +10,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 # Fused multiply-add would make nodes with different processors disagree at the edge of a cut.
 add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializers)
 add_compile_options("SHELL:-isystem ${CMAKE_PREFIX_PATH}/include")
+# conda-forge's libstdc++ is configured for an older C library, and would time waits by the wall clock.
+add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1 _GLIBCXX_USE_PTHREAD_MUTEX_CLOCKLOCK=1)
 
 find_package(PkgConfig REQUIRED)
 find_package(GTest CONFIG REQUIRED)

@@ -6,20 +6,6 @@
 #include "net/grpc_transport.h"
 
 namespace corrow {
-namespace {
-
-// The data is only as available as the catalog that says where it is.
-void count_catalog_in_redundancy(Json& status) {
-  Json& tolerates = status["redundancy"]["tolerates"];
-  const Json& voters = status["catalog"]["voters"];
-  const auto voting = std::ranges::count_if(status["nodes"], [&](const Json& node) {
-    return node["state"] != "down" && std::ranges::contains(voters, node["id"]);
-  });
-  const int64_t spare = std::max<int64_t>(voting - (std::ssize(voters) / 2 + 1), 0);
-  tolerates = std::min<int64_t>(tolerates, spare);
-}
-
-}  // namespace
 
 Daemon::Daemon(Config config)
     : config_(std::move(config)),
@@ -67,7 +53,10 @@ Json Daemon::status(Node* node, bool activity) {
                  {"catalog", etcd_.status()}};
   if (!node) return status;
   status.update(node->status(activity));
-  count_catalog_in_redundancy(status);
+  // The data is only as available as the catalog that says where it is.
+  const Json& spare_voters = status["catalog"]["tolerates"];
+  Json& tolerates = status["redundancy"]["tolerates"];
+  tolerates = std::min(tolerates.get<int>(), spare_voters.is_null() ? 0 : spare_voters.get<int>());
   return status;
 }
 
