@@ -24,6 +24,7 @@ constexpr Duration kStatusTimeout = 500ms;
 struct Etcd::State {
   State(EtcdOptions given, Transport& transport, const Directory& directory)
       : options(std::move(given)),
+        transport(transport),
         client(options, directory),
         kv(client),
         member(options, directory, client),
@@ -97,10 +98,17 @@ struct Etcd::State {
       if (seat.member() == status.leader()) json["leader"] = seat.node();
     }
     json["bytes"] = status.bytes();
+    json["tolerates"] = 0;
+    if (json["leader"].is_null()) return json;
+    const NodeId leader = json["leader"];
+    const size_t needed = quorum(json["voters"].size());
+    json["tolerates"] =
+        std::max<size_t>(survey(transport, {leader})[leader].voters_following(), needed) - needed;
     return json;
   }
 
   const EtcdOptions options;
+  Transport& transport;
   Client client;
   EtcdKv kv;
   Member member;
@@ -120,7 +128,8 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
   transport.serve(std::string(kOrderMethod), [state](const Bytes& request, const std::stop_token&) {
     Order order;
     check(order.ParseFromString(request), "an order parses");
-    const Report report = state->member.obey(order);
+    Report report = state->member.obey(order);
+    report.set_voters_following(state->steward.voters_following());
     if (report.running()) state->start_supervising();
     return report.SerializeAsString();
   });
@@ -163,6 +172,7 @@ Json Etcd::status() {
           {"learners", Json::array()},
           {"leader", nullptr},
           {"bytes", 0},
+          {"tolerates", nullptr},
           {"waiting", state_->starter.obstacle()}};
 }
 

@@ -59,6 +59,9 @@ bool Steward::step(const Report& own) {
     if (each.state == State::kFollowing) following[each.seat.node()] = reports.at(each.seat.node());
   }
   all_following_ = following.size() == seats_.size();
+  voters_following_ = std::ranges::count_if(health, [](const SeatHealth& each) {
+    return !each.seat.learner() && (each.state == State::kFollowing || each.state == State::kStarting);
+  });
   if (!all_following_ && !wants_spares) return true;  // Look for spares before deciding.
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
@@ -191,6 +194,7 @@ void Steward::defragment_one(const Reports& following, const Report& own) {
 void Steward::rest() {
   following_at_.clear();
   compared_ = {};
+  voters_following_ = 0;
 }
 
 void Steward::hand_over(uint64_t own_member) {

@@ -17,6 +17,8 @@ class Steward {
   bool step(const Report& own);
   // This node's member does not lead.
   void rest();
+  // As of the last step; 0 while resting. Safe to call from any thread.
+  uint32_t voters_following() const { return voters_following_; }
   // Passes the lead to another voter, which spares the catalog an election.
   void hand_over(uint64_t own_member);
 
@@ -38,6 +40,7 @@ class Steward {
   const std::vector<NodeAddress> eligible_;
   std::vector<Seat> seats_;  // As of the last step.
   bool all_following_ = false;
+  std::atomic<uint32_t> voters_following_ = 0;
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;

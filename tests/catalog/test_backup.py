@@ -1,3 +1,5 @@
+import hashlib
+
 import pyarrow as pa
 
 from tests.catalog import probes
@@ -36,3 +38,20 @@ def test_a_lost_catalog_is_never_founded_again_but_can_be_restored(make_cluster,
         (batch,) = db.fetch(db.snapshot(snapshot).search().table["prompt_address"])
         assert batch["raw"].to_pylist() == [b"record of 1"]
         assert set(db.load(events(2)).runs) == {1, 2}
+
+
+def test_a_surviving_members_database_serves_as_a_backup(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    database = cluster.nodes[4].data / "etcd/data/member/snap/db"
+    probes.commit(cluster, "never-backed-up")
+    probes.wait_for(cluster, lambda _: b"never-backed-up" in database.read_bytes())
+    probes.commit(cluster, "later")  # Once this is in the file, the one before is there whole.
+    probes.wait_for(cluster, lambda _: b"later" in database.read_bytes())
+    probes.kill(cluster)
+    for node in cluster.nodes[:4]:
+        probes.erase_catalog(node)
+
+    content = database.read_bytes()
+    (tmp_path / "catalog.db").write_bytes(content + hashlib.sha256(content).digest())
+    probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
+    assert "never-backed-up" in probes.committed(cluster)

@@ -47,8 +47,9 @@ def test_seven_members_outlive_two_failures_and_then_two_more(make_cluster):
     with committing(cluster):
         cluster.nodes[leader].pause()
         cluster.nodes[others.pop()].wipe()
-        probes.wait_for_voters(cluster, others)
+        probes.wait_for(cluster, lambda status: status["voters"] == others and status["tolerates"] == 2)
         probes.kill(cluster, others[:2])
+        probes.wait_for(cluster, lambda status: status["tolerates"] == 0)
     cluster.nodes[leader].resume()
     cluster.start()
     probes.wait_for_voters(cluster, range(7))
