@@ -90,7 +90,7 @@ TEST_F(KvTest, WatchOfCompactedHistoryFails) {
   kv.commit({}, {{"a", std::nullopt}, {"b", "1"}});
   ASSERT_TRUE(members.etcdctl({"compact", "--physical", "3"}));
   // Revision 3 is still there, but not its erasure.
-  EXPECT_THAT([&] { kv.watch(2, {}, [](auto...) { FAIL(); }); },
+  EXPECT_THAT([&] { kv.watch(2, {}, [](const auto&...) { FAIL(); }); },
               testing::Throws<Error>(testing::Property(&Error::fault, Fault::kMissing)));
 }
 

@@ -1,0 +1,101 @@
+# Restarting etcd's members without losing commits
+
+All figures are from one 32-core machine on loopback, shared with other work (load average 65 to 140, and over 200 for the founding times).
+
+## The problem
+
+Raft assumes that a disk never forgets. Corrow promises to survive two machines that come back on old or empty
+disks, and etcd lets such a member vote.
+
+`experiments/catalog/trap.py` shows it with plain etcd 3.4.16: a write on four of seven members, a power cut, two
+of the four back on old disks beside the three that missed it, the other two last. **The acknowledged write was
+lost in 8 of 8 tries.** Corrow goes through the same in `tests/catalog/test_cold_start.py` and keeps it.
+
+## The design
+
+A member never starts by itself. Its node reports, and obeys orders from one of two deciders. Both are pure
+functions with unit tests.
+
+- **With a leader,** the leader's node runs `next_change`: remove, add as a learner, promote. etcd has already
+  elected that node, so no second election is needed.
+- **Without one,** any node with a log runs `plan_start`.
+
+Each order quotes a ticket from the node's last report, and changes it. That one rule stops a delayed "erase and
+join" from wiping a voter, and lets several nodes attempt a cold start at once: one's stop voids the other's start.
+
+### How many must answer a cold start
+
+A commit is on q disks, a majority. Two of those may be wiped or old, so one good holder is sure to answer only if
+at most q - 3 voters are absent.
+
+The starting design said "all voters but one". That is right for six or seven voters, and **wrong for five**, where
+the absent one and two old disks can be all the holders. Five voters wait for all five.
+
+The starting design also said "a bare quorum that includes the furthest". That is not enough if the absent voter
+turns up running: it and the three others could elect without the furthest. Taking the *top* q closes it. A test
+checks this on 50,000 random cases.
+
+Members that tie with the furthest lack nothing, so they start too. After most power cuts that is all of them, and
+nobody has to rejoin.
+
+| Option | Why not |
+|---|---|
+| Start etcd and ask it how far its log goes | It serves no client before it has a quorum, and by then it has voted. So `log_reader.cc` parses the log. |
+| `--force-new-cluster` on the furthest | It drops entries beyond the commit index on that disk, which trails acknowledged writes; and it commits on one disk until others join. |
+| Record the voters in a file of our own | It could not change atomically with etcd's log. Replaying the log's membership changes can't disagree with etcd. |
+| Trust a disk after a clean stop | Last week's disk was also stopped cleanly. |
+
+None of these four was built.
+
+### Five voters, and four
+
+Dead voters are dropped down to five, so that a seven-node cluster that has lost two can lose two more. The
+starting design said "never fewer than five", but then a five-node cluster could never restart a member: a node has
+one peer address, so it must leave before it rejoins. Four voters still commit on three disks, and four live of
+four tolerate one failure, as four live of five do. So the floor is four, only to readmit a node at once.
+
+etcd's strict reconfiguration check is off. It refuses a learner while any voter is down, which is when one is needed.
+
+## What measuring found
+
+`experiments/catalog/failover.py`, seven nodes, under constant commits. Median, and worst, in seconds.
+
+| Until every restarted node votes | First version (3 rounds) | Now (5 rounds, load 77) | Again (5 rounds, load 140) |
+|---|---|---|---|
+| One restarted | 1.4, 6.7 | 0.85, 1.3 | 1.2, 1.6 |
+| Two restarted | 2.7, 7.1 | 1.2, 3.1 | 1.4, 4.1 |
+| One restarted while another is paused | 18.8, 22.1 | 5.6, 5.6 | 5.3, 5.8 |
+| All, after a power cut | 1.1, 1.5 | 1.1, 2.4 | 1.6, 2.5 |
+
+- **Joins that took 6 s.** They began once the log was long enough for a learner to get a snapshot. A new member
+  announces itself through the log, and serves clients only after seeing that entry applied. Our reading is that the
+  entry arrives inside the snapshot, so it waits out a 6 s timeout. We had promoted only members that answered. Now
+  the leader's node just tries, and etcd refuses until the log has caught up.
+- **A paused member cost each learner 10 s,** in a handshake at its start. If the paused one was evicted meanwhile,
+  the learner died of the changed membership, and began again. Now silent voters are dropped before a learner is
+  admitted. With only five voters they can't be, and the wait remains.
+- **Founding seven members took 7.4 s** (one run). Each new member asks the others in order of URL whether it has been started
+  before, and one that is itself still asking costs a second. Starting the first URL alone, until its log exists, took
+  `corrow up` to 0.8-1.0 s (four runs).
+
+With a 410 MB catalog of 500,000 keys and three voters (two runs): replacing a member took 4.4 and 6.2 s, and a cold
+start 7.6 and 3.8 s.
+
+## Rot
+
+etcd checksums its log but not its database. Values therefore carry a CRC, which protects readers but not the
+outcome of a guarded commit on the rotten member. So the leader's node compares hashes and replaces the odd one out.
+
+The first version compared once on taking the lead, and its test failed: the rotten member had not yet started
+following. Thinking that through showed something worse. A rotten leader after a cold start would have copied its
+database to three learners, and the four would have outvoted the three sound ones. Hashes are now compared before every
+admission, and a leader that differs hands over first.
+
+Left open: a cold start may run a rotten member for a moment before the first comparison (0.6 s in the test's log),
+and rot under a running member goes unseen by the comparison for up to ten minutes.
+
+## Restore
+
+A restore uses etcd's own snapshot, because that keeps revisions, and so snapshot ids and guards. The replaced
+catalog's logs have higher terms than the restored one's and would win the next cold start. So each node records a
+generation beside its log, and generations rank first.
