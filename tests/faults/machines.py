@@ -95,7 +95,7 @@ class Machines(list):
         nodes = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"]
         ports = [[port for key, port in node.items() if key.endswith("_port")] for node in nodes]
         self.folders = [node.folder for node in cluster.nodes]
-        self.network = Network(ports, self.folders)
+        self.network = Network(cluster.folder / "links", ports, self.folders)
 
     def cut_power(self, machines):
         end_all([machine.node for machine in machines], signal.SIGKILL)

@@ -6,11 +6,16 @@ arrive late when it is mended, as they do with TCP.
 """
 
 import asyncio
-import multiprocessing
+import json
+import math
+import mmap
 import os
 import socket
 import struct
+import subprocess
+import sys
 from contextlib import suppress
+from pathlib import Path
 
 PUBLIC, BEHIND = "127.0.0.1", "127.0.0.2"
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
@@ -52,11 +57,12 @@ def holder(inode, folders):
 
 
 class Links:
-    """How many faults cut each link (from, to). The relays share it. A client is the node None."""
+    """How many faults cut each link (from, to), in a file for the relays. A client is the node None."""
 
-    def __init__(self, nodes):
-        self.side = nodes + 1
-        self.cuts = multiprocessing.RawArray("i", self.side**2)
+    def __init__(self, path):
+        with open(path, "r+b") as file:
+            self.cuts = mmap.mmap(file.fileno(), 0)
+        self.side = math.isqrt(len(self.cuts))
 
     def _place(self, link):
         source, target = (0 if node is None else node + 1 for node in link)
@@ -73,35 +79,34 @@ class Links:
 class Network:
     """The relays have a process for each node, so that a busy one delays no other."""
 
-    def __init__(self, ports, folders):
-        """`ports` and `folders` have an entry for each node."""
-        self.links = Links(len(ports))
+    def __init__(self, path, ports, folders):
+        """`ports` and `folders` have an entry for each node. `path` is for the state of the links."""
+        path.write_bytes(bytes((len(ports) + 1) ** 2))
+        self.links = Links(path)
         self.relays = []
         for node, own in enumerate(ports):
-            listeners = [socket.create_server((PUBLIC, port)) for port in own]
-            relay = Relay(node, listeners, self.links, folders)
-            self.relays.append(multiprocessing.get_context("spawn").Process(target=relay.run, daemon=True))
-            self.relays[-1].start()
+            listeners = [socket.create_server((PUBLIC, port)).detach() for port in own]
+            command = [sys.executable, __file__, json.dumps([node, listeners, path, folders], default=str)]
+            self.relays.append(subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=listeners))
             for listener in listeners:
-                listener.close()
+                os.close(listener)
 
     def close(self):
         for relay in self.relays:
             relay.kill()
-            relay.join()
+            relay.communicate()
 
 
 class Relay:
     def __init__(self, node, listeners, links, folders):
-        self.node, self.listeners, self.links, self.folders = node, listeners, links, folders
+        self.node, self.listeners, self.links = node, listeners, Links(links)
+        self.folders = [Path(folder) for folder in folders]
 
-    def run(self):
-        asyncio.run(self._serve())
-
-    async def _serve(self):
+    async def serve(self):
+        """Until the parent process has gone."""
         for listener in self.listeners:
-            await asyncio.start_server(self._relay, sock=listener)
-        await asyncio.to_thread(multiprocessing.parent_process().join)
+            await asyncio.start_server(self._relay, sock=socket.socket(fileno=listener))
+        await asyncio.to_thread(sys.stdin.read)
         os._exit(0)
 
     async def _relay(self, reader, writer):
@@ -128,3 +133,7 @@ class Relay:
                 writer.write(data)
                 await writer.drain()
         writer.close()
+
+
+if __name__ == "__main__":
+    asyncio.run(Relay(*json.loads(sys.argv[1])).serve())
