@@ -15,7 +15,8 @@ import pyarrow as pa
 import pytest
 from corrow.cli import run
 from corrow.config import Config
-from corrow.local import LocalCluster, ports
+from corrow.local import LocalCluster, LocalNode, ports
+from corrow.wire import Call
 from cryptography import x509
 
 from tests.client.samples import SEARCH, T0, events, record
@@ -111,6 +112,23 @@ def test_up_down_and_the_failure_of_any_gateway(tmp_path):
         assert run(["snapshot", "--config", str(cluster.config), "--timeout", "0.3"]) == 75
         assert run(["up", str(folder)]) == 0
         assert snapshot.search(**SEARCH).table.equals(result.table)
+
+
+def test_a_load_outlives_its_gateway(make_cluster, monkeypatch):
+    cluster = make_cluster()
+    db = cluster.connect()
+    faults, upload = [LocalNode.pause, LocalNode.kill], Call.upload
+
+    def failing_half_way(call, *arguments):
+        for sent, message in enumerate(upload(call, *arguments)):
+            if sent == 2 and faults:
+                faults.pop()(next(node for node in cluster.nodes if node.address == call.node.address))
+            yield message
+
+    monkeypatch.setattr(Call, "upload", failing_half_way)
+    snapshot = db.load(events(pairs=100).to_batches(50))
+    assert not faults
+    assert (snapshot.runs, snapshot.count(), snapshot.count(**SEARCH)) == ({1: 1}, 300, 100)
 
 
 def test_up_says_why_a_node_stopped(tmp_path, capsys):

@@ -202,6 +202,16 @@ def test_a_doubtful_csv_names_the_cause(tmp_path, content, cause):
         read(tmp_path / "a.csv")
 
 
+@pytest.mark.parametrize("ending", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize("name", ["a.csv", "a.csv.gz"])
+def test_no_row_is_lost_between_blocks(tmp_path, monkeypatch, ending, name):
+    with pa.output_stream(tmp_path / name) as file:
+        file.write(ending.join(["time,event", *(f"{row},{row}" for row in range(200))]).encode())
+    for size in range(10, 24):
+        monkeypatch.setattr("corrow.sources.csv._BLOCK_BYTES", size)
+        assert read(tmp_path / name)["event"].to_pylist() == list(range(200))
+
+
 def test_csv_names_of_the_users_own_keep_their_case(tmp_path):
     (tmp_path / "a.csv.gz").write_bytes(gzip.compress(b"SEC,nHits,Q,Edep (keV)\n1,2,3,4\n"))
     assert read(tmp_path / "a.csv.gz", "time = sec * 1 s").column_names == ["sec", "nHits", "Q", "Edep_keV"]

@@ -30,27 +30,43 @@ _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
 def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     with pa.input_stream(str(path)) as file:
         head = file.read(_HEAD_BYTES)
-    lines = [line.decode("utf-8-sig", "replace") for line in head.splitlines()]
-    layout = find_layout(lines[:-1] if len(head) == _HEAD_BYTES else lines, options.inputs())
-    names = options.choose(filter(None, layout.names))
-    has_data = len(head) == _HEAD_BYTES or any(line.strip() for line in lines[layout.lines_before_data :])
-
-    def blocks() -> Iterator[pa.RecordBatch]:
-        return _text_blocks(path, layout, names) if has_data else iter(())
-
-    sample = next(blocks(), None) or pa.record_batch({name: pa.nulls(0, pa.string()) for name in names})
-    cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
-    schema = pa.schema(
-        (name, cells.first_type(name, column)) for name, column in zip(names, sample.columns, strict=True)
+    lines = head.splitlines(keepends=True)[: -1 if len(head) == _HEAD_BYTES else None]
+    layout = find_layout(
+        [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in lines], options.inputs()
     )
+    names = options.choose(filter(None, layout.names))
+    if len(set(names)) < len(names):
+        raise InputError(f"it has two columns called {max(names, key=names.count)!r}")
+    start = sum(map(len, lines[: layout.lines_before_data]))
+
+    sample = _split(next(_blocks(path, start)), layout, names)
+    cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
+    schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
+
+    def parse(block: bytes) -> pa.RecordBatch:
+        return cells.parse(_split(block, layout, names), schema)
 
     def batches() -> Iterator[pa.RecordBatch]:
-        return workers.in_order((partial(cells.parse, block, schema) for block in blocks()), _BLOCKS_AT_ONCE)
+        return workers.in_order((partial(parse, block) for block in _blocks(path, start)), _BLOCKS_AT_ONCE)
 
     return [Source(str(path), schema, None, batches)]
 
 
-def _text_blocks(path: Path, layout: Layout, names: list[str]) -> Iterator[pa.RecordBatch]:
+def _blocks(path: Path, start: int) -> Iterator[bytes]:
+    """At least one, each of whole lines. Arrow's own streaming reader would split them on a single thread."""
+    with pa.input_stream(str(path)) as file:
+        file.read(start)
+        rest = b""
+        while len(more := file.read(_BLOCK_BYTES)) == _BLOCK_BYTES:
+            if not (end := (more.rfind(b"\n") + 1) or (more.rfind(b"\r") + 1)):
+                raise InputError(f"it has a line of over {_BLOCK_BYTES:,} bytes")
+            yield rest + more[:end]
+            rest = more[end:]
+        yield rest + more + b"\n"
+
+
+def _split(block: bytes, layout: Layout, names: list[str]) -> pa.RecordBatch:
+    """The cells of the columns `names`, as text, without the empty rows."""
     ragged: list[str] = []
 
     def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
@@ -61,14 +77,7 @@ def _text_blocks(path: Path, layout: Layout, names: list[str]) -> Iterator[pa.Re
         )
         return "error"
 
-    if len(set(names)) < len(names):
-        raise InputError(f"it has two columns called {max(names, key=names.count)!r}")
-    reading = pyarrow.csv.ReadOptions(
-        use_threads=False,
-        block_size=_BLOCK_BYTES,
-        skip_rows=layout.lines_before_data,
-        column_names=layout.names,
-    )
+    reading = pyarrow.csv.ReadOptions(use_threads=False, block_size=len(block) + 1, column_names=layout.names)
     parsing = pyarrow.csv.ParseOptions(delimiter=layout.separator, invalid_row_handler=on_ragged)
     converting = pyarrow.csv.ConvertOptions(
         column_types=dict.fromkeys(names, pa.string()),
@@ -77,14 +86,12 @@ def _text_blocks(path: Path, layout: Layout, names: list[str]) -> Iterator[pa.Re
         strings_can_be_null=True,
     )
     try:
-        with pa.input_stream(str(path)) as file:
-            for block in pyarrow.csv.open_csv(file, reading, parsing, converting):
-                if all(column.null_count for column in block.columns):
-                    block = block.filter(reduce(pc.or_, (column.is_valid() for column in block.columns)))
-                if block.num_rows:
-                    yield block
+        table = pyarrow.csv.read_csv(pa.BufferReader(block), reading, parsing, converting)
     except pa.ArrowInvalid as error:
         raise InputError(ragged[0] if ragged else str(error)) from None
+    if all(column.null_count for column in table.columns):
+        table = table.filter(reduce(pc.or_, (column.is_valid() for column in table.columns)))
+    return pa.record_batch([column.combine_chunks() for column in table.columns], names)
 
 
 def _decimal_mark(sample: pa.RecordBatch) -> str:
