@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 from dataclasses import replace
+from itertools import pairwise
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -59,6 +60,16 @@ def test_a_conflict_is_reported_and_not_retried(cluster, db):
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 2
     assert "run 1" in done.stderr and "next node" not in done.stderr
+
+
+def test_runs_that_share_an_upload_leave_no_gap_in_the_recorded_time(cluster, db):
+    options = ["--run-seconds=3", "--runs=5", "--runs-per-upload=3"]
+    subprocess.run(
+        ["corrow-sim", f"--config={cluster.config}", f"--dataset={db.dataset}", *options], check=True
+    )
+    spans = [span for run in db.runs() for span in run["recorded"]]
+    assert (len(spans), spans[0][0], spans[-1][1]) == (5, DETECTOR.start(1), DETECTOR.start(6))
+    assert all(before[1] == after[0] for before, after in pairwise(spans))
 
 
 def test_a_load_goes_round_dead_nodes(make_cluster):

@@ -11,8 +11,8 @@ from bench.harness.peers import DuckDb, EventLoop, Polars, PolarsByHand, frame_o
 from bench.harness.searches import CHECKOUT, EXAMPLES, LOOSE, OFF_TIME, STANDARD, VETOED
 from tests import reference
 
-# Bright reactors and dirt give every selection pairs to find and to veto; a faint shower gives Daya Bay its 6 MeV
-# captures and a showering muon.
+# Bright reactors and dirt give every selection pairs to find and to veto. A faint shower gives Daya Bay its
+# 6 MeV captures and a showering muon.
 DETECTOR = Detector(
     seed=5,
     run_seconds=20,

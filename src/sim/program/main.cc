@@ -15,6 +15,8 @@
 namespace corrow::sim {
 namespace {
 
+using Runs = std::vector<uint32_t>;
+
 struct Options {
   Detector detector;
   uint32_t first_run = 1;
@@ -27,9 +29,10 @@ struct Options {
   std::filesystem::path config;
   std::string dataset = "main";
   bool reprocess = false;
+  uint32_t runs_per_upload = 1;
   unsigned timeout_seconds = 120;
 
-  std::vector<uint32_t> runs() const {
+  Runs runs() const {
     return std::views::iota(first_run, first_run + run_count) | std::ranges::to<std::vector>();
   }
 };
@@ -64,7 +67,9 @@ void declare(CLI::App& app, Options& options) {
   app.add_option("--threads", options.threads, "Runs made at once")->check(CLI::PositiveNumber);
   app.add_option("--dataset", options.dataset);
   app.add_flag("--reprocess", options.reprocess, "Swap the runs instead of loading them");
-  app.add_option("--timeout", options.timeout_seconds, "Seconds to go on retrying a run");
+  app.add_option("--runs-per-upload", options.runs_per_upload, "More, when hundreds of machines load at once")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--timeout", options.timeout_seconds, "Seconds to go on retrying an upload");
   auto* outputs = app.add_option_group("Outputs")->require_option();
   outputs->add_option("--parquet", options.parquet, "Write runNNNNNN.parquet files in this folder");
   outputs->add_option("--config", options.config, "Load into the cluster of this client.toml");
@@ -73,15 +78,15 @@ void declare(CLI::App& app, Options& options) {
   declare_detector(app, options.detector);
 }
 
-// Starts no more runs after one has failed.
-void for_each_run(const Options& options, const std::function<void(uint32_t)>& make) {
+// Calls `make` on every thread with `group` runs at a time, and starts no more after a failure.
+void in_parallel(const Options& options, uint32_t group, const std::function<void(const Runs&)>& make) {
   std::atomic<bool> failed = false;
   ThreadPool pool(options.threads);
   std::vector<std::future<void>> results;
-  for (const uint32_t run : options.runs()) {
-    results.push_back(pool.submit([&, run] {
+  for (const auto chunk : options.runs() | std::views::chunk(group)) {
+    results.push_back(pool.submit([&, runs = std::ranges::to<Runs>(chunk)] {
       try {
-        if (!failed) make(run);
+        if (!failed) make(runs);
       } catch (...) {
         failed = true;
         throw;
@@ -91,20 +96,22 @@ void for_each_run(const Options& options, const std::function<void(uint32_t)>& m
   for (auto& result : results) result.get();
 }
 
-void load(const Options& options, uint32_t run) {
-  const Interval recorded = options.detector.recorded(run);
-  const Json request = {{"op", options.reprocess ? "reprocess" : "load"},
-                        {"dataset", options.dataset},
-                        {"request", std::format("{:016x}", random_id())},
-                        {"live", Json::array({{recorded.start, recorded.end}})}};
-  Uploader(options.config, run, std::chrono::seconds(options.timeout_seconds)).upload(request, [&] {
-    return event_batches(options.detector, run, options.raw_bytes);
-  });
+Batches batches_of(const Options& options, Runs runs) {
+  for (const uint32_t run : runs)
+    co_yield std::ranges::elements_of(event_batches(options.detector, run, options.raw_bytes));
 }
 
-Batches all_runs(const Options& options) {
-  for (const uint32_t run : options.runs())
-    co_yield std::ranges::elements_of(event_batches(options.detector, run, options.raw_bytes));
+void load(const Options& options, const Runs& runs) {
+  Json request = {{"op", options.reprocess ? "reprocess" : "load"},
+                  {"dataset", options.dataset},
+                  {"request", std::format("{:016x}", random_id())}};
+  for (const uint32_t run : runs) {
+    const Interval recorded = options.detector.recorded(run);
+    request["live"].push_back({recorded.start, recorded.end});
+  }
+  Uploader(options.config, random_id(), std::chrono::seconds(options.timeout_seconds)).upload(request, [&] {
+    return batches_of(options, runs);
+  });
 }
 
 void generate(const Options& options) {
@@ -114,15 +121,15 @@ void generate(const Options& options) {
   if (detector.gap_seconds >= detector.run_seconds)
     fail(Fault::kInput, "--gap-seconds must be less than --run-seconds");
   if (!options.truth.empty()) write_parquet(options.truth, truth_batches(detector, options.runs()));
-  if (options.stream) write_stream(all_runs(options));
+  if (options.stream) write_stream(batches_of(options, options.runs()));
   if (!options.parquet.empty()) {
     std::filesystem::create_directories(options.parquet);
-    for_each_run(options, [&](uint32_t run) {
-      write_parquet(options.parquet / std::format("run{:06}.parquet", run),
-                    event_batches(detector, run, options.raw_bytes));
+    in_parallel(options, 1, [&](const Runs& runs) {
+      write_parquet(options.parquet / std::format("run{:06}.parquet", runs.front()),
+                    batches_of(options, runs));
     });
   }
-  if (!options.config.empty()) for_each_run(options, [&](uint32_t run) { load(options, run); });
+  if (!options.config.empty()) in_parallel(options, options.runs_per_upload, std::bind_front(load, options));
 }
 
 }  // namespace

@@ -2,9 +2,9 @@
 
 #include <arrow/buffer.h>
 #include <spdlog/spdlog.h>
+#include <toml++/toml.h>
 
 #include <thread>
-#include <toml++/toml.h>
 
 namespace corrow::sim {
 namespace {

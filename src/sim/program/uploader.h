@@ -13,7 +13,7 @@ namespace corrow::sim {
 // Sends uploads to a cluster, as docs/protocol.md describes. For one thread.
 class Uploader {
  public:
-  // `config` is a client.toml. Uploads go to its nodes in turn, from node `first_node`.
+  // `config` is a client.toml. Uploads go to its nodes in turn, from `first_node` modulo their number.
   Uploader(const std::filesystem::path& config, size_t first_node, Duration patience);
 
   // Returns once the upload is saved. After a retryable failure it calls `batches` again and asks the next
