@@ -19,7 +19,8 @@ inline std::string_view role_name(Role role) {
 struct Caller {
   std::string user;
   Role role = Role::kRead;
-  std::stop_token cancelled;  // The client has gone, or an operator has cancelled the call.
+  // Whether the client has hung up. It may be asked until the operation, or its download, has ended.
+  std::function<bool()> gone = [] { return false; };
 };
 
 // Rows travelling between a client and a gateway. Raw records are the column `raw` on the wire.

@@ -11,6 +11,12 @@ unsigned core_count() {
   return CPU_COUNT(&allowed);
 }
 
+Duration thread_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec * 1s + used.tv_nsec * 1ns;
+}
+
 bool sleep_for(Duration duration, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);

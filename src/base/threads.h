@@ -15,6 +15,9 @@ namespace corrow {
 // The cores that this process may run on.
 unsigned core_count();
 
+// The processor time that the calling thread has used.
+Duration thread_time();
+
 // False if `stop` cut the sleep short.
 bool sleep_for(Duration duration, const std::stop_token& stop);
 

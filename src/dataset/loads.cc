@@ -36,7 +36,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     intake.add(*std::move(batch));
   }
   const Uploaded uploaded = intake.finish();
-  if (caller.cancelled.stop_requested()) fail(Fault::kRetry, "the load was cancelled");
+  if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
 
   Publication publication(context_, load, *base, uploaded);
   Json answer;

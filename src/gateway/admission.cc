@@ -24,6 +24,11 @@ size_t Admission::count() const {
   return calls_.size();
 }
 
+size_t Admission::count(const std::string& user) const {
+  std::lock_guard lock(mutex_);
+  return calls_.count(user);
+}
+
 std::vector<Admission::Call> Admission::calls() const {
   std::lock_guard lock(mutex_);
   return calls_ | std::views::values | std::ranges::to<std::vector>();

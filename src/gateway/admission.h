@@ -11,7 +11,7 @@
 
 namespace corrow {
 
-// The calls of one kind that a gateway is serving, and the limits on their number. Safe to use from many
+// The calls of one kind that a node is serving, and the limits on their number. Safe to use from many
 // threads.
 class Admission {
  public:
@@ -33,6 +33,7 @@ class Admission {
   // Throws kRetry at a limit.
   Ticket admit(const std::string& user);
   size_t count() const;
+  size_t count(const std::string& user) const;
   std::vector<Call> calls() const;
 
  private:

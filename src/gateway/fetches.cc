@@ -56,9 +56,9 @@ class Fetch : public Download {
       : addresses_(std::move(addresses)), reader_(reader), threads_(threads), ticket_(std::move(ticket)) {}
 
   std::optional<Batch> next() override {
-    while (ahead_.size() < kBatchesAhead && asked_ < addresses_.size()) read_ahead();
-    // The first batch goes out at once, to show the client that this node is alive.
+    // The first batch goes out before any work, to show the client that this node is alive.
     if (!std::exchange(started_, true)) return empty_batch();
+    while (ahead_.size() < kBatchesAhead && asked_ < addresses_.size()) read_ahead();
     if (ahead_.empty()) return std::nullopt;
     if (ahead_.front().wait_for(kHeartbeat) != std::future_status::ready) return empty_batch();
     Batch batch = ahead_.front().get();

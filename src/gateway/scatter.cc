@@ -8,9 +8,11 @@
 namespace corrow {
 namespace {
 
-constexpr Duration kReviewPeriod = 4ms;
+// How often a search looks for stalled nodes: seldom once it is old, since many old searches may be waiting.
+constexpr Duration kLeastReviewPeriod = 4ms;
+constexpr Duration kMostReviewPeriod = 50ms;
 // A node that answers pings, yet holds a call this long, may have a hung disk.
-constexpr Duration kOverdue = 6 * kSliceCallTime;
+constexpr Duration kOverdue = kSliceQueueTime + 4 * kSliceWorkTime;
 constexpr Duration kCallTimeout = 15s;
 // A slice that is dense with pairs goes out in pieces of about this many bytes, so that several nodes and
 // cores work on the rows that are wanted next.
@@ -48,9 +50,10 @@ Scatter::~Scatter() {
   for (auto& [id, call] : calls_) call.cancel.request_stop();
 }
 
-void Scatter::advance(size_t window_bytes, Clock::time_point until) {
+void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone) {
   receive({});
   while (true) {
+    if (gone()) fail(Fault::kRetry, "the client has gone");
     hedge();
     dispatch(window_bytes);
     if (ledger_.has_rows() || ledger_.complete() || Clock::now() >= until) return;
@@ -121,7 +124,7 @@ void Scatter::send(uint64_t id, size_t least_bytes) {
   Call& call = calls_.at(id);
   call.sent = Clock::now();
   SliceCall request{.query = query_,
-                    .long_running = call.sent - started_ > kSliceCallTime,
+                    .long_running = long_running_,
                     .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
   for (Cursor from : call.parts) request.slices.push_back({from, ledger_.part(from).end});
   peers_.call(call.node, kSliceMethod, encode(request), kCallTimeout, call.cancel.get_token(),
@@ -159,7 +162,11 @@ void Scatter::accept(uint64_t id, SliceReply reply) {
     for (const Ledger::Part& part = ledger_.part(from); !part.calls.empty();) withdraw(part.calls.back());
   }
   for (Cursor from : parts) waiting_.erase(from);
-  waiting_.insert_range(ledger_.settle(parts, std::move(reply), node));
+  const bool worked =
+      std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
+  const std::vector<Cursor> left = ledger_.settle(parts, std::move(reply), node);
+  long_running_ = long_running_ || (worked && !left.empty());
+  waiting_.insert_range(left);
 }
 
 void Scatter::give_up(uint64_t id, const Error& error) {
@@ -198,7 +205,7 @@ void Scatter::withdraw(uint64_t id) {
 void Scatter::hedge() {
   const auto now = Clock::now();
   if (now < next_review_) return;
-  next_review_ = now + kReviewPeriod;
+  next_review_ = now + std::clamp((now - started_) / 8, kLeastReviewPeriod, kMostReviewPeriod);
   for (auto& [node, worker] : workers_) worker.stalled = peers_.stalled(node);
   for (auto& [id, call] : calls_) {
     if (call.hedged || !(workers_[call.node].stalled || now - call.sent > kOverdue)) continue;

@@ -20,8 +20,9 @@ class Scatter {
   ~Scatter();
 
   // Sends what fits a window of `window_bytes`, and takes replies, until the ledger has rows or is complete,
-  // or `until` has passed. Throws kRetry, naming the runs, if no node can do some slice.
-  void advance(size_t window_bytes, Clock::time_point until);
+  // or `until` has passed. Throws kRetry, naming the runs, if no node can do some slice; and once `gone` says
+  // so.
+  void advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone);
 
   Ledger& ledger() { return ledger_; }
 
@@ -66,6 +67,7 @@ class Scatter {
   std::set<Cursor> waiting_;  // Parts that want a call.
   std::map<uint64_t, Call> calls_;
   uint64_t next_call_ = 0;
+  bool long_running_ = false;  // Some node has needed more than one call.
   size_t expected_bytes_ = 0;  // From all calls.
   Clock::time_point next_review_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();

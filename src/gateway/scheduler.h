@@ -7,20 +7,22 @@
 
 namespace corrow {
 
-// Shares a node's cores between users, in units of work of a few milliseconds. The user who has had the least
-// lately goes next.
+// Shares a node's cores between users, in units of work of a few milliseconds.
 //
-// Long searches, and users who keep the node busy, run on a second set of threads at a low priority in the
-// kernel. They get every idle cycle, yet a short search need not even wait for their units to end.
-// Safe to use from many threads.
+// Short searches run first come, first served. Long ones, and those of users who keep the node busy, run on a
+// second set of threads at a low priority in the kernel, where the user who has had the least lately goes
+// next. They get every idle cycle, yet a short search need not even wait for their units to end. Safe to use
+// from many threads.
 class Scheduler {
  public:
+  using Unit = std::move_only_function<void()>;
+
   explicit Scheduler(unsigned cores);
 
   unsigned cores() const { return cores_; }
 
-  // `unit` must not throw.
-  void post(const std::string& user, bool long_running, std::move_only_function<void()> unit);
+  // `unit` must not throw. `arrival` is when its job came to this node.
+  void post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit);
 
  private:
   enum Lane { kShort, kLong };
@@ -36,12 +38,14 @@ class Scheduler {
     Clock::time_point updated_;
   };
 
+  std::pair<Usage*, Unit> take_next(Lane lane);
   void run_next(Lane lane);
 
   const unsigned cores_;
   std::mutex mutex_;
   std::map<std::string, Usage> usage_;
-  std::array<std::map<std::string, std::deque<std::move_only_function<void()>>>, 2> waiting_;
+  std::multimap<Clock::time_point, std::pair<Usage*, Unit>> short_;
+  std::map<Usage*, std::deque<Unit>> long_;
   std::array<ThreadPool, 2> threads_;
 };
 

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kAllWindowsBytes = 128 << 20;
 constexpr size_t kMostWindowBytes = 32 << 20;
 constexpr size_t kBatchBytes = 2 << 20;
+// The calls for slices that a node may have in hand before it refuses new searches.
+constexpr size_t kBacklog = 48;
+constexpr size_t kBacklogForEachCore = 2;
 
 std::string to_text(Cursor cursor) { return std::format("{}.{}", cursor.prompt, cursor.delayed); }
 
@@ -25,44 +28,60 @@ Cursor parse_cursor(const std::string& text) {
   return cursor;
 }
 
-class SearchDownload : public Download {
+}  // namespace
+
+class Searches::Result : public Download {
  public:
-  SearchDownload(Query query, const std::shared_ptr<const Timeline>& timeline, const Json& request,
-                 Cursor from, Peers& peers, ObjectReader& reader, Admission& admission)
-      : admission_(admission),
-        ticket_(admission.admit(query.user)),
-        snapshot_(timeline->snapshot),
-        search_(request, timeline),
-        scatter_(std::move(query), timeline, search_.schema(), search_.slices(from), peers, reader) {}
+  Result(Searches& owner, Caller caller, Query query, std::shared_ptr<const Timeline> timeline,
+         const Json& request, Cursor from)
+      : owner_(owner),
+        caller_(std::move(caller)),
+        query_(std::move(query)),
+        timeline_(std::move(timeline)),
+        from_(from),
+        search_(request, timeline_),
+        ticket_(owner.admission_.admit(caller_.user)) {}
 
   std::optional<Batch> next() override {
     if (done_) return std::nullopt;
+    // The first batch goes out before any work: it pins the snapshot, and shows the client that this node is
+    // alive.
+    if (!std::exchange(started_, true)) return batch(Table::zeros(search_.schema()), from_);
     if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
-    // The first batch goes out at once: it pins the snapshot, and shows the client that this node is alive.
-    const Duration wait = std::exchange(started_, true) ? kHeartbeat : 0s;
-    scatter_.advance(std::min(kAllWindowsBytes / admission_.count(), kMostWindowBytes), Clock::now() + wait);
 
-    Ledger& ledger = scatter_.ledger();
-    Batch batch{.table = ledger.take(search_.schema(), wait == 0s ? 0 : kBatchBytes)};
-    batch.note = {{"snapshot", snapshot_}, {"cursor", to_text(ledger.cursor())}};
-    if (wait != 0s && ledger.complete()) {
-      batch.note["done"] = done_ = true;
-      batch.note["report"] = search_.report(ledger.tally());
+    if (!scatter_) {
+      scatter_.emplace(std::move(query_), timeline_, search_.schema(), search_.slices(from_), owner_.peers_,
+                       owner_.reader_);
     }
-    return batch;
+    const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
+    scatter_->advance(window, Clock::now() + kHeartbeat, caller_.gone);
+    Ledger& ledger = scatter_->ledger();
+    Table rows = ledger.take(search_.schema(), kBatchBytes);
+    Batch next = batch(std::move(rows), ledger.cursor());
+    if (ledger.complete()) {
+      next.note["done"] = done_ = true;
+      next.note["report"] = search_.report(ledger.tally());
+    }
+    return next;
   }
 
  private:
-  const Admission& admission_;
-  const Admission::Ticket ticket_;
-  const std::string snapshot_;
+  Batch batch(Table rows, Cursor cursor) const {
+    return {.table = std::move(rows),
+            .note = {{"snapshot", timeline_->snapshot}, {"cursor", to_text(cursor)}}};
+  }
+
+  Searches& owner_;
+  const Caller caller_;
+  Query query_;
+  const std::shared_ptr<const Timeline> timeline_;
+  const Cursor from_;
   const Search search_;
-  Scatter scatter_;
+  const Admission::Ticket ticket_;
+  std::optional<Scatter> scatter_;
   bool started_ = false;
   bool done_ = false;
 };
-
-}  // namespace
 
 Searches::Searches(Datasets& datasets, ObjectReader& reader, SegmentCache& cache, Peers& peers, Seal seal,
                    unsigned cores, Counters& counters)
@@ -72,6 +91,7 @@ Searches::Searches(Datasets& datasets, ObjectReader& reader, SegmentCache& cache
       peers_(peers),
       seal_(seal),
       searches_(counters["searches"]),
+      refused_(counters["searches_refused"]),
       slice_calls_(counters["slice_calls"]),
       scheduler_(cores) {
   peers.serve(std::string(kSliceMethod), std::bind_front(&Searches::work, this));
@@ -81,7 +101,20 @@ void Searches::add_operations(Api& api) {
   api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};
 }
 
+// Most searches visit most nodes, so this node's backlog stands for the cluster's. Refusing here wastes no
+// work, where refusing slices would waste what the other nodes had done.
+void Searches::refuse_if_overloaded(const std::string& user) {
+  const size_t limit = kBacklog + kBacklogForEachCore * scheduler_.cores();
+  const size_t own = backlog_.count(user);
+  if (own >= limit / 4 || backlog_.count() >= (own > 0 ? limit : 2 * limit)) {
+    ++refused_;
+    fail(Fault::kRetry, "the cluster is overloaded, with {} searches of user '{}' under way", own, user);
+  }
+}
+
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
+  // A resumed search has work to lose, so only new ones are turned away.
+  if (!request.contains("cursor")) refuse_if_overloaded(caller.user);
   ++searches_;
   const std::string dataset = request.value("dataset", "main");
   const std::string snapshot = request.value("snapshot", "latest");
@@ -95,16 +128,15 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
     from = parse_cursor(request["cursor"]);
   }
   Query query{caller.user, dataset, timeline->snapshot, request.dump()};
-  return std::make_unique<SearchDownload>(std::move(query), timeline, request, from, peers_, reader_,
-                                          admission_);
+  return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), request, from);
 }
 
 Bytes Searches::work(const Bytes& request, const std::stop_token& abandoned) {
   ++slice_calls_;
   const SliceCall call = decode_call(request);
+  const Admission::Ticket counted = backlog_.admit(call.query.user);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
-  const Search search(Json::parse(call.query.request), timeline);
-  SliceReply reply = run_slices(call, search, *timeline, cache_, scheduler_, abandoned);
+  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, abandoned);
   seal_.apply(reply.rows);
   return encode(std::move(reply));
 }

@@ -24,6 +24,9 @@ class Searches {
   const Admission& running() const { return admission_; }
 
  private:
+  class Result;
+
+  void refuse_if_overloaded(const std::string& user);
   std::unique_ptr<Download> start(const Caller& caller, Json request);
   Bytes work(const Bytes& request, const std::stop_token& abandoned);
 
@@ -33,8 +36,10 @@ class Searches {
   Peers& peers_;
   const Seal seal_;
   Counter& searches_;
+  Counter& refused_;
   Counter& slice_calls_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
+  Admission backlog_{"calls for slices", {.each_user = 512, .all = 512}};
   Scheduler scheduler_;
 };
 

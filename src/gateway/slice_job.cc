@@ -8,8 +8,8 @@ namespace corrow {
 namespace {
 
 constexpr Duration kUnitTime = 3ms;
-// A call that has had this much work for each core is no short search.
-constexpr Duration kShortWork = 15ms;
+// A call that has had this much processor time is no short search.
+constexpr Duration kShortWork = 60ms;
 constexpr size_t kLeastPageBytes = 64 << 10;
 constexpr size_t kMostPageBytes = 4 << 20;
 
@@ -17,11 +17,17 @@ constexpr size_t kMostPageBytes = 4 << 20;
 // scheduler after finish() has returned; it then finds the job closed, and touches nothing that was borrowed.
 class Job : public std::enable_shared_from_this<Job> {
  public:
-  Job(const SliceCall& call, const Search& search, SegmentCache& cache, Scheduler& scheduler)
-      : call_(call), search_(search), cache_(cache), scheduler_(scheduler) {}
+  Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
+      Scheduler& scheduler, std::stop_token abandoned)
+      : call_(call),
+        timeline_(std::move(timeline)),
+        cache_(cache),
+        scheduler_(scheduler),
+        abandoned_(std::move(abandoned)) {}
 
-  void start(const Timeline& timeline) {
+  void start() {
     std::lock_guard lock(mutex_);
+    const Timeline& timeline = *timeline_;
     for (Slice slice : call_.slices) {
       check(slice.end <= timeline.rows(), "a slice lies within its snapshot");
       while (slice.from.prompt < slice.end) {
@@ -36,9 +42,13 @@ class Job : public std::enable_shared_from_this<Job> {
     add_runners();
   }
 
-  SliceReply finish(const std::stop_token& abandoned) {
+  SliceReply finish() {
     std::unique_lock lock(mutex_);
-    rested_.wait_for(lock, abandoned, kSliceCallTime, [this] { return running_ == 0 && !wants_work(); });
+    auto over = [this] { return running_ == 0 && !wants_work(); };
+    if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
+      rested_.wait_until(lock, abandoned_, arrival_ + kSliceQueueTime, [&] { return first_turn_ || over(); });
+      if (first_turn_) rested_.wait_until(lock, abandoned_, *first_turn_ + kSliceWorkTime, over);
+    }
     closed_ = true;
     rested_.wait(lock, [this] { return running_ == 0; });
     if (failure_) std::rethrow_exception(failure_);
@@ -49,7 +59,7 @@ class Job : public std::enable_shared_from_this<Job> {
       reply.spans.push_back({from, rows.rows});
       if (rows.rows > 0) ranges.push_back({&rows, 0, rows.rows});
     }
-    if (!ranges.empty()) reply.rows = concatenate(search_.schema(), ranges);
+    if (!ranges.empty()) reply.rows = concatenate(search_->schema(), ranges);
     for (const auto& [from, end] : todo_) reply.spans.push_back({from});
     std::ranges::sort(reply.spans, {}, &Span::from);
     return reply;
@@ -58,10 +68,17 @@ class Job : public std::enable_shared_from_this<Job> {
  private:
   bool wants_work() const { return !closed_ && !failure_ && !todo_.empty() && bytes_ < call_.byte_budget; }
 
+  // Planned at the first turn, so that a call which only waits costs nothing.
+  const Search& search() {
+    std::lock_guard lock(planning_);
+    if (!search_) search_.emplace(Json::parse(call_.query.request), timeline_);
+    return *search_;
+  }
+
   void add_runners() {
     while (wants_work() && runners_ < std::min<size_t>(scheduler_.cores() + 1, running_ + todo_.size())) {
       ++runners_;
-      scheduler_.post(call_.query.user, call_.long_running || work_ > kShortWork * scheduler_.cores(),
+      scheduler_.post(call_.query.user, call_.long_running || work_ > kShortWork, arrival_,
                       [job = shared_from_this()] { job->run_unit(); });
     }
   }
@@ -69,13 +86,18 @@ class Job : public std::enable_shared_from_this<Job> {
   void run_unit() {
     std::unique_lock lock(mutex_);
     const auto start = Clock::now();
+    const Duration used = thread_time();
+    if (!first_turn_) {
+      first_turn_ = start;
+      if (start - arrival_ >= kSliceWorkTime) rested_.notify_all();
+    }
     while (wants_work() && Clock::now() < start + kUnitTime) {
       const Slice slice{todo_.begin()->first, todo_.begin()->second};
       todo_.erase(todo_.begin());
       ++running_;
       lock.unlock();
       try {
-        Page page = search_.run(slice, {page_bytes_, Clock::now() + kUnitTime}, cache_);
+        Page page = search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_}, cache_);
         lock.lock();
         record(slice, std::move(page));
       } catch (...) {
@@ -84,7 +106,7 @@ class Job : public std::enable_shared_from_this<Job> {
       }
       --running_;
     }
-    work_ += Clock::now() - start;
+    work_ += thread_time() - used;
     --runners_;
     add_runners();
     if (running_ == 0 && !wants_work()) rested_.notify_all();
@@ -113,10 +135,15 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   const SliceCall& call_;
-  const Search& search_;
+  const std::shared_ptr<const Timeline> timeline_;
   SegmentCache& cache_;
   Scheduler& scheduler_;
+  const std::stop_token abandoned_;
+  const Clock::time_point arrival_ = Clock::now();
   size_t page_bytes_ = 0;
+
+  std::mutex planning_;
+  std::optional<Search> search_;
 
   std::mutex mutex_;
   std::condition_variable_any rested_;
@@ -124,6 +151,7 @@ class Job : public std::enable_shared_from_this<Job> {
   std::map<Cursor, Table> done_;
   Tally tally_;
   size_t bytes_ = 0;
+  std::optional<Clock::time_point> first_turn_;
   Duration work_{};
   size_t runners_ = 0;  // Waiting in the scheduler, or running.
   size_t running_ = 0;  // Inside a page.
@@ -133,11 +161,11 @@ class Job : public std::enable_shared_from_this<Job> {
 
 }  // namespace
 
-SliceReply run_slices(const SliceCall& call, const Search& search, const Timeline& timeline,
-                      SegmentCache& cache, Scheduler& scheduler, const std::stop_token& abandoned) {
-  auto job = std::make_shared<Job>(call, search, cache, scheduler);
-  job->start(timeline);
-  return job->finish(abandoned);
+SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
+                      Scheduler& scheduler, const std::stop_token& abandoned) {
+  auto job = std::make_shared<Job>(call, std::move(timeline), cache, scheduler, abandoned);
+  job->start();
+  return job->finish();
 }
 
 }  // namespace corrow

@@ -71,9 +71,9 @@ Json parse_request(std::string_view text) {
 class Session {
  public:
   Session(std::shared_ptr<const Service> service, const flight::ServerCallContext& context)
-      : service_(std::move(service)),
-        token_(bearer_token(context)),
-        caller_(service_->authenticate(token_)) {}
+      : service_(std::move(service)), token_(bearer_token(context)), caller_(service_->authenticate(token_)) {
+    caller_.gone = [&context] { return context.is_cancelled(); };
+  }
 
   const Api& api() const { return service_->api; }
   void renew() const { service_->authenticate(token_); }

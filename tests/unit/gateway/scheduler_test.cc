@@ -12,8 +12,8 @@ TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
   std::latch release(1);
   std::binary_semaphore ran(0);
   Scheduler scheduler(1);
-  for (int i = 0; i < 50; ++i) scheduler.post("scanner", true, [&] { release.wait(); });
-  scheduler.post("analyst", false, [&] { ran.release(); });
+  for (int i = 0; i < 50; ++i) scheduler.post("scanner", true, Clock::now(), [&] { release.wait(); });
+  scheduler.post("analyst", false, Clock::now(), [&] { ran.release(); });
   EXPECT_TRUE(ran.try_acquire_for(30s));
   release.count_down();
 }
@@ -25,12 +25,14 @@ TEST(Scheduler, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
   std::promise<int> finished_before_newcomer;
   Scheduler scheduler(1);
   for (int i = 0; i < kQueued; ++i) {
-    scheduler.post("flooder", true, [&] {
+    scheduler.post("flooder", true, Clock::now(), [&] {
       turns.acquire();
+      for (const Duration start = thread_time(); thread_time() - start < 1ms;) {
+      }
       ++finished;
     });
   }
-  scheduler.post("newcomer", true, [&] { finished_before_newcomer.set_value(finished); });
+  scheduler.post("newcomer", true, Clock::now(), [&] { finished_before_newcomer.set_value(finished); });
   turns.release(10);
   auto answer = finished_before_newcomer.get_future();
   EXPECT_EQ(answer.wait_for(30s), std::future_status::ready);
