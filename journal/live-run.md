@@ -1,0 +1,37 @@
+# Appending and compaction
+
+## One transaction for a batch
+
+An append stores its packs in parallel, then its segment, and commits them with the run's record in one
+transaction. That record holds the writer and the watermark, so its guard gives fencing, closing and exactly-once
+together. A try that finds the watermark moved starts again as a resend. It compares digests of the saved rows in
+its stretch of time, so nothing is kept for each batch, and compaction or another batching makes no difference.
+
+## Latency
+
+`./dev bench ingest --seconds 15` on 32 shared cores. The writer sends one batch at a time, every 100 ms, so a
+batch that takes longer than that builds a backlog, which these figures include.
+
+| Load average | 90 MB/s: median, p99 | 100 kHz for 10 s: p99, caught up after |
+|---|---|---|
+| 76 | 479 ms, 1,084 ms | 123 ms, 0 s |
+| 140 | 2,816 ms, 3,772 ms | 5,784 ms, 6.5 s |
+| 91 | 126 ms, 369 ms | 733 ms, 0.9 s |
+
+All three miss the target of 250 ms, and none refused a batch. Without the backlog, one 9 MB append took 52 to 130
+ms at the median. The largest item in its profile, 19%, was the kernel clearing fresh pages on the holders.
+
+Splitting such a batch into 2 MB packs instead of 8 MB was tried, alternately, three times each. Medians were 91, 48
+and 57 ms against 58, 76 and 52 ms. That shows no gain, and it makes more files, so it was dropped.
+
+## Compaction without a leader
+
+Each append names its own node as the run's compactor, so the job follows the writer away from a dead gateway. A
+merge is guarded by the segments that it replaces, so two compactors only waste work.
+
+In a live run, at least 8 segments are merged, and only into one at least 3 times the largest of them. Fixed size
+tiers were not used, because one burst among small batches breaks up a tier's stretch. A test appends 100,000
+uneven batches, and holds the count to 32 beyond two for each full segment, and the rewriting to 10 times.
+
+If a gateway is lost for good just after closing a run, that run keeps its few dozen small segments. Its answers
+are the same.

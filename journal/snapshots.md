@@ -1,0 +1,46 @@
+# Snapshots without records
+
+## The problem
+
+Every append returns a snapshot, about 95 million in three years, and each must stay valid for good. Every search
+turns a snapshot into a timeline, on every node that takes part.
+
+## An id that describes itself
+
+The run table is an append-only log of changes, and an id is a revision, a watermark, the live run's row count
+and a digest. Appends do not touch the log, so they don't compete with loads for its head.
+
+The digest must also refuse an id from history that a restored catalog has lost and then written again.
+
+| Option | Verdict |
+|---|---|
+| A secret for each dataset | Stops forgery only. After a restore, another batch with the same count and `until` gets the same id. |
+| A content digest for each batch, kept through compaction | Exact. By arithmetic, 12 bytes for each of 315 million batches is 3.8 GB of catalog. Not built. |
+| A random number for each `open_run` | Misses a writer that carries on across the restore without opening again. Not built. |
+| A secret for each change, and the newest gateway process that had appended | Chosen. A restore restarts every node, so what follows has other numbers. It costs one entry for each process that appends to a run. |
+
+## Resolving
+
+`dataset_test --gtest_filter='Scale*'` fills a catalog with 10,000 runs and 70,000 segments: 10.9 MB of keys and
+values. The times are ranges over several runs, on 32 cores shared with other work (load 20 to 110).
+
+| Resolving | Every record read for a new revision | Settled runs copied from the last timeline |
+|---|---|---|
+| first on this node | 92 to 207 ms | 120 to 450 ms |
+| a new revision | 70 to 147 ms | 9 to 23 ms |
+| only the live run has grown | 1.4 to 1.9 ms | 1.8 to 3.3 ms |
+| the same id again | 11 to 18 us | 13 to 23 us |
+
+The first version cached by revision alone, on the guess that revisions are rare. They are not while a month is
+reprocessed: each swap would have cost every node 0.1 s on the search path. Now a run whose segments are final is
+copied. The second column was mostly taken under a higher load.
+
+What remains for a grown live run is one copy of the 6 MB segment list. A timeline that shared its closed part
+would remove it.
+
+## A race found by reading
+
+A load begins by creating its staging record, guarded by the record's absence. That guard holds again once the
+load is published and cleared away. A first try that timed out and landed that late would have made the published
+runs look abandoned, and they would have been reclaimed. The creation is now also guarded by the request's
+receipt. `Races.CommitsThatTimeOutOrLandLateTakeEffectOnce` delivers every commit a second time at the end.
