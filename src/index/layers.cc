@@ -25,6 +25,9 @@ uint64_t time_between(Nanos earlier, Nanos later) {
   return static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier);
 }
 
+// An integer in 64-bit two's complement.
+uint64_t bits_of(std::integral auto value) { return static_cast<uint64_t>(+value); }
+
 Rows rows_marked(const Marks& marks, uint8_t mark) {
   Rows rows(marks.size() + 1);
   size_t count = 0;
@@ -63,9 +66,9 @@ ColumnSummary summarise_values(std::span<const T> values, const Rows& rows) {
     for (uint32_t row : rows) {
       low = std::min(low, values[row]);
       high = std::max(high, values[row]);
-      bits |= static_cast<uint64_t>(values[row]);
+      bits |= bits_of(values[row]);
     }
-    return {static_cast<uint64_t>(low), static_cast<uint64_t>(high), bits};
+    return {bits_of(low), bits_of(high), bits};
   } else {
     return {};
   }
@@ -174,8 +177,7 @@ Marks mark_flagged(const Table& table) {
   visit_flag_columns(table, [&](size_t column, auto values) {
     std::array<size_t, 64> counts{};
     for (auto value : values)
-      for (auto rest = static_cast<uint64_t>(value); rest != 0; rest &= rest - 1)
-        ++counts[std::countr_zero(rest)];
+      for (uint64_t rest = bits_of(value); rest != 0; rest &= rest - 1) ++counts[std::countr_zero(rest)];
     for (size_t bit = 0; bit < counts.size(); ++bit)
       if (counts[bit] > 0) bits.push_back({counts[bit], column, bit});
   });
@@ -191,7 +193,7 @@ Marks mark_flagged(const Table& table) {
   visit_flag_columns(table, [&](size_t column, auto values) {
     if (masks[column] == 0) return;
     for (size_t row = 0; row < values.size(); ++row)
-      flagged[row] |= (static_cast<uint64_t>(values[row]) & masks[column]) != 0;
+      flagged[row] |= (bits_of(values[row]) & masks[column]) != 0;
   });
   return flagged;
 }

@@ -48,7 +48,7 @@ class WireReader {
   template <Unpadded T>
   T get() {
     T value;
-    std::memcpy(&value, bytes(sizeof value).data(), sizeof value);
+    bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
     return value;
   }
 

@@ -59,6 +59,24 @@ Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vect
   return variants;
 }
 
+template <class From, class To>
+void convert(std::span<const From> values, std::span<To> out, Type from, const Field& to) {
+  if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
+    std::ranges::transform(values, out.begin(), [](From value) { return static_cast<To>(+value); });
+    if constexpr (std::is_integral_v<From>) {
+      // A long double holds every 64-bit integer.
+      auto changed = std::ranges::mismatch(values, out, std::equal_to<long double>()).in1;
+      if (changed != values.end())
+        fail(Fault::kInput,
+             "column '{}' is {} in some runs and {} in others, which can't hold {}: "
+             "search those runs apart, or reprocess them with one type",
+             to.name, type_name(from), type_name(to.type), *changed);
+    }
+  } else {
+    check(false, "only numbers differ in type between runs");
+  }
+}
+
 }  // namespace
 
 CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope,
@@ -88,25 +106,9 @@ CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vect
 }
 
 Buffer convert_values(const Buffer& values, Type from, const Field& to) {
-  size_t count = values.size() / width(from);
-  Buffer converted(count * width(to.type));
+  Buffer converted(values.size() / width(from) * width(to.type));
   visit_type(from, [&]<class From>(From) {
-    visit_type(to.type, [&]<class To>(To) {
-      if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
-        std::ranges::transform(values.as<From>(), converted.as<To>().begin(), [&](From value) {
-          // A long double holds every 64-bit integer.
-          if (std::is_integral_v<From> && sizeof(To) == 8 &&
-              static_cast<long double>(static_cast<To>(value)) != static_cast<long double>(value))
-            fail(Fault::kInput,
-                 "column '{}' is {} in some runs and {} in others, which can't hold {}: "
-                 "search those runs apart, or reprocess them with one type",
-                 to.name, type_name(from), type_name(to.type), value);
-          return static_cast<To>(value);
-        });
-      } else {
-        check(false, "only numbers differ in type between runs");
-      }
-    });
+    visit_type(to.type, [&]<class To>(To) { convert(values.as<From>(), converted.as<To>(), from, to); });
   });
   return converted;
 }

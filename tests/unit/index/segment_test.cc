@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <random>
+#include <thread>
 
 #include "index/layers.h"
 #include "index/segment_cache.h"
@@ -152,6 +153,26 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
     }
   }
   EXPECT_GT(refused, 1000);
+}
+
+TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
+  MemorySegments store;
+  std::vector<Table> tables;
+  std::vector<SegmentInfo> segments;
+  for (uint64_t seed = 0; seed < 20; ++seed)
+    segments.push_back(store.add(tables.emplace_back(detector_rows(2000, seed))));
+  Counters counters;
+  SegmentCache cache(store, 512 << 10, counters);
+  std::vector<std::jthread> threads;
+  for (size_t thread = 0; thread < 4; ++thread) {
+    threads.emplace_back([&, thread] {
+      for (size_t turn = 0; turn < 300; ++turn) {
+        size_t which = turn * (thread + 1) % segments.size();
+        cache.warm(segments[which]);
+        EXPECT_EQ(rows_before(cache, segments[which], tables[which].columns[0].values<Nanos>()[turn]), turn);
+      }
+    });
+  }
 }
 
 TEST(SegmentCache, ScanningTheBandsLeavesSkimsInMemory) {

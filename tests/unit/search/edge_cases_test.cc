@@ -99,6 +99,15 @@ TEST_F(MixedSchemas, TypesWidenAndAbsentColumnsAreNull) {
   EXPECT_EQ(values_of(*rows.find("prompt_flags")), Json({4, nullptr}));
 }
 
+TEST(MixedIntegers, AValueThatNoCommonTypeHoldsIsRefused) {
+  std::vector<Table> runs = runs_of({{.time = 0}, {.time = 1, .run = 2, .flags = 0xffffffff}});
+  runs[0].columns[7] = {{"flags", Type::kUInt64}, Bytes(sizeof(uint64_t), '\0')};
+  runs[1].columns[7].field.type = Type::kInt32;
+  TestSnapshot snapshot(runs, [] { return 1; });
+  EXPECT_THAT([&] { snapshot.search({{"search", Json::object()}}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("can't hold -1")));
+}
+
 TEST_F(MixedSchemas, ACutNeedsItsColumnInEveryRunInReach) {
   Json search = {{"prompt", "flags == 4"}, {"window", {0, 999}}, {"runs", {1}}};
   EXPECT_EQ(snapshot.search({{"search", search}}).report["count"], 0);

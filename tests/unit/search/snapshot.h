@@ -33,7 +33,7 @@ class TestSnapshot {
     for (const Table& run : runs) add_run(run, segment_rows);
   }
 
-  Answer search(const Json& request, Driving driving = {}) {
+  Answer search(const Json& request, const Driving& driving = {}) {
     Search search(request, timeline_);
     Answer answer{Table::zeros(search.schema())};
     Tally total;

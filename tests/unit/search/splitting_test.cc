@@ -104,7 +104,7 @@ TEST(Splitting, AWindowMayExceedAChunk) {
   events[1].flags = events[2].flags = 1;
   TestSnapshot snapshot(runs_of(events), [] { return 500'000; });
   Json pairs = Json::parse(R"({"output": "count", "search": {"prompt": "flags == 1", "window": [0, 1]}})");
-  EXPECT_EQ(snapshot.search(pairs, {.hurried = true}).report["count"], (kCount - 2) + (kCount - 3));
+  EXPECT_EQ(snapshot.search(pairs).report["count"], (kCount - 2) + (kCount - 3));
   Table rows = snapshot
                    .search(Json::parse(R"({"search": {"prompt": "flags == 1",
       "near": {"all": {"window": ["prompt", "prompt + 1 ns"], "pick": "last", "columns": {"id": "event"}}}}})"))
