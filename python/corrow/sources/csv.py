@@ -6,6 +6,7 @@ are read as text, and each column takes the first of _TYPES that holds all its v
 
 from collections.abc import Iterator
 from functools import partial, reduce
+from itertools import islice
 from pathlib import Path
 
 import pyarrow as pa
@@ -39,7 +40,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
         raise InputError(f"it has two columns called {max(names, key=names.count)!r}")
     start = sum(map(len, lines[: layout.lines_before_data]))
 
-    sample = _split(next(_blocks(path, start)), layout, names)
+    sample = _split(b"".join(islice(_blocks(path, start), 2)), layout, names)  # A last line may come apart.
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
 
@@ -57,12 +58,14 @@ def _blocks(path: Path, start: int) -> Iterator[bytes]:
     with pa.input_stream(str(path)) as file:
         file.read(start)
         rest = b""
-        while len(more := file.read(_BLOCK_BYTES)) == _BLOCK_BYTES:
-            if not (end := (more.rfind(b"\n") + 1) or (more.rfind(b"\r") + 1)):
+        while more := file.read(_BLOCK_BYTES):
+            end = (more.rfind(b"\n") + 1) or (more.rfind(b"\r") + 1)
+            if end:
+                yield rest + more[:end]
+            rest = more[end:] if end else rest + more
+            if len(rest) > _BLOCK_BYTES:
                 raise InputError(f"it has a line of over {_BLOCK_BYTES:,} bytes")
-            yield rest + more[:end]
-            rest = more[end:]
-        yield rest + more + b"\n"
+        yield rest + b"\n"
 
 
 def _split(block: bytes, layout: Layout, names: list[str]) -> pa.RecordBatch:

@@ -1,0 +1,45 @@
+# Reading analysts' files
+
+## Columns that the index can't hold
+
+Real trees have strings and lists of hits. Dropping them with a warning loads at once, but a run is immutable, and a
+numeric CSV column with one bad cell would vanish too. So they are refused, and the message holds the `--skip` to
+paste. Fixed arrays and records are flattened, which is what lets HiSPARC's tables load as they are.
+
+## CSV types
+
+Arrow's inference reads a 64-bit mask above 2^63 as a float, and its streaming reader fixes the types from the first
+block. So cells are read as text and cast, trying int64, uint64, float64 and bool. When a later block needs a wider
+type, the load starts again with it; reading every file twice would double the usual case to help the rare one.
+
+Four million events, on eight cores of a machine at load 100 to 130:
+
+| Reader | Seconds | CPU-seconds |
+|---|---|---|
+| `pyarrow.csv.read_csv`, whole file in memory | 0.7-1.6 | 1.4-2.4 |
+| `open_csv` as text, casts on six threads | 2.0-2.3 | 2.2-2.5 |
+| The same with `use_threads`, or with 8 MB blocks | 1.9-3.0 | 2.3-3.1 |
+| Blocks cut at line ends, each split and cast on a thread (chosen) | 1.5-1.6 | 2.6-2.7 |
+
+Rewriting two CSV files and a search in 126 ways that people save them found one fault to fix: `7.0` in `run` or
+`event` came out as a float. `time` keeps refusing a point, which there means seconds. Dates that are not ISO 8601,
+thousands separators and rows of units are refused, with the value in the message.
+
+## What a load costs
+
+Files of 0.4 to 1.4 GB were read in at most 363 MB. In `./dev bench files`, every reader but CSV's (0.4 to 0.5) runs
+at 0.7 to 1.3 times its library's speed. A whole load reached only 0.18 (Parquet) to 0.7 (TTree) of it, against a
+target of 0.5: one upload goes through one gateway, which took 2.3 to 3.2 million events a second on the shared
+machine whatever the format. Sending files through several gateways would lift that, but the client would have to
+know beforehand that no run spans two files.
+
+## Resuming a fetch
+
+Neither Parquet nor ROOT can be reopened half written. Writing parts and joining them would copy everything again at
+the end. Instead the records are also appended to a spool, which needs no index or format: the addresses give each
+record's length and checksum, so a second run replays as much of it as matches.
+
+## A CSV result's search
+
+A comment line above the header would break `pandas.read_csv` and spreadsheets, and extra columns would be lost with
+an empty result. So it goes in a file beside the CSV.
