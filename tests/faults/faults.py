@@ -4,7 +4,7 @@ import os
 import resource
 import signal
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 from .network import processes
 
@@ -262,4 +262,26 @@ def stale_quorum(machines, rng):
         machine.start()
 
 
-CLUSTER_FAULTS = {each.__name__: each for each in [split, power_cut, power_cut_and_disks, stale_quorum]}
+@contextmanager
+def storm(machines, rng):
+    """Two machines lose their disks. While they are repaired and regain their votes, faults that destroy
+    nothing hit up to four machines at a time, or the power fails."""
+    for victim in rng.sample(machines, 2):
+        rng.choice([victim.restore_disk, victim.node.wipe])()
+        victim.start()
+    for _ in range(6):
+        time.sleep(rng.uniform(0, 1.5))
+        with ExitStack() as mend:
+            if rng.random() < 0.2:
+                mend.enter_context(power_cut(machines, rng))
+                continue
+            for victim in rng.sample(machines, rng.randint(1, 4)):
+                strike = rng.choice([kill, crash, pause, isolate, mute, deafen, cut_some_links])
+                mend.enter_context(strike(machines, victim, rng))
+            time.sleep(rng.uniform(0, 3))
+    yield
+
+
+CLUSTER_FAULTS = {
+    each.__name__: each for each in [split, power_cut, power_cut_and_disks, stale_quorum, storm]
+}
