@@ -9,7 +9,6 @@ import uuid
 from contextlib import ExitStack, contextmanager
 
 import pytest
-
 from corrow.local import LocalCluster
 from corrow.local.node import end_all
 
