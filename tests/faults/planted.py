@@ -11,7 +11,6 @@ from . import schedule
 from .checker import ATOMIC, DURABLE, EXACT, Violation
 
 ROOT = Path(__file__).parents[2]
-BUILD_INPUTS = ["CMakeLists.txt", "CMakePresets.json", "cmake", "proto", "src", "tests", "bench"]
 
 
 @dataclass
@@ -79,7 +78,8 @@ BUGS = {
 def build(scratch, bug):
     """Builds corrowd with the bug, and returns the folder that holds it."""
     scratch.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["cp", "-a", *BUILD_INPUTS, scratch], cwd=ROOT, check=True)
+    sources = [path for path in ROOT.iterdir() if path.name != "build" and not path.name.startswith(".")]
+    subprocess.run(["cp", "-a", *sources, scratch], check=True)
     for each in BUGS.values():
         (scratch / each.file).touch()
     source = (ROOT / bug.file).read_text()

@@ -20,7 +20,7 @@ def destroy(cluster, ids):
         cluster.nodes[each].wipe()
 
 
-def await_writes(workload, batches=10):
+def workload.await_batches(batches=10):
     """Waits until ingest has gone on for a while."""
     target, deadline = workload.batches_saved + batches, time.monotonic() + 120
     while workload.batches_saved < target:
@@ -38,9 +38,9 @@ def test_any_two(make_cluster, tmp_path, pair):
     workload = Workload(cluster.config, tmp_path, seed=7 * pair[0] + pair[1])
 
     def strike():
-        await_writes(workload, 20)
+        workload.await_batches(20)
         destroy(cluster, pair)
-        await_writes(workload)
+        workload.await_batches(10)
 
     workload.run(strike)
     assert_none(checker.check(tmp_path))
@@ -51,11 +51,11 @@ def test_two_more_after_repair(make_cluster, tmp_path):
     workload = Workload(cluster.config, tmp_path, seed=0)
 
     def strike():
-        await_writes(workload, 40)
+        workload.await_batches(40)
         destroy(cluster, [0, 3])
         wait_for_redundancy(cluster, [1, 2, 4, 5, 6])
         destroy(cluster, [1, 6])
-        await_writes(workload)
+        workload.await_batches(10)
 
     workload.run(strike)
     assert_none(checker.check(tmp_path))
@@ -67,7 +67,7 @@ def test_beyond_redundancy_every_answer_is_right_or_an_error(make_cluster, tmp_p
     workload = Workload(cluster.config, tmp_path, seed=0, patience=8)
 
     def strike():
-        await_writes(workload, 40)
+        workload.await_batches(40)
         holders = defaultdict(set)
         for node in cluster.nodes:
             for fragment in node.data.glob("**/owner-*/*/*"):

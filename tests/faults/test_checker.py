@@ -1,0 +1,53 @@
+"""The checker notices a falsified record. `python -m tests.faults plant` tries it on real bugs."""
+
+import pyarrow as pa
+
+from .checker import ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker
+from .record import Record
+from .workload import Workload
+
+
+def alter_table(record, call, change):
+    read, name = record.table, call["answer"]["table"]
+    call["answer"]["table"] = "altered"
+    record.table = lambda wanted: change(read(name)) if wanted == "altered" else read(wanted)
+
+
+def reverse(table, column):
+    return table.set_column(table.column_names.index(column), column, table[column][::-1])
+
+
+def lose_a_batch(record):
+    record.answered("append")[-1]["answer"]["watermark"] = record.answered("append")[0]["answer"]["watermark"]
+
+
+def double_a_row(record):
+    alter_table(record, record.answered("search")[-1], lambda table: pa.concat_tables([table, table[-1:]]))
+
+
+def swap_records(record):
+    largest = max(record.answered("fetch"), key=lambda call: len(record.table(call["answer"]["table"])))
+    alter_table(record, largest, lambda table: reverse(table, "raw"))
+
+
+def mix_versions(record):
+    audit = record.sent("audit")[0]
+    search = next(call for call in record.answered("search") if call["start"] > audit["start"])
+    alter_table(record, search, lambda table: reverse(table, "prompt_edition"))
+
+
+def refuse_for_good(record):
+    call = record.answered("search")[0]
+    del call["answer"]
+    call["error"] = {"kind": "InputError", "message": "no such snapshot"}
+
+
+def test_each_promise_is_checked(cluster, tmp_path):
+    workload = Workload(cluster.config, tmp_path, seed=0)
+    workload.run(lambda: workload.await_batches(30))
+    assert not list(Checker(Record(tmp_path)).violations())
+    falsifications = [lose_a_batch, double_a_row, swap_records, mix_versions, refuse_for_good]
+    for falsify, promise in zip(falsifications, [DURABLE, EXACT, RAW, ATOMIC, HONEST], strict=True):
+        record = Record(tmp_path)
+        falsify(record)
+        assert {violation.promise for violation in Checker(record).violations()} == {promise}, falsify
