@@ -152,7 +152,7 @@ int main(int argc, char** argv) {
     times.erase(times.begin());
     std::ranges::sort(times);
     std::println(
-        "{:28} {:10} pairs  cpu ms: plan {:.2f} first {:8.2f} median {:8.2f} worst {:8.2f}  warm read {:5} "
+        "{:28} {:10} pairs  cpu ms: plan {:.2f} first {:8.2f} median {:8.3f} worst {:8.2f}  warm read {:5} "
         "MB  cached "
         "{:4} MB",
         name, count, planned, first, times[times.size() / 2], times.back(),

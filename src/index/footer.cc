@@ -17,9 +17,7 @@ struct Trailer {
   uint32_t magic;
 };
 
-bool has_summary(LayerKind kind) {
-  return kind != LayerKind::kNeighbours && kind != LayerKind::kHighNeighbours;
-}
+bool has_summary(LayerKind kind) { return is_band(kind) || kind == LayerKind::kFlagged; }
 
 Schema parse_schema(WireReader& in) {
   Schema schema;

@@ -25,8 +25,9 @@ enum class LayerKind : uint8_t {
   kNeighbours = 2,
   kHighNeighbours = 3,
   kFlagged = 4,
+  kCloseNeighbours = 5,
 };
-constexpr size_t kLayerKinds = 5;
+constexpr size_t kLayerKinds = 6;
 constexpr std::array kBands = {LayerKind::kLowBand, LayerKind::kHighBand};
 constexpr bool is_band(LayerKind kind) { return kind <= LayerKind::kHighBand; }
 

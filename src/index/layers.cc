@@ -118,7 +118,7 @@ class NeighbourFinder {
 
   // Those of `rows` that have a neighbour among them or lie near an end of the segment. In a crowd it keeps
   // everything untested, so that its work stays linear.
-  Rows among(const Rows& rows) const {
+  Rows among(const Rows& rows, double distance) const {
     Marks keep(rows.size());
     size_t end = 0;
     size_t kept_until = 0;
@@ -132,7 +132,7 @@ class NeighbourFinder {
         continue;
       }
       for (size_t j = i + 1; j < end; ++j)
-        if (within_distance(rows[i], rows[j])) keep[i] = keep[j] = 1;
+        if (within_distance(rows[i], rows[j], distance)) keep[i] = keep[j] = 1;
     }
     Rows kept = rows_marked(keep, 1);
     for (uint32_t& index : kept) index = rows[index];
@@ -147,11 +147,11 @@ class NeighbourFinder {
   }
 
   // The margin covers sums whose square root rounds down to the limit.
-  bool within_distance(uint32_t a, uint32_t b) const {
+  bool within_distance(uint32_t a, uint32_t b, double distance) const {
     double dx = x_[a] - x_[b];
     double dy = y_[a] - y_[b];
     double dz = z_[a] - z_[b];
-    return dx * dx + dy * dy + dz * dz <= kNeighbourDistance * kNeighbourDistance * (1 + 1e-9);
+    return dx * dx + dy * dy + dz * dz <= distance * distance * (1 + 1e-9);
   }
 
   std::span<const Nanos> times_;
@@ -221,10 +221,14 @@ std::vector<LayerRows> choose_layers(const Table& rows) {
     layers.push_back({kind, std::move(skim)});
   };
   if (NeighbourFinder finder(rows); finder.has_positions()) {
-    if (!high.empty()) offer(LayerKind::kHighNeighbours, finder.among(high));
+    if (!high.empty()) {
+      Rows neighbours = finder.among(high, kNeighbourDistance);
+      offer(LayerKind::kCloseNeighbours, finder.among(neighbours, kCloseDistance));
+      offer(LayerKind::kHighNeighbours, std::move(neighbours));
+    }
     Rows all(rows.rows);
     std::ranges::iota(all, 0);
-    offer(LayerKind::kNeighbours, finder.among(all));
+    offer(LayerKind::kNeighbours, finder.among(all, kNeighbourDistance));
   }
   std::ranges::sort(layers, {}, &LayerRows::kind);
   return layers;

@@ -11,6 +11,8 @@ namespace corrow {
 // this close in time to an end of its segment. Both are part of the stored format.
 constexpr Nanos kNeighbourTime = 2'000'000;
 constexpr double kNeighbourDistance = 3000;  // mm
+// The distance of the close neighbours, which is the most that published selections allow.
+constexpr double kCloseDistance = 1600;
 
 struct LayerRows {
   LayerKind kind;

@@ -36,6 +36,9 @@ class Shard {
     std::list<Entry> evicted;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
     if (entries_.contains(address)) return 0;
+    // A repeated scan of more than fits would evict each piece just before its next use. Once the shard is
+    // full it admits few, so most of what it holds stays.
+    if (tier == kBand && held() + bytes > capacity && ++offered_ % kAdmitOneIn != 0) return 0;
     int64_t before = held();
     lists_[tier].push_front({address, std::move(value), bytes + kEntryOverhead, tier});
     entries_.emplace(address, lists_[tier].begin());
@@ -57,6 +60,7 @@ class Shard {
 
  private:
   static constexpr size_t kEntryOverhead = 256;
+  static constexpr size_t kAdmitOneIn = 16;
 
   struct Entry {
     Address address;
@@ -71,6 +75,7 @@ class Shard {
   std::unordered_map<Address, std::list<Entry>::iterator, AddressHash> entries_;
   std::array<std::list<Entry>, 2> lists_;
   std::array<size_t, 2> bytes_{};
+  size_t offered_ = 0;
 };
 
 bool worth_keeping(const PieceId& piece) {
@@ -131,7 +136,7 @@ bool SegmentCache::warm(const SegmentInfo& segment) {
   for (Shard& shard : state_->shards) held += shard.skim_bytes();
   if (held >= state_->capacity / 8 * 5) return false;
   std::shared_ptr<const Footer> contents = footer(segment);
-  for (LayerKind kind : {LayerKind::kHighNeighbours, LayerKind::kFlagged}) {
+  for (LayerKind kind : {LayerKind::kCloseNeighbours, LayerKind::kHighNeighbours, LayerKind::kFlagged}) {
     const Layer* skim = contents->layer(kind);
     for (size_t column = 0; skim && column <= contents->row_column(); ++column) {
       bool only_for_results =

@@ -47,7 +47,7 @@ class WireReader {
 
   template <Unpadded T>
   T get() {
-    T value;
+    T value{};
     bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
     return value;
   }

@@ -7,7 +7,8 @@
 namespace corrow {
 namespace {
 
-constexpr std::array kLayerNames = {"low band", "high band", "neighbours", "high-band neighbours", "flagged"};
+constexpr std::array kLayerNames = {"low band", "high band",       "neighbours", "high-band neighbours",
+                                    "flagged",  "close neighbours"};
 static_assert(kLayerNames.size() == kLayerKinds);
 
 const char* name_of(LayerKind kind) { return kLayerNames[std::to_underlying(kind)]; }
@@ -77,7 +78,7 @@ class Explain : public Output {
     if (!skim.is_null()) {
       std::string reason = skim == name_of(LayerKind::kFlagged)
                                ? "its cut passes only events with a rare flag"
-                               : "only events with another within 2 ms and 3 m can matter";
+                               : "only events with another close by in time and space can matter";
       return reason + (low || high ? "; some segments lack that skim, as in a burst" : "");
     }
     std::string_view reason = !plan_.request.skims ? "skims are off"

@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "index/layers.h"
+
 namespace corrow {
 namespace {
 
@@ -59,6 +61,7 @@ bool may_pass_in(const Role& role, const Footer& footer, LayerKind band) {
 // either way, and nothing is assumed of other segments, which a reprocessing may replace.
 //
 // High-band neighbours. The same, where neither e nor o can be in this segment's low band.
+// Close neighbours: the same again, within kCloseDistance.
 //
 // Flagged. The footer describes the rows that the skim leaves out, and none of them can pass the cut.
 bool serves(const Layer& skim, const Plan& plan, size_t index, const Footer& footer) {
@@ -66,6 +69,9 @@ bool serves(const Layer& skim, const Plan& plan, size_t index, const Footer& foo
   switch (skim.kind) {
     case LayerKind::kNeighbours:
       return role.needs_lone_events.empty();
+    case LayerKind::kCloseNeighbours:
+      if (!plan.pair_condition.sphere || plan.pair_condition.sphere->radius > kCloseDistance) return false;
+      [[fallthrough]];
     case LayerKind::kHighNeighbours:
       return role.needs_lone_events.empty() && plan.is_member(index) &&
              !may_pass_in(plan.roles[Plan::kPromptRole], footer, LayerKind::kLowBand) &&
@@ -81,7 +87,8 @@ bool serves(const Layer& skim, const Plan& plan, size_t index, const Footer& foo
 
 std::vector<const Layer*> layers_for(const Plan& plan, size_t role, const Footer& footer) {
   const Layer* best = nullptr;
-  for (LayerKind kind : {LayerKind::kHighNeighbours, LayerKind::kFlagged, LayerKind::kNeighbours}) {
+  for (LayerKind kind : {LayerKind::kCloseNeighbours, LayerKind::kHighNeighbours, LayerKind::kFlagged,
+                         LayerKind::kNeighbours}) {
     const Layer* skim = plan.request.skims ? footer.layer(kind) : nullptr;
     if (skim && (!best || skim->rows < best->rows) && serves(*skim, plan, role, footer)) best = skim;
   }

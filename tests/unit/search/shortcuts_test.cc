@@ -52,8 +52,10 @@ TEST_F(Shortcuts, EachRoleHasItsOwnProof) {
                  {"events": "(flags & 1) == 0 and energy > 3", "window": ["prompt - 1 ms", "prompt"]},
                  {"window": ["prompt - 1 ms", "delayed + 1 ms"], "where": "distance(prompt) <= 2 m"},
                  {"window": ["prompt - 2 ms", "prompt"], "where": "distance(delayed) <= 2 m"}]})json");
-  EXPECT_EQ(skims(search), Json::array({"high-band neighbours", "high-band neighbours", "flagged", nullptr,
-                                        "neighbours", nullptr}));
+  EXPECT_EQ(skims(search),
+            Json::array({"close neighbours", "close neighbours", "flagged", nullptr, "neighbours", nullptr}));
+  search["where"] = "distance <= 1600.001 mm";
+  EXPECT_EQ(skims(search)[0], "high-band neighbours");
   search["delayed"] = "energy > 0.2";
   EXPECT_EQ(skims(search)[0], "neighbours");
 }
