@@ -37,7 +37,7 @@ Scheduler::Scheduler(unsigned cores)
 
 void Scheduler::post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit) {
   std::unique_lock lock(mutex_);
-  Usage& usage = usage_[user];
+  Usage& usage = usage_[{user, long_running}];
   const double busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory.count();
   const Lane lane = long_running || usage.at(Clock::now()) > busy_at ? kLong : kShort;
   if (lane == kShort) {

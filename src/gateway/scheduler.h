@@ -43,7 +43,8 @@ class Scheduler {
 
   const unsigned cores_;
   std::mutex mutex_;
-  std::map<std::string, Usage> usage_;
+  // A user's short searches and long ones are counted apart, so that a scan does not hold up its own user.
+  std::map<std::pair<std::string, bool>, Usage> usage_;
   std::multimap<Clock::time_point, std::pair<Usage*, Unit>> short_;
   std::map<Usage*, std::deque<Unit>> long_;
   std::array<ThreadPool, 2> threads_;
