@@ -20,14 +20,6 @@ def destroy(cluster, ids):
         cluster.nodes[each].wipe()
 
 
-def workload.await_batches(batches=10):
-    """Waits until ingest has gone on for a while."""
-    target, deadline = workload.batches_saved + batches, time.monotonic() + 120
-    while workload.batches_saved < target:
-        assert time.monotonic() < deadline, "ingest has stopped"
-        time.sleep(0.05)
-
-
 def assert_none(violations):
     assert not violations, "\n".join(map(str, violations[:20]))
 

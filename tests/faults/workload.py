@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -47,6 +48,13 @@ class Workload:
             client.result()
         with suppress(corrow.Error):
             self.audit(np.random.default_rng(self.seed))
+
+    def await_batches(self, count):
+        """Waits until ingest has gone on for a while."""
+        target, deadline = self.batches_saved + count, time.monotonic() + 120
+        while self.batches_saved < target:
+            assert time.monotonic() < deadline, "ingest has stopped"
+            time.sleep(0.05)
 
     def client(self, work, number):
         if work != self.write_live:
