@@ -1,7 +1,7 @@
 """Searches in a 10 s shower at 25, 50 and 100 times the usual rate.
 
 In a shower the pairs that qualify grow with the rate squared too, so times are also shown per pair.
-A search within 100 mm, which few pass, shows whether the time follows the candidates instead.
+A search of all energies within 100 mm, which few pass, shows whether the time follows the candidates instead.
 """
 
 import math
@@ -15,10 +15,10 @@ from corrow import Snapshot
 from bench.harness import bursts, report, setup
 from bench.harness.contest import take_turns
 from bench.harness.peers import EventLoop
-from bench.harness.searches import STANDARD, Cuts
+from bench.harness.searches import LOOSE, STANDARD, Cuts
 
 _RATES = (25_000, 50_000, 100_000)
-_CUTS = {"standard": STANDARD, "within 100 mm": replace(STANDARD, distance=100)}
+_CUTS = {"standard": STANDARD, "within 100 mm": replace(LOOSE, distance=100)}
 
 
 def add_arguments(parser: ArgumentParser) -> None:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import replace
 
-from bench.harness import analysts, report
+from bench.harness import analysts, report, setup
 from bench.harness.analysts import Outcome
 from bench.harness.audit import Audit
 from bench.harness.daq import Daq
@@ -86,14 +86,16 @@ class Observatory:
         return Daq(history.config, history.dataset, detector, latest["run"] + 1, seconds)
 
     def _check(self, answered: Sequence[Outcome], asked: int) -> None:
-        rows = planted = 0
-        for outcome in answered:
-            request, times = outcome.request, outcome.times
+        def compared(outcome: Outcome) -> tuple[int, int]:
+            request, times, audit = outcome.request, outcome.times, self._audit
             assert times is not None
-            if request.kind != "picks":  # Those were checked on arrival.
-                rows += self._audit.check_stretch(times, request.search, request.stretch, request.scope)
-            if request.cuts:
-                planted += self._audit.check_truth(times, request.cuts, request.scope)
+            if request.kind == "picks":  # Those were checked on arrival.
+                return 0, 0
+            rows = audit.check_stretch(times, request.search, request.stretch, request.scope)
+            return rows, audit.check_truth(times, request.cuts, request.scope) if request.cuts else 0
+
+        with ThreadPoolExecutor(setup.cores()) as pool:
+            rows, planted = map(sum, zip((0, 0), *pool.map(compared, answered), strict=True))
         checked = f"{rows:,} rows compared with Polars, {planted:,} with the truth"
         report.note("  answers", f"{len(answered)} right ({checked}), {asked - len(answered)} refused")
 

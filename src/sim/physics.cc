@@ -39,8 +39,8 @@ class Stream {
   // Calls `happen(time)`, in order, for each arrival of a Poisson process.
   void at_rate(double hz, auto happen) {
     if (hz <= 0) return;
-    for (double at = random.exponential(1 / hz); at < 1; at += random.exponential(1 / hz))
-      happen(start_ + static_cast<Nanos>(at * kSecond));
+    double at = 0;
+    while ((at += random.exponential(1 / hz)) < 1) happen(start_ + static_cast<Nanos>(at * kSecond));
   }
 
   // An event whose values already include the resolution.

@@ -49,7 +49,7 @@ class Random {
 
   unsigned poisson(double mean) {
     unsigned count = 0;
-    for (double sum = exponential(1); sum < mean; sum += exponential(1)) ++count;
+    while ((mean -= exponential(1)) > 0) ++count;
     return count;
   }
 
