@@ -1,7 +1,7 @@
 #include "index/segment_cache.h"
 
 #include <array>
-#include <list>
+#include <deque>
 #include <mutex>
 #include <unordered_map>
 
@@ -18,38 +18,31 @@ struct AddressHash {
   }
 };
 
-// Two lists in order of last use. Bands give way to skims until they are down to a quarter of the room.
+// Two queues, from which a piece used since it last came round gets a second chance. Bands give way to skims
+// until they are down to a quarter of the room.
 class Shard {
  public:
   std::shared_ptr<const void> find(const Address& address) {
     std::lock_guard lock(mutex_);
     auto found = entries_.find(address);
     if (found == entries_.end()) return nullptr;
-    std::list<Entry>& list = lists_[found->second->tier];
-    list.splice(list.begin(), list, found->second);
-    return found->second->value;
+    found->second.used = true;
+    return found->second.value;
   }
 
   // Returns the change in bytes held.
   int64_t keep(const Address& address, std::shared_ptr<const void> value, size_t bytes, Tier tier,
                size_t capacity) {
-    std::list<Entry> evicted;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
-    if (entries_.contains(address)) return 0;
+    bytes += kEntryOverhead;
     // A repeated scan of more than fits would evict each piece just before its next use. Once the shard is
     // full it admits few, so most of what it holds stays.
     if (tier == kBand && held() + bytes > capacity && ++offered_ % kAdmitOneIn != 0) return 0;
+    if (!entries_.try_emplace(address, std::move(value), bytes).second) return 0;
     int64_t before = held();
-    lists_[tier].push_front({address, std::move(value), bytes + kEntryOverhead, tier});
-    entries_.emplace(address, lists_[tier].begin());
-    bytes_[tier] += bytes + kEntryOverhead;
-    while (held() > capacity) {
-      Tier from = bytes_[kBand] > capacity / 4 ? kBand : kSkim;
-      auto oldest = std::prev(lists_[from].end());
-      bytes_[from] -= oldest->bytes;
-      entries_.erase(oldest->address);
-      evicted.splice(evicted.end(), lists_[from], oldest);
-    }
+    queues_[tier].push_back(address);
+    bytes_[tier] += bytes;
+    while (held() > capacity) age(bytes_[kBand] > capacity / 4 ? kBand : kSkim);
     return static_cast<int64_t>(held()) - before;
   }
 
@@ -63,17 +56,24 @@ class Shard {
   static constexpr size_t kAdmitOneIn = 16;
 
   struct Entry {
-    Address address;
     std::shared_ptr<const void> value;
     size_t bytes;
-    Tier tier;
+    bool used = true;
   };
 
   size_t held() const { return bytes_[kBand] + bytes_[kSkim]; }
 
+  void age(Tier tier) {
+    auto oldest = entries_.find(queues_[tier].front());
+    queues_[tier].pop_front();
+    if (std::exchange(oldest->second.used, false)) return queues_[tier].push_back(oldest->first);
+    bytes_[tier] -= oldest->second.bytes;
+    entries_.erase(oldest);
+  }
+
   std::mutex mutex_;
-  std::unordered_map<Address, std::list<Entry>::iterator, AddressHash> entries_;
-  std::array<std::list<Entry>, 2> lists_;
+  std::unordered_map<Address, Entry, AddressHash> entries_;
+  std::array<std::deque<Address>, 2> queues_;
   std::array<size_t, 2> bytes_{};
   size_t offered_ = 0;
 };

@@ -12,6 +12,15 @@ Events Events::take(std::span<const uint32_t> indices) const {
   return {*reader_, std::move(places)};
 }
 
+size_t Events::first_after(uint64_t row, size_t end) const {
+  auto row_of = [this](Place place) { return reader_->row(place); };
+  size_t first = end;
+  for (size_t step = 2; first > 0 && row_of(places_[first - 1]) > row; step *= 2)
+    first -= std::min(first, step);
+  return std::ranges::upper_bound(places_.begin() + first, places_.begin() + end, row, {}, row_of) -
+         places_.begin();
+}
+
 template <class Make>
 const Buffer& Events::remembered(Kind kind, size_t index, Make make) const {
   for (const Gathered& known : gathered_)
@@ -52,16 +61,6 @@ const void* Events::values(size_t column) const {
     return values;
   };
   return remembered(Kind::kColumn, column, make).data();
-}
-
-std::span<const int64_t> Events::rows() const {
-  auto make = [&] {
-    Buffer rows(size() * sizeof(int64_t));
-    std::ranges::transform(places_, rows.as<int64_t>().begin(),
-                           [reader = reader_](Place place) { return reader->row(place); });
-    return rows;
-  };
-  return remembered(Kind::kRows, 0, make).as<int64_t>();
 }
 
 const uint8_t* Events::in_class(size_t index) const {

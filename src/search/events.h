@@ -21,6 +21,8 @@ class Events {
   size_t size() const { return places_.size(); }
   Place place(size_t index) const { return places_[index]; }
   uint64_t row(size_t index) const { return reader_->row(places_[index]); }
+  // In a list in event order, the index of the first event after `row`, which is at most `end`.
+  size_t first_after(uint64_t row, size_t end) const;
   Events take(std::span<const uint32_t> indices) const;
   Events part(size_t first, size_t count) const {
     return {*reader_, {std::from_range, std::span(places_).subspan(first, count)}};
@@ -29,7 +31,7 @@ class Events {
   // These stay valid as long as the list does.
   const void* values(size_t column) const;
   std::span<const Nanos> times() const { return {static_cast<const Nanos*>(values(kTimeColumn)), size()}; }
-  std::span<const int64_t> rows() const;
+
   const uint8_t* in_class(size_t index) const;
   kernels::Positions positions() const;
 
@@ -37,7 +39,7 @@ class Events {
   void append_to(Column& out, size_t column) const;
 
  private:
-  enum class Kind { kColumn, kWidened, kRows, kClass };
+  enum class Kind { kColumn, kWidened, kClass };
   struct Gathered {
     Kind kind;
     size_t index;

@@ -26,38 +26,52 @@ void for_each_chunk(const Tuples& anchors, const Look& look, Visit visit) {
   }
 }
 
-// An anchor's own events never count for it.
+// An anchor's own events never count for it. Only an event at the same time can be one, so rows are seldom
+// read.
 class OwnEvents {
  public:
-  explicit OwnEvents(const Tuples& anchors) {
+  OwnEvents(const Tuples& anchors, const Events& events) : events_(events), times_(events.times()) {
     for (Subject subject : {Subject::kEvent, Subject::kPrompt, Subject::kDelayed})
-      if (anchors.has(subject)) rows_.push_back(anchors[subject].rows());
+      if (anchors.has(subject)) members_.push_back({&anchors[subject], anchors[subject].times()});
   }
-  bool include(size_t anchor, int64_t row) const {
-    return std::ranges::any_of(rows_, [&](std::span<const int64_t> own) { return own[anchor] == row; });
+
+  bool include(size_t anchor, size_t event) const {
+    return std::ranges::any_of(members_, [&](const Member& own) {
+      return own.times[anchor] == times_[event] && own.events->row(anchor) == events_.row(event);
+    });
   }
-  // How many of the anchor's own events are among `ascending`.
-  size_t count_in(size_t anchor, std::span<const int64_t> ascending) const {
-    return std::ranges::count_if(rows_, [&](std::span<const int64_t> own) {
-      return own[anchor] <= ascending.back() && std::ranges::binary_search(ascending, own[anchor]);
+
+  // How many of the anchor's own events are among those from `first` to before `end`, which are some.
+  size_t count_in(size_t anchor, size_t first, size_t end) const {
+    return std::ranges::count_if(members_, [&](const Member& own) {
+      auto tied = std::ranges::equal_range(times_.subspan(first, end - first), own.times[anchor]);
+      if (tied.empty()) return false;
+      uint64_t row = own.events->row(anchor);
+      size_t after = events_.first_after(row, &tied.back() + 1 - times_.data());
+      return after > first && events_.row(after - 1) == row;
     });
   }
 
  private:
-  std::vector<std::span<const int64_t>> rows_;
+  struct Member {
+    const Events* events;
+    std::span<const Nanos> times;
+  };
+
+  const Events& events_;
+  std::span<const Nanos> times_;
+  std::vector<Member> members_;
 };
 
 // Calls `visit(anchor, event)` for each match in `spans`.
 template <class Visit>
 void for_each_match(const Tuples& anchors, const Events& events, const Spans& spans, const Look& look,
                     Visit visit) {
-  OwnEvents own(anchors);
+  OwnEvents own(anchors, events);
   for (Matcher matcher(anchors, events, spans, look.condition); !matcher.done();) {
     Matches matches = matcher.next(kBatch);
-    std::span<const int64_t> rows = matches.size() > 0 ? events.rows() : std::span<const int64_t>();
     for (size_t i = 0; i < matches.size(); ++i)
-      if (!own.include(matches.anchors[i], rows[matches.events[i]]))
-        visit(matches.anchors[i], matches.events[i]);
+      if (!own.include(matches.anchors[i], matches.events[i])) visit(matches.anchors[i], matches.events[i]);
   }
 }
 
@@ -90,14 +104,13 @@ ChunkMatches count_matches(const Tuples& pairs, const Events& events, const Span
     });
     return found;
   }
-  OwnEvents own(pairs);
-  std::span<const int64_t> rows = events.rows();
+  OwnEvents own(pairs, events);
   for (size_t pair = 0; pair < pairs.size(); ++pair) {
     size_t length = spans.length(pair);
-    if (length > 0) found.count[pair] = length - own.count_in(pair, rows.subspan(spans.first[pair], length));
+    if (length > 0) found.count[pair] = length - own.count_in(pair, spans.first[pair], spans.end[pair]);
     if (found.count[pair] == 0) continue;
     uint32_t& pick = found.pick[pair] = last ? spans.end[pair] - 1 : spans.first[pair];
-    while (own.include(pair, rows[pick])) pick += last ? -1 : 1;
+    while (own.include(pair, pick)) pick += last ? -1 : 1;
   }
   return found;
 }
@@ -126,12 +139,11 @@ void compute_near(const Tuples& pairs, const NearPlan& near, std::span<Column> c
   for (const Look& look : near.looks) {
     for_each_chunk(pairs, look, [&](const Events& events, const Spans& spans) {
       ChunkMatches found = count_matches(pairs, events, spans, look, near.pick_last);
-      std::span<const int64_t> rows = events.rows();
       Matches better;
       for (uint32_t pair = 0; pair < pairs.size(); ++pair) {
         if (found.count[pair] == 0) continue;
         counts[pair] += found.count[pair];
-        int64_t row = rows[found.pick[pair]];
+        auto row = static_cast<int64_t>(events.row(found.pick[pair]));
         if (picked_rows[pair] != kNoRow && (row > picked_rows[pair]) != near.pick_last) continue;
         picked_rows[pair] = row;
         better.anchors.push_back(pair);

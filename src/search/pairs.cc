@@ -171,12 +171,23 @@ class PairFinder {
   // For the first `count` prompts, the delayed events in its window that come after it in event order.
   Spans later_events(const Events& prompts, const Events& delayed, const Windows& windows,
                      size_t count) const {
-    Indices end = locate(delayed.times(), std::span(windows.end).first(count));
+    std::span<const Nanos> times = delayed.times();
+    Indices end = locate(times, std::span(windows.end).first(count));
     if (plan_.search().window->low > 0)
-      return {locate(delayed.times(), std::span(windows.start).first(count)), end};
-    std::vector<int64_t> next_rows(std::from_range, prompts.rows().first(count));
-    for (int64_t& row : next_rows) ++row;
-    return {locate(delayed.rows(), next_rows), end};
+      return {locate(times, std::span(windows.start).first(count)), std::move(end)};
+
+    // Start after the prompt's time, and go back only for a tie with an event other than the prompt itself.
+    std::vector<Nanos> after(std::from_range, std::span(windows.start).first(count));
+    for (Nanos& time : after) ++time;
+    Indices first = locate(times, after);
+    for (size_t i = 0; i < count; ++i) {
+      if (first[i] == 0) continue;
+      bool tied = times[first[i] - 1] == windows.start[i];
+      bool other = delayed.place(first[i] - 1) != prompts.place(i);
+      if (tied & other) [[unlikely]]
+        first[i] = delayed.first_after(prompts.row(i), first[i]);
+    }
+    return {std::move(first), std::move(end)};
   }
 
   // In a crowd, a veto that sees nothing around the pairs' prompts need not look at each pair.
