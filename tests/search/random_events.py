@@ -71,7 +71,7 @@ def sparse(rng, size):
     flags = rng.choice([0, 1, 2, 6], size, p=[0.993, 0.003, 0.002, 0.002])
 
     spans = [0, 200 * US, MS, 2 * MS - 1, 2 * MS, 2 * MS + 1, 3 * MS]
-    lengths = [0, 1500, 2999.5, 3000, 3000.5, 4000]
+    lengths = [0, 1500, 1600, 1600.5, 2999.5, 3000, 3000.5, 4000]
     first, second = rng.permutation(size)[: size // 50 * 2].reshape(2, -1)
     time[second] = time[first] + rng.choice(spans, len(first))
     offsets = DIRECTIONS[rng.integers(3, size=len(first))] * rng.choice(lengths, (len(first), 1))

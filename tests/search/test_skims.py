@@ -36,6 +36,19 @@ def test_limits_of_the_neighbour_skim(check):
         assert ("neighbours" in (skims["prompt"] or "")) == (windows[end] and distances[where]), (end, where)
 
 
+def test_the_smallest_skim_that_holds_every_pair_serves(check):
+    pairs = {"prompt": "energy > 0.7", "delayed": "energy > 0.7", "window": ["0 ns", "2 ms"]}
+    pairs["vetoes"] = [{"name": "muon", "events": MUON, "window": ["prompt - 50 ms", "prompt"]}]
+    for change, skim in [
+        ({"where": "distance <= 1.6 m"}, "close neighbours"),
+        ({"where": "distance <= 1600.5 mm"}, "high-band neighbours"),
+        ({"where": "distance <= 1.6 m", "delayed": "energy >= 0"}, "neighbours"),
+    ]:
+        skims = check(pairs | change)
+        assert skims["prompt"] == skim
+        assert "flagged" in skims.values()
+
+
 def test_lone_events_still_veto_and_make_classes(check):
     """None of these third events need be in the neighbour skim that serves the pair."""
     pairs = {"window": ["0 ns", "1 ms"], "where": "distance <= 1.5 m"}

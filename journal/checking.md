@@ -1,0 +1,78 @@
+# Checking the promises
+
+## The problem
+
+Planted answers find only the bugs that their author thought of, and natural data almost never puts a pair on an
+edge. So searches are compared with a reference on random input, and fault runs record every call for a checker that
+knows only the record. [docs/testing.md](../docs/testing.md) has the parts and the list of claims.
+
+## Decisions
+
+**The reference uses Python's parser and Python's integers.** A second hand-written parser would repeat the engine's
+likely mistakes. With NumPy for floats and windows, a search over 60,000 events takes about 15 ms.
+
+**Links are cut by relays on the nodes' own ports.**
+
+| Option | Outcome |
+|---|---|
+| A preloaded library | Go makes its own system calls, so etcd would never be cut off. Kept for disks and clocks. |
+| A list of nodes for each node | etcd keeps one URL for each member, shared by all. Not tried. |
+| One relay thread, finding callers in `/proc/net/tcp` | Built first. With 15,000 sockets on the machine a look-up stopped every link for 83 ms or more, and ingest seemed to stall for 8 to 10 s when one node was cut off. |
+| A relay process for each node, asking the kernel about one socket | Chosen. The longest stall in 24 such faults was then 3.6 s. |
+
+**A power cut shortens each fragment to its last synced size.** SIGKILL alone keeps the page cache, so it could not
+expose an acknowledgement before the sync. Syncs are slowed just before the cut, so that some are always under way.
+
+**An episode ends only at full redundancy, and undoes the rot that was not found.** Otherwise one episode's hidden
+damage and the next one's two failures add up to more than is promised, and a violation would prove nothing. `storm`
+overlaps faults freely, but only two of them destroy anything.
+
+## What it found
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| After its clock was set back, a node stayed down, and searches hung on it | The toolchain's libstdc++ is built without `pthread_cond_clockwait`, so every wait on the steady clock really waited on the wall clock | Fixed, by a compile definition |
+| `tolerates` said 2 while two of the catalog's seven voters were dead, and even with no quorum. Destroying two more then stopped the cluster | It counted volumes only | Fixed: it includes the catalog's margin |
+| A restarting writer waited 4.5 to 7.6 s | `open_run` was never raced, and its gateway answered pings but was cut off from the catalog | Fixed: it is raced after 1 s |
+| A fetch of 7 MB was read twice | The client repeated it after 25 ms of silence | Fixed: it races a ping first. The counter test now uses one gateway, since a second request is not a second read of one request |
+
+No search gave a wrong answer, and no acknowledged write was lost.
+
+## Where the checker was wrong
+
+- It reported "another record's address" for an event that one version dropped and a later one brought back without
+  `raw`. The model first gave it no record, then that of the highest version. The product takes it from the version
+  that was most recently current. The definition was silent; the rule is now in the manual, and the model follows it.
+- The reference rounded an integer to a float before comparing the two. The engine was right: they compare exactly.
+- The first clock fault shifted `clock_gettime` only, which strands waits that a real jump would not. The second made
+  waits in one-second steps, which hid the real bug above. The third waits as the kernel does; the bug showed with it,
+  and went with the fix.
+
+## Outcome
+
+On one 32-core machine, shared, at load averages of 70 to 190. Searches, with `CORROW_SEEDS`: 8,500 random searches,
+1,500 live times and 300 searches in bursts all agreed with the reference. All five planted bugs were caught, on two
+builds 45 minutes apart.
+
+`python -m tests.faults local`, every run since the relays were replaced:
+
+| Seed | Nodes | Kinds | Faults | Violations | Longest time back to full redundancy |
+|---|---|---|---|---|---|
+| 3 | 7 | partitions, `kill`, `pause` | 24 | 0 | 3.9 s |
+| 4 | 7 | all but `storm` | 23 | 1: no recovery from `clock_jump` | 10.6 s |
+| 5 | 12 | all but `storm` and `clock_jump` | 40 | 0 | 19.7 s |
+| 4, after the fix | 7 | all but `storm` | 45 | 0 | 29.9 s |
+| 6 | 7 | `clock_jump` | 6 | 0 | |
+| 7 | 5 | all but `storm` | 46 | 0 | 21.3 s |
+| 8, 9 | 7, 9 | `storm` | 16 storms | 0 | 25.7 s |
+F10
+
+These runs repair after 2 s, not the default 20 s, and hold a few megabytes. The time back counts from the first
+status that shows a loss, so it includes the time for which the fault was held. In the runs with seeds 4 (after the fix),
+5 and 7, no failure of one or two machines stalled ingest for 3 s or more.
+
+## Not covered
+
+- etcd's own syncs and clock are never disturbed here, and no directory entry is ever lost.
+- The workload has one writer for each run, and doesn't pipeline appends.
+- Records are small, so fragments of many parts are not under faults.
