@@ -11,9 +11,10 @@ from pathlib import Path
 from random import Random
 
 import corrow
-from bench.harness import answers, report, searches, setup
 from corrow.config import Config
 from corrow.local import LocalCluster, LocalNode
+
+from bench.harness import answers, report, searches, setup
 
 SEGMENTS_PER_RUN = 10
 SEGMENT_ROWS = 1050  # A little over one second of events.

@@ -2,12 +2,12 @@
 
 #include <arrow/api.h>
 #include <arrow/flight/api.h>
+#include <toml++/toml.h>
 
 #include <chrono>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
-#include <toml++/toml.h>
 
 namespace flight = arrow::flight;
 

@@ -2,6 +2,10 @@
 
 namespace corrow {
 
+void fail_formatted(Fault fault, std::string_view format, std::format_args args) {
+  throw Error(fault, std::vformat(format, args));
+}
+
 Error current_error() {
   try {
     throw;

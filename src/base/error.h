@@ -28,9 +28,12 @@ class Error : public std::runtime_error {
   Fault fault_;
 };
 
+// Out of line, because std::format adds seconds to the compilation of each file that calls it.
+[[noreturn]] void fail_formatted(Fault fault, std::string_view format, std::format_args args);
+
 template <class... Args>
 [[noreturn]] void fail(Fault fault, std::format_string<Args...> format, Args&&... args) {
-  throw Error(fault, std::format(format, std::forward<Args>(args)...));
+  fail_formatted(fault, format.get(), std::make_format_args(args...));
 }
 
 // The exception being handled, as an Error. Call only inside a catch block.

@@ -2,6 +2,7 @@
 
 #include <expected>
 #include <functional>
+#include <future>
 #include <map>
 #include <stop_token>
 
@@ -34,6 +35,9 @@ class Transport {
 
   // Fails all calls from now on, and returns when every handler and every `done` has finished.
   virtual void close() = 0;
+
+  // call(), for a caller that will wait for several replies.
+  std::future<Reply> start_call(NodeId to, std::string_view method, Bytes request, Duration timeout);
 
   // Waits for the reply, and throws its Error.
   Bytes call_and_wait(NodeId to, std::string_view method, Bytes request, Duration timeout);

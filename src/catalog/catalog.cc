@@ -159,7 +159,8 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
   std::unique_lock turn(state_->contenders, std::defer_lock);
   int conflicts = 0;
   for (int tries = 0;; ++tries) {
-    // Writers on this node that keep colliding take turns, so that only one of them competes with other nodes.
+    // Writers on this node that keep colliding take turns, so that only one of them competes with other
+    // nodes.
     if (conflicts >= 2 && !turn && !turn.try_lock_until(deadline)) {
       fail(Fault::kRetry, "the catalog is busy with other changes");
     }

@@ -1,5 +1,7 @@
 #include "cluster/cluster_map.h"
 
+#include "base/text.h"
+
 namespace corrow::cluster {
 
 ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
@@ -21,7 +23,7 @@ ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
 }
 
 void ClusterMap::note_member(std::string_view key, const Member& member) {
-  directory_.add({.id = static_cast<NodeId>(std::stoul(std::string(key.substr(kMemberPrefix.size())))),
+  directory_.add({.id = leading_number<NodeId>(key.substr(kMemberPrefix.size())),
                   .host = member.host(),
                   .rack = member.rack(),
                   .client_port = static_cast<uint16_t>(member.client_port()),

@@ -1,5 +1,7 @@
 #include "cluster/operations.h"
 
+#include "base/text.h"
+
 namespace corrow::cluster {
 namespace {
 
@@ -99,7 +101,7 @@ Json storage_status(Context context, const Directory& directory) {
   for (const auto& [id, state] : roster->nodes) {
     const NodeAddress address = directory.find(id).value();
     nodes.push_back({{"id", id},
-                     {"address", std::format("{}:{}", address.host, address.client_port)},
+                     {"address", host_and_port(address.host, address.client_port)},
                      {"rack", address.rack},
                      {"state", name_of(state)},
                      {"volumes", census.volumes_of[id]}});

@@ -1,16 +1,15 @@
 #include "cluster/volume.h"
 
 #include <algorithm>
-#include <charconv>
+
+#include "base/text.h"
 
 namespace corrow::cluster {
 
 std::string volume_key(uint64_t volume) { return std::format("{}{:016x}", kVolumePrefix, volume); }
 
 uint64_t volume_id(std::string_view key) {
-  uint64_t id = 0;
-  std::from_chars(key.data() + kVolumePrefix.size(), key.data() + key.size(), id, 16);
-  return id;
+  return leading_number<uint64_t>(key.substr(kVolumePrefix.size()), 16);
 }
 
 VolumeList all_volumes(const CatalogView& view) {

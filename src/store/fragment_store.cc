@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "base/types.h"
 
 namespace corrow {
@@ -174,8 +175,7 @@ bool FragmentStore::verify(FragmentId id, const std::function<void(size_t)>& pac
 std::vector<uint64_t> FragmentStore::volumes() {
   std::vector<uint64_t> volumes;
   for (const auto& [name, size] : files_.list(root_)) {
-    uint64_t volume = 0;
-    std::from_chars(name.data(), name.data() + name.size(), volume, 16);
+    const auto volume = leading_number<uint64_t>(name, 16);
     if (name == std::format("{:016x}", volume)) volumes.push_back(volume);
   }
   return volumes;

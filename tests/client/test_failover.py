@@ -105,7 +105,8 @@ def test_a_fetch_asks_another_node_for_the_rest(scripted, fault):
     snapshot, script = scripted([(fault, 3), (fault, 7)])
     table = pa.Table.from_batches(snapshot.db.fetch(ADDRESSES))
     assert table.to_pydict() == {"address": ADDRESSES, "raw": RECORDS}
-    assert len(script.callers) >= 3 if fault == "silence" else len(set(script.callers)) == 3
+    # Only a silence leaves hedging on, which may ask the fourth node too.
+    assert len(set(script.callers)) in ((3, 4) if fault == "silence" else (3,))
 
 
 def test_a_record_that_never_matches_its_checksum_is_never_returned(scripted):

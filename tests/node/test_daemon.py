@@ -9,9 +9,8 @@ import urllib.request
 import pyarrow as pa
 import pytest
 import tomli_w
-from pyarrow import flight
-
 from corrow.config import Config
+from pyarrow import flight
 
 
 def run_node(folder):
