@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "dataset/bulk_read.h"
-#include "dataset/events.h"
+#include "dataset/row_buffer.h"
 #include "dataset/writing.h"
 
 namespace corrow::dataset {
@@ -31,11 +31,14 @@ void count_merge(Context& context, Transaction& transaction, const pb::Untidy& j
 }
 
 void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row) {
-  Table rows;
+  RowBuffer buffer;
+  const size_t rows =
+      std::ranges::fold_left(inputs | std::views::transform(&SegmentInfo::rows), size_t{0}, std::plus());
   for (const SegmentInfo& input : inputs)
-    append_to(rows, read_rows_in_bulk(context.reader, input, 0, input.rows));
+    buffer.add(read_rows_in_bulk(context.reader, input, 0, input.rows), rows);
+  const std::vector<EncodedSegment> encoded = encode_segments(buffer.take(rows), rows);
   std::vector<SegmentInfo> merged;
-  const auto write = [&] { return objects_of(merged = write_segments(context, rows, rows.rows)); };
+  const auto write = [&] { return objects_of(merged = write_segments(context, encoded)); };
   write_and_commit(context, write, [&](Transaction& transaction) {
     // Without this record, nodes take the run's segments to be final.
     if (!transaction.get<pb::Untidy>(key::untidy(version_id(job)))) return false;
@@ -53,7 +56,7 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
     return true;
   });
   context.counters["segments_compacted"] += std::ssize(inputs);
-  context.counters["rows_compacted"] += static_cast<int64_t>(rows.rows);
+  context.counters["rows_compacted"] += static_cast<int64_t>(rows);
 }
 
 // False if nothing more is due.

@@ -15,6 +15,8 @@ struct DatasetOptions {
   uint32_t segment_rows = 1 << 22;
   // Rows of one run that a load sorts in memory, unless a segment has more.
   uint32_t sort_rows = 1 << 20;
+  // Memory for all of the node's loads together. 0 picks it from the machine's cores and memory.
+  uint64_t load_bytes = 0;
   // How often the node compacts, and reclaims what loads have left behind.
   Duration upkeep_period = 500ms;
   // A load whose gateway gives no sign of life for this long is abandoned.

@@ -210,7 +210,14 @@ std::optional<std::vector<uint32_t>> event_order(const Table& events) {
 }
 
 void sort_events(Table& events) {
-  if (const auto order = event_order(events)) events = events.take(*order);
+  const auto order = event_order(events);
+  if (!order) return;
+  // A column at a time, so that the table is never held twice.
+  for (Column& column : events.columns) {
+    Table alone{.rows = events.rows};
+    alone.columns.push_back(std::move(column));
+    column = std::move(alone.take(*order).columns.front());
+  }
 }
 
 void append_to(Table& to, Table events) {

@@ -10,21 +10,20 @@ namespace corrow::dataset {
 namespace {
 
 constexpr size_t kBatchTasks = 8;
-constexpr size_t kBatchBytes = 96 << 20;
+constexpr size_t kBatchBytes = 64 << 20;
 constexpr size_t kSegmentTasks = 16;
-constexpr size_t kSegmentBytesForEachCore = 400 << 20;
-constexpr size_t kMostSegmentBytes = 1600 << 20;
 
 // What the runs that the upload seems to have moved on from may hold in memory together.
 constexpr size_t kIdleBufferBytes = 96 << 20;
 
 }  // namespace
 
-Intake::Intake(Context& context, ThreadPool& pool, Staging* staging, History replaced)
+Intake::Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging* staging, History replaced)
     : context_(context),
+      memory_(memory),
       staging_(staging),
       replaced_(std::move(replaced)),
-      segments_(pool, kSegmentTasks, std::min(kSegmentBytesForEachCore * core_count(), kMostSegmentBytes)),
+      segments_(pool, kSegmentTasks),
       batches_(pool, kBatchTasks, kBatchBytes) {}
 
 void Intake::add(Batch batch) {
@@ -101,7 +100,7 @@ Intake::Run& Intake::run_for(uint32_t number) {
   if (runs_.size() == kMaxRunsInLoad) {
     fail(Fault::kInput, "the upload has over {} runs; split it, or check its column 'run'", kMaxRunsInLoad);
   }
-  RunWriter writer({context_, staging_, segments_}, number, inherited_by(number));
+  RunWriter writer({context_, staging_, segments_, memory_}, number, inherited_by(number));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
 }
 

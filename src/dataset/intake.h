@@ -28,7 +28,7 @@ struct Uploaded {
 class Intake {
  public:
   // A dry run has no `staging`. If the upload has no raw records, the runs in `replaced` keep theirs.
-  Intake(Context& context, ThreadPool& pool, Staging* staging, History replaced);
+  Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging* staging, History replaced);
 
   // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
   void add(Batch batch);
@@ -56,6 +56,7 @@ class Intake {
   std::vector<Sequence> inherited_by(uint32_t run) const;
 
   Context& context_;
+  MemoryBudget& memory_;
   Staging* staging_;
   History replaced_;
   uint64_t rows_ = 0;

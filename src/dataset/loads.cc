@@ -1,5 +1,9 @@
 #include "dataset/loads.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+
 #include "dataset/publication.h"
 #include "dataset/request.h"
 #include "dataset/snapshots.h"
@@ -14,7 +18,24 @@ struct Release {
   void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
 };
 
+// One load's batches and its buffer of rows, at their largest, with its part of the bytes for storing.
+constexpr uint64_t kBytesForEachLoad = 768 << 20;
+constexpr uint64_t kMostLoads = 16;
+
+uint64_t load_bytes(const DatasetOptions& options) {
+  if (options.load_bytes > 0) return options.load_bytes;
+  const auto memory = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const uint64_t wanted = std::min<uint64_t>(core_count(), kMostLoads) * kBytesForEachLoad;
+  return std::max(std::min(wanted, memory / 3), 2 * kBytesForEachLoad);
+}
+
 }  // namespace
+
+Loads::Loads(Context& context, Stagings& stagings)
+    : context_(context),
+      stagings_(stagings),
+      slots_(std::clamp<ptrdiff_t>(load_bytes(context.options) / kBytesForEachLoad, 1, kMostLoads)),
+      storing_(load_bytes(context.options) / 3) {}
 
 Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess) {
   const std::string dataset = dataset_of(request);
@@ -30,7 +51,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   Staging staging(stagings_);
   if (!dry_run) staging.open(load.receipt);
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
-  Intake intake(context_, pool_, dry_run ? nullptr : &staging, std::move(replaced));
+  Intake intake(context_, pool_, storing_, dry_run ? nullptr : &staging, std::move(replaced));
   while (std::optional<Batch> batch = upload()) {
     derivation.apply(batch->table);
     intake.add(*std::move(batch));

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <semaphore>
 
+#include "dataset/memory_budget.h"
 #include "dataset/staging.h"
 
 namespace corrow::dataset {
@@ -10,7 +10,7 @@ namespace corrow::dataset {
 // Serves the uploads "load" and "reprocess". Safe to use from many threads.
 class Loads {
  public:
-  Loads(Context& context, Stagings& stagings) : context_(context), stagings_(stagings) {}
+  Loads(Context& context, Stagings& stagings);
 
   Json load(const Caller& caller, const Json& request, const Upload& upload) {
     return run(caller, request, upload, false);
@@ -24,8 +24,9 @@ class Loads {
 
   Context& context_;
   Stagings& stagings_;
-  // Each load's memory is bounded, and so is their number.
-  std::counting_semaphore<> slots_{std::clamp(core_count(), 2U, 16U)};
+  // Two thirds of `load_bytes` go to the loads' own buffers, which bounds their number. They share the rest.
+  std::counting_semaphore<> slots_;
+  MemoryBudget storing_;
   // Workers spend much of their time waiting for disks on other machines.
   ThreadPool pool_{16 + core_count()};
 };

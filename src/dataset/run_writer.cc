@@ -14,6 +14,9 @@ constexpr size_t kSegmentsInTask = 32;
 
 constexpr size_t kMostSortBytes = 128 << 20;
 
+// The rows, their encoded copy, and the encoder's lists of rows.
+size_t bytes_to_store(const Table& rows) { return rows.bytes() * 3 / 2 + rows.rows * 16; }
+
 }  // namespace
 
 void RunWriter::add(Table events) {
@@ -23,7 +26,7 @@ void RunWriter::add(Table events) {
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
   // The latest rows stay behind, so that rows which arrive a little late still find their place.
   const size_t slack = unit / 16;
-  buffer_.add(std::move(events));
+  buffer_.add(std::move(events), unit + slack);
   while (buffer_.rows() > unit + slack) cut(unit);
 }
 
@@ -60,12 +63,12 @@ void RunWriter::store(Table rows) {
   const size_t step = segment_rows * kSegmentsInTask;
   sequences_.emplace_back();
   const auto submit = [&](Table part) {
-    // With the address column and the encoded copy that storing adds.
-    const size_t bytes = (part.bytes() + part.rows * sizeof(Address)) * 3 / 2;
+    MemoryBudget::Lease lease = sink_.memory.take(bytes_to_store(part));
     sink_.window.submit(
-        bytes,
-        [staging = sink_.staging, part = std::move(part), segment_rows]() mutable {
-          return staging->store_segments(part, segment_rows);
+        0,
+        [staging = sink_.staging, lease = std::move(lease), part = std::move(part), segment_rows]() mutable {
+          const std::vector<EncodedSegment> encoded = encode_segments(std::move(part), segment_rows);
+          return staging->store_segments(encoded);
         },
         [this, sequence = sequences_.size() - 1](const Sequence& stored) {
           sequences_[sequence].append_range(stored);

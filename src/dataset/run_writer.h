@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dataset/events.h"
+#include "dataset/memory_budget.h"
 #include "dataset/merge.h"
 #include "dataset/row_buffer.h"
 #include "dataset/staging.h"
@@ -17,7 +18,8 @@ class RunWriter {
   struct Sink {
     Context& context;
     Staging* staging;  // Null for a dry run, which stores nothing, and so checks each buffer only by itself.
-    TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
+    TaskWindow& window;    // Its results must be drained or dropped while the writer lives.
+    MemoryBudget& memory;  // For rows on their way to the disks.
   };
 
   // Each event takes its raw record from the first of the versions `inherited` that has the event.

@@ -206,9 +206,9 @@ void Staging::store_pack(RawRecords records, std::span<const uint32_t> runs, std
   store(write, {runs.begin(), runs.end()});
 }
 
-std::vector<SegmentInfo> Staging::store_segments(Table& events, size_t segment_rows) {
+std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment> encoded) {
   std::vector<SegmentInfo> segments;
-  store([&] { return objects_of(segments = write_segments(context_, events, segment_rows)); }, {});
+  store([&] { return objects_of(segments = write_segments(context_, encoded)); }, {});
   return segments;
 }
 

@@ -50,7 +50,7 @@ class Staging {
 
   // `runs` are those of the records' events.
   void store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses);
-  std::vector<SegmentInfo> store_segments(Table& events, size_t segment_rows);
+  std::vector<SegmentInfo> store_segments(std::span<const EncodedSegment> encoded);
 
   struct Run {
     uint32_t number;

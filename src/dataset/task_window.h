@@ -11,7 +11,7 @@ namespace corrow::dataset {
 // in order. A task's exception comes out of a later submit() or drain().
 class TaskWindow {
  public:
-  TaskWindow(ThreadPool& pool, size_t most_tasks, size_t most_bytes)
+  TaskWindow(ThreadPool& pool, size_t most_tasks, size_t most_bytes = SIZE_MAX)
       : pool_(pool), most_tasks_(most_tasks), most_bytes_(most_bytes) {}
   TaskWindow(const TaskWindow&) = delete;
   TaskWindow& operator=(const TaskWindow&) = delete;

@@ -5,7 +5,6 @@
 
 #include "dataset/events.h"
 #include "dataset/write_limits.h"
-#include "index/segment_writer.h"
 
 namespace corrow::dataset {
 namespace {
@@ -15,14 +14,6 @@ static_assert(kPackBytes + kMaxRecordBytes <= ObjectWriter::kMaxPackBytes);
 
 constexpr size_t kMaxSegmentBytes = 400 << 20;
 constexpr int kMostWrites = 5;
-
-SegmentInfo write_segment(Context& context, const Table& rows) {
-  EncodedSegment segment = encode_segment(rows);
-  const ObjectId object = context.writer.write_segment(segment.bytes);
-  segment.info.footer.volume = object.volume;
-  segment.info.footer.object = object.number;
-  return segment.info;
-}
 
 }  // namespace
 
@@ -73,13 +64,28 @@ size_t full_segment_rows(const Context& context, const Schema& schema) {
   return std::min<size_t>(context.options.segment_rows, kMaxSegmentBytes / row_bytes);
 }
 
-std::vector<SegmentInfo> write_segments(Context& context, Table& events, size_t segment_rows) {
-  addresses_of(events);
+std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows) {
+  const auto encode = [](Table rows) {
+    if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
+    return encode_segment(rows);
+  };
+  std::vector<EncodedSegment> segments;
+  if (events.rows <= segment_rows) {
+    segments.push_back(encode(std::move(events)));
+    return segments;
+  }
+  for (size_t first = 0; first < events.rows; first += segment_rows)
+    segments.push_back(encode(events.slice(first, std::min(segment_rows, events.rows - first))));
+  return segments;
+}
+
+std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded) {
   std::vector<SegmentInfo> segments;
-  for (size_t first = 0; first < events.rows; first += segment_rows) {
-    const size_t count = std::min(segment_rows, events.rows - first);
-    segments.push_back(count == events.rows ? write_segment(context, events)
-                                            : write_segment(context, events.slice(first, count)));
+  for (const EncodedSegment& segment : encoded) {
+    const ObjectId object = context.writer.write_segment(segment.bytes);
+    Address& footer = segments.emplace_back(segment.info).footer;
+    footer.volume = object.volume;
+    footer.object = object.number;
   }
   return segments;
 }

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "dataset/context.h"
+#include "index/segment_writer.h"
 
 // Turns events into objects, and commits them.
 namespace corrow::dataset {
@@ -23,9 +24,11 @@ void describe_records(RawRecords records, std::span<Address> addresses);
 // The rows of a full segment: fewer than the setting if the rows are very wide.
 size_t full_segment_rows(const Context& context, const Schema& schema);
 
-// Stores rows that are in event order, as segments of `segment_rows` and perhaps a shorter last one.
-// Adds the address column if it is missing.
-std::vector<SegmentInfo> write_segments(Context& context, Table& events, size_t segment_rows);
+// `events` has rows, in event order, with or without addresses. They become segments of `segment_rows`, and
+// perhaps a shorter last one.
+std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows);
+
+std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded);
 
 std::vector<ObjectId> objects_of(std::span<const SegmentInfo> segments);
 

@@ -39,13 +39,22 @@ Rows rows_marked(const Marks& marks, uint8_t mark) {
   return rows;
 }
 
-// Empty unless the table has a float column of that name.
-std::vector<double> widened(const Table& table, std::string_view name) {
-  const Column* column = table.find(name);
-  if (column && column->field.type == Type::kFloat32) return {std::from_range, column->values<float>()};
-  if (column && column->field.type == Type::kFloat64) return {std::from_range, column->values<double>()};
-  return {};
-}
+// A float column of either width, read as doubles. Empty unless the table has one of that name.
+class Floats {
+ public:
+  Floats(const Table& table, std::string_view name) {
+    const Column* column = table.find(name);
+    if (column && column->field.type == Type::kFloat32) narrow_ = column->values<float>();
+    if (column && column->field.type == Type::kFloat64) wide_ = column->values<double>();
+  }
+
+  bool empty() const { return narrow_.empty() && wide_.empty(); }
+  double operator[](size_t row) const { return wide_.empty() ? narrow_[row] : wide_[row]; }
+
+ private:
+  std::span<const float> narrow_;
+  std::span<const double> wide_;
+};
 
 template <class T>
 ColumnSummary summarise_values(std::span<const T> values, const Rows& rows) {
@@ -87,7 +96,7 @@ std::vector<ColumnSummary> summarise(const Table& table, const Rows& rows) {
 // thresholds that the rest of the segment is searched with.
 Marks mark_high_band(const Table& table) {
   Marks high(table.rows);
-  std::vector<double> energy = widened(table, "energy");
+  const Floats energy(table, "energy");
   if (energy.empty()) return high;
   std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
   size_t count = std::min(kFloorSamples, table.rows);
@@ -109,10 +118,7 @@ Marks mark_high_band(const Table& table) {
 class NeighbourFinder {
  public:
   explicit NeighbourFinder(const Table& table)
-      : times_(table.columns[kTimeColumn].values<Nanos>()),
-        x_(widened(table, "x")),
-        y_(widened(table, "y")),
-        z_(widened(table, "z")) {}
+      : times_(table.columns[kTimeColumn].values<Nanos>()), x_(table, "x"), y_(table, "y"), z_(table, "z") {}
 
   bool has_positions() const { return !x_.empty() && !y_.empty() && !z_.empty(); }
 
@@ -155,7 +161,7 @@ class NeighbourFinder {
   }
 
   std::span<const Nanos> times_;
-  std::vector<double> x_, y_, z_;
+  Floats x_, y_, z_;
 };
 
 // Calls `visitor(column, values)` for each integer or bool selection column.
@@ -205,7 +211,10 @@ std::vector<LayerRows> choose_layers(const Table& rows) {
   Marks in_high_band = mark_high_band(rows);
   Rows low = rows_marked(in_high_band, 0);
   Rows high = rows_marked(in_high_band, 1);
-  if (!low.empty()) layers.push_back({LayerKind::kLowBand, low, summarise(rows, low)});
+  if (!low.empty()) {
+    std::vector<ColumnSummary> summary = summarise(rows, low);
+    layers.push_back({LayerKind::kLowBand, std::move(low), std::move(summary)});
+  }
   if (!high.empty()) layers.push_back({LayerKind::kHighBand, high, summarise(rows, high)});
 
   // The skims share one allowance, in order of what they save for each row that they hold.

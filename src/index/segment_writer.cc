@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/pages.h"
 #include "index/column_codec.h"
 #include "index/layers.h"
 
@@ -34,6 +35,10 @@ Buffer stored_values(const Table& table, size_t column, std::span<const uint32_t
   }
   const Column& from = table.columns[column];
   Buffer values(rows.size() * width(from.field.type));
+  if (from.data.empty()) {
+    std::ranges::fill(values.as<char>(), 0);
+    return values;
+  }
   visit_type(from.field.type, [&]<class T>(T) {
     std::ranges::transform(rows, values.as<T>().begin(),
                            [all = from.values<T>()](uint32_t row) { return all[row]; });
@@ -70,7 +75,7 @@ EncodedSegment encode_segment(const Table& rows) {
   check(std::ranges::is_sorted(times), "a segment's rows are in time order");
 
   EncodedSegment segment;
-  segment.bytes.reserve(rows.bytes() / 2);
+  reserve_large(segment.bytes, rows.bytes());
   Footer footer{.schema = rows.schema()};
   for (LayerRows& chosen : choose_layers(rows)) {
     Layer layer = write_layer(rows, footer, std::move(chosen), segment.bytes);

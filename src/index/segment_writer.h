@@ -11,6 +11,7 @@ struct EncodedSegment {
 };
 
 // `rows` has a run's schema and at least one row, in event order. The same rows give the same bytes.
+// An address column with no data stands for one in which no event has a record.
 EncodedSegment encode_segment(const Table& rows);
 
 }  // namespace corrow

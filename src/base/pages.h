@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace corrow {
+
+// As bytes.reserve(size), for megabytes that will be written from start to end. It asks for huge pages,
+// because a fault for each small page costs more than filling it.
+inline void reserve_large(Bytes& bytes, size_t size) {
+  constexpr uintptr_t kHugePage = 2 << 20;
+  bytes.reserve(size);
+  const size_t skipped = -reinterpret_cast<uintptr_t>(bytes.data()) % kHugePage;
+  if (size >= skipped + kHugePage)
+    madvise(bytes.data() + skipped, (size - skipped) / kHugePage * kHugePage, MADV_HUGEPAGE);
+}
+
+}  // namespace corrow
