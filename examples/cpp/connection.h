@@ -5,6 +5,7 @@
 #include <toml++/toml.h>
 
 #include <chrono>
+#include <cstdlib>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -70,15 +71,16 @@ class Connection {
   std::unique_ptr<flight::FlightClient> client_;
 };
 
-// Runs a program's body, and gives its exit status.
+// Runs a program's body, and exits. An ordinary exit would tear OpenSSL down under gRPC's threads.
 template <class Body>
-int exit_status(Body body) noexcept {
+[[noreturn]] void run_and_exit(Body body) noexcept {
   try {
     const arrow::Status status = body();
-    if (status.ok()) return 0;
+    std::cout.flush();
+    if (status.ok()) std::quick_exit(EXIT_SUCCESS);
     std::cerr << status.message() << '\n';
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
   }
-  return 1;
+  std::quick_exit(EXIT_FAILURE);
 }

@@ -71,5 +71,5 @@ arrow::Status record(const std::vector<std::string>& arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return exit_status([&] { return record({argv + 1, argv + argc}); });
+  run_and_exit([&] { return record({argv + 1, argv + argc}); });
 }

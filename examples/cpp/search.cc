@@ -43,5 +43,5 @@ arrow::Status search(const std::vector<std::string>& arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return exit_status([&] { return search({argv + 1, argv + argc}); });
+  run_and_exit([&] { return search({argv + 1, argv + argc}); });
 }

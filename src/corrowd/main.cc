@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/exit.h"
 #include "corrowd/daemon.h"
 #include "net/grpc_threads.h"
 
@@ -97,5 +98,5 @@ int main(int argc, char** argv) {
   app.add_option("file", file, "The node's configuration, as written by `corrow up` or `corrow init`")
       ->required();
   CLI11_PARSE(app, argc, argv);
-  return corrow::run(file);
+  corrow::exit_without_teardown(corrow::run(file));
 }

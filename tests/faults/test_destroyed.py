@@ -24,7 +24,7 @@ def assert_none(violations):
     assert not violations, "\n".join(map(str, violations[:20]))
 
 
-@pytest.mark.parametrize("pair", itertools.combinations(range(7), 2), ids=str)
+@pytest.mark.parametrize("pair", list(itertools.combinations(range(7), 2)), ids=str)
 def test_any_two(make_cluster, tmp_path, pair):
     cluster = make_cluster(7, segment_rows=50)
     workload = Workload(cluster.config, tmp_path, seed=7 * pair[0] + pair[1])

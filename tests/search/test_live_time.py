@@ -14,7 +14,9 @@ from .harness import seeds
 from .random_events import EPOCH, SECOND
 from .random_searches import Searches
 
-pytestmark = pytest.mark.filterwarnings("ignore:The veto .* spans both members")
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:The veto .* spans both members", "ignore:Live time counts only vetoes"
+)
 
 
 def recorded_times(rng, table):

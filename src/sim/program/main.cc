@@ -8,6 +8,7 @@
 #include <iostream>
 #include <print>
 
+#include "base/exit.h"
 #include "base/threads.h"
 #include "sim/program/files.h"
 #include "sim/program/uploader.h"
@@ -132,18 +133,14 @@ void generate(const Options& options) {
   if (!options.config.empty()) in_parallel(options, options.runs_per_upload, std::bind_front(load, options));
 }
 
-}  // namespace
-}  // namespace corrow::sim
-
-int main(int argc, char** argv) {
-  using namespace corrow;
+int run(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("corrow-sim"));
   CLI::App app("A seeded synthetic neutrino detector.");
-  sim::Options options;
-  sim::declare(app, options);
+  Options options;
+  declare(app, options);
   try {
     app.parse(argc, argv);
-    sim::generate(options);
+    generate(options);
     return 0;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
@@ -153,3 +150,8 @@ int main(int argc, char** argv) {
     return error.fault() == Fault::kInput ? 2 : error.fault() == Fault::kRetry ? 75 : 1;
   }
 }
+
+}  // namespace
+}  // namespace corrow::sim
+
+int main(int argc, char** argv) { corrow::exit_without_teardown(corrow::sim::run(argc, argv)); }

@@ -25,7 +25,7 @@ TEST(Histogram, BinsThePairsOfTheResult) {
   Table rows = snapshot.search(request).rows;
   request["output"] = "histogram";
 
-  for (Driving driving : {Driving{}, Driving{.hurried = true, .slice_rows = 7}}) {
+  for (const Driving& driving : {Driving{}, Driving{.hurried = true, .slice_rows = 7}}) {
     Json histogram = snapshot.search(request, driving).report["histogram"];
     EXPECT_EQ(histogram["axes"][0]["unit"], "MeV");
     EXPECT_EQ(histogram["axes"][1]["edges"], Json({50, 100, 101, 400}));
