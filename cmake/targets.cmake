@@ -23,11 +23,14 @@ function(corrow_library name)
   endif()
 endfunction()
 
+add_library(test_support OBJECT tests/support/sanitizers.cc)
+target_include_directories(test_support PUBLIC tests)
+target_link_libraries(test_support PUBLIC spdlog::spdlog GTest::gmock GTest::gtest_main)
+
 function(corrow_test name)
   cmake_parse_arguments(arg "" "" "SOURCES;LINKS" ${ARGN})
-  add_executable(${name} ${arg_SOURCES} ${PROJECT_SOURCE_DIR}/tests/support/sanitizers.cc)
-  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE ${arg_LINKS} spdlog::spdlog GTest::gmock GTest::gtest_main)
+  add_executable(${name} ${arg_SOURCES})
+  target_link_libraries(${name} PRIVATE ${arg_LINKS} test_support)
   add_test(NAME ${name} COMMAND ${name})
 endfunction()
 

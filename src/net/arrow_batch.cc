@@ -44,7 +44,7 @@ Column read_column(const arrow::Field& field, const arrow::Array& array, uint64_
   visit_type(column.field.type, [&]<class T>(T) {
     if constexpr (std::is_same_v<T, bool>) {
       for (std::optional<bool> value : static_cast<const arrow::BooleanArray&>(array))
-        column.data += value == true;
+        column.data += static_cast<char>(value == true);
     } else if (rows > 0) {
       column.data.assign(reinterpret_cast<const char*>(array.data()->GetValues<T>(1)), rows * sizeof(T));
     }
