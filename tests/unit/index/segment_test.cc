@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -90,6 +91,21 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
               std::ranges::lower_bound(times, times[first]) - times.begin());
     EXPECT_TRUE(encode_segment(rows).bytes == store.objects[0]);
   }
+}
+
+// The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.
+TEST(Segment, VersionOneStillOpens) {
+  Table rows = hostile_rows(250, 3);
+  std::ifstream file(CORROW_TESTS_FOLDER "/data/segment-v1.bin", std::ios::binary);
+  MemorySegments store;
+  const Bytes& bytes =
+      store.objects.emplace_back(std::istreambuf_iterator(file), std::istreambuf_iterator<char>());
+  std::span<const Nanos> times = rows.columns[0].values<Nanos>();
+  SegmentInfo info{.rows = 250,
+                   .first_time = times.front(),
+                   .last_time = times.back(),
+                   .footer = {.length = static_cast<uint32_t>(bytes.size()), .checksum = checksum(bytes)}};
+  expect_same(read_rows(store, info, 0, rows.rows), rows);
 }
 
 TEST(Segment, StandardColumnsFitTheirBudget) {
