@@ -1,0 +1,172 @@
+"""Saves a small cluster's stored state, which every later release must open.
+
+    ./dev run python -m tests.formats.make_fixture tests/formats/format-N.tar.xz
+
+Run it when a release changes what is stored. An existing fixture is never made again. It holds:
+
+    node-K/data/    each node's objects and marks. etcd's own folder names its ports, so in its place:
+    catalog.db      a backup of the catalog
+    contents.json   the snapshots, tags and users, as they were written and acknowledged
+    events/         each version of each run, as it was sent
+    results/        one search, saved in every format
+"""
+
+import hashlib
+import json
+import shutil
+import sys
+import tarfile
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from corrow import catalog
+from corrow.config import Config, read_toml
+from corrow.local import LocalCluster, ports
+from corrow.wire import Call, Node, encode
+
+from tests.formats.events import RUN_LENGTH, detector_run, every_type, recalibrated, start_of
+
+SETTINGS = {"segment_rows": 10_000, "sort_rows": 10_000, "rebalance_pause_seconds": 1e6}
+USERS = {"ana": "read", "daq": "write", "ops": "admin", "gone": None}
+SEARCH = {"prompt": "energy > 1", "delayed": "energy > 1", "window": [0, "1 ms"], "where": "distance < 3 m"}
+
+
+class History:
+    """Writes to one dataset, and notes what each snapshot must hold."""
+
+    def __init__(self, db, folder):
+        self.db = db
+        self.runs = {}
+        self.contents = {"snapshots": [], "tags": {}}
+        self._folder = folder / "events" / db.dataset
+        self._folder.mkdir(parents=True)
+
+    def keep(self, table, version=1):
+        run = table["run"][0].as_py()
+        self.runs[run] = version
+        pq.write_table(table, self._folder / f"{run}.{version}.parquet", compression="none")
+
+    def note(self, snapshot, tag=None):
+        assert snapshot.runs == self.runs
+        described = {"id": snapshot.id, "watermark": snapshot.watermark, "runs": snapshot.describe_runs()}
+        self.contents["snapshots"].append(described)
+        if tag:
+            snapshot.tag(tag)
+            self.contents["tags"][tag] = snapshot.id
+
+    def load(self, table, tag=None, **options):
+        self.keep(table)
+        self.note(self.db.load(table, **options), tag)
+
+    def reprocess(self, table, version, *, send_raw):
+        self.keep(table, version)
+        self.note(self.db.reprocess(table if send_raw else table.drop_columns("raw")))
+
+    def revert(self, run, version):
+        self.runs[run] = version
+        self.note(self.db.revert(run, version), f"back-to-{version}")
+
+    def record(self, table):
+        """Appends three batches, the last after a gap, and leaves the run live."""
+        self.keep(table)
+        writer = self.db.open_run(table["run"][0].as_py())
+        times, third = table["time"].to_pylist(), len(table) // 3
+        edges = [times[0], times[third - 1] + 1, times[2 * third - 1] + 1, times[-1] + 1]
+        for index, since in enumerate([None, None, times[2 * third]]):
+            batch = table.filter((pc.field("time") >= edges[index]) & (pc.field("time") < edges[index + 1]))
+            self.note(writer.append(batch, until=edges[index + 1], since=since))
+        return writer
+
+
+def wait_for(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def total(db, counter):
+    return sum((node["counters"] or {}).get(counter, 0) for node in db.status()["nodes"])
+
+
+def write_datasets(cluster, folder):
+    main, types = (History(cluster.connect(name), folder) for name in ("main", "types"))
+    main.load(detector_run(1, 10_500), "first")  # Two segments; the first's low band has two blocks.
+    start = start_of(2)
+    main.load(detector_run(2, 600), live=[[start, start + 10**8], [start + 10**9, start + RUN_LENGTH]])
+
+    cluster.configure(12)  # From here on, packs are Reed-Solomon coded.
+    cluster.start()
+    wait_for(lambda: [node["state"] for node in main.db.status()["nodes"]] == ["up"] * 12)
+    types.load(every_type(), "first")
+    main.reprocess(recalibrated(detector_run(2, 600), 1.01), 2, send_raw=False)
+    main.reprocess(recalibrated(detector_run(2, 700), 1.02), 3, send_raw=True)
+    main.revert(2, 2)
+    main.record(detector_run(3, 600)).close()
+    wait_for(lambda: total(main.db, "segments_compacted"))
+    main.load(detector_run(4, 300).drop_columns("raw"))
+    main.record(detector_run(5, 600))
+
+    (folder / "results").mkdir()
+    for suffix in ("parquet", "arrow", "root", "csv"):
+        main.db.snapshot().save(folder / "results" / f"pairs.{suffix}", **SEARCH)
+    return {"main": main.contents, "types": types.contents}
+
+
+def add_users(db):
+    """The tokens open nothing but a cluster that a test makes from this fixture."""
+    users = {}
+    for name, role in USERS.items():
+        users[name] = {"role": role, "token": hashlib.sha256(name.encode()).hexdigest()}
+        db.action("add_user", name=name, role=role or "admin", token=users[name]["token"])
+        if role is None:
+            db.remove_user(name)
+    return users
+
+
+def copy_state_during_a_load(cluster, folder):
+    """The load is of the dataset `unfinished`, and has stored a segment by then."""
+    count = 10**6
+    rows = pa.table({"time": range(count), "run": pa.repeat(1, count), "event": range(count)})
+    call = Call(Node(cluster.nodes[0].address, Config.read(cluster.config)))
+    request = encode({"op": "load", "dataset": "unfinished"})
+    backup = folder / "catalog.db"
+
+    def has_stored():
+        next(upload)
+        catalog.backup(cluster.connect(), backup)
+        return b"staged/" in backup.read_bytes()
+
+    with closing(call.upload(request, rows.schema, rows.to_batches(5000))) as upload:
+        wait_for(has_stored)
+        for node in cluster.nodes:
+            data = folder / node.folder.name / "data"
+            shutil.copytree(node.data / "objects", data / "objects", ignore=shutil.ignore_patterns("*.part"))
+            (data / "etcd").mkdir()
+            shutil.copy(node.data / "etcd" / "marks", data / "etcd")
+
+
+def make(archive):
+    # The catalog keeps the nodes' addresses. No other cluster listens on this one, so none is ever called.
+    ports.LOOPBACK = "127.67.0.1"
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(scratch, "fixture")
+        with LocalCluster.up(Path(scratch, "cluster"), 7, SETTINGS) as cluster:
+            contents = {
+                "cluster": read_toml(cluster.nodes[0].folder / "node.toml")["cluster"],
+                "datasets": write_datasets(cluster, folder),
+                "users": add_users(cluster.connect()),
+            }
+            copy_state_during_a_load(cluster, folder)
+        (folder / "contents.json").write_text(json.dumps(contents, indent=1))
+        with tarfile.open(archive, "x:xz") as output:
+            output.add(folder, ".")
+
+
+if __name__ == "__main__":
+    make(sys.argv[1])

@@ -1,0 +1,190 @@
+"""This release opens all that earlier ones stored. If a test here fails, mend the code, never the fixture."""
+
+import json
+import shutil
+import tarfile
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import corrow
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from corrow import catalog
+from corrow.config import Config, read_toml, write_toml
+from corrow.local import LocalCluster
+
+from tests import reference
+from tests.formats.make_fixture import total, wait_for
+
+ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
+# Every fragment stays where the fixture has it, however slowly its node starts.
+SETTINGS = {"repair_delay_seconds": 1e6, "rebalance_pause_seconds": 1e6, "scrub_pause_seconds": 0.1}
+ON_TIME = {
+    "window": [0, "1 ms"],
+    "vetoes": [{"events": "(flags & 1) != 0", "window": ["prompt - 50 ms", "prompt"]}],
+}
+ENERGETIC = {"prompt": "energy > 1", "delayed": "energy > 1"}
+SEARCH_BY_SKIM = {
+    "neighbours": ON_TIME | {"where": "distance < 3 m"},
+    "high-band neighbours": ON_TIME | ENERGETIC | {"where": "distance < 3 m"},
+    "close neighbours": ON_TIME | ENERGETIC | {"where": "distance < 1.5 m"},
+    "flagged": {"prompt": "(flags & 1) != 0"},
+}
+
+
+class Stored:
+    """An unpacked fixture. make_fixture.py lists what it holds."""
+
+    def __init__(self, archive, folder):
+        with tarfile.open(archive) as packed:
+            packed.extractall(folder, filter="data")
+        self.folder = folder
+        self.contents = json.loads((folder / "contents.json").read_text())
+
+    @contextmanager
+    def running(self):
+        """On new ports, with new keys."""
+        with LocalCluster(self.folder) as cluster:
+            disks = list(self.folder.glob("node-*"))
+            for disk in disks:
+                (disk / "data").rename(disk / "stored")
+            cluster.configure(len(disks), SETTINGS)
+            for node in cluster.nodes:
+                config = node.folder / "node.toml"
+                write_toml(config, read_toml(config) | {"cluster": self.contents["cluster"]})
+                (node.folder / "stored").rename(node.data)
+            catalog.restore(cluster, self.folder / "catalog.db")
+            self.cluster = cluster
+            yield self
+        for node in cluster.nodes:
+            shutil.rmtree(node.data)
+
+    def version(self, dataset, run, version):
+        return pq.read_table(self.folder / "events" / dataset / f"{run}.{version}.parquet")
+
+    def snapshots(self, dataset):
+        """Each snapshot, with its description and the events that it must hold."""
+        db = self.cluster.connect(dataset)
+        for described in self.contents["datasets"][dataset]["snapshots"]:
+            runs = [self.version(dataset, run["run"], run["version"]) for run in described["runs"]]
+            events = pa.concat_tables(runs, promote_options="default")
+            yield (
+                db.snapshot(described["id"]),
+                described,
+                events.filter(pc.field("time") < described["watermark"]),
+            )
+
+
+def check_rows_and_records(snapshot, events):
+    rows = snapshot.search().table
+    reference.assert_same(
+        rows, pa.table({f"prompt_{name}": events[name] for name in events.column_names if name != "raw"})
+    )
+    assert all(
+        rows[f"prompt_{field.name}"].type == field.type for field in events.schema if field.name != "raw"
+    )
+    records = pa.Table.from_batches(snapshot.db.fetch(rows["prompt_address"]))
+    assert records["raw"].equals(events["raw"])
+
+
+@pytest.fixture(scope="module", params=ARCHIVES, ids=lambda path: path.name)
+def stored(request, tmp_path_factory):
+    with Stored(request.param, tmp_path_factory.mktemp("stored")).running() as opened:
+        yield opened
+
+
+def test_there_is_a_fixture_for_format_1():
+    assert ARCHIVES[0].name == "format-1.tar.xz"
+
+
+@pytest.mark.parametrize("dataset", ["main", "types"])
+def test_every_snapshot_has_its_runs_rows_and_records(stored, dataset):
+    for snapshot, described, events in stored.snapshots(dataset):
+        assert snapshot.watermark == described["watermark"]
+        for found, run in zip(snapshot.describe_runs(), described["runs"], strict=True):
+            # `versions` counts those written since, too.
+            assert all(found[key] == run[key] for key in run.keys() - {"versions"})
+        check_rows_and_records(snapshot, events)
+    assert stored.cluster.connect(dataset).snapshot() == snapshot
+
+
+@pytest.mark.parametrize("skim", SEARCH_BY_SKIM)
+def test_every_skim_serves_and_is_right(stored, skim):
+    search = SEARCH_BY_SKIM[skim]
+    for snapshot, _, events in stored.snapshots("main"):
+        assert snapshot.explain(**search, runs=[1])["roles"][0]["skim"] == skim
+        expected = reference.search(events.drop_columns("raw"), search)
+        assert len(expected) > 5
+        reference.assert_same(snapshot.search(**search).table, expected)
+
+
+def test_tags_and_users_remain(stored):
+    for dataset, contents in stored.contents["datasets"].items():
+        db = stored.cluster.connect(dataset)
+        assert db.tags() == contents["tags"] == {tag: db.snapshot(tag).id for tag in contents["tags"]}
+    users = stored.contents["users"]
+    assert db.users() == {"admin": "admin"} | {
+        name: user["role"] for name, user in users.items() if user["role"]
+    }
+    for name, user in users.items():
+        path = stored.folder / f"{name}.toml"
+        replace(Config.read(stored.cluster.config), token=user["token"]).write(path)
+        if user["role"]:
+            assert corrow.connect(path).tags()
+        else:
+            with pytest.raises(corrow.DeniedError):
+                corrow.connect(path).tags()
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "arrow", "root", "csv"])
+def test_a_saved_result_is_found_again_with_the_same_addresses(stored, suffix):
+    saved = corrow.read_result(stored.folder / "results" / f"pairs.{suffix}", stored.cluster.connect())
+    assert len(saved) > 5
+    reference.assert_same(saved.snapshot.search(**saved.search).table, saved.table)
+
+
+def test_scrubbing_finds_every_fragment_sound(stored):
+    db = stored.cluster.connect()
+
+    def has_reread_its_disk(node):
+        if not (counters := node["counters"]):
+            return False
+        held = counters["index_bytes_stored"] + counters["raw_bytes_stored"]
+        return not node["volumes"] or counters.get("scrub_bytes_read", 0) > held
+
+    wait_for(lambda: all(map(has_reread_its_disk, db.status()["nodes"])))
+    assert total(db, "fragments_lost") == db.status()["redundancy"]["degraded_volumes"] == 0
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
+    stored = Stored(archive, tmp_path)
+    coded = {path.parent.name for path in tmp_path.glob("node-*/data/objects/*/*/*.9")}
+    lost = [path for volume in coded for path in tmp_path.glob(f"node-*/data/objects/*/{volume}/*.[012]")]
+    assert lost
+    for path in lost:
+        path.unlink()
+
+    with stored.running():
+        for dataset in ("types", "main"):
+            snapshots = list(stored.snapshots(dataset))
+            for snapshot, _, events in snapshots:
+                check_rows_and_records(snapshot, events)
+
+        db = snapshot.db
+        *closed, live = snapshot.describe_runs()
+        for run in closed:  # The stored digests still recognise the same content.
+            assert db.load(stored.version("main", run["run"], run["version"])) == snapshot
+        assert db.revert(2, 3).runs[2] == 3
+        with db.open_run(live["run"]) as writer:
+            assert writer.watermark == snapshot.watermark
+            writer.append(stored.version("main", live["run"], 1), until=snapshot.watermark + 1)
+        check_rows_and_records(db.revert(2, 2), events)
+
+        unfinished = stored.cluster.connect("unfinished")
+        with pytest.raises(corrow.InputError):
+            unfinished.snapshot()
+        assert unfinished.load({"time": [1], "run": [1], "event": [1]}).count() == 1
