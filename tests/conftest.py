@@ -48,23 +48,13 @@ def db(cluster, dataset):
         yield database
 
 
-def cluster_factory(tmp_path_factory):
+@pytest.fixture
+def make_cluster(tmp_path_factory):
+    """`make_cluster(nodes=5, **settings)` starts a cluster that lasts for this test."""
     with ExitStack() as clusters:
         yield lambda nodes=5, **settings: clusters.enter_context(
             running_cluster(tmp_path_factory.mktemp("cluster"), nodes, settings)
         )
-
-
-@pytest.fixture
-def make_cluster(tmp_path_factory):
-    """`make_cluster(nodes=5, **settings)` starts a cluster that lasts for this test."""
-    yield from cluster_factory(tmp_path_factory)
-
-
-@pytest.fixture(scope="module")
-def make_module_cluster(tmp_path_factory):
-    """The same, lasting for the module."""
-    yield from cluster_factory(tmp_path_factory)
 
 
 @pytest.fixture

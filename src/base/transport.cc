@@ -11,10 +11,4 @@ std::future<Reply> Transport::start_call(NodeId to, std::string_view method, Byt
   return future;
 }
 
-Bytes Transport::call_and_wait(NodeId to, std::string_view method, Bytes request, Duration timeout) {
-  Reply reply = start_call(to, method, std::move(request), timeout).get();
-  if (!reply) throw Error(reply.error());
-  return *std::move(reply);
-}
-
 }  // namespace corrow

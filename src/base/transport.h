@@ -36,11 +36,8 @@ class Transport {
   // Fails all calls from now on, and returns when every handler and every `done` has finished.
   virtual void close() = 0;
 
-  // call(), for a caller that will wait for several replies.
+  // call(), for a caller that waits for the reply.
   std::future<Reply> start_call(NodeId to, std::string_view method, Bytes request, Duration timeout);
-
-  // Waits for the reply, and throws its Error.
-  Bytes call_and_wait(NodeId to, std::string_view method, Bytes request, Duration timeout);
 };
 
 }  // namespace corrow

@@ -4,7 +4,8 @@
 #include <thread>
 
 #include "base/error.h"
-#include "etcd/files.h"
+#include "base/read_file.h"
+#include "base/text.h"
 #include "etcd/names.h"
 
 namespace corrow::etcd {
@@ -59,9 +60,9 @@ void expect_ok(const grpc::Status& status) {
 Client::Client(const EtcdOptions& options, const Directory& directory)
     : options_(options),
       directory_(directory),
-      credentials_(grpc::SslCredentials({.pem_root_certs = read_file(options.tls.authority),
-                                         .pem_private_key = read_file(options.tls.key),
-                                         .pem_cert_chain = read_file(options.tls.certificate)})),
+      credentials_(grpc::SslCredentials({.pem_root_certs = read_file(options.tls.authority, Fault::kInput),
+                                         .pem_private_key = read_file(options.tls.key, Fault::kInput),
+                                         .pem_cert_chain = read_file(options.tls.certificate, Fault::kInput)})),
       voters_(in_order_of_preference(options.founders, options.self)) {}
 
 void Client::call(const Try& attempt, size_t bytes) {

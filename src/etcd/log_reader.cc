@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "base/json.h"
-#include "etcd/files.h"
+#include "base/read_file.h"
 #include "etcd/names.h"
 #include "etcd_disk.pb.h"
 
@@ -47,7 +47,7 @@ bool is_torn(std::string_view record, size_t offset) {
 class Membership {
  public:
   void load_snapshot(const fs::path& path) {
-    const auto file = parse<disk::SnapshotFile>(read_file(path));
+    const auto file = parse<disk::SnapshotFile>(read_file(path, Fault::kMissing));
     if (crc32c(file.snapshot()) != file.crc()) fail(Fault::kMissing, "{} is damaged", path.string());
     Json folders =
         Json::parse(parse<disk::Snapshot>(file.snapshot()).store())["Root"]["Children"]["0"]["Children"];

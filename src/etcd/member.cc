@@ -5,7 +5,8 @@
 #include "base/address.h"
 #include "base/error.h"
 #include "base/json.h"
-#include "etcd/files.h"
+#include "base/read_file.h"
+#include "etcd/write_file.h"
 #include "etcd/log_reader.h"
 #include "etcd/member_command.h"
 #include "etcd/seal.h"
@@ -29,7 +30,7 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
       backup_(fs::path(options.directory) / "restore.db") {
   fs::create_directories(options.directory);
   if (fs::exists(marks_)) load_marks();
-  if (fs::exists(backup_)) backup_checksum_ = checksum(read_file(backup_));
+  if (fs::exists(backup_)) backup_checksum_ = checksum(read_file(backup_, Fault::kMissing));
 }
 
 Report Member::obey(const Order& order) {
@@ -113,7 +114,7 @@ void Member::erase_disk(const Order& order) {
 }
 
 void Member::load_marks() {
-  const Bytes stored = read_file(marks_);
+  const Bytes stored = read_file(marks_, Fault::kMissing);
   const std::optional<Bytes> content = unsealed("", stored);
   if (!content) {
     spdlog::warn("catalog: {} is damaged", marks_.string());

@@ -1,12 +1,9 @@
 #include "etcd/names.h"
 
 #include "base/error.h"
+#include "base/text.h"
 
 namespace corrow::etcd {
-
-std::string host_and_port(const std::string& host, uint16_t port) {
-  return host.contains(':') ? std::format("[{}]:{}", host, port) : std::format("{}:{}", host, port);
-}
 
 std::string url(const std::string& host, uint16_t port) { return "https://" + host_and_port(host, port); }
 

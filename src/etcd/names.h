@@ -9,7 +9,6 @@ namespace corrow::etcd {
 
 constexpr NodeId kUnknownNode = std::numeric_limits<NodeId>::max();
 
-std::string host_and_port(const std::string& host, uint16_t port);
 std::string url(const std::string& host, uint16_t port);
 std::string peer_url(const Directory& directory, NodeId node);
 // kUnknownNode if the directory has no node with this peer URL.

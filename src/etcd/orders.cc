@@ -1,17 +1,11 @@
 #include "etcd/orders.h"
 
-#include <future>
-
 namespace corrow::etcd {
 
 Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout) {
   std::map<NodeId, std::future<Reply>> replies;
   for (const auto& [node, order] : orders) {
-    std::promise<Reply> promise;
-    replies[node] = promise.get_future();
-    transport.call(
-        node, kOrderMethod, order.SerializeAsString(), timeout, {},
-        [promise = std::move(promise)](Reply reply) mutable { promise.set_value(std::move(reply)); });
+    replies[node] = transport.start_call(node, kOrderMethod, order.SerializeAsString(), timeout);
   }
   Reports reports;
   for (auto& [node, future] : replies) {

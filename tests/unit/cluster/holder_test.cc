@@ -29,10 +29,8 @@ TEST(Holder, MalformedRequestsAreRefusedOrHarmless) {
   std::mt19937 random(1);
   int refused = 0;
   for (int round = 0; round < 1000; ++round) {
-    refused += fault_of([&] {
-                 cluster[holder].peers.call_and_wait(holder, round % 2 ? kReadMethod : kPutMethod,
-                                                     mangled(round % 2 ? read : put, random), 30s);
-               }).has_value();
+    const std::string_view method = round % 2 ? kReadMethod : kPutMethod;
+    refused += !cluster[holder].peers.start_call(holder, method, mangled(round % 2 ? read : put, random), 30s).get();
   }
   EXPECT_GT(refused, 200);
   EXPECT_EQ(cluster.total("fragments_lost"), 0);

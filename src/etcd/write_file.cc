@@ -1,4 +1,4 @@
-#include "etcd/files.h"
+#include "etcd/write_file.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -18,14 +18,6 @@ void sync(const std::filesystem::path& path) {
 }
 
 }  // namespace
-
-Bytes read_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary | std::ios::ate);
-  Bytes content(file ? static_cast<size_t>(file.tellg()) : 0, '\0');
-  if (!file.seekg(0).read(content.data(), content.size()))
-    fail(Fault::kMissing, "can't read {}", path.string());
-  return content;
-}
 
 void write_file(const std::filesystem::path& path, std::string_view content) {
   auto draft = std::filesystem::path(path) += ".new";
