@@ -31,8 +31,9 @@ endif()
 enable_testing()
 include(cmake/targets.cmake)
 
-# What `./dev run` needs: the programs, without the tests.
+# `./dev run` needs only the programs, and the sanitized builds only the tests.
 add_custom_target(programs)
+add_custom_target(test_programs)
 configure_file(cmake/corrow.in bin/corrow @ONLY)
 
 file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/CMakeLists.txt)

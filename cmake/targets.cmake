@@ -32,6 +32,7 @@ function(corrow_test name)
   add_executable(${name} ${arg_SOURCES})
   target_link_libraries(${name} PRIVATE ${arg_LINKS} test_support)
   add_test(NAME ${name} COMMAND ${name})
+  add_dependencies(test_programs ${name})
 endfunction()
 
 function(corrow_program name)

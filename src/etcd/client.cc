@@ -60,9 +60,10 @@ void expect_ok(const grpc::Status& status) {
 Client::Client(const EtcdOptions& options, const Directory& directory)
     : options_(options),
       directory_(directory),
-      credentials_(grpc::SslCredentials({.pem_root_certs = read_file(options.tls.authority, Fault::kInput),
-                                         .pem_private_key = read_file(options.tls.key, Fault::kInput),
-                                         .pem_cert_chain = read_file(options.tls.certificate, Fault::kInput)})),
+      credentials_(
+          grpc::SslCredentials({.pem_root_certs = read_file(options.tls.authority, Fault::kInput),
+                                .pem_private_key = read_file(options.tls.key, Fault::kInput),
+                                .pem_cert_chain = read_file(options.tls.certificate, Fault::kInput)})),
       voters_(in_order_of_preference(options.founders, options.self)) {}
 
 void Client::call(const Try& attempt, size_t bytes) {

@@ -6,10 +6,10 @@
 #include "base/error.h"
 #include "base/json.h"
 #include "base/read_file.h"
-#include "etcd/write_file.h"
 #include "etcd/log_reader.h"
 #include "etcd/member_command.h"
 #include "etcd/seal.h"
+#include "etcd/write_file.h"
 
 namespace corrow::etcd {
 namespace {

@@ -30,7 +30,8 @@ TEST(ReadFile, GivesEveryByteOrTheCallersFault) {
     EXPECT_EQ(read_file(folder / "file", Fault::kInput), content);
   }
   for (const auto& path : {folder, folder / "absent"}) {
-    EXPECT_THAT([&] { read_file(path, Fault::kMissing); }, Throws<Error>(Property(&Error::fault, Fault::kMissing)));
+    EXPECT_THAT([&] { read_file(path, Fault::kMissing); },
+                Throws<Error>(Property(&Error::fault, Fault::kMissing)));
   }
   remove_all(folder);
 }

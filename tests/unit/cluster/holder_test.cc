@@ -30,7 +30,8 @@ TEST(Holder, MalformedRequestsAreRefusedOrHarmless) {
   int refused = 0;
   for (int round = 0; round < 1000; ++round) {
     const std::string_view method = round % 2 ? kReadMethod : kPutMethod;
-    refused += !cluster[holder].peers.start_call(holder, method, mangled(round % 2 ? read : put, random), 30s).get();
+    refused +=
+        !cluster[holder].peers.start_call(holder, method, mangled(round % 2 ? read : put, random), 30s).get();
   }
   EXPECT_GT(refused, 200);
   EXPECT_EQ(cluster.total("fragments_lost"), 0);
