@@ -50,7 +50,7 @@ No search gave a wrong answer, and no acknowledged write was lost.
 
 ## Outcome
 
-On one 32-core machine, shared, at load averages of 70 to 190. Searches, with `CORROW_SEEDS`: 8,500 random searches,
+On one 32-core machine, shared, at load averages of 20 to 190. Searches, with `CORROW_SEEDS`: 8,500 random searches,
 1,500 live times and 300 searches in bursts all agreed with the reference. All five planted bugs were caught, on two
 builds 45 minutes apart.
 
@@ -65,11 +65,13 @@ builds 45 minutes apart.
 | 6 | 7 | `clock_jump` | 6 | 0 | |
 | 7 | 5 | all but `storm` | 46 | 0 | 21.3 s |
 | 8, 9 | 7, 9 | `storm` | 16 storms | 0 | 25.7 s |
-F10
+| 10 | 7 | all | 44 | 0 | 33.3 s |
 
 These runs repair after 2 s, not the default 20 s, and hold a few megabytes. The time back counts from the first
-status that shows a loss, so it includes the time for which the fault was held. In the runs with seeds 4 (after the fix),
-5 and 7, no failure of one or two machines stalled ingest for 3 s or more.
+status that shows a loss, so it includes the time for which the fault was held.
+
+With seed 10, the longest ingest stall after one or two machines failed was 2.7 s. Faults of the whole cluster
+stalled it for up to 22 s, the outage included.
 
 ## Not covered
 
