@@ -19,7 +19,7 @@ bands. Both were built; the copy is `experiments/engine/bands-as-copies.patch`.
 Searches that read only the high band run the same code on the same bytes in both. They still differed by up to 1.7
 times (off-time: 125 and 129 against 210 and 218), which shows how noisy the machine was.
 
-The layout was chosen. It is 8% smaller in all. The copy alone takes derived data to 15% of the rows' size, the whole
+The layout was chosen. It is 8% smaller in all. The copy takes derived data to 15% of the rows' size, the whole
 budget, and a dirtier detector would pass it. It also keeps a search fast with skims off, where the copy loses ten
 times. What it costs is a merge by row number for cuts that span the floor: about 1.3 times, on searches that are
 already the slowest kind. Most low-threshold searches are on-time, and the neighbour skim serves those.

@@ -38,7 +38,7 @@ A block of 8,192 rows makes a piece of at most 64 kB for numbers, which a search
 processor's cache. Pieces are by column so that a wide schema costs a search nothing.
 
 The price is paid by sparse access. Differences can't be decoded from the middle, so one row costs its whole block:
-picking scattered events takes 45 to 60 us each, with more than half of that in decoding. A second decoder for
+picking scattered events takes 45 to 60 us each, with about half of that in decoding. A second decoder for
 single rows would still have to add up lengths and times, and was left out.
 
 A borrowed piece is a network call, and a live batch makes a segment of a thousand rows. So the footer's range takes

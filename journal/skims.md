@@ -34,20 +34,20 @@ bands: 33 to 40 ms for the standard search over a shower's segment, most of whos
 
 ## In the order that profiles showed it
 
-1. **With skims, 320 ms with them off.** Each of 6 million prompts had its time and position gathered and its window
+1. **The standard search with skims off took 320 ms.** Each of 6 million prompts had its time and position gathered and its window
    located, though delayed events are twelve times rarer. Now the planner samples a block of each role, and if the delayed
    side is rarer it looks back from there to drop prompts first. Pairs are still formed forwards, so order and cursors
    have one code path.
 2. **That gained only half,** because a delayed event also passes the prompt's cut, found itself at distance 0, and kept
-   everything alive.
-3. **Page faults** were about a third of the profile: buffers of 32,768 events were returned to the system and asked for again.
+   every such prompt alive. Excluding it took position gathers from 13% of the profile to 5%.
+3. **Page faults** were over a fifth of the loose search's profile: buffers of 32,768 events were returned to the system and asked for again.
    Prompts are now paired 2,048 at a time, and `corrowd` keeps freed memory.
 4. **Locating windows** was a fifth to a third. Counting lanes for one key at a time is a chain of dependent
    instructions, and bisecting 32 keys in step was no better. A vector of keys counting the values that go by halved it.
    Bisecting in step did pay for a few keys in a cold block, where the misses overlap: 28% of a search with vetoes fell to 10%.
 5. **On one-core machines** the standard search with vetoes took 30 ms a node, where 50 a second needs about 12. The skim of
    close neighbours was expected to be nine times smaller than the one at 3 m, and is only half: most of its rows are
-   truly close, not accidents. It took this search from about 8 to about 4 here.
+   truly close, not accidents. It took this search from about 6.5 to about 4 here.
 
 What is left is cache misses. A segment costs about 60 us when its skims are in the processor's cache and 180 us when
 not, mostly in looking up the muon before each of 130 pairs. Guessing the place from the time, instead of bisecting,

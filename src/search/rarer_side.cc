@@ -44,7 +44,7 @@ bool delayed_is_rarer(Reader& reader, RowRange rows) {
   const Plan& plan = reader.plan();
   if (!plan.search().window) return false;
   auto footer = reader.cache().footer(segment_at(plan, rows.first).stored);
-  // A prompt's few blocks are paired sooner than they are sampled.
+  // One block of prompts is paired as soon as it is sampled.
   auto is_short = [](const Layer* layer) { return layer->blocks.size() < 2; };
   if (std::ranges::all_of(layers_for(plan, Plan::kPromptRole, *footer), is_short)) return false;
   Reader::Scope scope(reader);

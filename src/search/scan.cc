@@ -37,7 +37,6 @@ Events Scan::next(const ChunkLimits& limits) {
     if (places.size() >= limits.events || kept >= limits.blocks_kept * kBlockRows ||
         seen >= limits.blocks_seen)
       break;
-    reader_.stop_if_abandoned();
     size_t open = reader_.open_blocks();
     size_t found = places.size();
     read_stretch(places);
@@ -83,6 +82,7 @@ bool Scan::enter_segment() {
 }
 
 bool Scan::seek_in_segment() {
+  reader_.stop_if_abandoned();
   uint64_t first = rows_.first - segment_->first_row;
   uint64_t end = std::min(rows_.end, end_row(*segment_)) - segment_->first_row;
   while (!times_.empty() && first < end) {
