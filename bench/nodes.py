@@ -18,6 +18,7 @@ from bench.harness import answers, report, searches, setup
 
 SEGMENTS_PER_RUN = 10
 SEGMENT_ROWS = 1050  # A little over one second of events.
+RUNS_PER_UPLOAD = 100
 GATEWAYS = 4
 IDLE_SECONDS = 5
 TICKS_PER_SECOND = 100
@@ -40,7 +41,7 @@ def run(options: Namespace) -> None:
             config = folder / "gateways.toml"
             gateways = [node.address for node in cluster.nodes[-GATEWAYS:]]
             replace(Config.read(cluster.config), nodes=gateways).write(config)
-            seconds, _ = report.timed(lambda: detector.load(config, runs))
+            seconds, _ = report.timed(lambda: detector.load(config, runs, per_upload=RUNS_PER_UPLOAD))
             db = corrow.connect(config)
             status = db.status(counters=False)
             report.note(f"Load of {status['datasets'][0]['segments']:,} segments", f"{seconds:.1f} s")

@@ -41,9 +41,11 @@ class Detector:
         """The first runs, as many as hold about `entries` events at the usual 1 kHz."""
         return range(1, 1 + max(1, round(entries / 1000 / self.run_seconds)))
 
-    def load(self, config: Path, runs: range, dataset: str = "main", reprocess: bool = False) -> None:
-        swap = ["--reprocess"] if reprocess else []
-        subprocess.run(self._command(runs, "--config", str(config), "--dataset", dataset, *swap), check=True)
+    def load(
+        self, config: Path, runs: range, dataset: str = "main", reprocess: bool = False, per_upload: int = 1
+    ) -> None:
+        how = [f"--runs-per-upload={per_upload}", *(["--reprocess"] if reprocess else [])]
+        subprocess.run(self._command(runs, "--config", str(config), "--dataset", dataset, *how), check=True)
 
     def write(self, folder: Path, runs: range) -> list[Path]:
         subprocess.run(self._command(runs, "--parquet", str(folder)), check=True)

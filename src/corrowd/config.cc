@@ -64,6 +64,10 @@ Config read_config(const std::filesystem::path& file) {
   config.node.storage.self = *self;
   config.node.storage.directory = path("data") / "objects";
   config.node.datasets.self = id;
+  // Nodes on one host divide its cores. More busy threads than cores would hold locks while they wait for
+  // one.
+  const unsigned sharing = std::ranges::count(config.nodes, self->host, &NodeAddress::host);
+  config.node.cores = (core_count() + sharing - 1) / sharing;
   config.node.admin_token_sha256 = required<std::string>(own, "admin_token_sha256");
 
   config.etcd.cluster_id = cluster;
