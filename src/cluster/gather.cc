@@ -4,8 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/plain.h"
 #include "store/erasure.h"
-#include "store/plain.h"
 
 namespace corrow::cluster {
 namespace {

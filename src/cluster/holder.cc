@@ -1,6 +1,6 @@
 #include "cluster/holder.h"
 
-#include "store/plain.h"
+#include "base/plain.h"
 
 namespace corrow::cluster {
 namespace {

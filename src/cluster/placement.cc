@@ -2,17 +2,9 @@
 
 #include <algorithm>
 
+#include "base/mix.h"
+
 namespace corrow::cluster {
-namespace {
-
-// SplitMix64's finalizer. std::hash would not do: nodes built differently must agree.
-uint64_t mix(uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
-
-}  // namespace
 
 std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count) {
   std::ranges::shuffle(candidates, random_);

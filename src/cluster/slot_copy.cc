@@ -1,6 +1,6 @@
 #include "cluster/slot_copy.h"
 
-#include "store/plain.h"
+#include "base/plain.h"
 
 namespace corrow::cluster {
 namespace {

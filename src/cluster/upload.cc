@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/plain.h"
 #include "cluster/calls.h"
 #include "cluster/holder.h"
-#include "store/plain.h"
 
 namespace corrow::cluster {
 namespace {

@@ -6,18 +6,12 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/mix.h"
 #include "dataset/events.h"
 #include "dataset/records.h"
 
 namespace corrow::dataset {
 namespace {
-
-// The finaliser of SplitMix64: a bijection in which each bit depends on all.
-uint64_t mix(uint64_t x) {
-  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
-  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
-  return x ^ (x >> 31);
-}
 
 template <class T>
 uint64_t bits_of(T value) {

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <numbers>
 
+#include "base/mix.h"
+
 namespace corrow::sim {
 
 struct Vector {
@@ -24,12 +26,7 @@ class Random {
   // An independent stream for each `key`.
   Random fork(uint64_t key) const { return Random(Random(*this).bits() ^ Random(~key).bits()); }
 
-  uint64_t bits() {
-    uint64_t z = state_ += 0x9e3779b97f4a7c15;
-    z = (z ^ (z >> 30)) * 0xbf58476d1ce4e5b9;
-    z = (z ^ (z >> 27)) * 0x94d049bb133111eb;
-    return z ^ (z >> 31);
-  }
+  uint64_t bits() { return mix(state_ += 0x9e3779b97f4a7c15); }
 
   // In (0, 1].
   double uniform() { return static_cast<double>(static_cast<int64_t>(bits() >> 11) + 1) * 0x1p-53; }

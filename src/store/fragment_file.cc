@@ -5,8 +5,8 @@
 
 #include "base/address.h"
 #include "base/error.h"
+#include "base/plain.h"
 #include "base/types.h"
-#include "store/plain.h"
 
 namespace corrow {
 namespace {

@@ -4,13 +4,13 @@ import os
 import signal
 import socket
 import ssl
-import time
 import tomllib
 from pathlib import Path
 
 import pytest
 
 from tests.catalog import probes
+from tests.waiting import eventually
 
 
 def member_of(node):
@@ -55,7 +55,4 @@ def test_a_member_that_crashes_rejoins_and_one_whose_node_dies_ends(make_cluster
     member = member_of(node)
     assert os.getpgid(member) == node.pid
     os.kill(node.pid, signal.SIGKILL)
-    deadline = time.monotonic() + 30
-    while is_alive(member):
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
+    eventually(lambda: not is_alive(member), seconds=30)

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 import tomllib
 from contextlib import ExitStack
 
@@ -20,14 +19,7 @@ from corrow.wire import Call
 from cryptography import x509
 
 from tests.client.samples import SEARCH, T0, events, record
-
-
-def eventually(condition):
-    deadline = time.monotonic() + 60
-    while not (found := condition()):
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-    return found
+from tests.waiting import eventually
 
 
 def test_a_users_role_holds_and_removal_is_at_once(db, cli, cluster, dataset, tmp_path):

@@ -1,11 +1,10 @@
 """The live run, through the Python client."""
 
-import time
-
 import corrow
 import pytest
 
 from tests.ingest.events import SECOND, assert_holds, make_run, shuffled, time_at
+from tests.waiting import eventually
 
 
 def append(run, events, first, end):
@@ -21,10 +20,7 @@ def test_snapshots_stay_whole_while_batches_are_compacted(db):
     events = make_run(1, 401)
     with db.open_run(1) as run:
         snapshots = {end: append(run, events, end - 10, end) for end in range(10, 401, 10)}
-    deadline = time.monotonic() + 60
-    while segments(db) > 1:
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
+    eventually(lambda: segments(db) <= 1)
     for end in (10, 170, 400):
         assert snapshots[end].watermark == time_at(events, end)
         assert_holds(snapshots[end], events.slice(0, end))

@@ -5,6 +5,8 @@
 
 #include "cluster/roster.h"
 #include "cluster/storage.h"
+#include "support/errors.h"
+#include "support/eventually.h"
 #include "support/lossy_network.h"
 #include "support/memory_file_system.h"
 #include "support/memory_kv.h"
@@ -16,26 +18,6 @@ inline Bytes random_bytes(size_t size, uint64_t seed = random_id()) {
   Bytes bytes(size, 0);
   for (char& byte : bytes) byte = static_cast<char>(random());
   return bytes;
-}
-
-template <class Condition>
-bool eventually(Condition holds) {
-  const auto deadline = Clock::now() + 60s;
-  while (!holds()) {
-    if (Clock::now() > deadline) return false;
-    std::this_thread::sleep_for(5ms);
-  }
-  return true;
-}
-
-template <class Action>
-std::optional<Fault> fault_of(Action action) {
-  try {
-    action();
-    return std::nullopt;
-  } catch (const Error& error) {
-    return error.fault();
-  }
 }
 
 // Bytes that were written, and where.

@@ -7,6 +7,7 @@
 #include "cluster/storage.h"
 #include "dataset/datasets.h"
 #include "index/segment_rows.h"
+#include "support/eventually.h"
 #include "support/lossy_network.h"
 #include "support/memory_file_system.h"
 #include "support/memory_kv.h"
@@ -93,13 +94,6 @@ inline std::string id_of(const Json& answer) { return answer.at("snapshot").at("
 inline auto Fails(Fault fault, const std::string& text) {
   return testing::Throws<Error>(testing::AllOf(testing::Property(&Error::fault, fault),
                                                testing::Property(&Error::what, testing::HasSubstr(text))));
-}
-
-inline bool eventually(const std::function<bool()>& holds) {
-  for (const auto deadline = Clock::now() + 60s; Clock::now() < deadline; std::this_thread::sleep_for(2ms)) {
-    if (holds()) return true;
-  }
-  return false;
 }
 
 // Lets a test act between a write and its commit, and remembers what was written.

@@ -8,19 +8,10 @@
 
 #include "etcd/etcd.h"
 #include "etcd/process.h"
+#include "support/eventually.h"
 #include "support/lossy_network.h"
 
 namespace corrow::etcd {
-
-template <class Condition>
-bool eventually(Condition holds) {
-  const auto give_up = Clock::now() + 60s;
-  while (!holds()) {
-    if (Clock::now() > give_up) return false;
-    std::this_thread::sleep_for(20ms);
-  }
-  return true;
-}
 
 // Supervisors in this process, with real members of etcd on loopback.
 class TestMembers {

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "expr/program.h"
+#include "support/errors.h"
 
 namespace corrow::expr {
 
@@ -31,17 +32,6 @@ inline std::vector<uint32_t> passing(const Expression& cut, const Table& table) 
   std::vector<uint32_t> rows;
   program.select(inputs, table.rows, rows);
   return rows;
-}
-
-// The message with which `action` is refused as bad input.
-template <class Action>
-std::string refusal(Action action) {
-  try {
-    action();
-  } catch (const Error& error) {
-    return error.fault() == Fault::kInput ? error.what() : "(another fault)";
-  }
-  return "(accepted)";
 }
 
 }  // namespace corrow::expr

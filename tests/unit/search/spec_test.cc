@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "support/errors.h"
 
 namespace corrow {
 namespace {
@@ -28,12 +29,7 @@ const Json kFull = Json::parse(R"j({
   "events": [[2, 5], [1, 7], [2, 5]], "gap_margin": "1 s"})j");
 
 std::string refusal(const Json& request) {
-  try {
-    parse_search_request(request);
-  } catch (const Error& error) {
-    return error.fault() == Fault::kInput ? error.what() : "(another fault)";
-  }
-  return "(accepted)";
+  return corrow::refusal([&] { parse_search_request(request); });
 }
 
 TEST(Spec, ReadsEveryKey) {
