@@ -10,6 +10,7 @@ namespace {
 // After a failed job; long enough for the next choices of successor to have their turn.
 constexpr Duration kRest = 5s;
 // A look at the balance reads every volume, so a large cluster takes fewer.
+constexpr double kFillingGrowth = 1.02;
 constexpr Duration kRebalancePauseForEachVolume = 1ms;
 
 }  // namespace
@@ -46,7 +47,11 @@ VolumeList Repairer::find_unsettled(const std::shared_ptr<const Roster>& roster)
 std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   if (std::lock_guard lock(mutex_); working_ > 0 || Clock::now() < next_rebalance_) return std::nullopt;
   const VolumeList volumes = context_.map.volumes();
-  const std::optional<Job> job = choose_rebalance(roster, volumes, context_.self);
+  // A cluster that is filling fast is uneven by chance, and evens out by itself.
+  uint64_t bytes = 0;
+  for (const auto& [id, volume] : volumes) bytes += volume->slot_bytes();
+  const bool filling = bytes > kFillingGrowth * std::exchange(bytes_at_last_look_, bytes);
+  const std::optional<Job> job = filling ? std::nullopt : choose_rebalance(roster, volumes, context_.self);
   if (!job) {
     std::lock_guard lock(mutex_);
     next_rebalance_ = Clock::now() + std::max<Duration>(context_.options.rebalance_pause,

@@ -41,6 +41,7 @@ class Repairer {
   std::set<uint64_t> to_review_;                   // Unsettled at the last review, or changed since.
   std::deque<Job> queue_;                          // Replaced by each review.
   std::map<uint64_t, Clock::time_point> resting_;  // Volumes whose last job failed: until when.
+  uint64_t bytes_at_last_look_ = 0;                // Only the thread that finds jobs uses it.
   Clock::time_point next_rebalance_ = Clock::now() + context_.options.rebalance_pause;
   unsigned working_ = 0;
 

@@ -17,7 +17,7 @@ struct StorageOptions {
   uint32_t raw_data_fragments = 7;
   uint32_t raw_parity_fragments = 3;
 
-  Duration down_after = 5s;        // Without a heartbeat. Longer in a cluster of over 250 nodes.
+  Duration down_after = 10s;       // Without a heartbeat. Longer in a cluster of over 250 nodes.
   Duration repair_delay = 20s;     // For a node that is down to come back, before its data is rebuilt.
   Duration sweep_grace = 10min;    // For a writer to commit, and for readers of a released object to finish.
   Duration scrub_pause = 10min;    // Between passes over the disk.

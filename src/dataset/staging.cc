@@ -10,6 +10,7 @@ namespace {
 // Well within what the catalog takes in one commit.
 constexpr size_t kKeysInCommit = Kv::kMaxOperations / 4;
 constexpr size_t kBytesInCommit = Kv::kMaxCommitBytes / 4;
+constexpr Duration kWritePatience = 20s;
 
 template <class Number>
 Number number_after(std::string_view key, size_t prefix_size, int base) {
@@ -50,6 +51,19 @@ bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Stagin
     }
   });
   return removed > 0;
+}
+
+// A failed write would cost the whole upload, so a load sits out a stall of the catalog or of many nodes.
+std::vector<ObjectId> persevere(const std::function<std::vector<ObjectId>()>& write) {
+  const auto deadline = Clock::now() + kWritePatience;
+  for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 1s)) {
+    try {
+      return write();
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry || Clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(pause);
+  }
 }
 
 }  // namespace
@@ -192,7 +206,7 @@ bool Staging::deliver(Delivery delivery) {
 void Staging::store(const std::function<std::vector<ObjectId>()>& write,
                     const std::set<uint32_t>& raw_of_runs) {
   until_unsealed([&] {
-    std::vector<ObjectId> objects = write();
+    std::vector<ObjectId> objects = persevere(write);
     return objects.empty() || deliver({std::move(objects), raw_of_runs,
                                        std::format("{}{:016x}", key::staged(write_), random_id())});
   });

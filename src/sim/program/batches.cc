@@ -8,7 +8,6 @@
 namespace corrow::sim {
 namespace {
 
-constexpr size_t kBatchBytes = size_t{8} << 20;
 constexpr size_t kEntryBytes = 52;
 
 RawColumn raw_records(const Table& events, uint32_t run, size_t mean_bytes) {
@@ -29,8 +28,8 @@ RawColumn raw_records(const Table& events, uint32_t run, size_t mean_bytes) {
 
 }  // namespace
 
-Batches event_batches(Detector detector, uint32_t run, size_t raw_bytes) {
-  const size_t batch_rows = std::max<size_t>(1, kBatchBytes / (kEntryBytes + raw_bytes));
+Batches event_batches(Detector detector, uint32_t run, size_t raw_bytes, size_t batch_bytes) {
+  const size_t batch_rows = std::max<size_t>(1, batch_bytes / (kEntryBytes + raw_bytes));
   const auto seconds = std::max<int64_t>(1, static_cast<int64_t>(0.95 * batch_rows / steady_hz(detector)));
   for (RunGenerator generator(detector, run); !generator.done();) {
     Table events = generator.next(seconds);

@@ -12,8 +12,9 @@ namespace corrow::sim {
 
 using Batches = std::generator<std::shared_ptr<arrow::RecordBatch>>;
 
-// A run's events in batches of a few megabytes, at least one, with a `raw` column unless `raw_bytes` is 0.
-Batches event_batches(Detector detector, uint32_t run, size_t raw_bytes);
+// A run's events in batches of about `batch_bytes`, at least one, with a `raw` column unless `raw_bytes` is
+// 0.
+Batches event_batches(Detector detector, uint32_t run, size_t raw_bytes, size_t batch_bytes);
 
 // One batch for each run.
 Batches truth_batches(Detector detector, std::vector<uint32_t> runs);

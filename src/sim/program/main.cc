@@ -31,6 +31,7 @@ struct Options {
   std::string dataset = "main";
   bool reprocess = false;
   uint32_t runs_per_upload = 1;
+  size_t batch_megabytes = 8;
   unsigned timeout_seconds = 120;
 
   Runs runs() const {
@@ -70,6 +71,8 @@ void declare(CLI::App& app, Options& options) {
   app.add_flag("--reprocess", options.reprocess, "Swap the runs instead of loading them");
   app.add_option("--runs-per-upload", options.runs_per_upload, "More, when hundreds of machines load at once")
       ->check(CLI::PositiveNumber);
+  app.add_option("--batch-megabytes", options.batch_megabytes, "More makes fewer commits of tiny raw records")
+      ->check(CLI::Range(1, 256));
   app.add_option("--timeout", options.timeout_seconds, "Seconds to go on retrying an upload");
   auto* outputs = app.add_option_group("Outputs")->require_option();
   outputs->add_option("--parquet", options.parquet, "Write runNNNNNN.parquet files in this folder");
@@ -99,7 +102,8 @@ void in_parallel(const Options& options, uint32_t group, const std::function<voi
 
 Batches batches_of(const Options& options, Runs runs) {
   for (const uint32_t run : runs)
-    co_yield std::ranges::elements_of(event_batches(options.detector, run, options.raw_bytes));
+    co_yield std::ranges::elements_of(
+        event_batches(options.detector, run, options.raw_bytes, options.batch_megabytes << 20));
 }
 
 void load(const Options& options, const Runs& runs) {
