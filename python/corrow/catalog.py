@@ -49,6 +49,10 @@ def restore(cluster: LocalCluster, path: PathLike) -> None:
         raise InputError(f"{path} is not a whole backup of a catalog")
     if not cluster.nodes:
         raise InputError(f"{cluster.folder} holds no cluster")
+    # The backup names its members. Under another cluster's catalog, the nodes would delete all their data.
+    cluster_id = read_toml(cluster.nodes[0].folder / "node.toml")["cluster"]
+    if f'"name":"{cluster_id}-'.encode() not in Path(path).read_bytes():
+        raise InputError(f"{path} is a backup of another cluster than {cluster.folder}")
     if any(node.running for node in cluster.nodes):
         raise InputError(f"a restore drops every later commit: first run `corrow down {cluster.folder}`")
     for founder in read_toml(cluster.folder / "nodes.toml")["founders"]:

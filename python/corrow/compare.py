@@ -59,7 +59,9 @@ def compare(earlier: Result, later: Result) -> Comparison:
 
 
 def _numbered(table: pa.Table, keys: list[str], name: str) -> pa.Table:
-    return table.select(keys).append_column(name, pa.array(np.arange(len(table))))
+    rows = pa.array(np.arange(len(table)))
+    # Copied, because a join logs a warning for each buffer that lies unaligned, as it came from the network.
+    return table.select(keys).take(rows).append_column(name, rows)
 
 
 def _without(table: pa.Table, rows: pa.ChunkedArray) -> pa.Table:

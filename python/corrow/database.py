@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import pyarrow as pa
@@ -41,6 +42,7 @@ class Database:
         self.dataset = dataset
         self.gateways = Gateways(config, timeout)
         self._config = config
+        self._timeout = timeout
 
     def __repr__(self) -> str:
         return f"<corrow.Database {self.dataset!r} on {len(self.gateways)} nodes>"
@@ -53,6 +55,12 @@ class Database:
 
     def close(self) -> None:
         self.gateways.close()
+
+    def through(self, node: int) -> "Database":
+        """A connection that asks only this node."""
+        if not 0 <= node < len(self._config.nodes):
+            raise InputError(f"client.toml lists nodes 0 to {len(self._config.nodes) - 1}, and not {node}")
+        return Database(replace(self._config, nodes=[self._config.nodes[node]]), self.dataset, self._timeout)
 
     def snapshot(self, id_or_tag: "str | Snapshot | None" = None) -> Snapshot:
         """The named snapshot, or the latest."""

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable
+from numbers import Number
 from typing import Any
 
 from corrow import times
@@ -12,6 +13,7 @@ from corrow.search_file import read_json
 from corrow.wire import Json
 
 _Span = tuple[int, int]  # Of runs or of times; the end is excluded.
+_COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
 
 
 def restrict(search: Json, describe_runs: Callable[[], list[Json]]) -> Json:
@@ -22,8 +24,8 @@ def restrict(search: Json, describe_runs: Callable[[], list[Json]]) -> Json:
     if not content:
         raise InputError(f"{path} lists no runs")
     runs = _run_spans(content, str(path))
-    if search.get("runs") is not None:
-        runs = _intersection(runs, _run_spans(search["runs"], "runs"))
+    if (own := search.get("runs")) is not None:
+        runs = _intersection(runs, _run_spans([own] if isinstance(own, str | Number) else own, "runs"))
     search["runs"] = [start if end == start + 1 else f"{start}-{end - 1}" for start, end in runs]
     if isinstance(content, dict):
         spans = _time_spans(content, path, describe_runs())
@@ -34,8 +36,7 @@ def restrict(search: Json, describe_runs: Callable[[], list[Json]]) -> Json:
 
 
 def _entries(text: str) -> list[str]:
-    bare = re.sub(r"#.*", "", text)
-    entries = re.findall(r"[^\s,;]+", re.sub(r"[ \t]*-[ \t]*", "-", bare))
+    entries = re.findall(r'[^\s,;"]+', re.sub(r"[ \t]*-[ \t]*", "-", _COMMENT.sub("", text)))
     return entries[1:] if entries and entries[0].lower() in ("run", "runs") else entries
 
 

@@ -68,6 +68,8 @@ class Query:
             self.report["count"] = rows  # The cluster counts from the last cursor only.
         for warning in self.report.get("warnings", ()):
             warnings.warn(warning, stacklevel=3)
+        if self.report.get("entries") == 0 and self.search.get("times"):
+            warnings.warn("no event is in scope; a number in `times` is nanoseconds since 1970", stacklevel=3)
 
     def finish(self) -> Json:
         """Runs a search whose answer is all in its report."""

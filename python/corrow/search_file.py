@@ -1,6 +1,10 @@
 """Searches kept in files."""
 
 import json
+import re
+import unicodedata
+from collections import Counter
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -10,13 +14,12 @@ from corrow.errors import InputError
 
 # Tables whose keys the user chose, and so keep their case.
 _NAMED = ("classes", "near", "columns")
-_CURLY_QUOTES = "\u201c\u201d\u2018\u2019"
 
 
 def read_search(path: PathLike) -> dict[str, Any]:
     """The arguments in a TOML or JSON search file: `snapshot.search(**read_search(path))`."""
     content = _read_json(path) if Path(path).suffix.lower() == ".json" else _read_toml(path)
-    search: dict[str, Any] = _lower_keys(content, path)
+    search: dict[str, Any] = _tidied(content, path)
     if not search:
         raise InputError(f'{path} holds no search; to list every event, write prompt = "true"')
     if isinstance(good_runs := search.get("good_runs"), str):
@@ -28,9 +31,12 @@ def _read_toml(path: PathLike) -> dict[str, Any]:
     try:
         return read_toml(path)
     except InputError as error:
-        if any(quote in read_text(path) for quote in _CURLY_QUOTES):
-            raise InputError(f'{error}. It has curly quotes, where TOML needs straight ones (")') from None
-        raise
+        if not (place := re.search(r"\(at line ([0-9]+),", str(error))):
+            raise
+        line = read_text(path).split("\n")[int(place[1]) - 1]
+        odd = sorted({unicodedata.name(sign, repr(sign)).lower() for sign in line if not sign.isascii()})
+        hint = f"\nIt has a {' and a '.join(odd)}: use straight quotes and plain spaces." if odd else ""
+        raise InputError(f"{error}:\n    {line}{hint}") from None
 
 
 def _read_json(path: PathLike) -> dict[str, Any]:
@@ -40,19 +46,26 @@ def _read_json(path: PathLike) -> dict[str, Any]:
 
 
 def read_json(path: PathLike) -> Any:
+    def unique(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+        if twice := [key for key, count in Counter(key for key, _ in pairs).items() if count > 1]:
+            raise InputError(f"{path} gives the key {twice[0]!r} twice")
+        return dict(pairs)
+
     try:
-        return json.loads(read_text(path))
+        return json.loads(read_text(path), object_pairs_hook=unique)
     except json.JSONDecodeError as error:
         raise InputError(f"{path} is not valid JSON: {error}") from None
 
 
-def _lower_keys(value: Any, path: PathLike, *, named: bool = False) -> Any:
+def _tidied(value: Any, path: PathLike, *, named: bool = False) -> Any:
     if isinstance(value, list):
-        return [_lower_keys(item, path) for item in value]
+        return [_tidied(item, path) for item in value]
+    if isinstance(value, datetime) and value.microsecond:
+        raise InputError(f"{path}: put the time {value.isoformat()} in quotes, or TOML drops its nanoseconds")
     if not isinstance(value, dict):
         return value
     lowered = {
-        key if named else key.lower(): _lower_keys(item, path, named=not named and key.lower() in _NAMED)
+        key if named else key.lower(): _tidied(item, path, named=not named and key.lower() in _NAMED)
         for key, item in value.items()
     }
     if len(lowered) < len(value):

@@ -4,6 +4,7 @@ import operator
 import re
 from datetime import UTC, datetime
 from fractions import Fraction
+from numbers import Integral
 from typing import Any
 
 import pyarrow as pa
@@ -37,9 +38,9 @@ def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
 
 def duration(value: str | int, what: str) -> int:
     """From text with a unit, or integer nanoseconds."""
-    if not isinstance(value, str):
-        nanos = Fraction(instant(value, what))
-    elif (match := _DURATION.fullmatch(value)) and (match[2] in _UNITS or match[0] == "0"):
+    if isinstance(value, Integral):
+        nanos = Fraction(int(value))
+    elif (match := _DURATION.fullmatch(str(value))) and (match[2] in _UNITS or match[0] == "0"):
         nanos = Fraction(match[1]) * _UNITS.get(match[2], 0)
     else:
         raise InputError(

@@ -119,3 +119,17 @@ def test_the_commands_exit_status(cluster, cli, tmp_path):
     ]:
         done = cli(*arguments, status=status)
         assert cause in done.stderr and "Traceback" not in done.stderr and not done.stdout
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ('runs = [1]\nprompt =\u00a0"true"', "no-break space"),
+        ("prompt = \u201ctrue\u201d", "straight quotes"),
+        ("times = [[2026-01-01T00:00:00.000001999, 2027-01-01]]", "in quotes"),
+    ],
+)
+def test_search_files(tmp_path, text, cause):
+    (tmp_path / "search.toml").write_text(text)
+    with pytest.raises(corrow.InputError, match=cause):
+        corrow.read_search(tmp_path / "search.toml")

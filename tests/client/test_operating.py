@@ -1,5 +1,6 @@
 """Users, status, and making, starting and stopping clusters."""
 
+import hashlib
 import json
 import os
 import signal
@@ -13,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.cli import run
-from corrow.config import Config
+from corrow.config import Config, read_toml
 from corrow.local import LocalCluster, LocalNode, ports
 from corrow.wire import Call
 from cryptography import x509
@@ -99,6 +100,12 @@ def test_up_down_and_the_failure_of_any_gateway(tmp_path):
         assert run(["up", str(folder)]) == 0
         assert [node.pid == pid for node, pid in zip(cluster.nodes, pids, strict=True)] == [1, 0, 1, 1, 1]
 
+        cluster.nodes[2].wipe()
+        cluster.nodes[2].start()
+        assert run(["wait", "2", "--config", str(cluster.config)]) == 0
+        status = snapshot.db.through(2).status()
+        assert (status["node"], status["redundancy"]["degraded_volumes"]) == (2, 0)
+
         assert run(["down", str(folder)]) == 0
         assert not any(node.running for node in cluster.nodes)
         assert run(["snapshot", "--config", str(cluster.config), "--timeout", "0.3"]) == 75
@@ -175,3 +182,40 @@ def test_init_refuses_a_bad_list(tmp_path, hosts):
     (tmp_path / "hosts").write_text(hosts)
     assert run(["init", str(tmp_path / "cluster"), str(tmp_path / "hosts")]) == 2
     assert not (tmp_path / "cluster").exists()
+
+
+def test_init_sets_metrics_and_replaces_the_administrators_token(tmp_path):
+    hosts, folder = tmp_path / "hosts", tmp_path / "cluster"
+
+    def of_nodes(key):
+        return [read_toml(path)[key] for path in sorted(folder.glob("node-*/node.toml"))]
+
+    hosts.write_text("a\na:7404\nb\nc\nd\n")
+    assert run(["init", str(folder), str(hosts), "--metrics-port", "9400"]) == 0
+    old = Config.read(folder).token
+    hosts.write_text("192.0.2.7\n")
+    assert run(["init", str(folder), str(hosts), "--new-admin-token"]) == 0
+    assert of_nodes("metrics") == ["0.0.0.0:9400", "0.0.0.0:9401", *["0.0.0.0:9400"] * 3, "192.0.2.7:9400"]
+    assert (new := Config.read(folder).token) != old
+    assert set(of_nodes("admin_token_sha256")) == {hashlib.sha256(new.encode()).hexdigest()}
+
+
+def test_the_nodes_of_other_machines_are_not_started_here(tmp_path, capsys, monkeypatch):
+    monkeypatch.setenv("PATH", "")  # Should the refusal fail, there is no corrowd to call those hosts.
+    (tmp_path / "hosts").write_text("".join(f"n{index}.example\n" for index in range(5)))
+    assert run(["init", str(tmp_path / "site"), str(tmp_path / "hosts")]) == 0
+    assert run(["up", str(tmp_path / "site")]) == 2
+    assert "run corrowd on n0.example" in capsys.readouterr().err
+
+
+def test_git_leaves_out_a_clusters_keys(tmp_path):
+    LocalCluster(tmp_path / "cluster").configure(5)
+    subprocess.run(["git", "init", "--quiet"], cwd=tmp_path, check=True)
+    assert subprocess.check_output(["git", "status", "--short"], cwd=tmp_path) == b""
+
+
+def test_another_clusters_backup_is_refused(cluster, cli, tmp_path):
+    LocalCluster(tmp_path / "other").configure(5)
+    cli("catalog", "backup", "catalog.db")
+    assert "another cluster" in cli("catalog", "restore", "other", "catalog.db", status=2).stderr
+    assert not list(tmp_path.glob("other/node-*/data"))

@@ -184,12 +184,15 @@ def test_good_run_lists(db, tmp_path):
     assert count("Run\n1  # fine\n\n3 - 4,5\n") == 40
     assert count([1, 3, 4], runs=["2-3"]) == 10
     assert count([1], runs=[2]) == 0
+    assert count('"run"\n"2"\n#3\n', runs=2) == count("1-5", runs="4-12") - 10 == 10
     assert count({"1": [[T0 + 70 * MS, "2027-01-01"]], "2": [], "3": None}) == 13
     assert count({"1": [[T0 + 70 * MS, "2027-01-01"]]}, times=[[0, T0 + 80 * MS]]) == 1
     for text, cause in [
         ("1\nx\n", "'x'"),
         ({"1": [[1, 50]]}, "outside run 1"),
         ("9", "9"),
+        ("1\n#N/A\n", "#N/A"),
+        ('{"1": null, "1": []}', "twice"),
         ("# none", "no runs"),
     ]:
         with pytest.raises(corrow.InputError, match=cause):
@@ -217,3 +220,8 @@ def test_display_and_plot(snapshot, tmp_path):
     labels = [axes.get_xlabel() for axes in result.plot(tmp_path / "a.svg").axes]
     assert [label.split()[-1] for label in labels] == ["[MeV]", "[MeV]", "[µs]", "[mm]"]
     assert len(snapshot.search(prompt="energy < 0").plot(tmp_path / "none.pdf").axes) == 1
+
+
+def test_times_in_seconds_are_pointed_out(snapshot):
+    with pytest.warns(UserWarning, match="nanoseconds since 1970"):
+        assert snapshot.count(times=[[T0 // 10**9, T0 // 10**9 + 60]]) == 0

@@ -23,6 +23,8 @@ def register(commands: Commands) -> None:
     parser = commands.add("init", init, connects=False)
     parser.add_argument("folder", metavar="DIR", type=Path)
     parser.add_argument("hosts", metavar="HOSTS", type=Path, help="a file of lines HOST[:PORT] [RACK]")
+    parser.add_argument("--metrics-port", type=int, metavar="PORT", help="for Prometheus; 0 turns it off")
+    parser.add_argument("--new-admin-token", action="store_true", help="replace the one in DIR/client.toml")
     _add_settings(parser)
 
 
@@ -51,9 +53,15 @@ def init(options: Options) -> None:
     from corrow.deploy.hosts import read_hosts
 
     settings = _settings(options)
+    if not 0 <= (options.metrics_port or 0) < 65536:
+        raise InputError(f"--metrics-port must be a port, or 0; not {options.metrics_port}")
     folder = ClusterFolder(options.folder)
     added = folder.add(read_hosts(options.hosts))
     folder.change_settings(settings)
+    if options.metrics_port is not None:
+        folder.serve_metrics(options.metrics_port)
+    if options.new_admin_token:
+        folder.replace_admin_token()
     hosts = folder.hosts()
     for node_id in added:
         print(f"{folder.node_folder(node_id)}\t{hosts[node_id].name}")

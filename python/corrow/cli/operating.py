@@ -19,6 +19,7 @@ def register(commands: Commands) -> None:
     )
     commands.add("cancel", cancel).add_argument("search", metavar="ID", help="as `corrow status` shows it")
 
+    commands.add("wait", wait).add_argument("node", type=int, metavar="NODE")
     parser = commands.add("drain", drain)
     parser.add_argument("node", type=int, metavar="NODE")
     way = parser.add_mutually_exclusive_group()
@@ -48,6 +49,13 @@ def status(options: Options) -> None:
 def cancel(options: Options) -> None:
     """End a running search."""
     connect(options).cancel(options.search)
+
+
+def wait(options: Options) -> None:
+    """Return once a node is ready and nothing is left to repair, so that the next may be restarted."""
+    db = connect(options).through(options.node)
+    while not (answer := db.status(counters=False))["ready"] or answer["redundancy"]["degraded_volumes"]:
+        time.sleep(_POLL_SECONDS)
 
 
 def drain(options: Options) -> None:

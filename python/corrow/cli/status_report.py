@@ -38,8 +38,7 @@ def _catalog(catalog: Json) -> str:
 
 
 def _redundancy(redundancy: Json) -> str:
-    if (spare := redundancy["tolerates"]) is None:
-        return "Data: unknown without a quorum"
+    spare = redundancy["tolerates"]
     line = (
         f"Data: can lose {spare} more machine{'' if spare == 1 else 's'}"
         if spare >= 0

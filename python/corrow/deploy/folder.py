@@ -3,7 +3,9 @@
 import hashlib
 import itertools
 import os
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -44,25 +46,47 @@ class ClusterFolder:
         first_directory: dict[str, Any] = {"founders": _founders(everyone), "node": []}
         directory = read_toml(self._directory) if old else first_directory
         secrets = read_toml(self._secrets)
-        settings = read_toml(self.node_folder(0) / "node.toml")["settings"] if old else {}
+        model = read_toml(self.node_folder(0) / "node.toml") if old else {"settings": {}}
         added = range(len(old), len(everyone))
         for node_id in added:
             host = everyone[node_id]
-            self._write_node(node_id, host, secrets, settings)
+            self._write_node(node_id, host, secrets, model["settings"])
             ports = {name: host.port + offset for offset, name in enumerate(PORTS)}
             directory["node"].append({"id": node_id, "host": host.name, "rack": host.rack, **ports})
         client = Config([host.address for host in everyone], secrets["admin_token"], secrets["certificate"])
         client.write(self.client_config)
         self._publish(directory)
+        if added and model.get("metrics"):
+            self.serve_metrics(int(model["metrics"].rpartition(":")[2]))
         return added
 
     def change_settings(self, settings: Mapping[str, Any]) -> None:
         """Each node takes them up when it next starts. None goes back to the default."""
-        for node_id in range(len(self.hosts()) if settings else 0):
-            path = self.node_folder(node_id) / "node.toml"
-            config = read_toml(path)
+        for _, config in self._edit_nodes() if settings else ():
             merged = config["settings"] | dict(settings)
             config["settings"] = {name: value for name, value in merged.items() if value is not None}
+
+    def serve_metrics(self, port: int) -> None:
+        """Further nodes on one host take the next ports. 0 turns metrics off."""
+        earlier: Counter[str] = Counter()
+        for host, config in self._edit_nodes():
+            config["metrics"] = f"{config['listen']}:{port + earlier[host.name]}" if port else ""
+            earlier[host.name] += 1
+
+    def replace_admin_token(self) -> None:
+        """Each node takes the old one until it next starts."""
+        token = new_token()
+        write_toml(self._secrets, read_toml(self._secrets) | {"admin_token": token}, PRIVATE)
+        replace(Config.read(self.client_config), token=token).write(self.client_config)
+        for _, config in self._edit_nodes():
+            config["admin_token_sha256"] = _sha256(token)
+
+    def _edit_nodes(self) -> Iterator[tuple[Host, dict[str, Any]]]:
+        """Yields each node's configuration, and saves what the loop has made of it."""
+        for node_id, host in enumerate(self.hosts()):
+            path = self.node_folder(node_id) / "node.toml"
+            config = read_toml(path)
+            yield host, config
             write_toml(path, config)
 
     def _found(self) -> None:
@@ -73,6 +97,8 @@ class ClusterFolder:
                 f"{self.path} holds a cluster's data but no nodes.toml: restore it, or start elsewhere"
             )
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not (ignore := self.path / ".gitignore").exists():
+            write_text(ignore, "/secrets.toml\n/client.toml\n/nodes.toml\n/node-*/\n/lock\n/.gitignore\n")
         cluster_id = os.urandom(8).hex()
         secrets = {"cluster": cluster_id, "admin_token": new_token(), **vars(new_authority(cluster_id))}
         write_toml(self._secrets, secrets, PRIVATE)
@@ -93,7 +119,7 @@ class ClusterFolder:
             "id": node_id,
             "listen": _listen_address(host.name),
             "data": "data",
-            "admin_token_sha256": hashlib.sha256(secrets["admin_token"].encode()).hexdigest(),
+            "admin_token_sha256": _sha256(secrets["admin_token"]),
             "nodes": "nodes.toml",
             "tls": {"authority": "authority.pem", "certificate": "node.pem", "key": "node.key"},
             "settings": settings,
@@ -117,6 +143,10 @@ def check_size(nodes: int) -> None:
         raise InputError(
             f"a cluster has {MIN_NODES} to {MAX_NODES:,} nodes, so that it can lose two; not {nodes}"
         )
+
+
+def _sha256(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()
 
 
 def _check_ports(hosts: Sequence[Host]) -> None:

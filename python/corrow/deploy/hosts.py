@@ -22,6 +22,10 @@ class Host:
     def address(self) -> str:
         return f"{self.name}:{self.port}"
 
+    @property
+    def is_local(self) -> bool:
+        return re.fullmatch(r"localhost|127(\.[0-9]+){3}", self.name) is not None
+
 
 def read_hosts(path: PathLike) -> list[Host]:
     """Reads lines of `HOST[:PORT] [RACK]`; `#` starts a comment."""

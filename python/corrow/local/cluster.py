@@ -100,6 +100,9 @@ class LocalCluster:
 
     def _list_nodes(self) -> None:
         for node_id, host in list(enumerate(self._files.hosts()))[len(self.nodes) :]:
+            if not host.is_local:
+                # Started here, a node would take the place of the real one, with an empty disk.
+                raise InputError(f"{self.folder} is a cluster of other machines: run corrowd on {host.name}")
             self.nodes.append(LocalNode(node_id, self._files.node_folder(node_id), host.address))
 
     def _locked(self) -> ExitStack:
