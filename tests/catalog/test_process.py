@@ -5,6 +5,7 @@ import signal
 import socket
 import ssl
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -16,8 +17,9 @@ from tests.waiting import eventually
 def member_of(node):
     """The id of the node's etcd, if that runs."""
     for children in Path(f"/proc/{node.pid}/task").glob("*/children"):
-        for child in children.read_text().split():
-            return int(child)
+        with suppress(FileNotFoundError, ProcessLookupError):  # An idle thread may end meanwhile.
+            for child in children.read_text().split():
+                return int(child)
     return None
 
 
