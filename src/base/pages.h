@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/types.h"
@@ -12,7 +13,9 @@ namespace corrow {
 // because a fault for each small page costs more than filling it.
 inline void reserve_large(Bytes& bytes, size_t size) {
   constexpr uintptr_t kHugePage = 2 << 20;
-  bytes.reserve(size);
+  // The allocator maps this much apart from its heaps, and so returns it to the kernel when it is freed.
+  constexpr size_t kMappedApart = 32 << 20;
+  bytes.reserve(size > 2 * kHugePage ? std::max(size, kMappedApart) : size);
   const size_t skipped = -reinterpret_cast<uintptr_t>(bytes.data()) % kHugePage;
   if (size >= skipped + kHugePage)
     madvise(bytes.data() + skipped, (size - skipped) / kHugePage * kHugePage, MADV_HUGEPAGE);

@@ -4,7 +4,6 @@
 
 #include "dataset/compaction.h"
 #include "dataset/digest.h"
-#include "dataset/event_numbers.h"
 #include "dataset/events.h"
 #include "dataset/resend.h"
 #include "dataset/snapshots.h"
@@ -142,10 +141,7 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
 bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row) {
   const Interval step = step_of(batch, saved.watermark());
   Table rows = batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row);
-  if (rows.rows > 0) {
-    const auto twice = EventNumbers(rows).find_any(context_.reader, saved.segments);
-    if (twice) fail_duplicate(Fault::kConflict, batch.who.run, *twice);
-  }
+  if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
   pb::Version next = *saved.version;
   add_step(next, step, process_);
   if (next.rows() == 0 && rows.rows > 0) set_schema(next, rows.schema());
@@ -178,8 +174,10 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     claim_compaction(transaction, batch.who.dataset, id, context_.options.self);
     return true;
   });
-  if (committed) context_.counters["rows_appended"] += static_cast<int64_t>(rows.rows);
-  return committed;
+  if (!committed) return false;
+  if (rows.rows > 0) numbers_.committed(saved.id, saved.version->rows(), rows);
+  context_.counters["rows_appended"] += static_cast<int64_t>(rows.rows);
+  return true;
 }
 
 Json Appends::run(const Json& request, const Upload& upload) {

@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "dataset/live_batch.h"
+#include "dataset/live_numbers.h"
 
 namespace corrow::dataset {
 
@@ -12,6 +13,8 @@ class Appends {
   explicit Appends(Context& context);
 
   Json run(const Json& request, const Upload& upload);
+  // Call it regularly.
+  void upkeep() { numbers_.upkeep(); }
 
  private:
   struct Saved;
@@ -21,6 +24,7 @@ class Appends {
   bool extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row);
 
   Context& context_;
+  LiveNumbers numbers_{context_};
   const uint64_t process_ = random_id();
   // Apart from the loads' pool, so that no load delays an acknowledgement.
   ThreadPool pool_{16};

@@ -18,11 +18,14 @@ constexpr size_t kLeastGrowth = 3;
 
 VersionId version_id(const pb::Untidy& job) { return {job.write(), job.run()}; }
 
+bool is_live(const RunTable& table, const pb::Untidy& job) {
+  return table.live && table.live->id == version_id(job);
+}
+
 void count_merge(Context& context, Transaction& transaction, const pb::Untidy& job) {
   const auto saved = transaction.get<pb::Layout>(key::layout(job.dataset()));
   pb::Layout layout = saved ? *saved : pb::Layout();
-  const auto table = context.tables.latest(transaction, job.dataset());
-  if (table->live && table->live->id == version_id(job)) {
+  if (is_live(*context.tables.latest(transaction, job.dataset()), job)) {
     layout.set_live_merges(layout.live_merges() + 1);
   } else {
     layout.set_closed_merges(layout.closed_merges() + 1);
@@ -68,8 +71,7 @@ bool compact_once(Context& context, const pb::Untidy& job) {
     const CatalogView view = context.catalog.view();
     segments = segments_of(view, version_id(job));
     full_rows = full_segment_rows(context, schema_of(*version_of(view, version_id(job))));
-    const auto table = context.tables.latest(view, job.dataset());
-    live = table->live && table->live->id == version_id(job);
+    live = is_live(*context.tables.latest(view, job.dataset()), job);
   }
   const auto rows = segments | std::views::transform(&SegmentInfo::rows) | std::ranges::to<std::vector>();
   if (const auto chosen = choose_merge(rows, full_rows, live)) {
@@ -116,17 +118,35 @@ void claim_compaction(Transaction& transaction, const std::string& dataset, Vers
   transaction.put(key::untidy(id), std::move(job));
 }
 
-bool compact(Context& context) {
-  std::vector<std::shared_ptr<const pb::Untidy>> jobs;
-  context.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
-    if (job->node() == context.options.self) jobs.push_back(job);
+// A live run's job follows its writer. A closed run's has no one to follow if its node is lost.
+void Compactor::adopt_if_closed(const pb::Untidy& job) {
+  context_.catalog.transact([&](Transaction& transaction) {
+    const auto saved = transaction.get<pb::Untidy>(key::untidy(version_id(job)));
+    const auto table = context_.tables.latest(transaction.unguarded(), job.dataset());
+    if (!saved || saved->node() != job.node() || is_live(*table, job)) return;
+    claim_compaction(transaction, job.dataset(), version_id(job), context_.options.self);
   });
+}
+
+bool Compactor::step() {
+  std::vector<std::shared_ptr<const pb::Untidy>> jobs;
+  std::vector<std::shared_ptr<const pb::Untidy>> overdue;
+  const auto now = Clock::now();
+  const auto seen_before = std::exchange(seen_, {});
+  context_.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string& key, const auto& job) {
+    if (job->node() == context_.options.self) return jobs.push_back(job);
+    const auto seen = seen_before.find({key, job->node()});
+    const auto since = seen != seen_before.end() ? seen->second : now;
+    if (now - since > context_.patience()) return overdue.push_back(job);
+    seen_[{key, job->node()}] = since;
+  });
+  for (const auto& job : overdue) adopt_if_closed(*job);
   bool merged = false;
   // One run whose segments are out of reach does not hold up the others.
   std::exception_ptr failure;
   for (const auto& job : jobs) {
     try {
-      merged |= compact_once(context, *job);
+      merged |= compact_once(context_, *job);
     } catch (const Error&) {
       failure = std::current_exception();
     }

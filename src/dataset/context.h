@@ -15,6 +15,12 @@ struct Context {
   ObjectReader& reader;
   Counters& counters;
   RunTables tables;
+
+  // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step
+  // in at once.
+  Duration patience() const {
+    return options.abandon_after + options.abandon_after * (options.self % 1000) / 1000;
+  }
 };
 
 }  // namespace corrow::dataset

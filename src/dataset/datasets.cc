@@ -18,11 +18,13 @@ struct Datasets::State {
   dataset::Stagings stagings{context};
   dataset::Loads loads{context, stagings};
   dataset::Appends appends{context};
+  dataset::Compactor compactor{context};
   std::jthread upkeep =
       run_periodically("datasets", context.options.upkeep_period, [this](const std::stop_token& stop) {
+        appends.upkeep();
         do {
           stagings.upkeep();
-        } while (dataset::compact(context) && !stop.stop_requested());
+        } while (compactor.step() && !stop.stop_requested());
       });
 };
 

@@ -31,22 +31,27 @@ void fail_duplicate(Fault fault, uint32_t run, uint64_t event) {
        event);
 }
 
-EventNumbers::EventNumbers(const Table& events) : rows_(by_number(events)) {
+EventNumbers::EventNumbers(const Table& events)
+    : rows_(by_number(events)), first_time_(times_of(events).front()), last_time_(times_of(events).back()) {
   const auto twice = std::ranges::adjacent_find(rows_, {}, &NumberedRow::key);
   if (twice != rows_.end()) fail_duplicate(Fault::kInput, runs_of(events)[0], twice->key);
 }
 
-void check_unique(const Table& events) {
-  const auto numbers = numbers_of(events);
-  if (std::ranges::adjacent_find(numbers, std::greater_equal()) != numbers.end())
-    const EventNumbers checked(events);
+void sort_unique(uint32_t run, std::span<uint64_t> numbers) {
+  hwy::VQSort(numbers.data(), numbers.size(), hwy::SortAscending());
+  const auto twice = std::ranges::adjacent_find(numbers);
+  if (twice != numbers.end()) fail_duplicate(Fault::kInput, run, *twice);
+}
+
+bool EventNumbers::meets(const SegmentInfo& segment) const {
+  const auto least = std::ranges::lower_bound(rows_, segment.min_event, {}, &NumberedRow::key);
+  return least != rows_.end() && least->key <= segment.max_event;
 }
 
 template <class Found>
 void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segments, Found found) const {
   for (const SegmentInfo& segment : segments) {
-    const auto least = std::ranges::lower_bound(rows_, segment.min_event, {}, &NumberedRow::key);
-    if (least == rows_.end() || least->key > segment.max_event) continue;
+    if (!meets(segment)) continue;
     for (uint64_t first = 0; first < segment.rows; first += kReadRows) {
       const Table stored =
           read_rows_in_bulk(source, segment, first, std::min<uint64_t>(kReadRows, segment.rows - first));
@@ -70,12 +75,21 @@ std::optional<uint64_t> EventNumbers::find_any(ObjectReader& source,
 
 void EventNumbers::take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments,
                                   std::span<Address> to) {
-  std::vector<bool> taken(to.size());
-  match(source, segments, [&](uint32_t row, const Table& stored, uint32_t stored_row) {
-    to[row] = stored.columns.back().values<Address>()[stored_row];
-    taken[row] = true;
+  std::vector<SegmentInfo> nearest_first(std::from_range, segments);
+  std::ranges::stable_sort(nearest_first, {}, [this](const SegmentInfo& segment) {
+    const Nanos start = std::max(first_time_, segment.first_time);
+    const Nanos end = std::min(last_time_, segment.last_time);
+    return start <= end ? 0 : static_cast<uint64_t>(start) - static_cast<uint64_t>(end);
   });
-  std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.value]; });
+  std::vector<bool> taken(to.size());
+  for (const SegmentInfo& segment : nearest_first) {
+    if (!meets(segment)) continue;
+    match(source, {&segment, 1}, [&](uint32_t row, const Table& stored, uint32_t stored_row) {
+      to[row] = stored.columns.back().values<Address>()[stored_row];
+      taken[row] = true;
+    });
+    std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.value]; });
+  }
 }
 
 }  // namespace corrow::dataset

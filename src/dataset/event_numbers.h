@@ -14,27 +14,32 @@ namespace corrow::dataset {
 // The event numbers of some rows of one run, for finding the same events in stored segments.
 class EventNumbers {
  public:
-  // `events` has rows. Throws kInput if a number appears twice.
+  // `events` has rows, in event order. Throws kInput if a number appears twice.
   explicit EventNumbers(const Table& events);
+
+  // Whether the segment's range of numbers holds one of these.
+  bool meets(const SegmentInfo& segment) const;
 
   // A number that the segments hold too, if there is one.
   std::optional<uint64_t> find_any(ObjectReader& source, std::span<const SegmentInfo> segments) const;
 
   // Gives each row the address that the segments hold for its event, if they hold the event, and then forgets
-  // that row.
+  // that row. It tries the segments nearest in time first, and so seldom reads the others.
   void take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments, std::span<Address> to);
 
  private:
   // Calls found(row, stored, stored_row) for each event that the segments hold too. Reads only the segments
-  // whose range of numbers holds one of these.
+  // that these meet.
   template <class Found>
   void match(ObjectReader& source, std::span<const SegmentInfo> segments, Found found) const;
 
   std::vector<hwy::K64V64> rows_;  // Each number with its row, by number.
+  Nanos first_time_;
+  Nanos last_time_;
 };
 
-// Throws kInput if a number appears twice. Quick if the numbers rise.
-void check_unique(const Table& events);
+// Sorts event numbers of `run`. Throws kInput if one appears twice.
+void sort_unique(uint32_t run, std::span<uint64_t> numbers);
 
 [[noreturn]] void fail_duplicate(Fault fault, uint32_t run, uint64_t event);
 

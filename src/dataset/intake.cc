@@ -10,7 +10,7 @@ namespace corrow::dataset {
 namespace {
 
 constexpr size_t kBatchTasks = 8;
-constexpr size_t kBatchBytes = 64 << 20;
+constexpr size_t kBatchBytes = 128 << 20;
 constexpr size_t kSegmentTasks = 16;
 
 // What the runs that the upload seems to have moved on from may hold in memory together.
@@ -18,10 +18,13 @@ constexpr size_t kIdleBufferBytes = 96 << 20;
 
 }  // namespace
 
-Intake::Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging* staging, History replaced)
+Intake::Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging& staging, bool dry_run,
+               History replaced)
     : context_(context),
+      pool_(pool),
       memory_(memory),
-      staging_(staging),
+      staging_(dry_run ? nullptr : &staging),
+      numbers_(context, staging),
       replaced_(std::move(replaced)),
       segments_(pool, kSegmentTasks),
       batches_(pool, kBatchTasks, kBatchBytes) {}
@@ -37,14 +40,18 @@ void Intake::add(Batch batch) {
   }
   if (!batch.raw) return submit(std::move(batch.table), std::nullopt);
   const RawRecords records = batch.raw->records;
-  for (const auto [first, end] : pack_ranges(records)) {
+  const auto ranges = pack_ranges(records);
+  if (ranges.size() == 1) return submit(std::move(batch.table), std::move(batch.raw));
+  for (const auto [first, end] : ranges) {
     submit(batch.table.slice(first, end - first),
            RawColumn{{records.begin() + first, records.begin() + end}, batch.raw->owner});
   }
 }
 
 void Intake::submit(Table table, std::optional<RawColumn> raw) {
-  const size_t bytes = table.bytes() + (raw ? raw_bytes(raw->records) : 0);
+  // A worker adds an address for each record, in the table and in the pack, and lays the pack out.
+  const size_t bytes =
+      table.bytes() + (raw ? 2 * (raw_bytes(raw->records) + table.rows * sizeof(Address)) : 0);
   const uint64_t first_row = std::exchange(rows_, rows_ + table.rows);
   batches_.submit(
       bytes,
@@ -100,7 +107,7 @@ Intake::Run& Intake::run_for(uint32_t number) {
   if (runs_.size() == kMaxRunsInLoad) {
     fail(Fault::kInput, "the upload has over {} runs; split it, or check its column 'run'", kMaxRunsInLoad);
   }
-  RunWriter writer({context_, staging_, segments_, memory_}, number, inherited_by(number));
+  RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_}, number, inherited_by(number));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
 }
 
@@ -135,6 +142,7 @@ Uploaded Intake::finish() {
   batches_.drain();
   if (runs_.empty()) fail(Fault::kInput, "there are no events to load");
   for (auto& [number, run] : runs_) run.writer.flush();
+  numbers_.finish();
   for (auto& [number, run] : runs_) {
     run.summary.segments = run.writer.finish();
     run.summary.raw_digest = run.writer.raw_digest();

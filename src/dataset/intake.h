@@ -27,8 +27,10 @@ struct Uploaded {
 // calling thread gathers the rows by run; and workers encode and store the segments. Not thread-safe.
 class Intake {
  public:
-  // A dry run has no `staging`. If the upload has no raw records, the runs in `replaced` keep theirs.
-  Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging* staging, History replaced);
+  // A dry run uses `staging` only for scratch. If the upload has no raw records, the runs in `replaced` keep
+  // theirs.
+  Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging& staging, bool dry_run,
+         History replaced);
 
   // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
   void add(Batch batch);
@@ -56,8 +58,10 @@ class Intake {
   std::vector<Sequence> inherited_by(uint32_t run) const;
 
   Context& context_;
+  ThreadPool& pool_;
   MemoryBudget& memory_;
-  Staging* staging_;
+  Staging* staging_;  // Null for a dry run.
+  UniqueNumbers numbers_;
   History replaced_;
   uint64_t rows_ = 0;
   Schema given_;  // Of the batches as they arrive.

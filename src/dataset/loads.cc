@@ -48,10 +48,10 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
 
   context_.catalog.sync();
   const auto base = context_.tables.latest(context_.catalog.view(), load.dataset);
-  Staging staging(stagings_);
-  if (!dry_run) staging.open(load.receipt);
+  Staging staging(stagings_, load.receipt);
+  if (!dry_run) staging.open();
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
-  Intake intake(context_, pool_, storing_, dry_run ? nullptr : &staging, std::move(replaced));
+  Intake intake(context_, pool_, storing_, staging, dry_run, std::move(replaced));
   while (std::optional<Batch> batch = upload()) {
     derivation.apply(batch->table);
     intake.add(*std::move(batch));

@@ -1,8 +1,8 @@
 #include "dataset/run_writer.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "dataset/bulk_read.h"
 #include "dataset/digest.h"
 #include "dataset/event_numbers.h"
 
@@ -38,14 +38,11 @@ void RunWriter::cut(size_t rows) {
   Table front = buffer_.take(rows);
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
+  if (!merging_) sink_.numbers.add(front);
   if (!inherited_.empty()) addresses_of(front);
-  // Scattered rows come this way again after the merge, when their event numbers lie closer together.
+  // Scattered rows come this way again after the merge, when they lie closer together.
   if (!scattered_ || sink_.staging == nullptr) {
-    if (inherited_.empty()) {
-      check_unique(front);
-    } else {
-      inherit_addresses(front);
-    }
+    if (!inherited_.empty()) inherit_addresses(front);
     raw_digest_ += dataset::raw_digest(front);
   }
   if (sink_.staging != nullptr) store(std::move(front));
@@ -66,9 +63,10 @@ void RunWriter::store(Table rows) {
     MemoryBudget::Lease lease = sink_.memory.take(bytes_to_store(part));
     sink_.window.submit(
         0,
-        [staging = sink_.staging, lease = std::move(lease), part = std::move(part), segment_rows]() mutable {
-          const std::vector<EncodedSegment> encoded = encode_segments(std::move(part), segment_rows);
-          return staging->store_segments(encoded);
+        [sink = sink_, lease = std::move(lease), part = std::move(part), segment_rows]() mutable {
+          const std::vector<EncodedSegment> encoded =
+              encode_segments(std::move(part), segment_rows, &sink.pool);
+          return sink.staging->store_segments(encoded);
         },
         [this, sequence = sequences_.size() - 1](const Sequence& stored) {
           sequences_[sequence].append_range(stored);
@@ -85,6 +83,7 @@ std::vector<SegmentInfo> RunWriter::finish() {
     const std::vector<Sequence> unmerged = std::exchange(sequences_, {});
     last_.reset();
     scattered_ = false;
+    merging_ = true;
     raw_digest_ = 0;
     merge_sequences(sink_.context.reader, unmerged, sink_.context.options.sort_rows,
                     [this](Table events) { add(std::move(events)); });
@@ -92,28 +91,7 @@ std::vector<SegmentInfo> RunWriter::finish() {
     sink_.window.drain();
     ++sink_.context.counters["runs_merged"];
   }
-  return join_sequences();
-}
-
-// Each sequence was checked by itself. Where event numbers rise with time, no two share a range of them, and
-// this reads nothing.
-std::vector<SegmentInfo> RunWriter::join_sequences() const {
-  std::vector<SegmentInfo> segments;
-  uint64_t highest = 0;
-  for (const Sequence& sequence : sequences_) {
-    Table suspects;
-    for (const SegmentInfo& segment : sequence) {
-      if (segments.empty() || segment.min_event > highest) continue;
-      append_to(suspects, read_rows_in_bulk(sink_.context.reader, segment, 0, segment.rows));
-    }
-    if (suspects.rows > 0) {
-      const auto twice = EventNumbers(suspects).find_any(sink_.context.reader, segments);
-      if (twice) fail_duplicate(Fault::kInput, run_, *twice);
-    }
-    for (const SegmentInfo& segment : sequence) highest = std::max(highest, segment.max_event);
-    segments.append_range(sequence);
-  }
-  return segments;
+  return sequences_ | std::views::join | std::ranges::to<std::vector>();
 }
 
 }  // namespace corrow::dataset

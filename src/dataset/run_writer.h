@@ -6,6 +6,7 @@
 #include "dataset/row_buffer.h"
 #include "dataset/staging.h"
 #include "dataset/task_window.h"
+#include "dataset/unique_numbers.h"
 
 namespace corrow::dataset {
 
@@ -17,7 +18,9 @@ class RunWriter {
  public:
   struct Sink {
     Context& context;
-    Staging* staging;  // Null for a dry run, which stores nothing, and so checks each buffer only by itself.
+    Staging* staging;  // Null for a dry run.
+    UniqueNumbers& numbers;
+    ThreadPool& pool;
     TaskWindow& window;    // Its results must be drained or dropped while the writer lives.
     MemoryBudget& memory;  // For rows on their way to the disks.
   };
@@ -26,7 +29,8 @@ class RunWriter {
   RunWriter(Sink sink, uint32_t run, std::vector<Sequence> inherited)
       : sink_(sink), run_(run), inherited_(std::move(inherited)) {}
 
-  // `events` has rows, in event order. This and the next two throw kInput for a duplicate event.
+  // `events` has rows, in event order. This and the next throw kInput for an event that comes twice in one
+  // buffer. The sink's `numbers` find the others.
   void add(Table events);
   // Frees the buffer.
   void flush();
@@ -41,7 +45,6 @@ class RunWriter {
   void cut(size_t rows);
   void inherit_addresses(Table& rows) const;
   void store(Table rows);
-  std::vector<SegmentInfo> join_sequences() const;
 
   Sink sink_;
   uint32_t run_;
@@ -50,6 +53,7 @@ class RunWriter {
   std::vector<Sequence> sequences_;
   std::optional<EventKey> last_;  // Of the last sequence.
   bool scattered_ = false;        // Some sequence does not follow the one before.
+  bool merging_ = false;          // The rows come by for the second time.
   uint64_t raw_digest_ = 0;
 };
 

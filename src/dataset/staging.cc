@@ -75,15 +75,13 @@ void Stagings::upkeep() {
   });
   std::erase_if(sightings_, [&](const auto& sighting) { return !stagings.contains(sighting.first); });
   const DatasetOptions& options = context_.options;
-  // Each node waits a different time, or all would reclaim at once.
-  const Duration patience = options.abandon_after + options.abandon_after * (options.self % 1000) / 1000;
   for (const auto& [write, staging] : stagings) {
     const Sighting now{staging->heartbeat(), Clock::now()};
     Sighting& seen = sightings_.try_emplace(write, now).first->second;
     if (seen.heartbeat != now.heartbeat) seen = now;
     const Duration silence = now.since - seen.since;
     if (!is_running(write)) {
-      if (staging->node() == options.self || silence > patience) reclaim(write, now.heartbeat);
+      if (staging->node() == options.self || silence > context_.patience()) reclaim(write, now.heartbeat);
     } else if (silence > options.abandon_after / 10) {
       beat(write, now.heartbeat);
     }
@@ -124,7 +122,8 @@ void Stagings::reclaim(uint64_t write, uint64_t heartbeat) {
   }
 }
 
-Staging::Staging(Stagings& stagings) : stagings_(stagings), context_(stagings.context_) {
+Staging::Staging(Stagings& stagings, std::string receipt)
+    : stagings_(stagings), context_(stagings.context_), receipt_(std::move(receipt)) {
   std::lock_guard lock(stagings_.mutex_);
   stagings_.running_.insert(write_);
 }
@@ -134,11 +133,12 @@ Staging::~Staging() {
   stagings_.running_.erase(write_);
 }
 
-void Staging::open(const std::string& receipt) {
+void Staging::open() {
+  if (std::exchange(opened_, true)) return;
   context_.catalog.transact([&](Transaction& transaction) {
     // Without this guard, a try that timed out could land after the load was published and its staging record
     // erased. The published runs would then look abandoned.
-    transaction.get<pb::Receipt>(receipt);
+    transaction.get<pb::Receipt>(receipt_);
     if (transaction.get<pb::Staging>(key::staging(write_))) return;
     pb::Staging staging;
     staging.set_node(context_.options.self);
@@ -224,6 +224,13 @@ std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment>
   std::vector<SegmentInfo> segments;
   store([&] { return objects_of(segments = write_segments(context_, encoded)); }, {});
   return segments;
+}
+
+ObjectId Staging::store_scratch(std::string_view bytes) {
+  open();
+  ObjectId object;
+  store([&] { return std::vector{object = context_.writer.write_segment(bytes)}; }, {});
+  return object;
 }
 
 void Staging::record(std::span<const Run> runs) {

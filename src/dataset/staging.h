@@ -38,15 +38,19 @@ class Stagings {
 // use from many threads.
 class Staging {
  public:
-  explicit Staging(Stagings& stagings);
+  // `receipt` is a key that the publishing transaction creates.
+  Staging(Stagings& stagings, std::string receipt);
   Staging(const Staging&) = delete;
   Staging& operator=(const Staging&) = delete;
   ~Staging();
 
   uint64_t write() const { return write_; }
 
-  // Comes before the steps below. `receipt` is a key that the publishing transaction creates.
-  void open(const std::string& receipt);
+  // Stores bytes that are reclaimed when the load ends, however it ends. It opens the staging if need be.
+  ObjectId store_scratch(std::string_view bytes);
+
+  // Comes before the steps below, and before other threads use this.
+  void open();
 
   // `runs` are those of the records' events.
   void store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses);
@@ -74,7 +78,9 @@ class Staging {
 
   Stagings& stagings_;
   Context& context_;
+  const std::string receipt_;
   const uint64_t write_ = random_id();
+  bool opened_ = false;
 
   std::mutex queue_mutex_;
   std::vector<Delivery*> waiting_;

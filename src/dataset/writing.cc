@@ -9,10 +9,12 @@
 namespace corrow::dataset {
 namespace {
 
+// As much as one call to a holder carries. A larger pack would wait for two syncs, one after the other.
 constexpr size_t kPackBytes = 8 << 20;
 static_assert(kPackBytes + kMaxRecordBytes <= ObjectWriter::kMaxPackBytes);
 
 constexpr size_t kMaxSegmentBytes = 400 << 20;
+constexpr size_t kRowsWorthSharing = 1 << 16;
 constexpr int kMostWrites = 5;
 
 }  // namespace
@@ -28,11 +30,14 @@ std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records) {
   size_t first = 0;
   size_t bytes = 0;
   for (size_t row = 0; row < records.size(); ++row) {
-    bytes += records[row] ? records[row]->size() : 0;
-    if (bytes < kPackBytes && row + 1 < records.size()) continue;
-    ranges.emplace_back(std::exchange(first, row + 1), row + 1);
-    bytes = 0;
+    const size_t size = records[row] ? records[row]->size() : 0;
+    if (bytes > 0 && bytes + size > kPackBytes) {
+      ranges.emplace_back(std::exchange(first, row), row);
+      bytes = 0;
+    }
+    bytes += size;
   }
+  if (!records.empty()) ranges.emplace_back(first, records.size());
   return ranges;
 }
 
@@ -64,10 +69,10 @@ size_t full_segment_rows(const Context& context, const Schema& schema) {
   return std::min<size_t>(context.options.segment_rows, kMaxSegmentBytes / row_bytes);
 }
 
-std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows) {
-  const auto encode = [](Table rows) {
+std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows, ThreadPool* helpers) {
+  const auto encode = [helpers](Table rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
-    return encode_segment(rows);
+    return encode_segment(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr);
   };
   std::vector<EncodedSegment> segments;
   if (events.rows <= segment_rows) {

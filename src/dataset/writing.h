@@ -12,7 +12,7 @@ using RawRecords = std::span<const std::optional<std::string_view>>;
 
 size_t raw_bytes(RawRecords records);
 
-// Consecutive ranges of rows [first, end) that each fill about one pack.
+// Consecutive ranges of rows [first, end) that each fill at most one pack, or have a single record.
 std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records);
 
 // Stores the records as one pack, and fills in their addresses. nullopt if there is no record.
@@ -26,7 +26,7 @@ size_t full_segment_rows(const Context& context, const Schema& schema);
 
 // `events` has rows, in event order, with or without addresses. They become segments of `segment_rows`, and
 // perhaps a shorter last one.
-std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows);
+std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows, ThreadPool* helpers = nullptr);
 
 std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded);
 

@@ -5,6 +5,8 @@
 #include <limits>
 #include <numeric>
 
+#include "base/parallel.h"
+
 namespace corrow {
 namespace {
 
@@ -29,7 +31,7 @@ uint64_t time_between(Nanos earlier, Nanos later) {
 uint64_t bits_of(std::integral auto value) { return static_cast<uint64_t>(+value); }
 
 Rows rows_marked(const Marks& marks, uint8_t mark) {
-  Rows rows(marks.size() + 1);
+  Rows rows(std::ranges::count(marks, mark) + 1);
   size_t count = 0;
   for (uint32_t row = 0; row < marks.size(); ++row) {
     rows[count] = row;
@@ -83,11 +85,13 @@ ColumnSummary summarise_values(std::span<const T> values, const Rows& rows) {
   }
 }
 
-std::vector<ColumnSummary> summarise(const Table& table, const Rows& rows) {
-  std::vector<ColumnSummary> summary;
-  for (const Column& column : table.columns)
+std::vector<ColumnSummary> summarise(const Table& table, const Rows& rows, ThreadPool* helpers) {
+  std::vector<ColumnSummary> summary(table.columns.size());
+  for_each_index(helpers, summary.size(), [&](size_t index) {
+    const Column& column = table.columns[index];
     visit_type(column.field.type,
-               [&]<class T>(T) { summary.push_back(summarise_values(column.values<T>(), rows)); });
+               [&]<class T>(T) { summary[index] = summarise_values(column.values<T>(), rows); });
+  });
   return summary;
 }
 
@@ -204,40 +208,59 @@ Marks mark_flagged(const Table& table) {
   return flagged;
 }
 
+// The bands, and the neighbours within the high one.
+void find_bands(const Table& table, std::vector<LayerRows>& bands, std::vector<LayerRows>& skims,
+                ThreadPool* helpers) {
+  const Marks in_high_band = mark_high_band(table);
+  for (const LayerKind kind : kBands) {
+    Rows rows = rows_marked(in_high_band, kind == LayerKind::kHighBand);
+    if (rows.empty()) continue;
+    if (NeighbourFinder finder(table); kind == LayerKind::kHighBand && finder.has_positions()) {
+      Rows neighbours = finder.among(rows, kNeighbourDistance);
+      skims.push_back({LayerKind::kCloseNeighbours, finder.among(neighbours, kCloseDistance)});
+      skims.push_back({LayerKind::kHighNeighbours, std::move(neighbours)});
+    }
+    std::vector<ColumnSummary> summary = summarise(table, rows, helpers);
+    bands.push_back({kind, std::move(rows), std::move(summary)});
+  }
+}
+
+std::optional<LayerRows> find_flagged(const Table& table, ThreadPool* helpers) {
+  const Marks is_flagged = mark_flagged(table);
+  Rows flagged = rows_marked(is_flagged, 1);
+  if (flagged.empty()) return std::nullopt;
+  return LayerRows{LayerKind::kFlagged, std::move(flagged),
+                   summarise(table, rows_marked(is_flagged, 0), helpers)};
+}
+
+std::optional<LayerRows> find_neighbours(const Table& table) {
+  const NeighbourFinder finder(table);
+  if (!finder.has_positions()) return std::nullopt;
+  Rows all(table.rows);
+  std::ranges::iota(all, 0);
+  return LayerRows{LayerKind::kNeighbours, finder.among(all, kNeighbourDistance)};
+}
+
 }  // namespace
 
-std::vector<LayerRows> choose_layers(const Table& rows) {
+std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers) {
   std::vector<LayerRows> layers;
-  Marks in_high_band = mark_high_band(rows);
-  Rows low = rows_marked(in_high_band, 0);
-  Rows high = rows_marked(in_high_band, 1);
-  if (!low.empty()) {
-    std::vector<ColumnSummary> summary = summarise(rows, low);
-    layers.push_back({LayerKind::kLowBand, std::move(low), std::move(summary)});
-  }
-  if (!high.empty()) layers.push_back({LayerKind::kHighBand, high, summarise(rows, high)});
+  std::vector<LayerRows> skims;
+  std::optional<LayerRows> flagged;
+  std::optional<LayerRows> neighbours;
+  const std::array<std::function<void()>, 3> searches = {[&] { neighbours = find_neighbours(rows); },
+                                                         [&] { find_bands(rows, layers, skims, helpers); },
+                                                         [&] { flagged = find_flagged(rows, helpers); }};
+  for_each_index(helpers, searches.size(), [&](size_t index) { searches[index](); });
 
   // The skims share one allowance, in order of what they save for each row that they hold.
+  if (flagged) skims.insert(skims.begin(), *std::move(flagged));
+  if (neighbours) skims.push_back(*std::move(neighbours));
   size_t room = allowance(rows.rows, kSkimsShare);
-  Marks is_flagged = mark_flagged(rows);
-  if (Rows flagged = rows_marked(is_flagged, 1); !flagged.empty()) {
-    room -= flagged.size();
-    layers.push_back({LayerKind::kFlagged, std::move(flagged), summarise(rows, rows_marked(is_flagged, 0))});
-  }
-  auto offer = [&](LayerKind kind, Rows skim) {
-    if (skim.size() > room) return;
-    room -= skim.size();
-    layers.push_back({kind, std::move(skim)});
-  };
-  if (NeighbourFinder finder(rows); finder.has_positions()) {
-    if (!high.empty()) {
-      Rows neighbours = finder.among(high, kNeighbourDistance);
-      offer(LayerKind::kCloseNeighbours, finder.among(neighbours, kCloseDistance));
-      offer(LayerKind::kHighNeighbours, std::move(neighbours));
-    }
-    Rows all(rows.rows);
-    std::ranges::iota(all, 0);
-    offer(LayerKind::kNeighbours, finder.among(all, kNeighbourDistance));
+  for (LayerRows& skim : skims) {
+    if (skim.rows.size() > room) continue;
+    room -= skim.rows.size();
+    layers.push_back(std::move(skim));
   }
   std::ranges::sort(layers, {}, &LayerRows::kind);
   return layers;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/table.h"
+#include "base/threads.h"
 #include "index/footer.h"
 
 namespace corrow {
@@ -21,6 +22,6 @@ struct LayerRows {
 };
 
 // The bands of a segment's rows, and those skims that are small enough to be worth storing, in order of kind.
-std::vector<LayerRows> choose_layers(const Table& rows);
+std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers);
 
 }  // namespace corrow

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/pages.h"
+#include "base/parallel.h"
 #include "index/column_codec.h"
 #include "index/layers.h"
 
@@ -49,26 +50,39 @@ Buffer stored_values(const Table& table, size_t column, std::span<const uint32_t
 }
 
 // Writes column after column, so that a scan reads the disk in sequence.
-Layer write_layer(const Table& table, const Footer& footer, LayerRows chosen, Bytes& object) {
+Layer write_layer(const Table& table, const Footer& footer, LayerRows chosen, Bytes& object,
+                  ThreadPool* helpers) {
   Layer layer{chosen.kind, static_cast<uint32_t>(chosen.rows.size()), std::move(chosen.summary)};
   for (size_t block = 0; block * kBlockRows < layer.rows; ++block)
     layer.blocks.push_back(bounds_of(table, rows_of_block(chosen.rows, layer, block)));
-  for (size_t column = 0; column <= footer.row_column(); ++column) {
-    for (size_t block = 0; block < layer.blocks.size(); ++block) {
+  std::vector<Bytes> columns(footer.row_column() + 1);
+  const size_t blocks = layer.blocks.size();
+  layer.pieces.resize(columns.size() * blocks);
+  const auto pieces_of = [&](size_t column) {
+    return std::span(layer.pieces).subspan(column * blocks, blocks);
+  };
+  for_each_index(helpers, columns.size(), [&](size_t column) {
+    Bytes& out = columns[column];
+    for (size_t block = 0; block < blocks; ++block) {
       Buffer values = stored_values(table, column, rows_of_block(chosen.rows, layer, block));
-      size_t start = object.size();
-      encode_piece(footer.type(column), {values.data(), values.size()}, object);
-      std::string_view piece = std::string_view(object).substr(start);
-      layer.pieces.push_back(
-          {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)});
+      size_t start = out.size();
+      encode_piece(footer.type(column), {values.data(), values.size()}, out);
+      std::string_view piece = std::string_view(out).substr(start);
+      pieces_of(column)[block] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()),
+                                  checksum(piece)};
+      if (block == 0) out.reserve(piece.size() * blocks * 9 / 8);
     }
+  });
+  for (size_t column = 0; column < columns.size(); ++column) {
+    for (PiecePlace& place : pieces_of(column)) place.offset += object.size();
+    object += Bytes(std::move(columns[column]));
   }
   return layer;
 }
 
 }  // namespace
 
-EncodedSegment encode_segment(const Table& rows) {
+EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers) {
   check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
         "a segment has rows, times and events");
   std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
@@ -77,8 +91,8 @@ EncodedSegment encode_segment(const Table& rows) {
   EncodedSegment segment;
   reserve_large(segment.bytes, rows.bytes());
   Footer footer{.schema = rows.schema()};
-  for (LayerRows& chosen : choose_layers(rows)) {
-    Layer layer = write_layer(rows, footer, std::move(chosen), segment.bytes);
+  for (LayerRows& chosen : choose_layers(rows, helpers)) {
+    Layer layer = write_layer(rows, footer, std::move(chosen), segment.bytes, helpers);
     footer.layers[std::to_underlying(layer.kind)] = std::move(layer);
   }
   auto [min_event, max_event] = std::ranges::minmax(rows.columns[kEventColumn].values<uint64_t>());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/table.h"
+#include "base/threads.h"
 #include "index/timeline.h"
 
 namespace corrow {
@@ -11,7 +12,8 @@ struct EncodedSegment {
 };
 
 // `rows` has a run's schema and at least one row, in event order. The same rows give the same bytes.
-// An address column with no data stands for one in which no event has a record.
-EncodedSegment encode_segment(const Table& rows);
+// An address column with no data stands for one in which no event has a record. The free threads of
+// `helpers` share the work.
+EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers = nullptr);
 
 }  // namespace corrow
