@@ -42,6 +42,13 @@ NodeAddress read_address(const toml::table& node) {
           .etcd_peer_port = required<uint16_t>(node, "etcd_peer_port")};
 }
 
+std::vector<NodeAddress> read_nodes(const toml::table& shared) {
+  std::vector<NodeAddress> nodes;
+  for (const toml::node& node : list(shared, "node", toml::node_type::table))
+    nodes.push_back(read_address(*node.as_table()));
+  return nodes;
+}
+
 }  // namespace
 
 Config read_config(const std::filesystem::path& file) {
@@ -54,9 +61,7 @@ Config read_config(const std::filesystem::path& file) {
 
   Config config{.listen = required<std::string>(own, "listen"), .metrics = own["metrics"].value_or("")};
   const toml::table shared = parse(path("nodes"));
-  for (const toml::node& node : list(shared, "node", toml::node_type::table)) {
-    config.nodes.push_back(read_address(*node.as_table()));
-  }
+  config.nodes = read_nodes(shared);
   auto self = std::ranges::find(config.nodes, id, &NodeAddress::id);
   if (self == config.nodes.end()) fail(Fault::kInput, "{} does not list node {}", path("nodes").string(), id);
 
@@ -72,6 +77,7 @@ Config read_config(const std::filesystem::path& file) {
 
   config.etcd.cluster_id = cluster;
   config.etcd.self = id;
+  config.etcd.listed_nodes = [list = path("nodes")] { return read_nodes(parse(list)); };
   config.etcd.listen = config.listen;
   config.etcd.directory = path("data") / "etcd";
   config.etcd.tls = {path("tls.authority"), path("tls.certificate"), path("tls.key")};

@@ -42,7 +42,7 @@ void Intake::add(Batch batch) {
   const RawRecords records = batch.raw->records;
   const auto ranges = pack_ranges(records);
   if (ranges.size() == 1) return submit(std::move(batch.table), std::move(batch.raw));
-  for (const auto [first, end] : ranges) {
+  for (const auto& [first, end] : ranges) {
     submit(batch.table.slice(first, end - first),
            RawColumn{{records.begin() + first, records.begin() + end}, batch.raw->owner});
   }

@@ -30,7 +30,13 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
       backup_(fs::path(options.directory) / "restore.db") {
   fs::create_directories(options.directory);
   if (fs::exists(marks_)) load_marks();
-  if (fs::exists(backup_)) backup_checksum_ = checksum(read_file(backup_, Fault::kMissing));
+  if (!fs::exists(backup_)) return;
+  const Bytes backup = read_file(backup_, Fault::kMissing);
+  // etcd keeps its members' names in the database, as JSON. Under another cluster's catalog, the nodes would
+  // take all their objects for garbage.
+  if (!backup.contains(std::format(R"("name":"{}-)", options.cluster_id)))
+    fail(Fault::kInput, "{} is not a backup of this cluster's catalog; delete it", backup_.string());
+  backup_checksum_ = checksum(backup);
 }
 
 Report Member::obey(const Order& order) {

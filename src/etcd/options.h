@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/directory.h"
 
 namespace corrow {
@@ -8,6 +10,9 @@ struct EtcdOptions {
   std::string cluster_id;
   NodeId self = 0;
   std::vector<NodeId> founders;  // The nodes that vote when the cluster is first made.
+  // The nodes that the configuration lists now. Only they may vote: a cold start must find them without the
+  // catalog. If it is not given, they are those that the directory has at the start.
+  std::function<std::vector<NodeAddress>()> listed_nodes;
   std::string directory;         // For this node's member, if it runs one; made if absent.
   std::string program = "etcd";  // Restoring a backup also runs this name with "ctl" added.
   TlsFiles tls;

@@ -117,8 +117,19 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
   return health;
 }
 
+void Steward::refresh_eligible() {
+  if (!options_.listed_nodes) return;
+  try {
+    eligible_ = options_.listed_nodes();
+  } catch (const Error&) {
+    return;  // Someone may be writing the list. The last good one holds.
+  }
+  std::erase_if(eligible_, [this](const NodeAddress& node) { return !directory_.find(node.id); });
+}
+
 // A few nodes without a seat: those that failed longest ago, then those in the racks with the fewest seats.
 std::vector<NodeId> Steward::candidates(const std::vector<Seat>& seats) {
+  refresh_eligible();
   std::map<std::string, int> seats_in_rack;
   std::vector<NodeAddress> free;
   for (const NodeAddress& node : eligible_) {

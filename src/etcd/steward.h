@@ -26,6 +26,7 @@ class Steward {
   std::vector<Seat> read_seats();
   Reports hear_from(std::vector<NodeId>& spares);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
+  void refresh_eligible();
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
   void admit(NodeId node, const Report& report, uint32_t generation);
   void carry_out(const MemberChange& change, const Seat& seat);
@@ -36,8 +37,7 @@ class Steward {
   const Directory& directory_;
   Transport& transport_;
   Client& client_;
-  // Only the nodes of the configuration may vote: a cold start must find them without the catalog.
-  const std::vector<NodeAddress> eligible_;
+  std::vector<NodeAddress> eligible_;
   std::vector<Seat> seats_;  // As of the last step.
   bool all_following_ = false;
   std::atomic<uint32_t> voters_following_ = 0;

@@ -22,6 +22,6 @@ struct LayerRows {
 };
 
 // The bands of a segment's rows, and those skims that are small enough to be worth storing, in order of kind.
-std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers);
+std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers = nullptr);
 
 }  // namespace corrow

@@ -1,6 +1,9 @@
 """HDF5 tables, and groups that hold one array for each column, through PyTables."""
 
+import pickle
 from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
 
@@ -11,12 +14,36 @@ from corrow.extras import require
 from corrow.sources.memory import from_numpy
 from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch
 
+_reading: ContextVar[bool] = ContextVar("reading", default=False)
+
+
+class _GuardedPickle:
+    """PyTables unpickles any attribute that looks pickled, which runs code from the file, and has no option
+    against it. This stands in for its `pickle`, and leaves such attributes as bytes, only during a load."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(pickle, name)
+
+    def loads(self, value: bytes, **options: Any) -> Any:
+        return value if _reading.get() else pickle.loads(value, **options)
+
+
+@contextmanager
+def _without_unpickling() -> Iterator[Any]:
+    """Gives the module `tables`."""
+    tables = require("tables", "hdf5")
+    tables.attributeset.pickle = _GuardedPickle()
+    token = _reading.set(True)
+    try:
+        yield tables
+    finally:
+        _reading.reset(token)
+
 
 def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
-    tables = require("tables", "hdf5")
-    if not tables.is_hdf5_file(path):
+    if not require("tables", "hdf5").is_hdf5_file(path):
         raise InputError("it is not an HDF5 file")
-    with tables.open_file(path) as file:
+    with _without_unpickling() as tables, tables.open_file(path) as file:
         found = [table._v_pathname for table in file.walk_nodes(classname="Table")]
         found += sorted(
             {array._v_parent._v_pathname for array in file.walk_nodes(classname="Array") if array.shape}
@@ -39,9 +66,15 @@ def _source(path: Path, node: Any, options: ReadOptions) -> Source:
     step = rows_per_batch(sample.nbytes, 1)
 
     def batches() -> Iterator[pa.RecordBatch]:
-        with require("tables", "hdf5").open_file(path) as file:
+        with _without_unpickling() as tables:
+            file = tables.open_file(path)
+        with file:
             for start in range(0, rows, step):
-                yield from _read(file.get_node(where), names, start, start + step).to_batches()
+                with (
+                    _without_unpickling()
+                ):  # Not across a yield: the next batch may be read on another thread.
+                    table = _read(file.get_node(where), names, start, start + step)
+                yield from table.to_batches()
 
     return Source(f"{path}:{where}", sample.schema, rows, batches)
 

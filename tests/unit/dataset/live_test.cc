@@ -180,5 +180,45 @@ TEST(Compaction, KeepsFewSegmentsAndRewritesEachRowFewTimes) {
   }
 }
 
+TEST(LiveRun, HashedEventNumbersAreCheckedWithoutReadingTheRunForEachBatch) {
+  Site site({.segment_rows = 50, .upkeep_period = 1h});
+  const Events events = with_hashed_numbers(make_run(1, 2020));
+  Writer writer{site, 1};
+  writer.open();
+  const auto append = [&](size_t first, size_t end) {
+    for (; first < end; first += 20) writer.append(part(events, first, first + 20), events[first + 20].time);
+  };
+  append(0, 100);
+  const int64_t before = site.total("index_bytes_read");
+  append(100, 1000);
+  EXPECT_EQ(site.total("index_bytes_read"), before);
+
+  // Each node must learn of the batches that went through the other.
+  writer.node = 1;
+  append(1000, 2000);
+  for (writer.node = 0; writer.node < 3; ++writer.node) {
+    for (const size_t row : {0, 500, 1500, 1999}) {
+      Event again = events[2000];
+      again.event = events[row].event;
+      EXPECT_THAT([&] { writer.append({again}, again.time + 1); }, Fails(Fault::kConflict, "twice"));
+    }
+  }
+  EXPECT_EQ(site[2].read(), part(events, 0, 2000));
+}
+
+TEST(LiveRun, AClosedRunIsCompactedThoughItsNodeIsLost) {
+  Site site({.segment_rows = 50, .upkeep_period = 5ms, .abandon_after = 100ms});
+  const Events events = make_run(1, 12);
+  const Writer writer{site, 1};
+  writer.open();
+  for (size_t row = 0; row < 10; row += 2) writer.append(part(events, row, row + 2), events[row + 2].time);
+  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "the node is being lost"); });
+  writer.close();
+  site[0].datasets.reset();
+  ASSERT_TRUE(eventually([&] { return site[1].count_keys("untidy/") == 0; }));
+  EXPECT_EQ(site[1].count_keys("segment/"), 1);
+  EXPECT_EQ(site[2].read(), part(events, 0, 10));
+}
+
 }  // namespace
 }  // namespace corrow::dataset

@@ -79,6 +79,37 @@ TEST(Load, DuplicateEventsAreRefusedWhereverTheyLie) {
   EXPECT_EQ(site[0].count_keys("segment/") + site[0].count_keys("staged/"), 1);
 }
 
+TEST(Load, HashedEventNumbersAreCheckedAcrossTheWholeRunEvenInADryRun) {
+  Site site;
+  const Events events = with_hashed_numbers(make_run(1, 5000));
+  const Json dry = {{"dry_run", true}};
+  for (const auto& [a, b] : {std::pair(0, 4999), {10, 900}, {2500, 4000}, {4700, 4999}}) {
+    Events twice = events;
+    twice[b].event = twice[a].event;
+    for (const Json& request : {dry, Json::object()}) {
+      EXPECT_THAT([&] { site[0].load(twice, request); },
+                  Fails(Fault::kInput, std::format("event {} twice", twice[a].event)));
+    }
+  }
+  EXPECT_EQ(site[0].load(events + with_hashed_numbers(make_run(2, 5000)), dry)["runs"].size(), 2);
+  ASSERT_TRUE(site.settle());
+  EXPECT_EQ(site[0].count_keys("dataset/") + site[0].count_keys("staged/"), 0);
+
+  const int64_t before = site.total("index_bytes_read");
+  site[0].load(events);
+  EXPECT_LT(site.total("index_bytes_read") - before, 2 * std::ssize(events) * sizeof(uint64_t));
+  EXPECT_EQ(site[1].read(), events);
+}
+
+TEST(Load, ReprocessingHashedEventNumbersReadsTheOldVersionAboutOnce) {
+  Site site;
+  site[0].load(with_hashed_numbers(make_run(1, 5000)));
+  const Events next = with_hashed_numbers(make_run(1, 5000, 2));
+  site[0].reprocess(next, Json::object(), false);
+  EXPECT_LT(site.total("index_bytes_read"), 5000 * 200);
+  EXPECT_EQ(site[1].read(), next);
+}
+
 TEST(Load, AConflictInOneRunPublishesNone) {
   Site site;
   const std::string before = id_of(site[0].load(make_run(2, 100)));

@@ -44,6 +44,13 @@ inline Events make_run(uint32_t run, size_t count, float energy = 1) {
   return events;
 }
 
+// Event numbers that have nothing to do with time.
+inline Events with_hashed_numbers(Events events) {
+  for (Event& event : events) event.event *= 0x9E3779B97F4A7C15;
+  std::ranges::sort(events);
+  return events;
+}
+
 inline Events operator+(Events a, const Events& b) {
   a.append_range(b);
   return a;
@@ -251,6 +258,12 @@ class Site {
     for (Gateway& gateway : gateways_) gateway.datasets.reset();
   }
   Gateway& operator[](size_t node) { return gateways_[node % gateways_.size()]; }
+
+  int64_t total(const std::string& counter) {
+    int64_t sum = 0;
+    for (Gateway& gateway : gateways_) sum += gateway.counters[counter];
+    return sum;
+  }
 
   // Waits until every load's leftovers are reclaimed.
   bool settle() {
