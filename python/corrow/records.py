@@ -1,5 +1,6 @@
 """The raw records of a result's events, as a stream or as a file."""
 
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO
@@ -59,6 +60,8 @@ def save_records(result: Result, path: PathLike, around: str | int | None) -> in
 
     save_records_file(path, batches(), lambda: result.origin)
     spool_path.unlink(missing_ok=True)
+    if addresses.null_count:
+        warnings.warn(f"{addresses.null_count:,} of the events have no raw record", stacklevel=3)
     return int(events.num_rows)
 
 

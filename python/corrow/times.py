@@ -2,7 +2,7 @@
 
 import operator
 import re
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from fractions import Fraction
 from numbers import Integral
 from typing import Any
@@ -36,11 +36,15 @@ def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
         raise InputError(f"{what} must be a list of [start, end]") from None
 
 
-def duration(value: str | int, what: str) -> int:
-    """From text with a unit, or integer nanoseconds."""
+def duration(value: str | int | timedelta, what: str) -> int:
+    """From text with a unit, a timedelta or integer nanoseconds."""
     if isinstance(value, Integral):
         nanos = Fraction(int(value))
-    elif (match := _DURATION.fullmatch(str(value))) and (match[2] in _UNITS or match[0] == "0"):
+    elif isinstance(value, timedelta):
+        nanos = Fraction(pa.scalar(value, pa.duration("ns")).value)
+    elif (match := _DURATION.fullmatch(str(value).replace("\N{GREEK SMALL LETTER MU}", "u"))) and (
+        match[2] in _UNITS or match[0] == "0"
+    ):
         nanos = Fraction(match[1]) * _UNITS.get(match[2], 0)
     else:
         raise InputError(

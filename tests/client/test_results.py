@@ -225,3 +225,9 @@ def test_display_and_plot(snapshot, tmp_path):
 def test_times_in_seconds_are_pointed_out(snapshot):
     with pytest.warns(UserWarning, match="nanoseconds since 1970"):
         assert snapshot.count(times=[[T0 // 10**9, T0 // 10**9 + 60]]) == 0
+
+
+def test_saving_records_points_out_events_without_one(db, tmp_path):
+    result = db.load(events(raw_bytes=0)).search(**SEARCH)
+    with pytest.warns(UserWarning, match="30 of the events have no raw record"):
+        result.save_records(tmp_path / "raw.parquet", around=timedelta(milliseconds=2))
