@@ -20,7 +20,7 @@ struct Subscriber {
 // Spreads out writers that keep colliding.
 void back_off(int tries) {
   if (tries < 3) return;
-  std::this_thread::sleep_for(std::chrono::microseconds(random_id() % (250 << std::min(tries, 9))));
+  std::this_thread::sleep_for(std::chrono::microseconds(random_id() % (250 << std::min(tries, 12))));
 }
 
 }  // namespace
