@@ -1,10 +1,8 @@
 """What searches and fetches read of the raw tier."""
 
-import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
-from corrow.config import Config
 
 from tests import reference
 
@@ -23,14 +21,11 @@ def counted(db, name):
     return sum(node["counters"][name] for node in db.status()["nodes"])
 
 
-def test_a_search_reads_no_raw_byte_and_a_fetch_reads_each_record_once(make_cluster, tmp_path):
+def test_a_search_reads_no_raw_byte_and_a_fetch_reads_each_record_once(make_cluster):
     rng = np.random.default_rng(0)
     sample = random_events.dense(rng, 3000)
     table = with_raw(rng, sample.table)
-    # Through one gateway: a client with more sends a second request whenever the first is slow to start.
-    config = Config.read(make_cluster(segment_rows=100).config)
-    Config(config.nodes[:1], config.token, config.authority).write(tmp_path / "client.toml")
-    db = corrow.connect(tmp_path / "client.toml")
+    db = make_cluster(segment_rows=100).connect()
     snapshot = db.load(table)
     for number in range(20):
         snapshot.search(**Searches(number, sample).draw())
