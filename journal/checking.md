@@ -34,7 +34,7 @@ overlaps faults freely, but only two of them destroy anything.
 | After its clock was set back, a node stayed down, and searches hung on it | The toolchain's libstdc++ is built without `pthread_cond_clockwait`, so every wait on the steady clock really waited on the wall clock | Fixed, by a compile definition |
 | `tolerates` said 2 while two of the catalog's seven voters were dead, and even with no quorum. Destroying two more then stopped the cluster | It counted volumes only | Fixed: it includes the catalog's margin |
 | A restarting writer waited 4.5 to 7.6 s | `open_run` was never raced, and its gateway answered pings but was cut off from the catalog | Fixed: it is raced after 1 s |
-| A fetch of 7 MB was read twice | The client repeated it after 25 ms of silence | Fixed: it races a ping first. The counter test now uses one gateway, since a second request is not a second read of one request |
+| A fetch of 7 MB was read twice | The client repeated it after 25 ms of silence | Fixed: it races a ping first |
 
 No search gave a wrong answer, and no acknowledged write was lost.
 

@@ -48,7 +48,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
 
   context_.catalog.sync();
   const auto base = context_.tables.latest(context_.catalog.view(), load.dataset);
-  Staging staging(stagings_, load.receipt);
+  Staging staging(stagings_, caller, load.receipt);
   if (!dry_run) staging.open();
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
   Intake intake(context_, pool_, storing_, staging, dry_run, std::move(replaced));

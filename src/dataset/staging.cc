@@ -1,8 +1,9 @@
 #include "dataset/staging.h"
 
 #include <algorithm>
-#include <charconv>
 #include <ranges>
+
+#include "base/text.h"
 
 namespace corrow::dataset {
 namespace {
@@ -12,13 +13,6 @@ constexpr size_t kKeysInCommit = Kv::kMaxOperations / 4;
 constexpr size_t kBytesInCommit = Kv::kMaxCommitBytes / 4;
 constexpr Duration kWritePatience = 20s;
 
-template <class Number>
-Number number_after(std::string_view key, size_t prefix_size, int base) {
-  Number number = 0;
-  std::from_chars(key.data() + prefix_size, key.data() + key.size(), number, base);
-  return number;
-}
-
 // Removes some of what the load left behind, and returns false if that was all.
 bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Staging& staging) {
   const auto is_published = [&](uint32_t run) {
@@ -26,7 +20,7 @@ bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Stagin
   };
   size_t removed = 0;
   const auto erase_unless_published = [&](const std::string& key, const std::string& prefix) {
-    if (is_published(number_after<uint32_t>(key, prefix.size(), 10))) return false;
+    if (is_published(leading_number<uint32_t>(key.substr(prefix.size())))) return false;
     if (removed++ < kKeysInCommit) transaction.erase(key);
     return true;
   };
@@ -54,13 +48,13 @@ bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Stagin
 }
 
 // A failed write would cost the whole upload, so a load sits out a stall of the catalog or of many nodes.
-std::vector<ObjectId> persevere(const std::function<std::vector<ObjectId>()>& write) {
+std::vector<ObjectId> persevere(const std::function<std::vector<ObjectId>()>& write, const Caller& caller) {
   const auto deadline = Clock::now() + kWritePatience;
   for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 1s)) {
     try {
       return write();
     } catch (const Error& error) {
-      if (error.fault() != Fault::kRetry || Clock::now() > deadline) throw;
+      if (error.fault() != Fault::kRetry || Clock::now() > deadline || caller.gone()) throw;
     }
     std::this_thread::sleep_for(pause);
   }
@@ -71,7 +65,7 @@ std::vector<ObjectId> persevere(const std::function<std::vector<ObjectId>()>& wr
 void Stagings::upkeep() {
   std::map<uint64_t, std::shared_ptr<const pb::Staging>> stagings;
   context_.catalog.view().scan<pb::Staging>(key::kStagings, [&](const std::string& key, const auto& staging) {
-    stagings[number_after<uint64_t>(key, key::kStagings.size(), 16)] = staging;
+    stagings[leading_number<uint64_t>(key.substr(key::kStagings.size()), 16)] = staging;
   });
   std::erase_if(sightings_, [&](const auto& sighting) { return !stagings.contains(sighting.first); });
   const DatasetOptions& options = context_.options;
@@ -122,8 +116,8 @@ void Stagings::reclaim(uint64_t write, uint64_t heartbeat) {
   }
 }
 
-Staging::Staging(Stagings& stagings, std::string receipt)
-    : stagings_(stagings), context_(stagings.context_), receipt_(std::move(receipt)) {
+Staging::Staging(Stagings& stagings, const Caller& caller, std::string receipt)
+    : stagings_(stagings), context_(stagings.context_), caller_(caller), receipt_(std::move(receipt)) {
   std::lock_guard lock(stagings_.mutex_);
   stagings_.running_.insert(write_);
 }
@@ -206,7 +200,7 @@ bool Staging::deliver(Delivery delivery) {
 void Staging::store(const std::function<std::vector<ObjectId>()>& write,
                     const std::set<uint32_t>& raw_of_runs) {
   until_unsealed([&] {
-    std::vector<ObjectId> objects = persevere(write);
+    std::vector<ObjectId> objects = persevere(write, caller_);
     return objects.empty() || deliver({std::move(objects), raw_of_runs,
                                        std::format("{}{:016x}", key::staged(write_), random_id())});
   });

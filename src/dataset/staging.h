@@ -39,7 +39,7 @@ class Stagings {
 class Staging {
  public:
   // `receipt` is a key that the publishing transaction creates.
-  Staging(Stagings& stagings, std::string receipt);
+  Staging(Stagings& stagings, const Caller& caller, std::string receipt);
   Staging(const Staging&) = delete;
   Staging& operator=(const Staging&) = delete;
   ~Staging();
@@ -78,6 +78,7 @@ class Staging {
 
   Stagings& stagings_;
   Context& context_;
+  const Caller& caller_;
   const std::string receipt_;
   const uint64_t write_ = random_id();
   bool opened_ = false;

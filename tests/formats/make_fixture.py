@@ -17,7 +17,6 @@ import shutil
 import sys
 import tarfile
 import tempfile
-import time
 from contextlib import closing
 from pathlib import Path
 
@@ -30,6 +29,7 @@ from corrow.local import LocalCluster, ports
 from corrow.wire import Call, Node, encode
 
 from tests.formats.events import RUN_LENGTH, detector_run, every_type, recalibrated, start_of
+from tests.waiting import eventually
 
 SETTINGS = {"segment_rows": 10_000, "sort_rows": 10_000, "rebalance_pause_seconds": 1e6}
 USERS = {"ana": "read", "daq": "write", "ops": "admin", "gone": None}
@@ -83,13 +83,6 @@ class History:
         return writer
 
 
-def wait_for(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
-
-
 def total(db, counter):
     return sum((node["counters"] or {}).get(counter, 0) for node in db.status()["nodes"])
 
@@ -102,13 +95,13 @@ def write_datasets(cluster, folder):
 
     cluster.configure(12)  # From here on, packs are Reed-Solomon coded.
     cluster.start()
-    wait_for(lambda: [node["state"] for node in main.db.status()["nodes"]] == ["up"] * 12)
+    eventually(lambda: [node["state"] for node in main.db.status()["nodes"]] == ["up"] * 12)
     types.load(every_type(), "first")
     main.reprocess(recalibrated(detector_run(2, 600), 1.01), 2, send_raw=False)
     main.reprocess(recalibrated(detector_run(2, 700), 1.02), 3, send_raw=True)
     main.revert(2, 2)
     main.record(detector_run(3, 600)).close()
-    wait_for(lambda: total(main.db, "segments_compacted"))
+    eventually(lambda: total(main.db, "segments_compacted"))
     main.load(detector_run(4, 300).drop_columns("raw"))
     main.record(detector_run(5, 600))
 
@@ -143,7 +136,7 @@ def copy_state_during_a_load(cluster, folder):
         return b"staged/" in backup.read_bytes()
 
     with closing(call.upload(request, rows.schema, rows.to_batches(5000))) as upload:
-        wait_for(has_stored)
+        eventually(has_stored)
         for node in cluster.nodes:
             data = folder / node.folder.name / "data"
             shutil.copytree(node.data / "objects", data / "objects", ignore=shutil.ignore_patterns("*.part"))

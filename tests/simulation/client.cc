@@ -4,13 +4,14 @@
 
 namespace corrow {
 
-void SimulatedClient::retry(const std::function<void(const Api&)>& attempt) {
+void SimulatedClient::retry(const std::function<void(const Api&, const Caller&)>& attempt) {
   const auto deadline = Clock::now() + 60s;
   while (true) {
     std::shared_ptr<Life> life = machines_.life(random_() % Machines::kCount);
     try {
       if (!life) fail(Fault::kRetry, "the node is down");
-      attempt(life->api);
+      attempt(life->api,
+              {.user = "analyst", .role = Role::kAdmin, .gone = [&] { return life->dead.load(); }});
       if (life->dead) fail(Fault::kRetry, "the node died before it could answer");
       return;
     } catch (const Error& error) {
@@ -23,23 +24,23 @@ void SimulatedClient::retry(const std::function<void(const Api&)>& attempt) {
 
 Json SimulatedClient::action(const std::string& name, const Json& request) {
   Json answer;
-  retry([&](const Api& api) { answer = api.actions.at(name).run(caller_, request); });
+  retry([&](const Api& api, const Caller& caller) { answer = api.actions.at(name).run(caller, request); });
   return answer;
 }
 
 Json SimulatedClient::upload(const std::string& name, const Json& request, const Batch& batch) {
   Json answer;
-  retry([&](const Api& api) {
+  retry([&](const Api& api, const Caller& caller) {
     std::optional<Batch> unsent = batch;
-    answer = api.uploads.at(name).run(caller_, request, [&] { return std::exchange(unsent, std::nullopt); });
+    answer = api.uploads.at(name).run(caller, request, [&] { return std::exchange(unsent, std::nullopt); });
   });
   return answer;
 }
 
 Table SimulatedClient::search(Json request) {
   std::optional<Table> rows;
-  retry([&](const Api& api) {
-    std::unique_ptr<Download> download = api.downloads.at("search").run(caller_, request);
+  retry([&](const Api& api, const Caller& caller) {
+    std::unique_ptr<Download> download = api.downloads.at("search").run(caller, request);
     while (true) {
       Batch batch = download->next().value();
       rows ? rows->append(batch.table) : void(rows = batch.table);
@@ -54,10 +55,10 @@ Table SimulatedClient::search(Json request) {
 
 std::vector<Bytes> SimulatedClient::fetch(std::span<const Address> addresses) {
   std::vector<Bytes> records;
-  retry([&](const Api& api) {
+  retry([&](const Api& api, const Caller& caller) {
     const auto rest = std::as_bytes(addresses.subspan(records.size()));
     const Json request = {{"addresses", to_hex({reinterpret_cast<const char*>(rest.data()), rest.size()})}};
-    std::unique_ptr<Download> download = api.downloads.at("fetch").run(caller_, request);
+    std::unique_ptr<Download> download = api.downloads.at("fetch").run(caller, request);
     while (std::optional<Batch> batch = download->next()) {
       for (const auto& record : batch->raw->records) records.emplace_back(record.value());
     }

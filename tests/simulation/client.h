@@ -17,11 +17,10 @@ class SimulatedClient {
   std::vector<Bytes> fetch(std::span<const Address> addresses);
 
  private:
-  void retry(const std::function<void(const Api&)>& attempt);
+  void retry(const std::function<void(const Api&, const Caller&)>& attempt);
 
   const Machines& machines_;
   std::mt19937_64 random_;
-  const Caller caller_{"analyst", Role::kAdmin};
 };
 
 }  // namespace corrow
