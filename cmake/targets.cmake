@@ -27,12 +27,21 @@ add_library(test_support OBJECT tests/support/sanitizers.cc)
 target_include_directories(test_support PUBLIC tests)
 target_link_libraries(test_support PUBLIC spdlog::spdlog GTest::gmock GTest::gtest_main)
 
+# corrow_test(NAME SOURCES file... LINKS target... [SHARDS n]). ctest runs the shards side by side.
 function(corrow_test name)
-  cmake_parse_arguments(arg "" "" "SOURCES;LINKS" ${ARGN})
+  cmake_parse_arguments(arg "" "SHARDS" "SOURCES;LINKS" ${ARGN})
   add_executable(${name} ${arg_SOURCES})
   target_link_libraries(${name} PRIVATE ${arg_LINKS} test_support)
   cmake_path(GET PROJECT_BINARY_DIR FILENAME kind)
-  add_test(NAME ${kind}/${name} COMMAND ${name})
+  if(arg_SHARDS)
+    math(EXPR last "${arg_SHARDS} - 1")
+    foreach(shard RANGE ${last})
+      add_test(NAME ${kind}/${name}/${shard}
+               COMMAND env GTEST_TOTAL_SHARDS=${arg_SHARDS} GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:${name}>)
+    endforeach()
+  else()
+    add_test(NAME ${kind}/${name} COMMAND ${name})
+  endif()
   add_dependencies(test_programs ${name})
 endfunction()
 

@@ -1,1 +1,1 @@
-corrow_test(simulation_test SOURCES machines.cc model.cc client.cc simulation_test.cc LINKS corrow_node)
+corrow_test(simulation_test SOURCES machines.cc model.cc client.cc simulation_test.cc LINKS corrow_node SHARDS 4)
