@@ -36,7 +36,7 @@ def connect(
 
 
 class Database:
-    """Safe to share between threads. A forked process needs a connection of its own."""
+    """Safe to share between threads."""
 
     def __init__(self, config: Config, dataset: str, timeout: float) -> None:
         self.dataset = dataset

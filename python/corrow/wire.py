@@ -1,10 +1,12 @@
 """Single Flight calls to a single node, as docs/protocol.md describes them."""
 
 import json
+import os
 import threading
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
 from datetime import timedelta
+from functools import cache
 from typing import Any
 
 import pyarrow as pa
@@ -35,6 +37,12 @@ class UntrustedNodeError(TransportError):
     """The node's certificate is not from this cluster's authority. Another node's may be."""
 
 
+@cache
+def _grpc_process() -> int:
+    """The process that first connected."""
+    return os.getpid()
+
+
 class Node:
     """A connection to one node, made on first use. Safe to share between threads."""
 
@@ -49,6 +57,11 @@ class Node:
 
     @property
     def client(self) -> flight.FlightClient:
+        if _grpc_process() != os.getpid():
+            raise Error(
+                "this process was forked from one that had connected, which gRPC does not survive: "
+                'use threads, or multiprocessing.get_context("spawn")'
+            )
         with self._lock:
             if self._client is None:
                 try:

@@ -1,5 +1,7 @@
 """Bad input gets an error that names the cause, and changes nothing."""
 
+import subprocess
+import sys
 from dataclasses import replace
 
 import corrow
@@ -133,3 +135,17 @@ def test_search_files(tmp_path, text, cause):
     (tmp_path / "search.toml").write_text(text)
     with pytest.raises(corrow.InputError, match=cause):
         corrow.read_search(tmp_path / "search.toml")
+
+
+def test_a_forked_process_is_told_why_it_cannot_connect(cluster):
+    program = f"""
+import corrow, multiprocessing
+def users():
+    return corrow.connect({str(cluster.config)!r}).users()
+users()
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply_async(users).get(60)
+"""
+    assert (
+        "was forked" in subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stderr
+    )

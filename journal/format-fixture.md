@@ -1,0 +1,27 @@
+# Keeping stored format 1 open
+
+## The problem
+
+An observatory keeps its data for decades, so every release must open what the first stored. Tests that write and
+read with the same code can't notice a format that drifts. Only bytes from an earlier release can.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One file for each decoder | Small, but it misses what ties them together: the catalog's keys, the digests in snapshot ids, the seal in addresses. Not built. |
+| The whole `data/` of a stopped cluster | etcd's folder names its members' ports, and reserves 128 MB on each voter. The test would need those ports free, and the private keys. Not built. |
+| Each node's objects, and a backup of the catalog | Chosen. The test makes new keys and ports, takes over the cluster's id, and restores. 471 kB packed, and about 10 s. |
+
+The price is that etcd's own log is not in the fixture. Corrow reads that log at a cold start, so a new major version
+of etcd needs a test of its own.
+
+The expected rows are the tables that were sent, kept in the fixture. Generating them again would tie the test to
+NumPy's random numbers, and reading them back would bless a bug in the writer.
+
+## What went wrong
+
+- The first fixture had segments of 9,000 rows, to get a second block of 8,192. But a tenth of the rows go to the high
+  band, which would leave the low band one block. It has 10,000.
+- A healthy fetch never reads parity, or block checksums. So one test deletes three data fragments of every coded pack,
+  and another waits for each node to scrub its disk.

@@ -1,0 +1,31 @@
+# Following the manual as a new user
+
+## The method
+
+A fresh clone, as a user without root: `./dev demo`, the README, the tutorial, and the steps of operations.md on eight
+loopback nodes from the bundle. The client was also installed without extras on Python 3.13 with Arrow 19, the oldest
+that it declares. Every caveat in the manual was read as a possible fault, and tried. Search files, run lists and CSV
+files were tried in about 220 forms in which people save them.
+
+## What it found
+
+| Mistake, or default | What happened | Now |
+|---|---|---|
+| Restoring another cluster's backup | It was accepted, and the nodes deleted every object as unknown to the catalog | Refused, by the command and by the node |
+| `corrow up` on a folder from `corrow init` | By the code, it would start empty nodes under the real ones' keys. Not tried | Refused |
+| Loading an HDF5 file | PyTables unpickled its attributes, and the manual only warned | Never unpickled |
+| `runs="12"` with a good-run list | Searched runs 1 and 2 | Run 12 |
+| `#N/A` in a run list; a key twice in JSON | Taken for a comment; the last one won | Refused |
+| An unquoted TOML time | Lost its nanoseconds | Refused if it has a fraction |
+| `times` in seconds | 0 pairs, and no word | A warning. Small integers are valid nanoseconds |
+| `multiprocessing.Pool` after connecting | The workers aborted in gRPC, and the pool hung | An error that names `spawn` |
+| `corrow up cluster` in a checkout | The keys were one `git add` from being committed | The folder ignores them |
+| A rolling restart, metrics, a leaked administrator's token | Each needed hand-made scripts or edits | `corrow wait`, and two options of `corrow init` |
+
+No form of a CSV or search file was misread silently.
+
+## Left as it is
+
+One load with times in the year 2200 raises the watermark for good, and so blocks live runs in that dataset.
+Refusing future times would make answers depend on a wall clock, and refuse simulated data. Lowering the watermark
+would break the rule that it never goes back. It is listed among the known gaps.
