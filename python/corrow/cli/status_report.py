@@ -15,9 +15,10 @@ def report(status: Json) -> str:
     if not status["ready"]:
         return f"{heading}\nThis node is not ready.\n{_catalog(status['catalog'])}"
     states = Counter(node["state"] for node in status["nodes"])
+    stale = "" if status["catalog"]["quorum"] else ", when there was last a quorum"
     summary = [
         heading,
-        f"Nodes: {', '.join(f'{count} {state}' for state, count in states.most_common())}",
+        f"Nodes: {', '.join(f'{count} {state}' for state, count in states.most_common())}{stale}",
         _catalog(status["catalog"]),
         _redundancy(status["redundancy"]),
     ]
