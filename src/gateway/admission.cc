@@ -1,5 +1,6 @@
 #include "gateway/admission.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace corrow {
@@ -27,6 +28,15 @@ size_t Admission::count() const {
 size_t Admission::count(const std::string& user) const {
   std::lock_guard lock(mutex_);
   return calls_.count(user);
+}
+
+size_t Admission::count_up_to(size_t each_user) const {
+  std::lock_guard lock(mutex_);
+  size_t total = 0;
+  for (auto user = calls_.begin(); user != calls_.end(); user = calls_.upper_bound(user->first)) {
+    total += std::min(calls_.count(user->first), each_user);
+  }
+  return total;
 }
 
 std::vector<Admission::Call> Admission::calls() const {

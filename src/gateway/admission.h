@@ -34,6 +34,8 @@ class Admission {
   Ticket admit(const std::string& user);
   size_t count() const;
   size_t count(const std::string& user) const;
+  // Of all users, taking at most `each_user` calls from any one.
+  size_t count_up_to(size_t each_user) const;
   std::vector<Call> calls() const;
 
  private:

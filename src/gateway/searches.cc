@@ -105,8 +105,10 @@ void Searches::add_operations(Api& api) {
 // work, where refusing slices would waste what the other nodes had done.
 void Searches::refuse_if_overloaded(const std::string& user) {
   const size_t limit = kBacklog + kBacklogForEachCore * scheduler_.cores();
+  const size_t share = limit / 4;
   const size_t own = backlog_.count(user);
-  if (own >= limit / 4 || backlog_.count() >= (own > 0 ? limit : 2 * limit)) {
+  // A burst gets in before its backlog shows. What one user has beyond a share must not shut the others out.
+  if (own >= share || backlog_.count_up_to(share) >= (own > 0 ? limit : 2 * limit)) {
     ++refused_;
     fail(Fault::kRetry, "the cluster is overloaded, with {} searches of user '{}' under way", own, user);
   }

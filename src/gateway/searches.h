@@ -39,7 +39,7 @@ class Searches {
   Counter& refused_;
   Counter& slice_calls_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
-  Admission backlog_{"calls for slices", {.each_user = 512, .all = 512}};
+  Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
   Scheduler scheduler_;
 };
 

@@ -1,0 +1,22 @@
+#include "gateway/admission.h"
+
+#include <gtest/gtest.h>
+
+namespace corrow {
+namespace {
+
+TEST(Admission, CountsNoMoreOfOneUserThanAShare) {
+  Admission admission("searches", {.each_user = 5, .all = 10});
+  std::vector<Admission::Ticket> tickets;
+  for (const char* user : {"a", "flooder", "flooder", "z", "flooder", "flooder", "flooder"}) {
+    tickets.push_back(admission.admit(user));
+  }
+  EXPECT_THROW(admission.admit("flooder"), Error);
+  EXPECT_EQ(admission.count(), 7);
+  EXPECT_EQ(admission.count_up_to(2), 4);
+  tickets.clear();
+  EXPECT_EQ(admission.count_up_to(2), 0);
+}
+
+}  // namespace
+}  // namespace corrow
