@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/directory.h"
+#include "base/threads.h"
 
 namespace corrow {
 
@@ -22,7 +24,8 @@ struct StorageOptions {
   Duration sweep_grace = 10min;    // For a writer to commit, and for readers of a released object to finish.
   Duration scrub_pause = 10min;    // Between passes over the disk.
   Duration rebalance_pause = 10s;  // Between looks at how evenly the data is spread.
-  uint64_t repair_bytes_per_second = 200 << 20;  // Written by each node.
+  // Written by each node. Faster repair would take the cores that searches need.
+  uint64_t repair_bytes_per_second = uint64_t{std::min(12 * core_count(), 200U)} << 20;
   uint64_t scrub_bytes_per_second = 16 << 20;
 };
 
