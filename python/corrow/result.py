@@ -47,9 +47,8 @@ class Result:
         self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
         self.origin = origin
         self.search = origin.search
-        self.final_until = (
-            origin.final_until
-        )  # Later appends can't change the pairs whose prompt is before it.
+        # Later appends can't change the pairs whose prompt is before it.
+        self.final_until = origin.final_until
         self.report = report  # As docs/protocol.md describes it; empty if read from a file.
         self._db = db
 

@@ -30,9 +30,8 @@ class Snapshot:
         self.db = db
         self.id: str = description["id"]
         self.watermark: int = description["watermark"]
-        self.written = list(
-            written
-        )  # From a load: the run, version, rows and whether it changed, of each run.
+        # From a load: the run, version, rows and whether it changed, of each run.
+        self.written = list(written)
 
     @staticmethod
     def after(db: "Database", answer: Json) -> "Snapshot":

@@ -38,7 +38,10 @@ class Shard {
     // A repeated scan of more than fits would evict each piece just before its next use. Once the shard is
     // full it admits few, so most of what it holds stays.
     if (tier == kBand && held() + bytes > capacity && ++offered_ % kAdmitOneIn != 0) return 0;
-    if (!entries_.try_emplace(address, Entry{std::move(value), bytes}).second) return 0;
+    const auto [entry, fresh] = entries_.try_emplace(address);
+    if (!fresh) return 0;
+    entry->second.value = std::move(value);
+    entry->second.bytes = bytes;
     int64_t before = held();
     queues_[tier].push_back(address);
     bytes_[tier] += bytes;
@@ -57,7 +60,7 @@ class Shard {
 
   struct Entry {
     std::shared_ptr<const void> value;
-    size_t bytes;
+    size_t bytes = 0;
     bool used = true;
   };
 
