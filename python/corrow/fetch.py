@@ -1,7 +1,5 @@
 """Raw records by address: verified, in order, and through several nodes at once."""
 
-import ctypes
-import platform
 import zlib
 from collections.abc import Generator, Iterator
 from contextlib import closing
@@ -14,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from corrow import workers
+from corrow import memory, workers
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import LANES, Work
 from corrow.progress import Progress
@@ -30,7 +28,6 @@ _CHUNK_BYTES = 16 << 20
 _CHUNK_RECORDS = 16384
 _CHUNKS_AT_ONCE = 12
 _LEAST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
-_BIG_FETCH_BYTES = 256 << 20
 _CRC_TO_ZERO = 0x6DD90A9D  # The little-endian word whose CRC-32 is zero.
 
 
@@ -102,8 +99,7 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
 
 
 def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatch]:
-    if lengths(addresses).sum() > _BIG_FETCH_BYTES:
-        _keep_freed_memory()
+    memory.expect_download(int(lengths(addresses).sum()))
     abandoned = Event()
     tasks = (
         partial(_fetch_chunk, db, chunk, index % LANES, abandoned)
@@ -117,14 +113,6 @@ def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatc
                     yield batch
     finally:
         abandoned.set()
-
-
-def _keep_freed_memory() -> None:
-    """glibc gives gRPC's receive buffers back to the kernel at once, so that every page received faults."""
-    if platform.libc_ver()[0] == "glibc":
-        trim_threshold, top_pad, mmap_threshold = -1, -2, -3  # From malloc.h.
-        for option, size in ((trim_threshold, 256 << 20), (top_pad, 64 << 20), (mmap_threshold, 32 << 20)):
-            ctypes.CDLL(None).mallopt(option, size)
 
 
 def _fetch_chunk(db: "Database", addresses: pa.Array, lane: int, abandoned: Event) -> list[pa.RecordBatch]:

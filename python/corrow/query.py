@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
+from corrow import memory
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import Work
 from corrow.progress import Progress
@@ -46,7 +47,7 @@ class Query:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
         gateways = self._db.gateways
         patience = gateways.patience("search", between_messages=_MISSED_SIGN_OF_LIFE_SECONDS)
-        rows = 0
+        rows = size = 0
         stream = gateways.stream(self._resume, patience, self._is_progress)
         with closing(stream), Progress("searching", " rows") as progress:
             for batch, metadata in stream:
@@ -56,6 +57,8 @@ class Query:
                     self._request["cursor"] = metadata["cursor"]
                 self.report = metadata.get("report", self.report)
                 rows += batch.num_rows
+                size += batch.get_total_buffer_size()
+                memory.expect_download(size)
                 if limited and rows > self._max_rows:
                     raise InputError(
                         f"the search finds more than max_rows = {self._max_rows:,} rows: "

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <future>
 
 #include "net/arrow_batch.h"
 
@@ -108,12 +109,15 @@ class Session {
   Caller caller_;
 };
 
+// This thread spends most of its time encrypting and sending. So while a large batch goes out, another thread
+// prepares the next.
 class DownloadStream : public flight::FlightDataStream {
  public:
   DownloadStream(Session session, std::unique_ptr<Download> download)
       : session_(std::move(session)), download_(std::move(download)) {
-    pull();
-    schema_ = batch_->schema();
+    Message first = pull();
+    schema_ = first.batch->schema();
+    next_ = std::async(std::launch::deferred, [first = std::move(first)] { return first; });
   }
 
   std::shared_ptr<arrow::Schema> schema() override { return schema_; }
@@ -130,29 +134,36 @@ class DownloadStream : public flight::FlightDataStream {
   arrow::Result<flight::FlightPayload> Next() override {
     flight::FlightPayload payload;
     ARROW_RETURN_NOT_OK(guarded([&] {
-      if (!batch_ && !pull()) return arrow::Status::OK();
-      if (!note_.is_null()) payload.app_metadata = arrow::Buffer::FromString(to_text(note_));
-      return arrow::ipc::GetRecordBatchPayload(*std::exchange(batch_, nullptr),
-                                               arrow::ipc::IpcWriteOptions::Defaults(), &payload.ipc_message);
+      const Message message = next_.get();
+      if (!message.batch) return arrow::Status::OK();
+      const bool large = message.batch->num_rows() >= kLargeBatchRows;
+      next_ = std::async(large ? std::launch::async : std::launch::deferred, &DownloadStream::pull, this);
+      if (!message.note.is_null()) payload.app_metadata = arrow::Buffer::FromString(to_text(message.note));
+      return arrow::ipc::GetRecordBatchPayload(*message.batch, arrow::ipc::IpcWriteOptions::Defaults(),
+                                               &payload.ipc_message);
     }));
     return payload;
   }
 
  private:
-  bool pull() {
+  static constexpr int64_t kLargeBatchRows = 2048;
+
+  struct Message {
+    std::shared_ptr<arrow::RecordBatch> batch;  // Null at the end.
+    Json note;
+  };
+
+  Message pull() {
     session_.renew();
     std::optional<Batch> next = download_->next();
-    if (!next) return false;
-    batch_ = to_arrow(std::move(next->table), next->raw);
-    note_ = std::move(next->note);
-    return true;
+    if (!next) return {};
+    return {to_arrow(std::move(next->table), next->raw), std::move(next->note)};
   }
 
   Session session_;
   std::unique_ptr<Download> download_;
   std::shared_ptr<arrow::Schema> schema_;
-  std::shared_ptr<arrow::RecordBatch> batch_;  // Pulled, and not yet sent.
-  Json note_;
+  std::future<Message> next_;  // Last, since its thread uses the rest.
 };
 
 class UploadStream {
