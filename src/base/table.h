@@ -64,6 +64,7 @@ decltype(auto) visit_type(Type type, Visitor&& visitor) {
 inline size_t width(Type type) {
   return visit_type(type, [](auto value) { return sizeof(value); });
 }
+inline bool is_float(Type type) { return type == Type::kFloat32 || type == Type::kFloat64; }
 std::string_view type_name(Type type);
 
 struct Field {

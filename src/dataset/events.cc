@@ -15,8 +15,6 @@
 namespace corrow::dataset {
 namespace {
 
-bool is_float(Type type) { return type == Type::kFloat32 || type == Type::kFloat64; }
-
 bool is_measurement(std::string_view name) {
   return name == "energy" || name == "x" || name == "y" || name == "z";
 }

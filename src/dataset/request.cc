@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/time_set.h"
 #include "dataset/records.h"
 #include "dataset/write_limits.h"
 
@@ -87,13 +88,7 @@ std::optional<std::vector<Interval>> live_intervals_of(const Json& request) {
     }
     given.push_back(interval);
   }
-  std::ranges::sort(given);
-  std::vector<Interval> united;
-  for (const Interval& interval : given) {
-    if (united.empty() || united.back().end < interval.start) united.push_back(interval);
-    united.back().end = std::max(united.back().end, interval.end);
-  }
-  return united;
+  return united(std::move(given));
 }
 
 uint64_t request_id_of(const Json& request) {

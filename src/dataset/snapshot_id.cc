@@ -4,6 +4,8 @@
 #include <charconv>
 #include <ranges>
 
+#include "base/plain.h"
+
 namespace corrow::dataset {
 namespace {
 
@@ -18,7 +20,7 @@ uint64_t digest_of(const RunTable& table, const pb::Version* live, const Snapsho
     }
   }
   const std::array words{id.revision, static_cast<uint64_t>(id.watermark), id.live_rows, process};
-  return hash_bytes({reinterpret_cast<const char*>(words.data()), sizeof(words)}, table.secret);
+  return hash_bytes(bytes_of(std::span<const uint64_t>(words)), table.secret);
 }
 
 }  // namespace

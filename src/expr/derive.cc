@@ -14,8 +14,6 @@ namespace {
 constexpr size_t kMaxSteps = 256;
 constexpr size_t kRowsAtOnce = 2048;  // So that the 128-bit values in between stay in cache.
 
-bool is_float(Type type) { return type == Type::kFloat32 || type == Type::kFloat64; }
-
 std::string trimmed(std::string_view text, std::string_view padding) {
   size_t first = text.find_first_not_of(padding);
   return first == std::string_view::npos

@@ -69,4 +69,20 @@ uint32_t rows_before(SegmentCache& cache, const SegmentInfo& segment, Nanos time
   return count;
 }
 
+Nanos time_of_row(SegmentCache& cache, const SegmentInfo& segment, uint32_t row) {
+  std::shared_ptr<const Footer> footer = cache.footer(segment);
+  for (LayerKind kind : kBands) {
+    const Layer* band = footer->layer(kind);
+    if (!band) continue;
+    size_t block =
+        std::ranges::lower_bound(band->blocks, row, {}, &BlockBounds::last_row) - band->blocks.begin();
+    if (block == band->blocks.size()) continue;
+    std::shared_ptr<const Buffer> numbers = cache.piece({*footer, *band, block, footer->row_column()});
+    std::span<const uint32_t> rows = numbers->as<uint32_t>();
+    if (auto found = std::ranges::lower_bound(rows, row); found != rows.end() && *found == row)
+      return cache.piece({*footer, *band, block, kTimeColumn})->as<Nanos>()[found - rows.begin()];
+  }
+  fail(Fault::kInternal, "the bands of a segment lack its row {}", row);
+}
+
 }  // namespace corrow

@@ -13,4 +13,6 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
 uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time);
 uint32_t rows_before(SegmentCache& cache, const SegmentInfo& segment, Nanos time);
 
+Nanos time_of_row(SegmentCache& cache, const SegmentInfo& segment, uint32_t row);
+
 }  // namespace corrow

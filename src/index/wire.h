@@ -1,16 +1,14 @@
 #pragma once
 
-#include <bit>
 #include <cstring>
 #include <string_view>
 #include <vector>
 
 #include "base/error.h"
+#include "base/plain.h"
 #include "base/types.h"
 
 namespace corrow {
-
-static_assert(std::endian::native == std::endian::little, "segments are stored little-endian");
 
 // For bytes that passed their checksum and still make no sense.
 inline void require_well_formed(bool holds, std::string_view claim) {
@@ -18,15 +16,12 @@ inline void require_well_formed(bool holds, std::string_view claim) {
     fail(Fault::kInternal, "malformed segment: expected that {}", claim);
 }
 
-template <class T>
-concept Unpadded = std::has_unique_object_representations_v<T>;
-
-template <Unpadded T>
+template <Plain T>
 void put(Bytes& out, const T& value) {
-  out.append(reinterpret_cast<const char*>(&value), sizeof value);
+  out += bytes_of(std::span(&value, 1));
 }
 
-template <Unpadded T>
+template <Plain T>
 void put_all(Bytes& out, const std::vector<T>& values) {
   for (const T& value : values) put(out, value);
 }
@@ -45,14 +40,14 @@ class WireReader {
     return taken;
   }
 
-  template <Unpadded T>
+  template <Plain T>
   T get() {
     T value{};
     bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
     return value;
   }
 
-  template <Unpadded T>
+  template <Plain T>
   std::vector<T> get_all(size_t count) {
     std::string_view taken = bytes(count * sizeof(T));
     std::vector<T> values(count);

@@ -10,7 +10,6 @@ namespace {
 
 using Variants = std::vector<CommonSchema::Variant>;
 
-bool is_float(Type type) { return type == Type::kFloat32 || type == Type::kFloat64; }
 bool is_signed(Type type) { return type >= Type::kInt8 && type <= Type::kInt64; }
 
 Type common_type(Type a, Type b) {

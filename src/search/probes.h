@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/time_set.h"
 #include "search/events.h"
 #include "search/probe_volume.h"
-#include "search/time_set.h"
 
 // Probes are imagined pairs: a prompt at any time, and its delayed event ProbeSpec::dt later at the same
 // point.

@@ -225,8 +225,6 @@ class SearchReader {
 
 }  // namespace
 
-SearchSpec parse_search(const Json& search) { return SearchReader({search, ""}).spec(); }
-
 SearchRequest parse_search_request(const Json& json) {
   SpecEntry entry(json, "");
   SearchReader reader({entry["search"].json(), ""});

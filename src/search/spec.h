@@ -117,9 +117,8 @@ struct SearchRequest {
   ProbeSpec probes;
 };
 
-// These throw kInput with the place, the cause and the fix. Columns are checked later, against each run in
+// Throws kInput with the place, the cause and the fix. Columns are checked later, against each run in
 // reach, by making an expr::Program.
-SearchSpec parse_search(const Json& search);
 SearchRequest parse_search_request(const Json& request);
 
 // For each of `timeline.runs`, the times at which its events may be prompts: ascending and disjoint, none if

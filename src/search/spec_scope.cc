@@ -5,8 +5,8 @@
 #include <regex>
 
 #include "base/error.h"
+#include "base/time_set.h"
 #include "search/reach.h"
-#include "search/time_set.h"
 
 namespace corrow {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/time_set.h"
 #include "search/reach.h"
-#include "search/time_set.h"
 
 namespace corrow {
 namespace {

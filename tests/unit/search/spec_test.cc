@@ -28,6 +28,8 @@ const Json kFull = Json::parse(R"j({
   "runs": [4100, "4200-4250"], "times": [["2026-01-01", "2026-02-01T00:00:00.000000001Z"]],
   "events": [[2, 5], [1, 7], [2, 5]], "gap_margin": "1 s"})j");
 
+SearchSpec parse_search(const Json& search) { return parse_search_request({{"search", search}}).search; }
+
 std::string refusal(const Json& request) {
   return corrow::refusal([&] { parse_search_request(request); });
 }

@@ -1,4 +1,4 @@
-#include "search/time_set.h"
+#include "base/time_set.h"
 
 #include <algorithm>
 #include <limits>
