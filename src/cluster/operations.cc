@@ -85,7 +85,9 @@ void remove_node(Transaction& transaction, NodeId node) {
     fail(Fault::kConflict, "node {} still holds {} volumes; drain it, and wait until it holds none", node,
          held);
   }
-  if (state_of(transaction, node).up) fail(Fault::kConflict, "node {} is still up; stop it first", node);
+  if (state_of(transaction, node).up)
+    fail(Fault::kConflict,
+         "node {} still counts as up; stop it, and wait until `corrow status` shows it down", node);
   if (!member.draining()) require_enough_without(transaction, node);
   member.set_draining(true);
   member.set_removed(true);

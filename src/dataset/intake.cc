@@ -11,6 +11,11 @@ namespace {
 
 constexpr size_t kBatchTasks = 8;
 constexpr size_t kBatchBytes = 128 << 20;
+// Batches wait to share a pack until one of these three is reached.
+constexpr size_t kEnoughRawBytes = 4 << 20;
+constexpr size_t kMostJoinedBytes = 16 << 20;
+constexpr size_t kPacksInSegment = 16;
+
 constexpr size_t kSegmentTasks = 16;
 
 // What the runs that the upload seems to have moved on from may hold in memory together.
@@ -31,20 +36,36 @@ Intake::Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging
 
 void Intake::add(Batch batch) {
   if (batch.table.rows == 0) return;
-  if (rows_ == 0) {
+  if (rows_ + joined_.table.rows == 0) {
     given_ = batch.table.schema();
     uploaded_.has_raw = batch.raw.has_value();
   } else if (batch.table.schema() != given_ || batch.raw.has_value() != uploaded_.has_raw) {
     fail(Fault::kInput, "the upload's columns change at row {}; load runs with other columns separately",
-         rows_);
+         rows_ + joined_.table.rows);
   }
   if (!batch.raw) return submit(std::move(batch.table), std::nullopt);
-  const RawRecords records = batch.raw->records;
-  const auto ranges = pack_ranges(records);
-  if (ranges.size() == 1) return submit(std::move(batch.table), std::move(batch.raw));
+  join(std::move(batch));
+  if (joined_.raw_bytes >= kEnoughRawBytes || joined_.table.bytes() >= kMostJoinedBytes ||
+      joined_.table.rows * kPacksInSegment >= context_.options.segment_rows)
+    submit_joined();
+}
+
+void Intake::join(Batch batch) {
+  check(batch.raw->records.size() == batch.table.rows, "a batch has one raw record for each row");
+  joined_.raw_bytes += raw_bytes(batch.raw->records);
+  joined_.records.append_range(batch.raw->records);
+  joined_.owners.push_back(std::move(batch.raw->owner));
+  append_to(joined_.table, std::move(batch.table));
+}
+
+void Intake::submit_joined() {
+  Joined all = std::exchange(joined_, {});
+  const auto owner = std::make_shared<decltype(all.owners)>(std::move(all.owners));
+  const auto ranges = pack_ranges(all.records);
+  if (ranges.size() == 1) return submit(std::move(all.table), RawColumn{std::move(all.records), owner});
   for (const auto& [first, end] : ranges) {
-    submit(batch.table.slice(first, end - first),
-           RawColumn{{records.begin() + first, records.begin() + end}, batch.raw->owner});
+    submit(all.table.slice(first, end - first),
+           RawColumn{{all.records.begin() + first, all.records.begin() + end}, owner});
   }
 }
 
@@ -139,6 +160,7 @@ void Intake::gather(Part part) {
 }
 
 Uploaded Intake::finish() {
+  submit_joined();
   batches_.drain();
   if (runs_.empty()) fail(Fault::kInput, "there are no events to load");
   for (auto& [number, run] : runs_) run.writer.flush();

@@ -51,6 +51,8 @@ class Intake {
     std::optional<std::list<Run*>::iterator> buffering;
   };
 
+  void join(Batch batch);
+  void submit_joined();
   void submit(Table table, std::optional<RawColumn> raw);
   std::vector<Part> prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const;
   void gather(Part part);
@@ -65,6 +67,13 @@ class Intake {
   History replaced_;
   uint64_t rows_ = 0;
   Schema given_;  // Of the batches as they arrive.
+  // Batches with few raw bytes, which wait to share a pack and its commit.
+  struct Joined {
+    Table table;
+    std::vector<std::optional<std::string_view>> records;
+    std::vector<std::shared_ptr<const void>> owners;
+    size_t raw_bytes = 0;
+  } joined_;
   Uploaded uploaded_;
   ColumnRanges ranges_;
   std::map<uint32_t, Run> runs_;

@@ -1,8 +1,8 @@
 #include "dataset/row_buffer.h"
 
-#include <ranges>
-
+#include "base/error.h"
 #include "base/pages.h"
+#include "base/parallel.h"
 #include "dataset/events.h"
 
 namespace corrow::dataset {
@@ -11,22 +11,27 @@ namespace {
 // A buffer beyond this is likely to fill. It gets all its room at once, since growing would copy it and, for
 // a moment, double it. Room that is never written takes no memory.
 constexpr size_t kLargeBytes = 4 << 20;
+constexpr size_t kBytesWorthSharing = 2 << 20;
 
 }  // namespace
 
-void RowBuffer::add(Table events, size_t full_rows) {
+void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers) {
   if (held_.rows == 0) {
     held_ = std::move(events);
     return;
   }
+  check(events.schema() == held_.schema(), "a run has one schema");
   in_order_ &= key_of(held_, held_.rows - 1) <= key_of(events, 0);
-  if (held_.bytes() + events.bytes() > kLargeBytes) {
-    for (auto&& [column, added] : std::views::zip(held_.columns, events.columns)) {
-      if (column.data.size() + added.data.size() <= column.data.capacity()) continue;
-      reserve_large(column.data, full_rows * width(column.field.type) + 2 * added.data.size());
-    }
-  }
-  held_.append(events);
+  const bool large = held_.bytes() + events.bytes() > kLargeBytes;
+  for_each_index(events.bytes() > kBytesWorthSharing ? helpers : nullptr, held_.columns.size(),
+                 [&](size_t index) {
+                   Column& column = held_.columns[index];
+                   const Bytes& added = events.columns.at(index).data;
+                   if (large && column.data.size() + added.size() > column.data.capacity())
+                     reserve_large(column.data, full_rows * width(column.field.type) + 2 * added.size());
+                   column.data += added;
+                 });
+  held_.rows += events.rows;
 }
 
 Table RowBuffer::take(size_t count) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/table.h"
+#include "base/threads.h"
 
 namespace corrow::dataset {
 
@@ -8,8 +9,8 @@ namespace corrow::dataset {
 class RowBuffer {
  public:
   // `events` has rows, in event order, and the schema of the others. The buffer is emptied at about
-  // `full_rows`.
-  void add(Table events, size_t full_rows);
+  // `full_rows`. The free threads of `helpers` share the copying.
+  void add(Table events, size_t full_rows, ThreadPool* helpers = nullptr);
 
   // Removes the first `count` rows in event order.
   Table take(size_t count);

@@ -26,7 +26,7 @@ void RunWriter::add(Table events) {
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
   // The latest rows stay behind, so that rows which arrive a little late still find their place.
   const size_t slack = unit / 16;
-  buffer_.add(std::move(events), unit + slack);
+  buffer_.add(std::move(events), unit + slack, &sink_.pool);
   while (buffer_.rows() > unit + slack) cut(unit);
 }
 

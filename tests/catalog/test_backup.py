@@ -1,6 +1,8 @@
 import hashlib
 
+import corrow
 import pyarrow as pa
+import pytest
 
 from tests.catalog import probes
 
@@ -55,3 +57,16 @@ def test_a_surviving_members_database_serves_as_a_backup(make_cluster, tmp_path)
     (tmp_path / "catalog.db").write_bytes(content + hashlib.sha256(content).digest())
     probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
     assert "never-backed-up" in probes.committed(cluster)
+
+
+def test_a_node_refuses_another_clusters_backup(make_cluster):
+    cluster, other = make_cluster(5), make_cluster(5)
+    probes.commit(cluster, "kept")
+    cluster.down()
+    backup = cluster.nodes[0].data / "etcd/restore.db"
+    probes.command(other, "backup", backup)
+    with pytest.raises(corrow.InputError, match="not a backup of this cluster"):
+        cluster.start()
+    backup.unlink()
+    cluster.start()
+    assert probes.committed(cluster) == {"kept"}

@@ -1,6 +1,7 @@
 """Every format gives the same events. No cluster is needed."""
 
 import gzip
+import os
 
 import awkward as ak
 import corrow
@@ -229,3 +230,24 @@ def test_search_files_as_people_save_them(tmp_path):
         path.write_text(text)
         with pytest.raises(corrow.InputError, match=cause):
             corrow.read_search(path)
+
+
+class MakesAFolder:
+    """Unpickling it makes the folder."""
+
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        return os.mkdir, (str(self.path),)
+
+
+def test_an_hdf5_files_attributes_are_not_unpickled(tmp_path):
+    path, folder = tmp_path / "events.h5", tmp_path / "unpickled"
+    with tables.open_file(path, "w") as file:
+        table = file.create_table("/", "events", np.zeros(3, [("time", "i8"), ("energy", "f4")]))
+        file.root._v_attrs.note = table.attrs.note = MakesAFolder(folder)
+        table.attrs.runs = [1, 2]
+    assert len(read(path)) == 3 and not folder.exists()
+    with tables.open_file(path) as file:  # The user's own PyTables works as before.
+        assert file.root.events.attrs.runs == [1, 2] and folder.exists()

@@ -1,10 +1,11 @@
 """CSV files as people save them. Arrow splits the cells and parses the numbers.
 
-Arrow's own guess at types would turn a 64-bit mask into a float, and holds only for the first block. So cells
-are read as text, and each column takes the first of _TYPES that holds all its values.
+Arrow's own guess at types would turn a 64-bit mask into a float, and holds only for the first block. So each
+column takes the first of _TYPES that holds all its values, and cells that Arrow refuses are read as text.
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial, reduce
 from itertools import islice
 from pathlib import Path
@@ -23,7 +24,7 @@ _FLOATS = ("energy", "x", "y", "z")
 _MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
 _HEAD_BYTES = 1 << 16
 _BLOCK_BYTES = 2 << 20
-_BLOCKS_AT_ONCE = 6
+_BLOCKS_AT_ONCE = 16
 _LIKE_A_NUMBER = r"^\s*[-+]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
 _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
 
@@ -40,12 +41,16 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
         raise InputError(f"it has two columns called {max(names, key=names.count)!r}")
     start = sum(map(len, lines[: layout.lines_before_data]))
 
-    sample = _split(b"".join(islice(_blocks(path, start), 2)), layout, names)  # A last line may come apart.
+    as_text = pa.schema((name, pa.string()) for name in names)
+    sample = _split(b"".join(islice(_blocks(path, start), 2)), layout, as_text)  # A last line may come apart.
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
 
     def parse(block: bytes) -> pa.RecordBatch:
-        return cells.parse(_split(block, layout, names), schema)
+        if cells.decimal == ".":
+            with suppress(InputError):  # Most blocks are clean, and need no detour through text.
+                return _split(block, layout, schema)
+        return cells.parse(_split(block, layout, as_text), schema)
 
     def batches() -> Iterator[pa.RecordBatch]:
         return workers.in_order((partial(parse, block) for block in _blocks(path, start)), _BLOCKS_AT_ONCE)
@@ -61,15 +66,15 @@ def _blocks(path: Path, start: int) -> Iterator[bytes]:
         while more := file.read(_BLOCK_BYTES):
             end = (more.rfind(b"\n") + 1) or (more.rfind(b"\r") + 1)
             if end:
-                yield rest + more[:end]
+                yield rest + memoryview(more)[:end]
             rest = more[end:] if end else rest + more
             if len(rest) > _BLOCK_BYTES:
                 raise InputError(f"it has a line of over {_BLOCK_BYTES:,} bytes")
         yield rest + b"\n"
 
 
-def _split(block: bytes, layout: Layout, names: list[str]) -> pa.RecordBatch:
-    """The cells of the columns `names`, as text, without the empty rows."""
+def _split(block: bytes, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
+    """The cells of the schema's columns, without the empty rows."""
     ragged: list[str] = []
 
     def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
@@ -83,8 +88,8 @@ def _split(block: bytes, layout: Layout, names: list[str]) -> pa.RecordBatch:
     reading = pyarrow.csv.ReadOptions(use_threads=False, block_size=len(block) + 1, column_names=layout.names)
     parsing = pyarrow.csv.ParseOptions(delimiter=layout.separator, invalid_row_handler=on_ragged)
     converting = pyarrow.csv.ConvertOptions(
-        column_types=dict.fromkeys(names, pa.string()),
-        include_columns=names,
+        column_types=schema,
+        include_columns=schema.names,
         null_values=_MISSING,
         strings_can_be_null=True,
     )
@@ -94,7 +99,10 @@ def _split(block: bytes, layout: Layout, names: list[str]) -> pa.RecordBatch:
         raise InputError(ragged[0] if ragged else str(error)) from None
     if all(column.null_count for column in table.columns):
         table = table.filter(reduce(pc.or_, (column.is_valid() for column in table.columns)))
-    return pa.record_batch([column.combine_chunks() for column in table.columns], names)
+    return pa.record_batch(
+        [column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in table.columns],
+        schema,
+    )
 
 
 def _decimal_mark(sample: pa.RecordBatch) -> str:
@@ -125,7 +133,7 @@ class _Cells:
     def __init__(self, file: str, options: ReadOptions, decimal: str) -> None:
         self._file = file
         self._widened = options.widened
-        self._decimal = decimal
+        self.decimal = decimal
 
     def first_type(self, name: str, texts: pa.Array) -> pa.DataType:
         """A column is text only if most of it is; text among numbers is a mistake to point out."""
@@ -157,14 +165,14 @@ class _Cells:
         while len(texts) > 1:
             half = texts[: len(texts) // 2]
             texts = texts[len(half) :] if self._type_for(half, (field.type, *wider)) else half
-        mark = " in a file with decimal commas" if self._decimal == "," else ""
+        mark = " in a file with decimal commas" if self.decimal == "," else ""
         return InputError(f"{field.name} holds {texts[0].as_py()!r}, which is not a number{mark}")
 
     def _type_for(self, texts: pa.Array, kinds: tuple[pa.DataType, ...]) -> pa.DataType | None:
         return next((kind for kind in kinds if self._cast(texts, kind) is not None), None)
 
     def _cast(self, texts: pa.Array, kind: pa.DataType) -> pa.Array | None:
-        if self._decimal == "," and kind == pa.float64():
+        if self.decimal == "," and kind == pa.float64():
             texts = pc.replace_substring(pc.replace_substring(texts, ".", "?"), ",", ".")
         try:
             return texts.cast(kind)

@@ -110,6 +110,14 @@ TEST(Load, ReprocessingHashedEventNumbersReadsTheOldVersionAboutOnce) {
   EXPECT_EQ(site[1].read(), next);
 }
 
+TEST(Load, SmallBatchesShareAPack) {
+  Site site({.upkeep_period = 5ms});
+  const Events events = make_run(1, 3000);
+  site[0].load(events);
+  EXPECT_EQ(site[0].writer.written().size(), 2);
+  EXPECT_EQ(site[1].read(), events);
+}
+
 TEST(Load, AConflictInOneRunPublishesNone) {
   Site site;
   const std::string before = id_of(site[0].load(make_run(2, 100)));

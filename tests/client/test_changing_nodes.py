@@ -1,0 +1,108 @@
+"""An operator grows, shrinks and restarts a cluster, while a writer and an analyst go on working."""
+
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import numpy as np
+import pyarrow as pa
+from corrow.cli import run
+
+from tests.catalog import probes
+from tests.waiting import eventually
+
+LOADED, BATCH = 20_000, 50
+NEIGHBOURS = {"window": ["0 ns", "10 ns"]}
+
+
+def events(run, first, count):
+    """Event N is at 10 N ns, so each makes one pair, with the next."""
+    numbers = np.arange(first, first + count)
+    raw = [b"record %d" % number for number in numbers]
+    return pa.table({"run": np.full(count, run), "event": numbers, "time": numbers * 10, "raw": raw})
+
+
+def check_latest(db):
+    """Returns the number of events."""
+    snapshot = db.snapshot()
+    count = -(-snapshot.watermark // 10)
+    pairs = snapshot.search(**NEIGHBOURS).table
+    assert np.array_equal(pairs["prompt_event"], np.arange(count - 1))
+    assert np.array_equal(pairs["delayed_event"], np.arange(1, count))
+    some = pairs.take(np.arange(0, len(pairs), 97))
+    fetched = [raw for batch in db.fetch(some["prompt_address"]) for raw in batch["raw"].to_pylist()]
+    assert fetched == [b"record %d" % number for number in some["prompt_event"].to_pylist()]
+    return count
+
+
+@contextmanager
+def at_work(cluster):
+    """No append, search or fetch may fail during the block, and every answer is checked."""
+    stop = threading.Event()
+
+    def write(db):
+        with db.open_run(2) as live:
+            for first in itertools.count(LOADED, BATCH):
+                live.append(events(2, first, BATCH), until=(first + BATCH) * 10)
+                if stop.wait(0.05):
+                    return first + BATCH
+
+    def search(db):
+        for searches in itertools.count(1):
+            check_latest(db)
+            if stop.wait(0.05):
+                return searches
+
+    with cluster.connect() as daq, cluster.connect() as analyst, ThreadPoolExecutor() as pool:
+        daq.load(events(1, 0, LOADED))
+        written, searched = pool.submit(write, daq), pool.submit(search, analyst)
+        try:
+            yield
+        finally:
+            stop.set()
+        assert searched.result() > 1 and written.result() > LOADED + BATCH
+        assert check_latest(analyst) == written.result()
+
+
+def operate(cluster, *arguments):
+    return run(["--config", str(cluster.config), *map(str, arguments)])
+
+
+def nodes_of(cluster):
+    with cluster.connect() as db:
+        return {node["id"]: node for node in db.status(counters=False)["nodes"]}
+
+
+def test_a_node_is_replaced_by_one_added_later(make_cluster, capsys):
+    cluster = make_cluster(5, segment_rows=500, down_after_seconds=3)
+    with at_work(cluster):
+        assert operate(cluster, "drain", 0) != 0
+        assert "add a node first" in capsys.readouterr().err
+        cluster.configure(6)
+        cluster.start()
+
+        assert nodes_of(cluster)[0]["volumes"] > 0
+        assert operate(cluster, "remove-node", 0) != 0
+        assert operate(cluster, "drain", 1) == operate(cluster, "drain", 1, "--undo") == 0
+        assert operate(cluster, "drain", 0, "--wait") == 0
+        nodes = nodes_of(cluster)
+        assert (nodes[0]["state"], nodes[0]["volumes"], nodes[1]["state"]) == ("draining", 0, "up")
+        assert operate(cluster, "remove-node", 0) != 0
+        assert "stop it" in capsys.readouterr().err
+
+        cluster.nodes[0].wipe()
+        eventually(lambda: nodes_of(cluster)[0]["state"] == "down")
+        assert operate(cluster, "remove-node", 0) == 0
+        probes.wait_for_voters(cluster, range(1, 6))
+        assert set(nodes_of(cluster)) == set(range(1, 6))
+        probes.kill(cluster, [1, 2])
+
+
+def test_a_rolling_restart_fails_no_search_and_no_append(make_cluster):
+    cluster = make_cluster(5, segment_rows=500)
+    with at_work(cluster):
+        for node in cluster.nodes:
+            node.stop()
+            cluster.start()
+    assert {node["state"] for node in nodes_of(cluster).values()} == {"up"}
