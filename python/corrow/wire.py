@@ -12,6 +12,7 @@ from typing import Any
 import pyarrow as pa
 from pyarrow import flight
 
+from corrow import memory
 from corrow.config import Config
 from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
 
@@ -123,6 +124,7 @@ class Call:
             writer, answers = self.node.client.do_put(descriptor, schema, self.node.options)
             try:
                 for batch in batches:
+                    memory.expect_upload(batch.get_total_buffer_size())
                     writer.write_batch(batch)
                     yield None
                 writer.write_metadata(pa.py_buffer(b'{"end": true}'))
