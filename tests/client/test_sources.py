@@ -223,7 +223,7 @@ def test_search_files_as_people_save_them(tmp_path):
     path.write_bytes(b'\xef\xbb\xbfPrompt = "Muon"\r\n[Classes.Muon]\r\nEVENTS = "energy > 9"\r\n')
     assert corrow.read_search(path) == {"prompt": "Muon", "classes": {"Muon": {"events": "energy > 9"}}}
     for text, cause in [
-        ("prompt = \u201cx\u201d", "curly quotes"),
+        ("prompt = \u201cx\u201d", "double quotation mark: use straight quotes"),
         ("\nprompt = x", "line 2"),
         ("", "no search"),
     ]:

@@ -17,7 +17,8 @@ from corrow.config import Config, read_toml, write_toml
 from corrow.local import LocalCluster
 
 from tests import reference
-from tests.formats.make_fixture import total, wait_for
+from tests.formats.make_fixture import total
+from tests.waiting import eventually
 
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
 # Every fragment stays where the fixture has it, however slowly its node starts.
@@ -155,7 +156,7 @@ def test_scrubbing_finds_every_fragment_sound(stored):
         held = counters["index_bytes_stored"] + counters["raw_bytes_stored"]
         return not node["volumes"] or counters.get("scrub_bytes_read", 0) > held
 
-    wait_for(lambda: all(map(has_reread_its_disk, db.status()["nodes"])))
+    eventually(lambda: all(map(has_reread_its_disk, db.status()["nodes"])))
     assert total(db, "fragments_lost") == db.status()["redundancy"]["degraded_volumes"] == 0
 
 

@@ -14,8 +14,6 @@ from . import random_events
 from .harness import check_search, seeds
 from .random_searches import Searches
 
-pytestmark = pytest.mark.filterwarnings("ignore:The veto .* spans both members")
-
 
 @pytest.mark.parametrize("segment_rows", [1500, 4_194_304])
 def test_close_pairs_in_a_burst(make_cluster, segment_rows):

@@ -14,10 +14,6 @@ from .harness import seeds
 from .random_events import EPOCH, SECOND
 from .random_searches import Searches
 
-pytestmark = pytest.mark.filterwarnings(
-    "ignore:The veto .* spans both members", "ignore:Live time counts only vetoes"
-)
-
 
 def recorded_times(rng, table):
     """For each run, stretches that hold all its events. Some touch the next run's, and some leave a gap."""

@@ -11,8 +11,6 @@ from . import random_events
 from .harness import check_search, ingest, seeds
 from .random_searches import Searches
 
-pytestmark = pytest.mark.filterwarnings("ignore:The veto .* spans both members")
-
 
 def check_sample(db, rng, seed, sample, count):
     """Returns how many searches found something."""

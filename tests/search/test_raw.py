@@ -2,14 +2,11 @@
 
 import numpy as np
 import pyarrow as pa
-import pytest
 
 from tests import reference
 
 from . import random_events
 from .random_searches import Searches, duration
-
-pytestmark = pytest.mark.filterwarnings("ignore:The veto .* spans both members")
 
 
 def with_raw(rng, table):
