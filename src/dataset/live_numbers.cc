@@ -12,8 +12,15 @@ namespace {
 
 // At 8 bytes each. Segments beyond these are read for each batch that their ranges meet.
 constexpr uint64_t kMostKnownRows = 1 << 26;
-// Bounds the time and memory of one step of reading or merging.
+// These bound the time and memory of one step.
 constexpr size_t kRowsAtOnce = 1 << 20;
+constexpr size_t kLargestMerged = 1 << 22;
+
+std::vector<uint64_t> sorted_numbers(const Table& events) {
+  std::vector<uint64_t> numbers(std::from_range, numbers_of(events));
+  sort_unique(runs_of(events)[0], numbers);
+  return numbers;
+}
 
 }  // namespace
 
@@ -24,9 +31,8 @@ struct LiveNumbers::Known {
   std::vector<std::vector<uint64_t>> lists;  // Each sorted. Like sizes are merged, so they stay few.
 
   void add(const Table& events) {
-    std::vector<uint64_t> list(std::from_range, numbers_of(events));
-    sort_unique(runs_of(events)[0], list);
-    while (!lists.empty() && lists.back().size() <= std::min(2 * list.size(), kRowsAtOnce)) {
+    std::vector<uint64_t> list = sorted_numbers(events);
+    while (!lists.empty() && lists.back().size() <= std::min(2 * list.size(), kLargestMerged)) {
       std::vector<uint64_t> merged(lists.back().size() + list.size());
       std::ranges::merge(lists.back(), list, merged.begin());
       list = std::move(merged);
@@ -47,9 +53,12 @@ struct LiveNumbers::Known {
     return saved;
   }
 
-  bool holds(uint64_t number) const {
-    return std::ranges::any_of(lists,
-                               [&](const auto& list) { return std::ranges::binary_search(list, number); });
+  // One list at a time, and in order, so that each search finds the last one's path in the cache.
+  bool holds_any(std::span<const uint64_t> sorted) const {
+    return std::ranges::any_of(lists, [&](const std::vector<uint64_t>& list) {
+      return std::ranges::any_of(sorted,
+                                 [&](uint64_t number) { return std::ranges::binary_search(list, number); });
+    });
   }
 };
 
@@ -70,8 +79,7 @@ void LiveNumbers::check_new(VersionId run, std::span<const SegmentInfo> saved, c
     const std::span<const SegmentInfo> unknown = known->catch_up(context_.reader, saved);
     // What is known may be ahead of `saved`, and hold this very batch from another try. So a hit only sends
     // the question to the segments.
-    if (std::ranges::none_of(numbers_of(events), std::bind_front(&Known::holds, known.get())))
-      to_read = unknown;
+    if (!known->holds_any(sorted_numbers(events))) to_read = unknown;
   }
   if (const auto twice = numbers.find_any(context_.reader, to_read))
     fail_duplicate(Fault::kConflict, run.run, *twice);

@@ -6,6 +6,7 @@
 #include "dataset/recorded.h"
 #include "dataset/request.h"
 #include "dataset/snapshots.h"
+#include "dataset/turns.h"
 
 namespace corrow::dataset {
 namespace {
@@ -143,6 +144,7 @@ Json Publication::publish(Staging& staging) {
     runs.push_back({candidate.run.number, &candidate.version, candidate.run.segments});
   }
   staging.record(runs);
+  wait_for_turn(context_, request_.dataset, staging.write());
   Json report;
   transact_patiently(context_.catalog, [&](Transaction& transaction) {
     const auto table = context_.tables.latest(transaction, request_.dataset);

@@ -79,5 +79,22 @@ TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
       cold, changed, grown[20], repeated[20]);
 }
 
+// Prints the figures that journal/loading.md quotes.
+TEST(Scale, AHundredNodesLoadIntoOneDatasetAtOnce) {
+  constexpr NodeId kNodes = 100;
+  Site site({.upkeep_period = 1h}, kNodes);
+  site.kv.commit_time = 1ms;
+  const double took = microseconds([&] {
+    std::vector<std::jthread> loaders;
+    loaders.reserve(kNodes);
+    for (NodeId node = 0; node < kNodes; ++node)
+      loaders.emplace_back([&, node] { until_answered([&] { return site[node].load(make_run(node, 2)); }); });
+  });
+  std::cout << std::format("{:.0f} ms; {} commits refused\n", took / 1000, site.kv.refused.load());
+  Events all;
+  for (NodeId node = 0; node < kNodes; ++node) all.append_range(make_run(node, 2));
+  EXPECT_EQ(site[0].read(), all);
+}
+
 }  // namespace
 }  // namespace corrow::dataset

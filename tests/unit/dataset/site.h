@@ -235,13 +235,19 @@ class RecordingKv : public MemoryKv {
   std::optional<Revision> commit(const std::vector<Guard>& guards,
                                  const std::vector<Change>& changes) override {
     std::lock_guard lock(mutex_);
+    std::this_thread::sleep_for(commit_time.load());
     commits_.emplace_back(guards, changes);
-    return MemoryKv::commit(guards, changes);
+    const auto revision = MemoryKv::commit(guards, changes);
+    refused += !revision;
+    return revision;
   }
   void repeat_commits() {
     std::lock_guard lock(mutex_);
     for (const auto& [guards, changes] : commits_) MemoryKv::commit(guards, changes);
   }
+
+  std::atomic<Duration> commit_time{};  // They take it one after another.
+  std::atomic<size_t> refused = 0;
 
  private:
   std::mutex mutex_;
@@ -250,8 +256,9 @@ class RecordingKv : public MemoryKv {
 
 class Site {
  public:
-  explicit Site(DatasetOptions options = {.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms}) {
-    for (NodeId id = 0; id < 3; ++id) gateways_.emplace_back(id, kv, network_, options);
+  explicit Site(DatasetOptions options = {.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms},
+                NodeId nodes = 3) {
+    for (NodeId id = 0; id < nodes; ++id) gateways_.emplace_back(id, kv, network_, options);
     for (Gateway& gateway : gateways_) gateway.catalog.sync();
   }
   ~Site() {
