@@ -75,6 +75,12 @@ void check_is_latest(const RunTable& table, uint32_t run, Interval first_step) {
        run, first_step.start, table.watermark);
 }
 
+// A batch of a few megabytes goes as three packs, so that one is on the wire while another is being synced.
+size_t live_pack_bytes(RawRecords records) {
+  constexpr size_t kLeast = 3 << 20;
+  return std::clamp(raw_bytes(records) * 3 / 8, kLeast, kPackBytes);
+}
+
 // Stores the raw records, fills in the rows' addresses, and then stores the rows.
 std::vector<ObjectId> store_rows(Context& context, ThreadPool& pool, Table& rows, RawRecords records,
                                  std::vector<SegmentInfo>& segments) {
@@ -83,7 +89,7 @@ std::vector<ObjectId> store_rows(Context& context, ThreadPool& pool, Table& rows
   if (rows.rows == 0) return objects;
   TaskWindow window(pool, kParallelWrites, kMaxAppendBytes);
   const std::span<Address> addresses = addresses_of(rows);
-  for (const auto [first, end] : pack_ranges(records)) {
+  for (const auto [first, end] : pack_ranges(records, live_pack_bytes(records))) {
     window.submit(
         0,
         [=, &context] {

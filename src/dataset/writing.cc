@@ -9,8 +9,6 @@
 namespace corrow::dataset {
 namespace {
 
-// As much as one call to a holder carries. A larger pack would wait for two syncs, one after the other.
-constexpr size_t kPackBytes = 8 << 20;
 static_assert(kPackBytes + kMaxRecordBytes <= ObjectWriter::kMaxPackBytes);
 
 constexpr size_t kMaxSegmentBytes = 400 << 20;
@@ -25,13 +23,13 @@ size_t raw_bytes(RawRecords records) {
   return bytes;
 }
 
-std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records) {
+std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records, size_t pack_bytes) {
   std::vector<std::pair<size_t, size_t>> ranges;
   size_t first = 0;
   size_t bytes = 0;
   for (size_t row = 0; row < records.size(); ++row) {
     const size_t size = records[row] ? records[row]->size() : 0;
-    if (bytes > 0 && bytes + size > kPackBytes) {
+    if (bytes > 0 && bytes + size > pack_bytes) {
       ranges.emplace_back(std::exchange(first, row), row);
       bytes = 0;
     }

@@ -10,10 +10,13 @@ namespace corrow::dataset {
 
 using RawRecords = std::span<const std::optional<std::string_view>>;
 
+// As much as one call to a holder carries. A larger pack would wait for two syncs, one after the other.
+inline constexpr size_t kPackBytes = 8 << 20;
+
 size_t raw_bytes(RawRecords records);
 
-// Consecutive ranges of rows [first, end) that each fill at most one pack, or have a single record.
-std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records);
+// Consecutive ranges of rows [first, end) that each hold at most `pack_bytes`, or have a single record.
+std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records, size_t pack_bytes = kPackBytes);
 
 // Stores the records as one pack, and fills in their addresses. nullopt if there is no record.
 std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses);
