@@ -22,7 +22,17 @@ All three miss the target of 250 ms, and none refused a batch. Without the backl
 ms at the median. The largest item in its profile, 19%, was the kernel clearing fresh pages on the holders.
 
 Splitting such a batch into 2 MB packs instead of 8 MB was tried, alternately, three times each. Medians were 91, 48
-and 57 ms against 58, 76 and 52 ms. That shows no gain, and it makes more files, so it was dropped.
+and 57 ms against 58, 76 and 52 ms. That showed no gain, but the noise was as large as any gain could be. Changing the
+size from one append to the next, 50 times each, on seven nodes at load 33 to 35, settled it:
+
+| Pack | Median, two runs | 90th percentile |
+|---|---|---|
+| 8 MB | 92, 97 ms | 113, 119 ms |
+| 3 MB | 59, 61 ms | 77, 91 ms |
+| 1.2 MB | 57, 58 ms | 70, 74 ms |
+
+Smaller packs make more files and more padding, so a batch goes as three, of at least 3 MB. The benchmark then gave a
+median of 58 ms and a p99 of 122 ms at load 41, where it had given 80 and 289 ms at load 49.
 
 ## Compaction without a leader
 
@@ -33,5 +43,4 @@ In a live run, at least 8 segments are merged, and only into one at least 3 time
 tiers were not used, because one burst among small batches breaks up a tier's stretch. A test appends 100,000
 uneven batches, and holds the count to 32 beyond two for each full segment, and the rewriting to 10 times.
 
-If a gateway is lost for good just after closing a run, that run keeps its few dozen small segments. Its answers
-are the same.
+A closed run's job has no writer to follow. Other nodes claim it once it has stood for `abandon_after_seconds`.

@@ -29,7 +29,7 @@ scheduler: reading a segment back made one call for each column of each block.
 
 Half of all samples in the sorted case are in the kernel, and page faults for large buffers lead. Huge pages
 (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) gave 11.0 and 15.3 CPU seconds, which is no clear gain. A load without
-raw records still fills and encodes 32 bytes of empty address for each row; that is the next thing to remove.
+raw records still fills and encodes 32 bytes of empty address for each row; "Memory" below removes it.
 
 With the nodes and the client all on one core, the sorted load ran at 1.23 and 1.27 million entries a second,
 and the gateway's memory peaked at 1.6 GB. On all cores it peaked at 2.4 GB. `./dev bench load --entries 4e7`, on 8
@@ -43,10 +43,61 @@ The load average also differed: 122 against 67 to 80.
 
 ## Duplicates and inherited records
 
-A set of all event numbers is unbounded, so both questions are put to the stored segments, and only to those whose
-range of numbers holds one in question. When numbers rise with time, the duplicate check reads nothing. When they
-are random, its cost grows with the square of a run's full segments.
+A set of all event numbers is unbounded, so at first both questions were put to the stored segments whose range of
+numbers holds one in question. With random numbers that is every segment, for every segment or live batch.
+
+Now a load keeps each buffer's numbers as sorted, packed blocks, spills them to scratch objects, and at the end sorts
+only the blocks that overlap. That also gives a dry run the whole check. The live run's node keeps the numbers in
+memory. A Bloom filter was rejected on paper: at a thousand rows a batch, its false hits would send most batches to
+the segments anyway. Hashed numbers, three columns, seven nodes, load 30 to 55:
+
+| | Before | After |
+|---|---|---|
+| Load of 8, 16 and 32 million: nodes' CPU seconds | 3.1, 7.2, 18.7 | 1.8, 5.6, 7.8; and 1.6, 3.8, 9.2 |
+| Append of 20,000 in the run's first, second and third million: median | 54, 98, 149 ms | 27, 30, 33 ms |
+
+Looking the numbers up in the batch's own order, rather than sorted, gave 27, 39 and 48 ms.
+
+Inherited records are looked for in the segments nearest in time first, which finds nearly all. An event that is new
+can only be ruled out by reading everything, so that case is still quadratic. It would need an external join.
 
 An event that one version drops and a later one brings back takes its record from the version that was most
 recently current. The fault checker first assumed the highest version, which differs after a revert, and reported
 222 violations on real machines. The checker was changed, and the rule is now in docs/loading.md.
+
+## Memory
+
+Two loads of 20 million entries each, through a gateway that was started on one core, at load 110 to 190. The peak
+is the gateway's resident set. With 16-byte raw records, the first row would kill a machine of 4 GB.
+
+| Version | With raw: peak, nodes' CPU | Without: peak, nodes' CPU |
+|---|---|---|
+| A window of segments for each load | 3.75 GB, 46 s | not measured |
+| One budget for the node; rows freed once encoded; no empty addresses or widened positions | 2.09 GB, 43 s | 1.55 GB, 25 s |
+| Large buffers mapped apart from the heaps; a worker's copies counted in the window of batches | 1.68 GB, 39 s | 1.42 GB, 22 s |
+
+Only segments on their way to the disks wait for the budget. They end without help from any load, so loads can't
+deadlock on it, as they could if their own half-filled buffers drew on it too.
+
+## One upload
+
+12 million entries from Parquet through Python, five nodes, 32 cores at load 50 to 67, five loads each:
+
+| Version | Sending | In all | Nodes' CPU |
+|---|---|---|---|
+| One thread encodes a segment | 0.9 to 1.3 s | 2.0 to 2.6 s | 8.6 to 9.8 s |
+| Free threads share its columns and skims | 1.1 to 1.9 s | 1.5 to 2.5 s | 6.7 to 9.0 s |
+| They also share the copy into the buffer | 1.0 to 2.0 s | 1.6 to 3.7 s | 6.1 to 8.2 s |
+
+The segments' bytes are the same. Clearing pages was two thirds of the receiving thread's time, but sharing it showed
+no gain through the noise, because the client was then the limit: glibc gave its send buffers back to the kernel.
+Keeping them took sending from 1.2 to 1.8 s down to 0.8 to 1.1 s, and the whole load to 1.5 to 1.7 s. Batches of 1 MB
+were slower than those of 3 or 8 MB. What remains is one TLS stream at about 700 MB/s, and half a microsecond of the
+nodes' CPU for each entry, over a quarter of it in clearing and copying memory.
+
+## Taking turns to publish
+
+In `Scale.AHundredNodesLoadIntoOneDatasetAtOnce`, a hundred nodes in one process load at once, and each commit takes
+1 ms. With random pauses after a conflict, 381 to 431 commits were refused, and it took 2.6 to 3.5 s. Waiting for the
+loads whose versions were recorded earlier made that 10 to 13, and 1.9 to 2.1 s. The order comes from revisions that
+every node already sees, so it needs no record and no leader. It has not been timed on real machines.
