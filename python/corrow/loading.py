@@ -67,12 +67,12 @@ def _upload_groups(db: "Database", request: Json, sources: list[Source]) -> Json
 
 def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
     schema = common_schema(sources)
-    command = encode(request | {"request": os.urandom(16).hex()})
+    command = encode(request | {"request": os.urandom(16).hex(), "progress": True})
     counts = [source.rows for source in sources]
     furthest = 0
 
     def work(call: Call) -> Generator[int | Json, None, None]:
-        """Yields the rows sent so far after each batch, and then the answer."""
+        """Yields the rows sent so far after each batch or sign of life, and then the answer."""
         sent = 0
 
         def batches(read: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

@@ -118,7 +118,10 @@ class Call:
     def upload(
         self, request: bytes, schema: pa.Schema, batches: Iterable[pa.RecordBatch]
     ) -> Generator[Json | None, None, None]:
-        """Yields None for each batch sent, and then the answer. Abandoned earlier, it saves nothing."""
+        """Yields None for each batch sent and each sign of life, and then the answer.
+
+        Abandoned earlier, it saves nothing.
+        """
         with _Translated(self.node):
             descriptor = flight.FlightDescriptor.for_command(request)
             writer, answers = self.node.client.do_put(descriptor, schema, self.node.options)
@@ -129,7 +132,8 @@ class Call:
                     yield None
                 writer.write_metadata(pa.py_buffer(b'{"end": true}'))
                 writer.done_writing()
-                answer = answers.read()
+                while (answer := answers.read()) is not None and "working" in _decode(answer):
+                    yield None
             except BaseException:
                 with suppress(pa.ArrowException, flight.FlightError, OSError):
                     writer.close()

@@ -21,6 +21,8 @@ struct Caller {
   Role role = Role::kRead;
   // Whether the client has hung up. It may be asked until the operation, or its download, has ended.
   std::function<bool()> gone = [] { return false; };
+  // Shows a client that waits for an upload's answer that the work is getting on. Any thread may call it.
+  std::function<void()> working = [] {};
 };
 
 // Rows travelling between a client and a gateway. Raw records are the column `raw` on the wire.

@@ -204,6 +204,7 @@ void Staging::store(const std::function<std::vector<ObjectId>()>& write,
     return objects.empty() || deliver({std::move(objects), raw_of_runs,
                                        std::format("{}{:016x}", key::staged(write_), random_id())});
   });
+  caller_.working();
 }
 
 void Staging::store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses) {

@@ -9,6 +9,7 @@
 #include <future>
 
 #include "net/arrow_batch.h"
+#include "net/signs_of_life.h"
 
 namespace corrow {
 namespace {
@@ -77,6 +78,7 @@ class Session {
   }
 
   const Api& api() const { return service_->api; }
+  void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
   void renew() const { service_->authenticate(token_); }
 
   template <class Signature, class... Arguments>
@@ -168,8 +170,8 @@ class DownloadStream : public flight::FlightDataStream {
 
 class UploadStream {
  public:
-  UploadStream(const Session& session, flight::FlightMessageReader& reader)
-      : session_(session), reader_(reader) {}
+  UploadStream(const Session& session, flight::FlightMessageReader& reader, SignsOfLife& signs)
+      : session_(session), reader_(reader), signs_(signs) {}
 
   std::optional<Batch> operator()() {
     if (ended_) return std::nullopt;
@@ -184,12 +186,14 @@ class UploadStream {
       fail(Fault::kRetry, "the upload was cut off before its end marker");
     ended_ = parse_request(std::string_view(*chunk->app_metadata)).value("end", false);
     if (!ended_) fail(Fault::kInput, R"(an upload's only message without rows is {{"end": true}})");
+    signs_.upload_ended();
     return std::nullopt;
   }
 
  private:
   const Session& session_;
   flight::FlightMessageReader& reader_;
+  SignsOfLife& signs_;
   uint64_t rows_ = 0;
   bool ended_ = false;
 };
@@ -218,8 +222,10 @@ class FlightServer::Server : public flight::FlightServerBase {
     return guarded([&] {
       Session session(service, context);
       const Json request = parse_request(reader->descriptor().cmd);
+      SignsOfLife signs(*writer);
+      if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
       Json answer = session.run(session.api().uploads, request.at("op").get<std::string>(), request,
-                                Upload(UploadStream(session, *reader)));
+                                Upload(UploadStream(session, *reader, signs)));
       return writer->WriteMetadata(*arrow::Buffer::FromString(to_text(answer)));
     });
   }

@@ -6,6 +6,7 @@ import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
+from corrow.wire import Call, encode
 
 from tests.ingest.events import EPOCH, SECOND, assert_holds, make_run, shuffled, time_at
 
@@ -93,3 +94,13 @@ def test_many_clients_load_at_once(cluster, dataset, db):
     with ThreadPoolExecutor(12) as clients:
         assert all(clients.map(load, range(36, 0, -1)))
     assert_holds(db.snapshot(), *(make_run(run, 50) for run in range(1, 37)))
+
+
+@pytest.mark.parametrize("progress", [False, True])
+def test_a_load_gives_signs_of_life_only_if_asked(db, progress):
+    events = make_run(1, 100)
+    request = encode({"op": "load", "dataset": db.dataset, "progress": progress})
+    call = Call(db.gateways.responsive())
+    _sent, *signs, answer = call.upload(request, events.schema, events.to_batches())
+    assert bool(signs) == progress
+    assert answer["runs"][0]["rows"] == 100
