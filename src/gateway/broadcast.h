@@ -1,7 +1,5 @@
 #pragma once
 
-#include <latch>
-
 #include "base/directory.h"
 #include "base/transport.h"
 
@@ -10,25 +8,16 @@ namespace corrow {
 // Calls every node, this one included, and returns the replies of those that answer in time.
 inline std::map<NodeId, Bytes> broadcast(Transport& transport, const Directory& directory,
                                          std::string_view method, const Bytes& request) {
-  struct Answers {
-    explicit Answers(size_t nodes) : pending(nodes) {}
-    std::latch pending;
-    std::mutex mutex;
-    std::map<NodeId, Bytes> replies;
-  };
   const std::vector<NodeAddress> nodes = directory.all();
-  auto answers = std::make_shared<Answers>(nodes.size());
+  std::map<NodeId, std::future<Reply>> calls;
   for (const NodeAddress& node : nodes) {
-    transport.call(node.id, method, request, 1s + nodes.size() * 5ms, {},
-                   [answers, id = node.id](Reply reply) {
-                     std::lock_guard lock(answers->mutex);
-                     if (reply) answers->replies[id] = *std::move(reply);
-                     answers->pending.count_down();
-                   });
+    calls[node.id] = transport.start_call(node.id, method, request, 1s + nodes.size() * 5ms);
   }
-  answers->pending.wait();
-  std::lock_guard lock(answers->mutex);
-  return std::move(answers->replies);
+  std::map<NodeId, Bytes> replies;
+  for (auto& [node, call] : calls) {
+    if (Reply reply = call.get()) replies[node] = *std::move(reply);
+  }
+  return replies;
 }
 
 }  // namespace corrow

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <future>
 
+#include "base/text.h"
 #include "net/arrow_batch.h"
 #include "net/signs_of_life.h"
 
@@ -247,7 +248,7 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
     : server_(std::make_unique<Server>()) {
   offer(std::move(service));
   flight::FlightServerOptions options(
-      flight::Location::Parse("grpc+tls://" + endpoint(listen, port)).ValueOrDie());
+      flight::Location::Parse("grpc+tls://" + host_and_port(listen, port)).ValueOrDie());
   options.tls_certificates = {{credentials.certificate, credentials.key}};
   options.builder_hook = [](void* builder) {
     static_cast<grpc::ServerBuilder*>(builder)
@@ -260,7 +261,7 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
         .AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60000);
   };
   if (arrow::Status status = server_->Init(options); !status.ok()) {
-    fail(Fault::kInput, "can't listen on {}: {}", endpoint(listen, port), status.message());
+    fail(Fault::kInput, "can't listen on {}: {}", host_and_port(listen, port), status.message());
   }
 }
 

@@ -8,6 +8,7 @@
 #include <shared_mutex>
 #include <utility>
 
+#include "base/text.h"
 #include "base/threads.h"
 
 namespace corrow {
@@ -126,7 +127,7 @@ class GrpcTransport : public Transport, grpc::CallbackGenericService {
     grpc::SslServerCredentialsOptions tls(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
     tls.pem_root_certs = pem.authority;
     tls.pem_key_cert_pairs.push_back({pem.key, pem.certificate});
-    const std::string address = endpoint(listen, directory.find(self)->peer_port);
+    const std::string address = host_and_port(listen, directory.find(self)->peer_port);
     server_ = grpc::ServerBuilder()
                   .AddListeningPort(address, grpc::SslServerCredentials(tls))
                   .RegisterCallbackGenericService(this)
@@ -191,7 +192,7 @@ class GrpcTransport : public Transport, grpc::CallbackGenericService {
     ++calls_;
     if (to == self_) return own_stub_;
     Link& link = links_[to];
-    if (std::string wanted = endpoint(node->host, node->peer_port); wanted != link.endpoint) {
+    if (std::string wanted = host_and_port(node->host, node->peer_port); wanted != link.endpoint) {
       link = {wanted, std::make_shared<grpc::GenericStub>(
                           grpc::CreateCustomChannel(wanted, channel_credentials_, channel_arguments()))};
     }
