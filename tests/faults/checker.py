@@ -14,7 +14,7 @@ from .traffic import REACH
 
 DURABLE, EXACT, RAW, ATOMIC, HONEST = range(1, 6)
 MUST_CONFLICT = {"fenced_append", "altered_resend"}
-MAY_BE_REFUSED = {"snapshot", "search", "count", "fetch", "status"}
+MAY_BE_REFUSED = {"snapshot", "search", "count", "fetch", "status", "abandoned_swap"}
 
 
 @dataclass
@@ -45,7 +45,8 @@ class Checker:
         self.addresses = {}  # By (run, version, event).
 
     def violations(self):
-        for part in [self.errors, self.watermarks, self.versions, self.names, self.searches, self.fetches]:
+        writes = [self.watermarks, self.answers, self.versions]
+        for part in [self.errors, *writes, self.names, self.searches, self.fetches]:
             yield from part()
 
     def errors(self):
@@ -81,6 +82,14 @@ class Checker:
                 yield Violation(
                     DURABLE, call, f"resumed at {call['answer']['watermark']}, not {saved.get(run)}"
                 )
+
+    def answers(self):
+        """A write's snapshot reaches past its batch, and has the watermark that readers see in it."""
+        for call in self.record.answered("append", "resend", "load", "reprocess", "revert"):
+            answer = call["answer"]
+            described = self.model.snapshots.get(answer["id"], answer)["watermark"]
+            if not call["request"].get("until", 0) <= answer["watermark"] == described:
+                yield Violation(DURABLE, call, f"the snapshot {answer['id']} has the wrong watermark")
 
     def versions(self):
         """The latest snapshot holds each run's last acknowledged write, or one in flight."""

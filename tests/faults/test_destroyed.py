@@ -1,12 +1,16 @@
 """Machines that never come back, each time on a fresh cluster of seven under load."""
 
 import itertools
+import shutil
 import signal
 import time
 from collections import defaultdict
 
+import corrow
 import pytest
 from corrow.local.node import end_all
+
+from tests.ingest.events import make_run
 
 from . import checker
 from .machines import SETTINGS, wait_for_redundancy
@@ -75,3 +79,19 @@ def test_beyond_redundancy_every_answer_is_right_or_an_error(make_cluster, tmp_p
         call for call in Record(tmp_path).calls if call.get("error", {}).get("kind") == "RetryableError"
     ]
     assert_none([each for each in checker.check(tmp_path) if each.call not in refused])
+    if tier == "catalog":
+        assert any(call["op"] == "snapshot" for call in refused), "'latest' was answered without a quorum"
+
+
+def test_a_search_of_lost_data_names_its_runs(make_cluster):
+    cluster = make_cluster(7)
+    snapshot = cluster.connect().load(make_run(4100, 1000, raw=False))
+    holders = {node.id for node in cluster.nodes if any(node.data.glob("**/owner-*/*/*"))}
+    assert len(holders) == 3
+    cluster.down()
+    for each in holders:
+        for folder in cluster.nodes[each].data.glob("**/owner-*/*"):
+            shutil.rmtree(folder)
+    cluster.start()
+    with pytest.raises(corrow.RetryableError, match="4100 is out of reach"):
+        corrow.connect(cluster.config, timeout=5).snapshot(snapshot.id).search()

@@ -15,5 +15,5 @@ def test_promises_hold(tmp_path, seed):
     assert not problems, "\n".join(map(str, problems[:20]))
     record = Record(tmp_path / "record")
     assert {call["request"]["kind"] for call in record.sent("fault")} == set(GROUPS[seed])
-    for op in ["append", "reprocess", "search", "fetch"]:
+    for op in ["append", "reprocess", "search", "fetch", "abandoned_swap"]:
         assert record.answered(op), f"the workload never got to {op}"

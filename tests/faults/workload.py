@@ -5,11 +5,12 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import corrow
 import numpy as np
 import pyarrow as pa
+from corrow.wire import encode
 
 from . import traffic
 from .record import Recorder
@@ -19,6 +20,7 @@ BATCH_SPAN = 20 * MS
 RUN_SPAN = 150 * MS
 FIRST_LIVE_RUN = 1_000_000
 READER_TIMEOUT = 8
+NEVER_SAVED = 2**32 - 1  # The edition of rows that no snapshot may hold.
 
 
 class Workload:
@@ -37,6 +39,7 @@ class Workload:
     def run(self, during):
         """Keeps the cluster busy until `during` returns, then reads everything back."""
         clients = [self.write_live, self.write_whole_runs, self.watch, *[self.read] * self.readers]
+        clients.append(self.abandon_swaps)
         with ThreadPoolExecutor(len(clients)) as pool:
             running = [pool.submit(self.client, each, number) for number, each in enumerate(clients)]
             try:
@@ -168,6 +171,27 @@ class Workload:
         raw_bytes = self.raw_bytes if op == "load" or rng.random() < 0.4 else 0
         table = traffic.events(rng, run, numbers, start, end, next(self.editions), raw_bytes)
         return self.write(op, lambda: getattr(db, op)(table), table, run=run)
+
+    def abandon_swaps(self, rng):
+        """Sends all of a run's next version but its end marker, as a client does that dies just then."""
+        db = self.connect(READER_TIMEOUT)
+        while not self.stopping.wait(1):
+            if not self.whole_runs:
+                continue
+            run = int(rng.choice(list(self.whole_runs)))
+            start, end, count = self.whole_runs[run]
+            table = traffic.events(rng, run, range(count), start, end, NEVER_SAVED, self.raw_bytes)
+            with suppress(corrow.Error), self.record.call("abandoned_swap", run=run):
+                self.abandon(db, table)
+
+    def abandon(self, db, table):
+        request = encode({"op": "reprocess", "dataset": self.dataset, "request": uuid.uuid4().hex})
+
+        def send(call):
+            with closing(call.upload(request, table.schema, table.to_batches())) as upload:
+                next(upload)
+
+        db.gateways.once(send, db.gateways.patience("append", least=1.0))
 
     def read(self, rng):
         db = self.connect(READER_TIMEOUT)
