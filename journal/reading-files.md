@@ -43,3 +43,16 @@ record's length and checksum, so a second run replays as much of it as matches.
 
 A comment line above the header would break `pandas.read_csv` and spreadsheets, and extra columns would be lost with
 an empty result. So it goes in a file beside the CSV.
+
+## CSV blocks without the detour
+
+Once the types are known, Arrow can convert a clean block as it splits it, and only a block that it refuses needs to
+go through text. Four million events at load 27 went from 1.6-2.2 s and 3.2-3.9 CPU-seconds to 0.8-1.1 s and 2.2-2.6,
+with 16 blocks at once instead of 6. `read_csv` used as much CPU, but took 0.2-0.7 s: a quarter of a second goes to
+choosing the types, and the file is read on one thread. Reading into a prepared buffer, to spare a copy, was no faster.
+
+## Pickles in HDF5
+
+PyTables unpickles any attribute that looks pickled as it opens a node, which runs code from the file, and it has no
+option against that. During a load its `pickle` is stood in for by one that leaves the bytes alone. A context
+variable limits that to the load, so the user's own PyTables is unchanged.
