@@ -7,7 +7,7 @@ namespace {
 
 // For each load ahead.
 constexpr Duration kPause = 500us;
-constexpr Duration kPatience = 50ms;
+constexpr Duration kPatience = 200ms;
 
 // 0 if the write has no versions yet.
 Kv::Revision recorded_at(const CatalogView& view, uint64_t write) {
