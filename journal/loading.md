@@ -101,4 +101,4 @@ In `Scale.AHundredNodesLoadIntoOneDatasetAtOnce`, a hundred nodes in one process
 1 ms. With random pauses after a conflict, 381 to 431 commits were refused, and it took 2.6 to 3.5 s. Waiting for the
 loads whose versions were recorded earlier made that 10 to 13, and 1.9 to 2.1 s. The order comes from revisions that
 every node already sees, so it needs no record and no leader. Under ThreadSanitizer, turns took longer than the 50 ms that a load
-first waited for each, and 533 were refused, so it now waits 200 ms. It has not been timed on real machines.
+first waited for each, and 533 were refused, so it now waits 200 ms, which left 105. It has not been timed on real machines.
