@@ -73,6 +73,20 @@ status that shows a loss, so it includes the time for which the fault was held.
 With seed 10, the longest ingest stall after one or two machines failed was 2.7 s. Faults of the whole cluster
 stalled it for up to 22 s, the outage included.
 
+## The code against its libraries' limits
+
+A second reading of `etcd`, `net`, `store`, `catalog` and `gateway` looked at message sizes, deadlines, paged ranges,
+compacted watches, lease expiry and transaction limits. It found nothing that loses data or gives a wrong answer.
+Where reading left a doubt, the limit was tried on five local nodes:
+
+| Doubt | Outcome |
+|---|---|
+| etcd takes 4,096 keys in a commit | A load of 50,000 runs is staged in several, and published whole. It took 37 s on a RAM disk. On a busy disk the client gave up after 60 s, because a gateway said nothing between a load's last byte and its answer. |
+| Nodes exchange messages of up to 256 MiB, and Flight takes 512 MiB | 17 records of 16 MiB, an append of 500 MiB and a load of one 600 MiB chunk all work. An append of 600 MiB is refused by name. |
+| An error travels in gRPC's headers, three times over | Errors of the greatest length, in multi-byte and control characters, arrive as input errors. |
+| The manual's 1,000,000 `times` and 2,000,000 `events` | Neither fitted a request's 32 MiB; 600,000 `times` did. The error is clear, and the manual now names both limits. |
+| A holder that restarts between two parts of a fragment would finish a file with a hole | Such a write can't be committed; `tests/unit/cluster` has the case. |
+
 ## Not covered
 
 - etcd's own syncs and clock are never disturbed here, and no directory entry is ever lost.
