@@ -63,7 +63,7 @@ BUGS = {
     ),
     "lets_a_stale_member_vote": Bug(
         "src/etcd/member.cc",
-        "if (fs::exists(backup_)) backup_checksum_",
+        "if (!fs::exists(backup_)) return;",
         """if (fs::exists(data_)) {
              Order order;
              order.set_kind(Order::RESUME);
