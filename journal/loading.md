@@ -76,6 +76,11 @@ is the gateway's resident set. With 16-byte raw records, the first row would kil
 | One budget for the node; rows freed once encoded; no empty addresses or widened positions | 2.09 GB, 43 s | 1.55 GB, 25 s |
 | Large buffers mapped apart from the heaps; a worker's copies counted in the window of batches | 1.68 GB, 39 s | 1.42 GB, 22 s |
 
+That gateway could use other cores once it had started. One that stayed on its core, with two loads of 12 million
+with raw records, peaked at 2.3 GB, against a `load_bytes` of 1.5 GiB. The excess has not been traced; the allocator's
+free lists and gRPC's buffers are not counted. Joining batches of up to 16 MB into one pack raised the first
+gateway's peak to 2.2 GB, and a limit of 4 MB brought it back to 1.8.
+
 Only segments on their way to the disks wait for the budget. They end without help from any load, so loads can't
 deadlock on it, as they could if their own half-filled buffers drew on it too.
 

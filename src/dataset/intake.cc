@@ -13,7 +13,7 @@ constexpr size_t kBatchTasks = 8;
 constexpr size_t kBatchBytes = 128 << 20;
 // Batches wait to share a pack until one of these three is reached.
 constexpr size_t kEnoughRawBytes = 4 << 20;
-constexpr size_t kMostJoinedBytes = 16 << 20;
+constexpr size_t kMostJoinedBytes = 4 << 20;
 constexpr size_t kPacksInSegment = 16;
 
 constexpr size_t kSegmentTasks = 16;
