@@ -24,10 +24,11 @@ constexpr size_t kMostWindows = 3;
 }  // namespace
 
 Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema,
-                 const std::vector<Slice>& slices, Peers& peers, ObjectReader& reader)
+                 const std::vector<Slice>& slices, Peers& peers, Pace& pace, ObjectReader& reader)
     : query_(std::move(query)),
       timeline_(std::move(timeline)),
       peers_(peers),
+      pace_(pace),
       ledger_(slices, timeline_->rows()) {
   inbox_->schema = std::move(schema);
   std::vector<size_t> segments;
@@ -44,10 +45,14 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
     for (NodeId node : holders[i]) workers_.try_emplace(node);
     holders_[segments[i]] = std::move(holders[i]);
   }
+  for (const auto& [node, weight] : pace.weights()) {
+    if (auto worker = workers_.find(node); worker != workers_.end()) worker->second.weight = weight;
+  }
 }
 
 Scatter::~Scatter() {
   for (auto& [id, call] : calls_) call.cancel.request_stop();
+  pace_.observe(std::move(latencies_));
 }
 
 void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone) {
@@ -109,7 +114,7 @@ std::optional<NodeId> Scatter::choose(Cursor from, bool whole) {
   auto cost = [&](NodeId node) {
     const Worker& worker = workers_[node];
     const bool moves = whole && part.last && node != part.last;
-    return std::tuple(worker.stalled, worker.rows > 0, moves, worker.rows);
+    return std::tuple(worker.stalled, worker.rows > 0, moves, worker.rows * worker.weight);
   };
   std::optional<NodeId> best;
   for (NodeId node : holders_.at(timeline_->segment_of(from.prompt))) {
@@ -147,8 +152,11 @@ void Scatter::receive(Clock::time_point until) {
   inbox_->arrived.wait_until(lock, until, [this] { return !inbox_->replies.empty(); });
   auto replies = std::exchange(inbox_->replies, {});
   lock.unlock();
-  for (auto& [id, reply] : replies) {
+  for (auto& [id, reply, arrived] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
+    const Call& call = calls_.at(id);
+    if (reply && !std::exchange(workers_[call.node].timed, true))
+      latencies_.emplace_back(call.node, arrived - call.sent);
     reply ? accept(id, *std::move(reply)) : give_up(id, reply.error());
   }
 }

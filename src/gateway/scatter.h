@@ -7,6 +7,7 @@
 #include "cluster/objects.h"
 #include "cluster/peers.h"
 #include "gateway/ledger.h"
+#include "gateway/pace.h"
 
 namespace corrow {
 
@@ -16,7 +17,7 @@ namespace corrow {
 class Scatter {
  public:
   Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema,
-          const std::vector<Slice>& slices, Peers& peers, ObjectReader& reader);
+          const std::vector<Slice>& slices, Peers& peers, Pace& pace, ObjectReader& reader);
   ~Scatter();
 
   // Sends what fits a window of `window_bytes`, and takes replies, until the ledger has rows or is complete,
@@ -36,15 +37,22 @@ class Scatter {
     bool hedged = false;
     std::stop_source cancel;
   };
+  struct Answer {
+    uint64_t call = 0;
+    std::expected<SliceReply, Error> reply;
+    Clock::time_point arrived = Clock::now();
+  };
   struct Inbox {
     std::mutex mutex;
     std::condition_variable arrived;
-    std::vector<std::pair<uint64_t, std::expected<SliceReply, Error>>> replies;
+    std::vector<Answer> replies;
     Schema schema;
   };
   struct Worker {
     uint64_t rows = 0;  // Of this search, in calls to it now.
+    double weight = 1;
     bool stalled = false;
+    bool timed = false;  // Its first reply is in `latencies_`.
   };
 
   void dispatch(size_t window_bytes);
@@ -59,11 +67,13 @@ class Scatter {
   const Query query_;
   const std::shared_ptr<const Timeline> timeline_;
   Peers& peers_;
+  Pace& pace_;
   const Clock::time_point started_ = Clock::now();
 
   Ledger ledger_;
   std::unordered_map<size_t, std::vector<NodeId>> holders_;  // By segment.
   std::unordered_map<NodeId, Worker> workers_;
+  Pace::Latencies latencies_;
   std::set<Cursor> waiting_;  // Parts that want a call.
   std::map<uint64_t, Call> calls_;
   uint64_t next_call_ = 0;

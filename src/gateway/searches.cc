@@ -51,7 +51,7 @@ class Searches::Result : public Download {
 
     if (!scatter_) {
       scatter_.emplace(std::move(query_), timeline_, search_.schema(), search_.slices(from_), owner_.peers_,
-                       owner_.reader_);
+                       owner_.pace_, owner_.reader_);
     }
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
     scatter_->advance(window, Clock::now() + kHeartbeat, caller_.gone);

@@ -4,6 +4,7 @@
 #include "cluster/peers.h"
 #include "dataset/datasets.h"
 #include "gateway/admission.h"
+#include "gateway/pace.h"
 #include "gateway/scheduler.h"
 #include "gateway/seal.h"
 
@@ -40,6 +41,7 @@ class Searches {
   Counter& slice_calls_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
+  Pace pace_;
   Scheduler scheduler_;
 };
 
