@@ -1,0 +1,70 @@
+# The gateway under load
+
+Figures are from the machine of [docs/performance.md](../docs/performance.md) unless they say otherwise. Each is one
+run, each group of runs had a fresh machine, and a p99 of 300 searches can vary twofold by itself.
+
+## One user's flood
+
+`./dev bench flood`, with phases of 10 to 15 s. Times are the other users' standard searches, in milliseconds.
+
+| | Quiet: median, p99 | Flooded: median, p99 | Live batches, flooded: median |
+|---|---|---|---|
+| Each of seven nodes takes all 32 cores | 19, 116 | 89, 1,216 | 3,314 |
+| Nodes divide their host's cores | 13, 70 | 33, 201 | 578 |
+| That, and `SCHED_IDLE` for the long lane | 18, 192 | 34, 296 | 667 |
+| That, and 3 long threads a node instead of 7 | 14, 65 | 21, 258 | 95 |
+| Divided cores, and a user's backlog counted only up to a share | 13, 48 | 32, 134 | 653 |
+
+- At first 238 scanning threads shared 32 cores. Their low priority acts only within a node, since each is its own
+  scheduling group, and presumably a thread that waits for a core often holds a lock of the cache or the allocator.
+  Dividing the cores changes nothing where a node has its own machine.
+- The guess that a still lower priority would finish the job was wrong: `SCHED_IDLE` gained nothing.
+- Leaving cores free helped the medians and the live run, but not the p99, and off-time searches on a quiet cluster
+  went from 73 to 91 ms. On a machine of its own a node would lose 40% of its scanning threads. Not taken.
+- That the p99 ignored free cores pointed away from the processor, and reading the admission rule showed a fault. A
+  flood's first 200 searches are all admitted before any backlog shows. That backlog then counted against everybody,
+  so other users could be refused and had to retry. Now a user counts only up to a quarter of the limit.
+
+The target of 2x is still missed. Not tried: leaving cores free only while several users are at work.
+
+## Rows to one client
+
+A profile by thread showed the gateway's one sending thread at 0.25 µs a pair, over three times any other. About a
+third of that was copying rows and sending out slices. The first plan, to remove two of the five copies between node
+and client, was dropped: all copying was only 12% of the profile.
+
+| `./dev bench rows` | Million pairs a second |
+|---|---|
+| At first | 2.98 |
+| The client's allocator keeps freed memory | 3.35 |
+| Instead, gRPC's experiments that encrypt on other threads | 3.26 |
+| The allocator, and the next batch prepared on another thread | 4.24 |
+
+The experiments were left out, since a release of gRPC may drop them. Going further needs several streams for one result.
+
+## A large fetch
+
+The client's check copies each batch, to put a trailer after each record. Timed in one process, 45,000 records:
+
+| Check | GB/s, with 12 and 28 requests at once |
+|---|---|
+| Trailers, then one CRC (the product) | 1.37, 1.30 |
+| A call to zlib for each record | 0.90, 0.92 |
+| One CRC of the batch, compared with nothing | 1.85, 1.83 |
+| None | 1.93, 2.10 |
+
+The third row suggested computing the batch's CRC from those in the addresses, with no copy
+(`experiments/gateway/combine-checksums.patch`). It was right and no faster: 1.01 GB/s in the benchmark, and 1.09 to
+1.22 against 0.89 to 1.28 when timed in turn on a busy machine. Its thirty NumPy calls a batch probably cost as much
+of the interpreter's lock as the copy did. It was taken out again.
+
+## Many nodes
+
+Loading 2,000 runs into 300 nodes, one to an upload, had not ended after 100 s, with some 20 cores busy: each commit
+goes to every node. A hundred runs to an upload took 33 s. A node's own memory was 37 MB with 40 nodes and 5,000
+segments, and 64 MB with 300 and 20,000; if the segments explain all of it, 70,000 would take about 150 MB.
+
+## Not measured
+
+Searches were not timed with hedging off or after a fixed delay. [Reads were](storage-hedging.md), and searches use the
+same unanswered pings.
