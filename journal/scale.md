@@ -49,7 +49,8 @@ still there: nothing stops repair when a third of the nodes seem to fail at once
 With two machines destroyed, searches waited 12 s. That is as long as it takes to call a node down, and twice a known stall of
 etcd's reads, and we read code for both. The times fitted neither: the run ended 10 s late, so the stall was at its end, when
 repair wrote 30 GB in 14 s. The throttle of 200 MiB/s was three times these machines' network. It now scales with the cores.
-The 40-machine run was not repeated. At 471 the worst search was 5 s, at the moment of the failure, and under 2 s during repair.
+The 40-machine run was not repeated. At 471 the worst search was 5 s, at the moment of the failure, but the traffic ended only
+seconds into the repair, so the cure is not shown.
 
 ## 6. The slowest machine (471 machines, 95 billion entries)
 
@@ -76,7 +77,7 @@ no node lags.
   Letting a search name its columns would be the cheapest cure.
 - **Planning** builds three maps over 22,700 slices for every search, on one thread, before the first call goes out.
 - **Writes moved** 3,647 times in the full load, and left 1 TB of 8.2 for the sweeper. A write gives a silent node only 300 ms.
-- **Tiny raw records** made one pack and one commit for every batch, over half of all commits.
+- **Tiny raw records** made one pack and one commit for every batch, nearly half of all commits.
 
 ## A wrong answer that was not one
 
