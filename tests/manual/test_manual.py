@@ -11,6 +11,7 @@ import pytest
 from corrow.local import LocalCluster
 
 ROOT = Path(__file__).parents[2]
+PAGES = [ROOT / "README.md", ROOT / "examples/README.md", *sorted(ROOT.glob("docs/**/*.md"))]
 
 
 def in_sources(pattern):
@@ -41,6 +42,16 @@ def test_the_snippets_run_as_written(page, tmp_path):
         shutil.rmtree(tmp_path / "cluster", ignore_errors=True)
     assert pq.read_metadata(tmp_path / "pairs.parquet").num_rows > 100
     assert (tmp_path / "pairs.png").exists() and (tmp_path / "raw.root").exists()
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
+def test_links_lead_somewhere(page):
+    for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
+        target = page.parent / path if path else page
+        assert target.exists(), path
+        if anchor:
+            headings = re.findall(r"^#+ (.*)", target.read_text().lower(), re.M)
+            assert anchor in [re.sub(r"[^\w -]", "", each).replace(" ", "-") for each in headings], path
 
 
 def test_every_counter_is_listed():
