@@ -35,3 +35,10 @@ search had a median of 94 ms.
 - "Least recent work first" for all searches looked fair. Equal short searches then all finish late together, so they now run
   first come, first served.
 - Nodes were meant to cache plans between calls. A plan takes 0.1-0.3 ms, so they don't.
+
+## The whole core in one process
+
+`tests/simulation` runs seven real nodes on a disk that drops unsynced writes and a network that loses calls, ten faults a seed.
+At commit `5893c44`, seeds 1001 to 3000 passed, and seeds 5001 to 5120 passed under
+ThreadSanitizer with no report. Its one failure before that was its own: a dead node's handler could still reply. A seed fixes
+the data and the faults but not the threads' order, so a failure may not repeat.
