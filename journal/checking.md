@@ -73,6 +73,34 @@ status that shows a loss, so it includes the time for which the fault was held.
 With seed 10, the longest ingest stall after one or two machines failed was 2.7 s. Faults of the whole cluster
 stalled it for up to 22 s, the outage included.
 
+## On real machines
+
+One run, on commit `5893c44`: twelve one-core machines, 101 faults, then two machines destroyed and, after repair, two
+more. There was **no violation** in 45,497 calls. [docs/testing.md](../docs/testing.md#on-real-machines) has the
+faults by kind and the figures. Here etcd too lost its unsynced writes, which the local harness can't arrange.
+
+The first 85 faults were drawn at random, about 5 s apart, so many met a catalog that was still replacing members.
+The draw never gave a power loss of the whole cluster, so the last 16 were listed: five such losses, one of them
+during a split, and one 1.5 s into the restart from another.
+
+| Time after two were destroyed | The first pair | The second |
+|---|---|---|
+| Longest ingest stall | 0.9 s | 1.0 s |
+| Both shown as down | 11.6 s | 11.7 s |
+| Seven voters again | 11.6 s | 12.2 s |
+| `tolerates` 1 | 17.3 s | 17.5 s |
+| No degraded volume | 47.1 s | Not within the 69 s watched, nor possible on eight machines |
+
+The longest stall after one or two failures, 3.0 s, came while two machines were cut off from the other nodes but
+not from the client. Faults were held for 6 s at most, so the mending may have ended some stalls. Only the destroyed
+pairs show a recovery with no help.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| The manual promised two more failures whenever five nodes remain. Eight tolerated one | 7+3 records need a node for each of nine fragments, and are never recoded as copies | The manual now says so |
+| `tolerates` read 2 for about 2 s while two machines were gone | The catalog had dropped its dead voters after 9 s, and volumes count a node as down only after 10 s | Open; a known gap |
+| A script that only asked for the status ended in SIGSEGV, 4 times of 24, with four machines gone | A raced call outlives the second that `workers.py` waits at exit. gRPC's exit handler then waits for it, and it returns into a finalized interpreter (`PyGILState_Ensure`) | Open; a known gap. A longer wait only moves the window, and delays scripts that leave a stream open. Waiting for just the calls that can't be cancelled is untried |
+
 ## The code against its libraries' limits
 
 A second reading of `etcd`, `net`, `store`, `catalog` and `gateway` looked at message sizes, deadlines, paged ranges,
@@ -89,6 +117,6 @@ Where reading left a doubt, the limit was tried on five local nodes:
 
 ## Not covered
 
-- etcd's own syncs and clock are never disturbed here, and no directory entry is ever lost.
+- etcd's own syncs and clock are never disturbed by the local harness, and no directory entry is ever lost.
 - The workload has one writer for each run, and doesn't pipeline appends.
 - Records are small, so fragments of many parts are not under faults.
