@@ -99,7 +99,7 @@ pairs show a recovery with no help.
 |---|---|---|
 | The manual promised two more failures whenever five nodes remain. Eight tolerated one | 7+3 records need a node for each of nine fragments, and are never recoded as copies | The manual now says so |
 | `tolerates` read 2 for about 2 s while two machines were gone | The catalog had dropped its dead voters after 9 s, and volumes count a node as down only after 10 s | Open; a known gap |
-| A script that only asked for the status ended in SIGSEGV, 4 times of 24, with four machines gone | A raced call outlives the second that `workers.py` waits at exit. gRPC's exit handler then waits for it, and it returns into a finalized interpreter (`PyGILState_Ensure`) | Open; a known gap. A longer wait only moves the window, and delays scripts that leave a stream open. Waiting for just the calls that can't be cancelled is untried |
+| A script that only asked for the status ended in SIGSEGV, 4 times of 24, with four machines gone | A raced call outlived the second that `workers.py` waited at exit. gRPC's exit handler then waited for it, and it returned into a finalized interpreter (`PyGILState_Ensure`) | Fixed after the run: a connection gets 4 s, and the exit waits up to 6 s. On a second cluster with four machines destroyed, 16 of 48 scripts crashed before and 0 of 144 after. No test in the suite covers it |
 
 ## The code against its libraries' limits
 

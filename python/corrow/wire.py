@@ -26,6 +26,7 @@ _CHANNEL_OPTIONS = [
     ("grpc.http2.ping_timeout_ms", 4000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.min_reconnect_backoff_ms", 4000),  # Despite its name, the time to connect in.
     ("grpc.enable_http_proxy", 0),
 ]
 

@@ -17,7 +17,8 @@ from typing import TypeVar
 T = TypeVar("T")
 _Inbox = SimpleQueue[Callable[[], None]]
 
-_EXIT_GRACE_SECONDS = 1.0
+# Longer than a call to a dead or paused node can block, given the channel options in wire.py.
+_EXIT_GRACE_SECONDS = 6.0
 
 _all: list[_Inbox] = []
 _idle: list[_Inbox] = []
