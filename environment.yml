@@ -23,6 +23,8 @@ dependencies:
   # Catalog
   - etcd=3.4.16
   # Libraries
+  - asio=1.36.0
+  - openssl=3
   - isa-l=2.32.1
   - libhwy=1.4.0
   - xxhash=0.8.3
