@@ -35,8 +35,25 @@ The first version cached by revision alone, on the guess that revisions are rare
 reprocessed: each swap would have cost every node 0.1 s on the search path. Now a run whose segments are final is
 copied. The second column was mostly taken under a higher load.
 
-What remains for a grown live run is one copy of the 6 MB segment list. A timeline that shared its closed part
-would remove it.
+That still copied the 6 MB segment list whenever the live run had grown, which under live ingest is nearly every search,
+on every node, and kept 16 copies. Now runs and segments lie in immutable chunks of 128 that timelines share (`SharedList`).
+A new revision shares the runs that come before its first change. Three runs of each, in turn:
+
+| Resolving | Copied | Shared |
+|---|---|---|
+| a new revision | 5.5 to 6.2 ms | 0.47 to 0.56 ms |
+| only the live run has grown | 730 to 1,160 us | 7 to 11 us |
+| the same id again | 3.3 to 3.6 us | 0.9 to 1.0 us |
+
+Not built: a shared closed part with a private live part, which shares nothing between revisions, so that sixteen tags
+would still be sixteen copies; and reusing an old timeline's buffer, which keeps the list contiguous but needs one
+whole buffer for each snapshot in use.
+
+## An id that arrives before its commit
+
+A gateway's `latest` can be ahead of the watch of every other node. Each of those then made a linearizable read, so one
+search could set off hundreds, at the members that were busy sending the commit. A node now gives its own watch 50 ms
+first. The price is 50 ms more for a mistyped id, and for the first search after a node's member has been paused.
 
 ## A race found by reading
 

@@ -88,9 +88,13 @@ struct Catalog::State {
     }
   }
 
-  void wait_for(Kv::Revision wanted) {
+  bool reaches(Kv::Revision wanted, Clock::time_point deadline) {
     std::unique_lock lock(progress_mutex);
-    if (!progress.wait_for(lock, kLongestLag, [&] { return announced >= wanted; })) {
+    return progress.wait_until(lock, deadline, [&] { return announced >= wanted; });
+  }
+
+  void wait_for(Kv::Revision wanted) {
+    if (!reaches(wanted, Clock::now() + kLongestLag)) {
       fail(Fault::kRetry, "this node's copy of the catalog is behind");
     }
   }
@@ -128,6 +132,10 @@ Catalog::~Catalog() = default;
 CatalogView Catalog::view() const { return {state_->records_mutex, state_->records, state_->revision}; }
 
 void Catalog::sync() { state_->wait_for(state_->kv.revision()); }
+
+bool Catalog::wait_past(Kv::Revision seen, Clock::time_point deadline) {
+  return state_->reaches(seen + 1, deadline);
+}
 
 Catalog::Proposal Catalog::propose(const std::function<void(Transaction&)>& body) const {
   CatalogView current = view();

@@ -119,6 +119,9 @@ class Catalog {
   // Returns once view() shows every commit that had returned, anywhere, before this call. Throws kRetry.
   void sync();
 
+  // Waits for view() to show a later revision than `seen`, and asks no one. False if `deadline` came first.
+  bool wait_past(Kv::Revision seen, Clock::time_point deadline);
+
   // Runs `body` and commits what it wrote; view() then shows it. `body` runs again after a conflict or a
   // timeout, so it must do no I/O, and must recognise its own work if an earlier try landed. What it
   // decides by writing nothing, or by throwing, it has decided on a synced view. Throws kRetry if it

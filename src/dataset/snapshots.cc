@@ -10,6 +10,8 @@ namespace corrow::dataset {
 namespace {
 
 constexpr std::string_view kLatest = "latest";
+// How long an unknown id is given to arrive by itself.
+constexpr Duration kUsualLag = 50ms;
 
 void require_dataset(const CatalogView& view, const std::string& dataset) {
   if (latest_revision(view, dataset) == 0) {
@@ -73,10 +75,23 @@ std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::stri
   return id ? timelines_.find(view, dataset, *id) : std::nullopt;
 }
 
+// A search names its snapshot to hundreds of nodes just after the commit that made it. The commit is on its
+// way to them all, and asking etcd would only hold it up.
+std::optional<Snapshot> Snapshots::find_soon(const std::string& dataset, const std::string& name) {
+  const auto deadline = Clock::now() + kUsualLag;
+  Kv::Revision seen = 0;
+  do {
+    const CatalogView view = context_.catalog.view();
+    if (auto found = find(view, dataset, name)) return found;
+    seen = view.revision();
+  } while (SnapshotId::parse(name) && Clock::now() < deadline && context_.catalog.wait_past(seen, deadline));
+  return std::nullopt;
+}
+
 Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name) {
   check_dataset_name(dataset);
   if (name != kLatest) {
-    if (auto known = find(context_.catalog.view(), dataset, name)) return *std::move(known);
+    if (auto known = find_soon(dataset, name)) return *std::move(known);
   }
   context_.catalog.sync();
   const CatalogView view = context_.catalog.view();

@@ -22,6 +22,7 @@ class Snapshots {
 
  private:
   std::optional<Snapshot> find(const CatalogView& view, const std::string& dataset, const std::string& name);
+  std::optional<Snapshot> find_soon(const std::string& dataset, const std::string& name);
 
   Context& context_;
   Timelines timelines_;

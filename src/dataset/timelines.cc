@@ -8,9 +8,6 @@
 namespace corrow::dataset {
 namespace {
 
-// Room to grow without copying the rest again.
-constexpr size_t kSpareSegments = 1024;
-
 bool has_schema(const pb::Version& version, const Schema& schema) {
   return std::ranges::equal(
       version.schema(), schema, [](const pb::Version::Field& stored, const Field& field) {
@@ -58,17 +55,29 @@ void copy_run(Timeline& timeline, const Timeline& from, const ClosedRuns::Place&
     timeline.segments.push_back(
         {timeline.rows(), segment.rows, static_cast<uint32_t>(timeline.runs.size()), segment.stored});
   }
-  Timeline::Run& run = timeline.runs.emplace_back(from.runs[place.run]);
+  Timeline::Run run = from.runs[place.run];
   run.first_row = timeline.rows() - run.rows;
+  timeline.runs.push_back(std::move(run));
+}
+
+// Shares with `known` the runs that both begin with. `in_time` orders the entries of `closed`'s table.
+void share_first_runs(ClosedRuns& closed, const ClosedRuns& known, std::span<const size_t> in_time) {
+  size_t runs = 0;
+  size_t segments = 0;
+  for (const size_t index : in_time) {
+    const auto place = settled_place(known, closed.table->closed[index]);
+    if (!place || place->run != runs) break;
+    closed.settled[index] = place;
+    ++runs;
+    segments = place->end_segment;
+  }
+  closed.timeline.runs = known.timeline.runs.first(runs);
+  closed.timeline.segments = known.timeline.segments.first(segments);
 }
 
 std::shared_ptr<const Timeline> lay_out_whole(const CatalogView& view, const RunTable& table,
                                               const Timeline& closed, const SnapshotId& id) {
-  auto timeline = std::make_shared<Timeline>(id.text(), id.shown_watermark());
-  timeline->runs.reserve(closed.runs.size() + 1);
-  timeline->runs = closed.runs;
-  timeline->segments.reserve(closed.segments.size() + kSpareSegments);
-  timeline->segments = closed.segments;
+  auto timeline = std::make_shared<Timeline>(id.text(), id.shown_watermark(), closed.runs, closed.segments);
   if (table.live) {
     add_run(*timeline, view, *table.live, *version_of(view, table.live->id), id.live_rows, id.watermark);
   }
@@ -83,12 +92,11 @@ Timelines::Closed Timelines::lay_out_closed(const CatalogView& view, const std::
   const auto closed = std::make_shared<ClosedRuns>(std::move(table));
   const std::vector<RunTable::Entry>& entries = closed->table->closed;
   Timeline& timeline = closed->timeline;
-  timeline.runs.reserve(entries.size());
-  if (known != nullptr) timeline.segments.reserve((*known)->timeline.segments.size() + kSpareSegments);
   closed->settled.resize(entries.size());
   auto in_time = std::views::iota(size_t{0}, entries.size()) | std::ranges::to<std::vector>();
   std::ranges::stable_sort(in_time, {}, [&](size_t index) { return entries[index].span; });
-  for (const size_t index : in_time) {
+  if (known != nullptr) share_first_runs(*closed, **known, in_time);
+  for (const size_t index : in_time | std::views::drop(timeline.runs.size())) {
     const RunTable::Entry& entry = entries[index];
     const size_t first_segment = timeline.segments.size();
     if (const auto place = known != nullptr ? settled_place(**known, entry) : std::nullopt) {

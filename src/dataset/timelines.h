@@ -27,7 +27,7 @@ struct ClosedRuns {
 };
 
 // Lays snapshots out as timelines, and keeps the recent ones. It reads from the catalog only the runs that
-// have changed since the last one, and copies the rest. Safe to use from many threads.
+// have changed since the last one, and shares or copies the rest. Safe to use from many threads.
 class Timelines {
  public:
   explicit Timelines(RunTables& tables) : tables_(tables) {}

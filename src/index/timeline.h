@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/shared_list.h"
 #include "base/table.h"
 
 namespace corrow {
@@ -40,8 +41,8 @@ struct Timeline {
 
   std::string snapshot;  // The id.
   Nanos watermark = 0;
-  std::vector<Run> runs;          // In time order.
-  std::vector<Segment> segments;  // They tile the rows exactly; none is empty.
+  SharedList<Run> runs;          // In time order.
+  SharedList<Segment> segments;  // They tile the rows exactly; none is empty.
 
   uint64_t rows() const { return segments.empty() ? 0 : segments.back().first_row + segments.back().rows; }
   // The index of the segment that holds `row`, which is below rows().

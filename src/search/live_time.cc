@@ -54,8 +54,9 @@ class LiveTime : public Output {
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
     const auto& segments = plan.timeline->segments;
+    const size_t next = plan.timeline->segment_of(segment.first_row) + 1;
     Interval owned{segment.first_row == 0 ? kAllTime.start : segment.stored.first_time,
-                   &segment == &segments.back() ? kAllTime.end : (&segment)[1].stored.first_time};
+                   next == segments.size() ? kAllTime.end : segments[next].stored.first_time};
     return !plan.vetoes.empty() && std::ranges::any_of(runs_within(owned), [&](const RunTime& run) {
       return !common_times({&owned, 1}, run.times).empty();
     });

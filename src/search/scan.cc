@@ -60,8 +60,9 @@ bool Scan::seek() {
 }
 
 bool Scan::enter_segment() {
-  std::span<const Timeline::Segment> rest = reader_.plan().timeline->segments;
-  if (segment_) rest = rest.subspan(segment_ - rest.data() + 1);
+  const Timeline& timeline = *reader_.plan().timeline;
+  const auto rest =
+      timeline.segments | std::views::drop(segment_ ? timeline.segment_of(segment_->first_row) + 1 : 0);
   while (!times_.empty() && rows_.first < rows_.end) {
     auto next = std::ranges::partition_point(rest, [&](const Timeline::Segment& segment) {
       return end_row(segment) <= rows_.first || segment.stored.last_time < times_.front().start;

@@ -54,8 +54,13 @@ BUGS = {
         "// A run without rows borrows",
         """if (const auto* old = known ? (*known)->table->find(entry.id.run) : nullptr) {
              for (const SegmentInfo& stored : segments_of(view, old->id) | std::views::take(1)) {
-               Timeline::Segment& first = timeline.segments[first_segment];
-               if (stored.rows == first.rows) first.stored = stored;
+               const auto whole = timeline.segments;
+               timeline.segments = whole.first(first_segment);
+               for (Timeline::Segment segment : whole | std::views::drop(first_segment)) {
+                 if (timeline.segments.size() == first_segment && stored.rows == segment.rows)
+                   segment.stored = stored;
+                 timeline.segments.push_back(segment);
+               }
              }
            }""",
         ATOMIC,

@@ -102,7 +102,13 @@ class KvLink : public Kv {
   // This share of commits time out: half of them before they land, and half after.
   void lose_commits(double share) { loss_ = share; }
 
-  Revision revision() override { return reach().revision(); }
+  // How many linearizable reads were asked for.
+  size_t reads() const { return reads_; }
+
+  Revision revision() override {
+    ++reads_;
+    return reach().revision();
+  }
   Listing list() override { return reach().list(); }
 
   std::optional<Revision> commit(const std::vector<Guard>& guards,
@@ -141,6 +147,7 @@ class KvLink : public Kv {
   std::atomic<bool> cut_ = false;
   std::atomic<bool> severed_ = false;
   std::atomic<double> loss_ = 0;
+  std::atomic<size_t> reads_ = 0;
   std::mutex mutex_;
   std::mt19937_64 random_;
 };

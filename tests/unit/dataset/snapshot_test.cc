@@ -85,6 +85,41 @@ TEST(Snapshots, ALaggingNodeAnswersOnlyForWhatItHolds) {
   EXPECT_EQ(site[1].timeline(unknown)->rows(), 2);
 }
 
+TEST(Snapshots, AnIdThatIsOnItsWayIsAwaitedWithoutAskingTheStore) {
+  constexpr uint64_t kBatches = 20;
+  Site site;
+  const Writer writer{site, 1};
+  writer.open();
+  // Each commit holds up the next on node 1.
+  const auto slow =
+      site[1].catalog.subscribe("version/", [](const auto&) { std::this_thread::sleep_for(5ms); });
+  const size_t before = site[1].link.reads();
+  for (uint64_t row = 0; row < 2 * kBatches; row += 2) {
+    const auto time = static_cast<Nanos>(row);
+    writer.append({{time, 1, row}}, time + 1);
+    const Json answer = writer.append({{time + 1, 1, row + 1}}, time + 2);
+    EXPECT_EQ(site[1].timeline(id_of(answer))->rows(), row + 2);
+  }
+  EXPECT_LT(site[1].link.reads() - before, kBatches / 2);
+}
+
+TEST(Snapshots, ATimelineThatSharesRunsEqualsOneLaidOutAfresh) {
+  Site site({.segment_rows = 1, .upkeep_period = 1h});
+  std::vector<std::pair<std::string, Events>> history;
+  std::map<uint32_t, Events> runs;
+  // New last, first and middle runs, and then new versions with other lengths.
+  for (const auto& [run, rows] :
+       {std::pair{2, 100}, {4, 100}, {5, 100}, {1, 60}, {3, 7}, {4, 30}, {5, 130}}) {
+    const Events events = make_run(run, rows);
+    const Json answer = runs.contains(run) ? site[0].reprocess(events) : site[0].load(events);
+    runs[run] = events;
+    history.emplace_back(id_of(answer),
+                         Events(std::from_range, runs | std::views::values | std::views::join));
+    EXPECT_EQ(site[0].read(), history.back().second);
+  }
+  for (const auto& [id, events] : history | std::views::reverse) EXPECT_EQ(site[1].read(id), events);
+}
+
 TEST(Snapshots, ATagNeverMoves) {
   Site site;
   const std::string first = id_of(site[0].load(make_run(1, 3)));
