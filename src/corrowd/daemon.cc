@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "corrowd/metrics.h"
-#include "net/grpc_transport.h"
+#include "net/tls_transport.h"
 
 namespace corrow {
 
@@ -11,7 +11,8 @@ Daemon::Daemon(Config config)
     : config_(std::move(config)),
       credentials_(config_.etcd.tls),
       directory_(config_.nodes),
-      transport_(make_grpc_transport(config_.etcd.self, config_.listen, directory_, credentials_)),
+      transport_(make_tls_transport(config_.etcd.self, config_.listen, directory_, credentials_,
+                                    config_.node.cores)),
       peers_(config_.etcd.self, *transport_),
       etcd_(config_.etcd, *transport_, directory_),
       server_(std::make_unique<FlightServer>(config_.listen, config_.node.storage.self.client_port,

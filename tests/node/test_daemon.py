@@ -2,6 +2,8 @@
 
 import shutil
 import socket
+import ssl
+import struct
 import subprocess
 import tomllib
 import urllib.request
@@ -10,7 +12,6 @@ import pyarrow as pa
 import pytest
 import tomli_w
 from corrow.config import Config
-from pyarrow import flight
 
 
 def run_node(folder):
@@ -59,19 +60,20 @@ def test_a_disk_from_another_cluster_or_node_is_refused_and_left_alone(make_clus
 
 def test_the_peer_port_answers_only_this_clusters_nodes(cluster, make_cluster):
     port = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"][0]["peer_port"]
-    authority = Config.read(cluster.config).authority.encode()
+    authority = Config.read(cluster.config).authority
 
     def refusal(holder):
-        identity = holder and {
-            "cert_chain": (holder.folder / "node.pem").read_bytes(),
-            "private_key": (holder.folder / "node.key").read_bytes(),
-        }
-        client = flight.FlightClient(
-            f"grpc+tls://127.0.0.1:{port}", tls_root_certs=authority, **identity or {}
-        )
-        with pytest.raises((flight.FlightError, pa.ArrowException, OSError)) as refused:
-            client.list_actions(flight.FlightCallOptions(timeout=30))
-        return str(refused.value)
+        tls = ssl.create_default_context(cadata=authority)
+        if holder:
+            tls.load_cert_chain(holder.folder / "node.pem", holder.folder / "node.key")
+        with tls.wrap_socket(
+            socket.create_connection(("127.0.0.1", port), 30), server_hostname="127.0.0.1"
+        ) as peer:
+            try:
+                peer.sendall(struct.pack("<QIBB26sIIII", 0, 0, 0, 0, b"no such method", 0, 0, 0, 1))
+                return str(peer.recv(4096))
+            except (ssl.SSLError, ConnectionError) as error:
+                return str(error)
 
     # Only a caller that got through the handshake hears from the node itself.
     assert "the node is not ready" in refusal(cluster.nodes[1])

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <asio/awaitable.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/ssl.hpp>
+#include <deque>
+#include <functional>
+#include <stop_token>
+#include <unordered_map>
+
+#include "base/error.h"
+#include "base/types.h"
+
+namespace corrow {
+
+// What one node sends another. Messages with the same `call` belong together.
+struct Message {
+  enum class Kind : uint8_t { kRequest, kCancel, kReply, kError };
+  static constexpr size_t kMostBytes = 256 << 20;
+
+  // Crosses the network as it is.
+  struct Head {
+    uint64_t call = 0;
+    NodeId to = 0;  // Keeps a request from reaching another node that has taken over the port.
+    Kind kind = Kind::kRequest;
+    uint8_t fault = 0;
+    std::array<char, 26> method{};  // Ends with a 0.
+  };
+
+  Head head;
+  Bytes body;
+};
+
+// One TLS connection between two nodes. Messages take turns in frames, so a large one does not hold up the
+// rest. Use it only on its executor's thread.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  struct Owner {
+    std::function<void(Message)> on_message;
+    std::function<void(const std::string& reason)> on_close;  // Once, and last.
+  };
+
+  Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls, const std::stop_token& closing);
+
+  // Call one of these, once.
+  void dial(std::string host, uint16_t port, Owner owner);
+  void answer(Owner owner);
+
+  // Queues the message, before the handshake too.
+  void send(Message message);
+  // Drops what is queued of this call, and tells the other end if it has heard of it. That end does likewise.
+  void cancel(uint64_t call);
+  void close(const std::string& reason);
+
+ private:
+  struct Partial {
+    Message message;
+    size_t done = 0;  // Bytes of the body.
+  };
+
+  void spawn(asio::awaitable<void> work);
+  void allow(Duration time);
+  asio::awaitable<void> connect(std::string host, uint16_t port);
+  asio::awaitable<void> converse(asio::ssl::stream_base::handshake_type side);
+  asio::awaitable<void> read();
+  asio::awaitable<void> write();
+  void start_writing();
+  std::deque<Partial>::iterator queued(uint64_t call);
+
+  asio::ssl::stream<asio::ip::tcp::socket> stream_;
+  asio::steady_timer deadline_;
+  std::stop_token closing_;
+  std::optional<std::stop_callback<std::function<void()>>> on_closing_;
+  Owner owner_;
+  std::deque<Partial> outgoing_;
+  std::unordered_map<uint64_t, Partial> incoming_;
+  bool ready_ = false;
+  bool writing_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace corrow

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include "base/directory.h"
+#include "base/transport.h"
+#include "net/credentials.h"
+
+namespace corrow {
+
+// Calls between nodes, over one lasting TLS connection to each. Both ends show a certificate from the
+// cluster's authority, so neither a client nor another cluster's node gets through. Listens on `listen` at
+// the peer port of `self`.
+std::unique_ptr<Transport> make_tls_transport(NodeId self, const std::string& listen,
+                                              const Directory& directory, const Credentials& credentials,
+                                              unsigned cores);
+
+}  // namespace corrow

@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <semaphore>
+
+#include "base/threads.h"
+#include "net/tls_transport.h"
+#include "support/eventually.h"
+#include "support/loopback.h"
+
+namespace corrow {
+namespace {
+
+using testing::HasSubstr;
+
+// Node 0 calls the node that the parameter names: itself, or node 1.
+class TlsTransport : public testing::TestWithParam<NodeId> {
+ protected:
+  TlsTransport() {
+    for (NodeId node : {0, 1})
+      directory.add({.id = node, .host = "127.0.0.1", .peer_port = loopback.claim_port()});
+    for (NodeId node : {0, 1}) start(node);
+  }
+
+  void start(NodeId node) {
+    nodes[node] = make_tls_transport(node, "127.0.0.1", directory, Credentials(loopback.tls), 2);
+    nodes[node]->serve("echo", [](Bytes request, const std::stop_token&) { return request; });
+    nodes[node]->serve("hang", [this](const Bytes&, const std::stop_token& abandoned) {
+      ++hanging;
+      sleep_for(1h, abandoned);
+      --hanging;
+      return Bytes();
+    });
+  }
+  std::future<Reply> ask(std::string_view method, Bytes request = {}, Duration timeout = 60s) {
+    return nodes[0]->start_call(GetParam(), method, std::move(request), timeout);
+  }
+  std::future<Reply> ask(std::string_view method, Bytes request, const std::stop_source& cancel) {
+    std::promise<Reply> promise;
+    auto future = promise.get_future();
+    nodes[0]->call(
+        GetParam(), method, std::move(request), 60s, cancel.get_token(),
+        [promise = std::move(promise)](Reply reply) mutable { promise.set_value(std::move(reply)); });
+    return future;
+  }
+
+  Loopback loopback;
+  Directory directory;
+  std::atomic<int> hanging = 0;
+  std::array<std::unique_ptr<Transport>, 2> nodes;
+};
+
+Bytes patterned(size_t size) {
+  Bytes bytes(size, 0);
+  for (size_t i = 0; i < size; ++i) bytes[i] = static_cast<char>((i + size) % 251);
+  return bytes;
+}
+
+TEST_P(TlsTransport, MessagesOfAnySizeArriveWholeWhileOthersAreCancelled) {
+  std::vector<std::pair<size_t, std::future<Reply>>> replies;
+  std::vector<std::future<Reply>> cancelled;
+  for (size_t size : {0, 1, 16 << 10, (128 << 10) - 56, 128 << 10, 3 << 20, 9 << 20, 5, 1 << 20}) {
+    std::stop_source cancel;
+    cancelled.push_back(ask("echo", patterned(8 << 20), cancel));
+    replies.emplace_back(size, ask("echo", patterned(size)));
+    replies.back().second.wait_for(size % 7 * 2ms);
+    cancel.request_stop();
+  }
+  for (auto& [size, reply] : replies) EXPECT_TRUE(reply.get() == patterned(size)) << size;
+  for (auto& future : cancelled) {
+    const Reply reply = future.get();
+    EXPECT_TRUE(reply ? reply == patterned(8 << 20) : reply.error().fault() == Fault::kRetry);
+  }
+}
+
+TEST_P(TlsTransport, AHandlersErrorReachesTheCaller) {
+  nodes[GetParam()]->serve(
+      "refuse", [](const Bytes&, const std::stop_token&) -> Bytes { fail(Fault::kMissing, "not here"); });
+  const Error error = ask("refuse").get().error();
+  EXPECT_EQ(error.fault(), Fault::kMissing);
+  EXPECT_STREQ(error.what(), "not here");
+  EXPECT_EQ(ask("unknown").get().error().fault(), Fault::kRetry);
+}
+
+TEST_P(TlsTransport, ATimeoutACancellationAndACloseEachAbandonTheHandler) {
+  EXPECT_THAT(ask("hang", {}, 50ms).get().error().what(), HasSubstr("time ran out"));
+  std::stop_source cancel;
+  for (const auto& end :
+       std::vector<std::function<void()>>{[&] { cancel.request_stop(); }, [&] { nodes[0]->close(); }}) {
+    ASSERT_TRUE(ask("echo").get());
+    ASSERT_TRUE(eventually([&] { return hanging == 0; }));
+    cancel = {};
+    auto reply = ask("hang", {}, cancel);
+    ASSERT_TRUE(eventually([&] { return hanging == 1; }));
+    end();
+    EXPECT_EQ(reply.get().error().fault(), Fault::kRetry);
+    EXPECT_TRUE(eventually([&] { return hanging == 0; }));
+  }
+  EXPECT_EQ(ask("echo").get().error().fault(), Fault::kRetry);
+}
+
+INSTANTIATE_TEST_SUITE_P(To, TlsTransport, testing::Values(0, 1));
+
+class TlsTransportToAnother : public TlsTransport {};
+
+TEST_P(TlsTransportToAnother, CallsFailWhileTheNodeIsDownAndSucceedOnceItIsBack) {
+  auto under_way = ask("hang");
+  ASSERT_TRUE(eventually([&] { return hanging == 1; }));
+  nodes[1].reset();
+  EXPECT_EQ(under_way.get().error().fault(), Fault::kRetry);
+  EXPECT_EQ(ask("echo").get().error().fault(), Fault::kRetry);
+  start(1);
+  EXPECT_EQ(ask("echo", "again").get(), "again");
+}
+
+TEST_P(TlsTransportToAnother, ASmallCallOvertakesALargeOne) {
+  auto large = ask("echo", Bytes(200 << 20, 'x'));
+  EXPECT_EQ(ask("echo", "small").get(), "small");
+  EXPECT_EQ(large.wait_for(0s), std::future_status::timeout);
+}
+
+TEST_P(TlsTransportToAnother, ACallReachesOnlyTheNodeAndHostThatItNames) {
+  NodeAddress other = *directory.find(1);
+  other.id = 2;
+  directory.add(other);
+  EXPECT_THAT(nodes[0]->start_call(2, "echo", {}, 60s).get().error().what(), HasSubstr("not ready"));
+  other.id = 1;
+  other.host = "localhost";
+  directory.add(other);
+  EXPECT_THAT(ask("echo").get().error().what(), HasSubstr("certificate verify failed"));
+}
+
+INSTANTIATE_TEST_SUITE_P(To, TlsTransportToAnother, testing::Values(1));
+
+}  // namespace
+}  // namespace corrow
