@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,13 @@ struct ObjectId {
   auto operator<=>(const ObjectId&) const = default;
 };
 
+// How long a write goes on after a failed try. The defaults suit a caller that can cheaply be asked again.
+struct Persistence {
+  int most_tries = 8;
+  Duration retry_for = 8s;                            // From the first failure.
+  std::function<bool()> gone = [] { return false; };  // Nobody waits for the write any more.
+};
+
 // Writes objects to volumes. Each write returns once its bytes are synced on enough machines to lose any
 // two, moving to other machines as needed; or it throws kRetry. An object exists only once it is committed.
 // Safe to use from many threads.
@@ -28,9 +36,9 @@ class ObjectWriter {
 
   virtual ~ObjectWriter() = default;
   // Stored as copies, on other machines than the segment before it.
-  virtual ObjectId write_segment(std::string_view bytes) = 0;
+  virtual ObjectId write_segment(std::string_view bytes, const Persistence& persistence) = 0;
   // At most kMaxPackBytes in all.
-  virtual Pack write_pack(std::span<const std::string_view> records) = 0;
+  virtual Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) = 0;
 };
 
 enum class Commit {

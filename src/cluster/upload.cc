@@ -38,25 +38,30 @@ struct Stream {
 }  // namespace
 
 std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
-                                    std::span<const std::string_view> fragments, Duration patience) {
+                                    std::span<const std::string_view> fragments, WritePace& pace, int tries) {
+  const WritePace::Patience patience = pace.patience(tries, fragments.back().size());
   std::vector<Stream> streams;
   for (uint32_t slot = 0; slot < nodes.size(); ++slot) {
     const uint32_t index = fragments.size() == 1 ? 0 : slot;
     streams.push_back({nodes[slot], {object.volume, object.number, index}, fragments[index]});
   }
+  std::vector<std::pair<Stream*, Clock::time_point>> parts;  // By tag, with the time of sending.
   Calls calls(peers);
   while (!std::ranges::all_of(streams, &Stream::done)) {
-    for (size_t slot = 0; slot < streams.size(); ++slot) {
-      Stream& stream = streams[slot];
-      while (stream.may_send()) calls.start(slot, stream.node, kPutMethod, stream.next_part(), 10 * patience);
+    for (Stream& stream : streams) {
+      while (stream.may_send()) {
+        calls.start(parts.size(), stream.node, kPutMethod, stream.next_part(), patience.part);
+        parts.emplace_back(&stream, Clock::now());
+      }
       if (stream.done() || !peers.stalled(stream.node)) stream.last_alive = Clock::now();
-      if (Clock::now() - stream.last_alive > patience)
+      if (Clock::now() - stream.last_alive > patience.stalled)
         return UploadFailure{stream.node, "it does not answer"};
     }
     for (const Calls::Answer& answer : calls.wait(kTick)) {
-      Stream& stream = streams[answer.tag];
-      if (!answer.reply) return UploadFailure{stream.node, answer.reply.error().what()};
-      ++stream.synced;
+      const auto [stream, sent] = parts[answer.tag];
+      if (!answer.reply) return UploadFailure{stream->node, answer.reply.error().what()};
+      ++stream->synced;
+      pace.observe(answer.arrived - sent);
     }
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include "cluster/objects.h"
 #include "cluster/peers.h"
+#include "cluster/write_pace.h"
 
 namespace corrow::cluster {
 
@@ -11,9 +12,9 @@ struct UploadFailure {
 };
 
 // Sends each node its fragment, or all of them the only one, in parts of bounded size. Returns nullopt once
-// all have synced. Gives up as soon as one fails, stays stalled for `patience`, or takes ten times that
-// over one part.
+// all have synced. Gives up as soon as one fails, or outlasts the patience that `pace` has with
+// the write's try number `tries`.
 std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
-                                    std::span<const std::string_view> fragments, Duration patience);
+                                    std::span<const std::string_view> fragments, WritePace& pace, int tries);
 
 }  // namespace corrow::cluster

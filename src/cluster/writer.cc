@@ -7,31 +7,30 @@
 namespace corrow::cluster {
 namespace {
 
-constexpr Duration kFirstPatience = 300ms;
-constexpr Duration kLatestTry = 8s;
-constexpr int kMostTries = 8;
 constexpr Duration kShunFor = 3s;
 
-// Patience grows, so that a write gets through in the end when every node is slow.
 template <class Attempt>
-auto persist(Attempt attempt) {
-  const auto start = Clock::now();
+auto persist(const Persistence& persistence, Attempt attempt) {
+  std::optional<Clock::time_point> deadline;
   for (int tries = 1;; ++tries) {
     try {
-      return attempt(tries * kFirstPatience);
+      return attempt(tries);
     } catch (const Error& error) {
-      if (error.fault() != Fault::kRetry || tries == kMostTries || Clock::now() - start > kLatestTry) throw;
+      if (!deadline) deadline = Clock::now() + persistence.retry_for;
+      if (error.fault() != Fault::kRetry || tries == persistence.most_tries || Clock::now() > *deadline ||
+          persistence.gone())
+        throw;
     }
-    std::this_thread::sleep_for((tries - 1) * 10ms);
+    std::this_thread::sleep_for(std::min<Duration>(tries * tries * 2ms, 1s));
   }
 }
 
 }  // namespace
 
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
-                       Duration patience) {
+                       int tries) {
   const auto [object, nodes] = volumes.reserve(code, fragments.back().size() * code.data);
-  if (const auto failure = upload(context_.peers, object, nodes, fragments, patience)) {
+  if (const auto failure = upload(context_.peers, object, nodes, fragments, pace_, tries)) {
     shunned_.add(failure->node, kShunFor);
     ++context_.counters["writes_moved"];
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
@@ -47,17 +46,18 @@ Code Writer::raw_code() const {
   return fits ? code : Code();
 }
 
-ObjectId Writer::write_segment(std::string_view bytes) {
+ObjectId Writer::write_segment(std::string_view bytes, const Persistence& persistence) {
   check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
-  return persist([&](Duration patience) { return write(segments_, Code(), {&bytes, 1}, patience); });
+  return persist(persistence, [&](int tries) { return write(segments_, Code(), {&bytes, 1}, tries); });
 }
 
-ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records) {
-  return persist([&](Duration patience) {
+ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
+                                      const Persistence& persistence) {
+  return persist(persistence, [&](int tries) {
     const Code code = raw_code();
     PackLayout layout = lay_out_pack(records, code);
     const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
-    const ObjectId object = write(packs_, code, fragments, patience);
+    const ObjectId object = write(packs_, code, fragments, tries);
     for (Address& address : layout.addresses) {
       address.volume = object.volume;
       address.object = object.number;

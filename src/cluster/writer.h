@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/open_volumes.h"
+#include "cluster/write_pace.h"
 
 namespace corrow::cluster {
 
@@ -8,17 +9,17 @@ class Writer : public ObjectWriter {
  public:
   explicit Writer(Context context) : context_(context) {}
 
-  ObjectId write_segment(std::string_view bytes) override;
-  Pack write_pack(std::span<const std::string_view> records) override;
+  ObjectId write_segment(std::string_view bytes, const Persistence& persistence) override;
+  Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) override;
 
  private:
   // One try, on one volume. Throws kRetry.
-  ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
-                 Duration patience);
+  ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments, int tries);
   Code raw_code() const;
 
   Context context_;
   Shunned shunned_;
+  WritePace pace_;
   OpenVolumes segments_{context_, kIndex, shunned_};
   OpenVolumes packs_{context_, kRaw, shunned_};
 };

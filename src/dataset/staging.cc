@@ -1,6 +1,7 @@
 #include "dataset/staging.h"
 
 #include <algorithm>
+#include <climits>
 #include <ranges>
 
 #include "base/text.h"
@@ -11,7 +12,8 @@ namespace {
 // Well within what the catalog takes in one commit.
 constexpr size_t kKeysInCommit = Kv::kMaxOperations / 4;
 constexpr size_t kBytesInCommit = Kv::kMaxCommitBytes / 4;
-constexpr Duration kWritePatience = 20s;
+// A failed write would cost the whole upload, so a load sits out a stall of the catalog or of many nodes.
+constexpr Duration kRetryWritesFor = 20s;
 
 // Removes some of what the load left behind, and returns false if that was all.
 bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Staging& staging) {
@@ -45,19 +47,6 @@ bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Stagin
     }
   });
   return removed > 0;
-}
-
-// A failed write would cost the whole upload, so a load sits out a stall of the catalog or of many nodes.
-std::vector<ObjectId> persevere(const std::function<std::vector<ObjectId>()>& write, const Caller& caller) {
-  const auto deadline = Clock::now() + kWritePatience;
-  for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 1s)) {
-    try {
-      return write();
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kRetry || Clock::now() > deadline || caller.gone()) throw;
-    }
-    std::this_thread::sleep_for(pause);
-  }
 }
 
 }  // namespace
@@ -117,7 +106,11 @@ void Stagings::reclaim(uint64_t write, uint64_t heartbeat) {
 }
 
 Staging::Staging(Stagings& stagings, const Caller& caller, std::string receipt)
-    : stagings_(stagings), context_(stagings.context_), caller_(caller), receipt_(std::move(receipt)) {
+    : stagings_(stagings),
+      context_(stagings.context_),
+      caller_(caller),
+      persistence_{.most_tries = INT_MAX, .retry_for = kRetryWritesFor, .gone = caller.gone},
+      receipt_(std::move(receipt)) {
   std::lock_guard lock(stagings_.mutex_);
   stagings_.running_.insert(write_);
 }
@@ -200,7 +193,7 @@ bool Staging::deliver(Delivery delivery) {
 void Staging::store(const std::function<std::vector<ObjectId>()>& write,
                     const std::set<uint32_t>& raw_of_runs) {
   until_unsealed([&] {
-    std::vector<ObjectId> objects = persevere(write, caller_);
+    std::vector<ObjectId> objects = write();
     return objects.empty() || deliver({std::move(objects), raw_of_runs,
                                        std::format("{}{:016x}", key::staged(write_), random_id())});
   });
@@ -209,7 +202,7 @@ void Staging::store(const std::function<std::vector<ObjectId>()>& write,
 
 void Staging::store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses) {
   const auto write = [&] {
-    const std::optional<ObjectId> pack = write_pack(context_, records, addresses);
+    const std::optional<ObjectId> pack = write_pack(context_, records, addresses, persistence_);
     return pack ? std::vector{*pack} : std::vector<ObjectId>();
   };
   store(write, {runs.begin(), runs.end()});
@@ -217,14 +210,14 @@ void Staging::store_pack(RawRecords records, std::span<const uint32_t> runs, std
 
 std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment> encoded) {
   std::vector<SegmentInfo> segments;
-  store([&] { return objects_of(segments = write_segments(context_, encoded)); }, {});
+  store([&] { return objects_of(segments = write_segments(context_, encoded, persistence_)); }, {});
   return segments;
 }
 
 ObjectId Staging::store_scratch(std::string_view bytes) {
   open();
   ObjectId object;
-  store([&] { return std::vector{object = context_.writer.write_segment(bytes)}; }, {});
+  store([&] { return std::vector{object = context_.writer.write_segment(bytes, persistence_)}; }, {});
   return object;
 }
 

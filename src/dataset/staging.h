@@ -79,6 +79,7 @@ class Staging {
   Stagings& stagings_;
   Context& context_;
   const Caller& caller_;
+  const Persistence persistence_;
   const std::string receipt_;
   const uint64_t write_ = random_id();
   bool opened_ = false;

@@ -39,13 +39,14 @@ std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records, size_t pa
   return ranges;
 }
 
-std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses) {
+std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses,
+                                   const Persistence& persistence) {
   std::vector<std::string_view> present;
   for (const auto& record : records) {
     if (record) present.push_back(*record);
   }
   if (present.empty()) return std::nullopt;
-  const ObjectWriter::Pack pack = context.writer.write_pack(present);
+  const ObjectWriter::Pack pack = context.writer.write_pack(present, persistence);
   for (size_t row = 0, next = 0; row < records.size(); ++row) {
     if (records[row]) addresses[row] = pack.addresses.at(next++);
   }
@@ -82,10 +83,11 @@ std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows, T
   return segments;
 }
 
-std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded) {
+std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded,
+                                        const Persistence& persistence) {
   std::vector<SegmentInfo> segments;
   for (const EncodedSegment& segment : encoded) {
-    const ObjectId object = context.writer.write_segment(segment.bytes);
+    const ObjectId object = context.writer.write_segment(segment.bytes, persistence);
     Address& footer = segments.emplace_back(segment.info).footer;
     footer.volume = object.volume;
     footer.object = object.number;

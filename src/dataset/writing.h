@@ -19,7 +19,8 @@ size_t raw_bytes(RawRecords records);
 std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records, size_t pack_bytes = kPackBytes);
 
 // Stores the records as one pack, and fills in their addresses. nullopt if there is no record.
-std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses);
+std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses,
+                                   const Persistence& persistence = {});
 
 // Fills in addresses that lead nowhere, but have the records' lengths and checksums, for a digest.
 void describe_records(RawRecords records, std::span<Address> addresses);
@@ -31,7 +32,8 @@ size_t full_segment_rows(const Context& context, const Schema& schema);
 // perhaps a shorter last one.
 std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows, ThreadPool* helpers = nullptr);
 
-std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded);
+std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded,
+                                        const Persistence& persistence = {});
 
 std::vector<ObjectId> objects_of(std::span<const SegmentInfo> segments);
 

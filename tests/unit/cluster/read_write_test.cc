@@ -60,6 +60,22 @@ TEST(ReadWrite, AWriteIsRefusedRatherThanMadeWithLessRedundancy) {
   EXPECT_EQ(fault_of([&] { cluster.write_segment(0, 10); }), Fault::kRetry);
 }
 
+TEST(ReadWrite, APersistentWriteSitsOutAnOutageUnlessItsCallerHasGone) {
+  TestCluster cluster(5);
+  for (const NodeId node : {2, 3, 4}) cluster.crash(node);
+  int failures = 0;
+  Persistence persistence{.most_tries = 1000, .retry_for = 1min, .gone = [&] { return ++failures == 3; }};
+  EXPECT_EQ(fault_of([&] { cluster.write_segment(0, 10, persistence); }), Fault::kRetry);
+  EXPECT_EQ(failures, 3);
+
+  persistence.gone = [&] {
+    if (++failures == 15) cluster.start(2);
+    return false;
+  };
+  cluster.saved = {cluster.write_segment(0, 10, persistence)};
+  EXPECT_GE(failures, 15);
+}
+
 TEST(ReadWrite, TwelveNodesCodeRawRecordsAndSurviveThreeLosses) {
   TestCluster cluster(12);
   cluster.saved = cluster.write_pack(0, 1000, 4000);

@@ -87,16 +87,16 @@ class TestCluster {
   NodeId any() const { return processes_.begin()->first; }
   std::vector<NodeId> running() const { return {std::from_range, processes_ | std::views::keys}; }
 
-  Saved write_segment(NodeId via, size_t size) {
+  Saved write_segment(NodeId via, size_t size, const Persistence& persistence = {}) {
     Bytes bytes = random_bytes(size);
-    const ObjectId object = (*this)[via].storage.writer().write_segment(bytes);
+    const ObjectId object = (*this)[via].storage.writer().write_segment(bytes, persistence);
     return {{object.volume, object.number, 0, 0, static_cast<uint32_t>(size), checksum(bytes)}, bytes};
   }
   std::vector<Saved> write_pack(NodeId via, size_t count, size_t largest) {
     std::vector<Bytes> records;
     for (size_t i = 0; i < count; ++i) records.push_back(random_bytes(random_id() % (largest + 1)));
     const auto pack =
-        (*this)[via].storage.writer().write_pack(std::vector<std::string_view>(std::from_range, records));
+        (*this)[via].storage.writer().write_pack(std::vector<std::string_view>(std::from_range, records), {});
     std::vector<Saved> written;
     for (size_t i = 0; i < count; ++i) written.push_back({pack.addresses[i], records[i]});
     return written;

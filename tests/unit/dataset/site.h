@@ -118,8 +118,8 @@ class WatchedWriter : public ObjectWriter {
     return written_;
   }
 
-  ObjectId write_segment(std::string_view bytes) override {
-    const ObjectId object = writer_.write_segment(bytes);
+  ObjectId write_segment(std::string_view bytes, const Persistence& persistence) override {
+    const ObjectId object = writer_.write_segment(bytes, persistence);
     std::unique_lock lock(mutex_);
     written_.push_back(object);
     const auto act = std::exchange(act_, nullptr);
@@ -127,8 +127,8 @@ class WatchedWriter : public ObjectWriter {
     if (act) act();
     return object;
   }
-  Pack write_pack(std::span<const std::string_view> records) override {
-    Pack pack = writer_.write_pack(records);
+  Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) override {
+    Pack pack = writer_.write_pack(records, persistence);
     std::lock_guard lock(mutex_);
     written_.push_back(pack.object);
     return pack;
