@@ -16,18 +16,20 @@ using WordOf = std::conditional_t<
     std::conditional_t<sizeof(T) == 2, uint16_t, std::conditional_t<sizeof(T) == 4, uint32_t, uint64_t>>>;
 
 template <class T, class ToWord>
-void encode_each(std::span<const T> values, ToWord to_word, Bytes& out) {
-  std::vector<uint64_t> words(values.size());
+bool encode_each(std::span<const T> values, ToWord to_word, Bytes& out, size_t limit = SIZE_MAX) {
+  Buffer room(values.size() * sizeof(uint64_t));
+  const std::span<uint64_t> words = room.as<uint64_t>();
   for (size_t i = 0; i < values.size(); ++i) words[i] = std::invoke(to_word, values[i]);
-  encode_words(words, out);
+  return encode_words(words, out, limit);
 }
 
+// Each appends the values packed, if that takes under `limit` bytes.
 template <class T>
-void encode_values(std::span<const T> values, Bytes& out) {
+bool encode_values(std::span<const T> values, Bytes& out, size_t limit) {
   if constexpr (std::is_floating_point_v<T>)
-    encode_each(values, [](T value) { return std::bit_cast<WordOf<T>>(value); }, out);
+    return encode_each(values, [](T value) { return std::bit_cast<WordOf<T>>(value); }, out, limit);
   else
-    encode_each(values, [](T value) { return static_cast<uint64_t>(value); }, out);
+    return encode_each(values, [](T value) { return static_cast<uint64_t>(value); }, out, limit);
 }
 
 // Where a record most likely starts: at the end of the one before it, or else at the start of a fragment.
@@ -37,7 +39,8 @@ uint32_t expected_offset(const Address& address, const Address& before) {
   return follows ? before.offset + before.length : 0;
 }
 
-void encode_values(std::span<const Address> addresses, Bytes& out) {
+bool encode_values(std::span<const Address> addresses, Bytes& out, size_t limit) {
+  const size_t start = out.size();
   encode_each(addresses, &Address::volume, out);
   encode_each(addresses, &Address::object, out);
   encode_each(addresses, &Address::fragment, out);
@@ -51,6 +54,9 @@ void encode_values(std::span<const Address> addresses, Bytes& out) {
   encode_each(addresses, &Address::length, out);
   encode_each(addresses, &Address::checksum, out);
   encode_each(addresses, &Address::seal, out);
+  if (out.size() - start < limit) return true;
+  out.resize(start);
+  return false;
 }
 
 void decode_addresses(WireReader& in, std::span<Address> addresses) {
@@ -87,14 +93,13 @@ Buffer decode_packed(Type type, size_t rows, const Buffer& piece) {
 }  // namespace
 
 void encode_piece(Type type, std::string_view values, Bytes& out) {
-  size_t start = out.size();
-  visit_type(type, [&]<class T>(T) {
-    encode_values(std::span(reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T)), out);
-  });
   // Plain values are read in place, which is worth more than a saving of under a seventh.
-  if ((out.size() - start) * 7 < values.size() * 6) return;
-  out.resize(start);
-  out += values;
+  const size_t limit = (values.size() * 6 + 6) / 7;
+  const bool packed = visit_type(type, [&]<class T>(T) {
+    return encode_values(std::span(reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T)), out,
+                         limit);
+  });
+  if (!packed) out += values;
 }
 
 Buffer decode_piece(Type type, size_t rows, Buffer piece) {

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <memory>
 #include <numeric>
 
 #include "base/parallel.h"
+#include "index/encode_kernels.h"
 
 namespace corrow {
 namespace {
@@ -58,41 +60,21 @@ class Floats {
   std::span<const double> wide_;
 };
 
-template <class T>
-ColumnSummary summarise_values(std::span<const T> values, const Rows& rows) {
-  if constexpr (std::is_floating_point_v<T>) {
-    T low = std::numeric_limits<T>::infinity();
-    T high = -low;
-    bool nan = false;
-    for (uint32_t row : rows) {
-      low = std::min(low, values[row]);
-      high = std::max(high, values[row]);
-      nan |= std::isnan(values[row]);
-    }
-    return {std::bit_cast<uint64_t, double>(low), std::bit_cast<uint64_t, double>(high), nan};
-  } else if constexpr (std::is_integral_v<T>) {
-    T low = std::numeric_limits<T>::max();
-    T high = std::numeric_limits<T>::min();
-    uint64_t bits = 0;
-    for (uint32_t row : rows) {
-      low = std::min(low, values[row]);
-      high = std::max(high, values[row]);
-      bits |= bits_of(values[row]);
-    }
-    return {bits_of(low), bits_of(high), bits};
-  } else {
-    return {};
+// Fills in the summaries of the bands, and that of the rows which the flagged skim leaves out.
+void summarise(const Table& table, const Marks& in_high_band, const Marks& is_flagged,
+               std::vector<LayerRows>& layers, ThreadPool* helpers) {
+  std::vector<LayerRows*> summarised;
+  std::vector<EncodeKernels::Subset> subsets;
+  for (LayerRows& layer : layers) {
+    if (!is_band(layer.kind) && layer.kind != LayerKind::kFlagged) continue;
+    layer.summary.resize(table.columns.size());
+    summarised.push_back(&layer);
+    subsets.push_back({is_band(layer.kind) ? in_high_band : is_flagged, layer.kind == LayerKind::kHighBand});
   }
-}
-
-std::vector<ColumnSummary> summarise(const Table& table, const Rows& rows, ThreadPool* helpers) {
-  std::vector<ColumnSummary> summary(table.columns.size());
-  for_each_index(helpers, summary.size(), [&](size_t index) {
-    const Column& column = table.columns[index];
-    visit_type(column.field.type,
-               [&]<class T>(T) { summary[index] = summarise_values(column.values<T>(), rows); });
+  for_each_index(helpers, table.columns.size(), [&](size_t column) {
+    const std::vector<ColumnSummary> found = EncodeKernels::best().summarise(table.columns[column], subsets);
+    for (size_t i = 0; i < found.size(); ++i) summarised[i]->summary[column] = found[i];
   });
-  return summary;
 }
 
 // Marks the most energetic tenth of the rows, or up to a third if the usual thresholds need it. The floor
@@ -129,39 +111,53 @@ class NeighbourFinder {
   // Those of `rows` that have a neighbour among them or lie near an end of the segment. In a crowd it keeps
   // everything untested, so that its work stays linear.
   Rows among(const Rows& rows, double distance) const {
-    Marks keep(rows.size());
-    size_t end = 0;
-    size_t kept_until = 0;
-    for (size_t i = 0; i < rows.size(); ++i) {
-      Nanos time = times_[rows[i]];
-      while (end < rows.size() && within_time(time, times_[rows[end]])) ++end;
-      if (within_time(times_.front(), time) || within_time(time, times_.back())) keep[i] = 1;
-      if (end - i > kCrowd) {
-        std::fill(keep.begin() + std::max(i, kept_until), keep.begin() + end, 1);
-        kept_until = end;
-        continue;
-      }
-      for (size_t j = i + 1; j < end; ++j)
-        if (within_distance(rows[i], rows[j], distance)) keep[i] = keep[j] = 1;
+    Marks keep(rows.size() + kPoints);
+    const auto points = std::make_unique<Points>();
+    for (size_t first = 0; first < rows.size(); first += Points::kLeading) {
+      gather(std::span(rows).subspan(first), *points);
+      // The margin covers sums whose square root rounds down to the limit.
+      EncodeKernels::best().mark_pairs(*points, kNeighbourTime, distance * distance * (1 + 1e-9),
+                                       std::span(keep).subspan(first).first<kPoints>());
     }
+    keep.resize(rows.size());
+    mark_crowds_and_ends(rows, keep);
     Rows kept = rows_marked(keep, 1);
     for (uint32_t& index : kept) index = rows[index];
     return kept;
   }
 
  private:
-  static constexpr size_t kCrowd = 48;
+  using Points = EncodeKernels::Points;
+  static constexpr size_t kCrowd = Points::kMostLag;
+  static constexpr size_t kPoints = Points::kLeading + Points::kMostLag;
 
   static bool within_time(Nanos earlier, Nanos later) {
     return time_between(earlier, later) <= kNeighbourTime;
   }
 
-  // The margin covers sums whose square root rounds down to the limit.
-  bool within_distance(uint32_t a, uint32_t b, double distance) const {
-    double dx = x_[a] - x_[b];
-    double dy = y_[a] - y_[b];
-    double dz = z_[a] - z_[b];
-    return dx * dx + dy * dy + dz * dz <= distance * distance * (1 + 1e-9);
+  // The first of `rows`, and after the last a position that is close to nothing.
+  void gather(std::span<const uint32_t> rows, Points& points) const {
+    rows = rows.first(std::min(rows.size(), kPoints));
+    for (size_t i = 0; i < rows.size(); ++i) {
+      points.time[i] = times_[rows[i]];
+      points.x[i] = x_[rows[i]];
+      points.y[i] = y_[rows[i]];
+      points.z[i] = z_[rows[i]];
+    }
+    for (size_t i = rows.size(); i < kPoints; ++i) {
+      points.time[i] = points.time[i - 1] + kNeighbourTime + 1;
+      points.x[i] = std::numeric_limits<double>::quiet_NaN();
+    }
+  }
+
+  void mark_crowds_and_ends(const Rows& rows, Marks& keep) const {
+    const auto time = [&](size_t i) { return times_[rows[i]]; };
+    for (size_t i = 0; i < rows.size() && within_time(times_.front(), time(i)); ++i) keep[i] = 1;
+    for (size_t i = rows.size(); i > 0 && within_time(time(i - 1), times_.back()); --i) keep[i - 1] = 1;
+    for (size_t i = 0, end = 0; i + kCrowd < rows.size(); ++i) {
+      if (!within_time(time(i), time(i + kCrowd))) continue;
+      for (end = std::max(end, i); end < rows.size() && within_time(time(i), time(end)); ++end) keep[end] = 1;
+    }
   }
 
   std::span<const Nanos> times_;
@@ -209,9 +205,8 @@ Marks mark_flagged(const Table& table) {
 }
 
 // The bands, and the neighbours within the high one.
-void find_bands(const Table& table, std::vector<LayerRows>& bands, std::vector<LayerRows>& skims,
-                ThreadPool* helpers) {
-  const Marks in_high_band = mark_high_band(table);
+void find_bands(const Table& table, const Marks& in_high_band, std::vector<LayerRows>& bands,
+                std::vector<LayerRows>& skims) {
   for (const LayerKind kind : kBands) {
     Rows rows = rows_marked(in_high_band, kind == LayerKind::kHighBand);
     if (rows.empty()) continue;
@@ -220,17 +215,8 @@ void find_bands(const Table& table, std::vector<LayerRows>& bands, std::vector<L
       skims.push_back({LayerKind::kCloseNeighbours, finder.among(neighbours, kCloseDistance)});
       skims.push_back({LayerKind::kHighNeighbours, std::move(neighbours)});
     }
-    std::vector<ColumnSummary> summary = summarise(table, rows, helpers);
-    bands.push_back({kind, std::move(rows), std::move(summary)});
+    bands.push_back({kind, std::move(rows)});
   }
-}
-
-std::optional<LayerRows> find_flagged(const Table& table, ThreadPool* helpers) {
-  const Marks is_flagged = mark_flagged(table);
-  Rows flagged = rows_marked(is_flagged, 1);
-  if (flagged.empty()) return std::nullopt;
-  return LayerRows{LayerKind::kFlagged, std::move(flagged),
-                   summarise(table, rows_marked(is_flagged, 0), helpers)};
 }
 
 std::optional<LayerRows> find_neighbours(const Table& table) {
@@ -246,15 +232,18 @@ std::optional<LayerRows> find_neighbours(const Table& table) {
 std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers) {
   std::vector<LayerRows> layers;
   std::vector<LayerRows> skims;
-  std::optional<LayerRows> flagged;
+  Marks in_high_band;
+  Marks is_flagged;
+  Rows flagged;
   std::optional<LayerRows> neighbours;
-  const std::array<std::function<void()>, 3> searches = {[&] { neighbours = find_neighbours(rows); },
-                                                         [&] { find_bands(rows, layers, skims, helpers); },
-                                                         [&] { flagged = find_flagged(rows, helpers); }};
+  const std::array<std::function<void()>, 3> searches = {
+      [&] { neighbours = find_neighbours(rows); },
+      [&] { find_bands(rows, in_high_band = mark_high_band(rows), layers, skims); },
+      [&] { flagged = rows_marked(is_flagged = mark_flagged(rows), 1); }};
   for_each_index(helpers, searches.size(), [&](size_t index) { searches[index](); });
 
   // The skims share one allowance, in order of what they save for each row that they hold.
-  if (flagged) skims.insert(skims.begin(), *std::move(flagged));
+  if (!flagged.empty()) skims.insert(skims.begin(), {LayerKind::kFlagged, std::move(flagged)});
   if (neighbours) skims.push_back(*std::move(neighbours));
   size_t room = allowance(rows.rows, kSkimsShare);
   for (LayerRows& skim : skims) {
@@ -263,6 +252,7 @@ std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers) {
     layers.push_back(std::move(skim));
   }
   std::ranges::sort(layers, {}, &LayerRows::kind);
+  summarise(rows, in_high_band, is_flagged, layers, helpers);
   return layers;
 }
 

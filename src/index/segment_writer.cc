@@ -1,6 +1,7 @@
 #include "index/segment_writer.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/error.h"
 #include "base/pages.h"
@@ -49,34 +50,52 @@ Buffer stored_values(const Table& table, size_t column, std::span<const uint32_t
   return values;
 }
 
+// Appends one column's pieces to `out`, and notes their places in it.
+void write_column(const Table& table, size_t column, Type type, const std::vector<uint32_t>& rows,
+                  Layer& layer, Bytes& out) {
+  const size_t blocks = layer.blocks.size();
+  const std::span<PiecePlace> places = std::span(layer.pieces).subspan(column * blocks, blocks);
+  const bool all_zero = column < table.columns.size() && table.columns[column].data.empty();
+  for (size_t block = 0; block < blocks; ++block) {
+    const size_t start = out.size();
+    if (all_zero && block > 0 && layer.block_rows(block) == kBlockRows) {
+      out.append(out, 0, places[0].length);
+    } else {
+      const Buffer values = stored_values(table, column, rows_of_block(rows, layer, block));
+      encode_piece(type, {values.data(), values.size()}, out);
+    }
+    const std::string_view piece = std::string_view(out).substr(start);
+    places[block] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)};
+    if (block == 0) out.reserve(piece.size() * blocks * 9 / 8);
+  }
+}
+
 // Writes column after column, so that a scan reads the disk in sequence.
 Layer write_layer(const Table& table, const Footer& footer, LayerRows chosen, Bytes& object,
                   ThreadPool* helpers) {
   Layer layer{chosen.kind, static_cast<uint32_t>(chosen.rows.size()), std::move(chosen.summary)};
-  for (size_t block = 0; block * kBlockRows < layer.rows; ++block)
-    layer.blocks.push_back(bounds_of(table, rows_of_block(chosen.rows, layer, block)));
+  const size_t blocks = (layer.rows + kBlockRows - 1) / kBlockRows;
   std::vector<Bytes> columns(footer.row_column() + 1);
-  const size_t blocks = layer.blocks.size();
+  layer.blocks.resize(blocks);
   layer.pieces.resize(columns.size() * blocks);
-  const auto pieces_of = [&](size_t column) {
-    return std::span(layer.pieces).subspan(column * blocks, blocks);
-  };
+  std::mutex mutex;
+  size_t joined = 0;
   for_each_index(helpers, columns.size(), [&](size_t column) {
-    Bytes& out = columns[column];
-    for (size_t block = 0; block < blocks; ++block) {
-      Buffer values = stored_values(table, column, rows_of_block(chosen.rows, layer, block));
-      size_t start = out.size();
-      encode_piece(footer.type(column), {values.data(), values.size()}, out);
-      std::string_view piece = std::string_view(out).substr(start);
-      pieces_of(column)[block] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()),
-                                  checksum(piece)};
-      if (block == 0) out.reserve(piece.size() * blocks * 9 / 8);
+    if (column == kEventColumn) {
+      for (size_t block = 0; block < blocks; ++block)
+        layer.blocks[block] = bounds_of(table, rows_of_block(chosen.rows, layer, block));
+    }
+    Bytes written;
+    write_column(table, column, footer.type(column), chosen.rows, layer, written);
+    // Columns join the object as soon as their turn comes, while others are still being encoded.
+    std::lock_guard lock(mutex);
+    columns[column] = std::move(written);
+    for (; joined < columns.size() && !columns[joined].empty(); ++joined) {
+      for (PiecePlace& place : std::span(layer.pieces).subspan(joined * blocks, blocks))
+        place.offset += object.size();
+      object += Bytes(std::move(columns[joined]));
     }
   });
-  for (size_t column = 0; column < columns.size(); ++column) {
-    for (PiecePlace& place : pieces_of(column)) place.offset += object.size();
-    object += Bytes(std::move(columns[column]));
-  }
   return layer;
 }
 

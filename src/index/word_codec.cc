@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <numeric>
+
+#include "index/buffer.h"
+#include "index/encode_kernels.h"
 
 namespace corrow {
 namespace {
@@ -21,12 +23,7 @@ struct Frame {
 
   static Frame of(std::span<const uint64_t> words) {
     if (words.empty()) return {};
-    int64_t least = std::numeric_limits<int64_t>::max();
-    int64_t most = std::numeric_limits<int64_t>::min();
-    for (uint64_t word : words) {
-      least = std::min(least, static_cast<int64_t>(word));
-      most = std::max(most, static_cast<int64_t>(word));
-    }
+    const auto [least, most] = EncodeKernels::best().extremes(words);
     unsigned bits = std::bit_width(static_cast<uint64_t>(most) - static_cast<uint64_t>(least));
     return {static_cast<uint64_t>(least), static_cast<uint8_t>(bits > kWidestField ? 64 : bits)};
   }
@@ -91,12 +88,7 @@ class Form {
     if (size_ <= kExceptionsOverhead) return;
     common_ = common_value(words);
     if (!common_) return;
-    for (size_t i = 0, next = 0; i < words.size(); ++i) {
-      if (words[i] == *common_) continue;
-      gaps_.push_back(i - next);
-      exceptions_.push_back(words[i]);
-      next = i + 1;
-    }
+    find_exceptions();
     size_t size = kExceptionsOverhead + Frame::of(gaps_).bytes(gaps_.size()) +
                   Frame::of(exceptions_).bytes(exceptions_.size());
     if (size < size_)
@@ -118,6 +110,24 @@ class Form {
 
  private:
   static constexpr size_t kExceptionsOverhead = 21;
+
+  // Without a branch for each word, which would be mispredicted.
+  void find_exceptions() {
+    Buffer room(words_.size() * sizeof(uint32_t));
+    const std::span<uint32_t> places = room.as<uint32_t>();
+    const uint64_t common = *common_;
+    size_t count = 0;
+    for (uint32_t place = 0; const uint64_t word : words_) {
+      places[count] = place++;
+      count += word != common;
+    }
+    gaps_.resize(count);
+    exceptions_.resize(count);
+    for (size_t i = 0, next = 0; i < count; next = places[i++] + 1) {
+      gaps_[i] = places[i] - next;
+      exceptions_[i] = words_[places[i]];
+    }
+  }
 
   std::span<const uint64_t> words_;
   Frame frame_;
@@ -144,20 +154,26 @@ void decode_exceptions(WireReader& in, std::span<T> out) {
 
 }  // namespace
 
-void encode_words(std::span<const uint64_t> words, Bytes& out) {
+bool encode_words(std::span<const uint64_t> words, Bytes& out, size_t limit) {
+  constexpr size_t kModeAndFrame = 10;
   Form direct(words);
   if (direct.size() > sizeof(uint64_t)) {
-    std::vector<uint64_t> steps(words.size() - 1);
+    Buffer room(words.size_bytes() - sizeof(uint64_t));
+    const std::span<uint64_t> steps = room.as<uint64_t>();
     for (size_t i = 0; i < steps.size(); ++i) steps[i] = words[i + 1] - words[i];
     Form stepped(steps);
     if (stepped.size() + sizeof(uint64_t) < direct.size()) {
+      if (kModeAndFrame + sizeof(uint64_t) + stepped.size() >= limit) return false;
       put<uint8_t>(out, stepped.mode() | kDifferences);
       put(out, words.front());
-      return stepped.write(out);
+      stepped.write(out);
+      return true;
     }
   }
+  if (kModeAndFrame + direct.size() >= limit) return false;
   put(out, direct.mode());
   direct.write(out);
+  return true;
 }
 
 template <class T>
