@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "base/error.h"
 
@@ -39,14 +40,7 @@ const Column* Table::find(std::string_view name) const {
 Column* Table::find(std::string_view name) { return const_cast<Column*>(std::as_const(*this).find(name)); }
 
 Table Table::slice(size_t first, size_t count) const {
-  check(first + count <= rows, "a slice lies within its table");
-  Table part{.rows = count};
-  for (const Column& column : columns) {
-    size_t size = width(column.field.type);
-    part.columns.push_back({column.field, column.data.substr(first * size, count * size),
-                            column.valid.empty() ? Bytes() : column.valid.substr(first, count)});
-  }
-  return part;
+  return concatenate(schema(), std::array{TableRange{this, first, count}});
 }
 
 Table Table::take(std::span<const uint32_t> indices) const {
@@ -85,16 +79,18 @@ Table concatenate(const Schema& schema, std::span<const TableRange> ranges) {
   for (size_t c = 0; c < schema.size(); ++c) {
     Column& to = whole.columns[c];
     const size_t size = width(to.field.type);
-    to.data.reserve(whole.rows * size);
+    to.data.resize_and_overwrite(whole.rows * size, [](char*, size_t bytes) { return bytes; });
+    size_t done = 0;
     for (const auto& [table, first, rows] : ranges) {
       const Column& from = table->columns.at(c);
+      check((first + rows) * size <= from.data.size(), "a range lies within its table");
       if (!from.valid.empty()) {
         to.valid.resize(whole.rows, '\1');
-        to.valid.replace(to.data.size() / size, rows, from.valid, first, rows);
+        to.valid.replace(done, rows, from.valid, first, rows);
       }
-      to.data.append(from.data, first * size, rows * size);
+      std::memcpy(to.data.data() + done * size, from.data.data() + first * size, rows * size);
+      done += rows;
     }
-    check(to.data.size() == whole.rows * size, "concatenated tables have one schema");
   }
   return whole;
 }

@@ -13,8 +13,12 @@ ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
   follow(kMemberPrefix, [this](const std::string& key) {
     if (const auto member = catalog_.view().get<Member>(key)) note_member(key, *member);
   });
-  follow(kVolumePrefix,
-         [this](const std::string& key) { note_volume(volume_id(key), volume(volume_id(key)).get()); });
+  follow(kVolumePrefix, [this](const std::string& key) {
+    const uint64_t id = volume_id(key);
+    note_volume(id, volume(id).get());
+    std::lock_guard lock(holders_mutex_);
+    holders_.erase(id);
+  });
 
   const CatalogView view = catalog_.view();
   view.scan<Member>(kMemberPrefix,
@@ -57,6 +61,23 @@ std::shared_ptr<const Roster> ClusterMap::roster() {
     fresh->nodes[address.id] = std::move(state);
   }
   return roster_ = std::move(fresh);
+}
+
+std::vector<Holders> ClusterMap::holders(std::span<const uint64_t> volumes) {
+  std::vector<Holders> all;
+  all.reserve(volumes.size());
+  std::lock_guard lock(holders_mutex_);
+  if (auto now = roster(); std::exchange(holders_roster_, now) != now) holders_.clear();
+  for (const uint64_t id : volumes) {
+    auto [known, added] = holders_.try_emplace(id);
+    if (const VolumePtr found = added ? volume(id) : nullptr) {
+      for (const Slot& slot : found->slots()) {
+        if (holders_roster_->is_whole(*found, slot)) known->second.push_back(slot.node());
+      }
+    }
+    all.push_back(known->second);
+  }
+  return all;
 }
 
 std::set<uint64_t> ClusterMap::holdings() const {

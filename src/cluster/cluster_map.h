@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <set>
+#include <unordered_map>
 
+#include "cluster/objects.h"
 #include "cluster/roster.h"
 
 namespace corrow::cluster {
@@ -20,6 +22,8 @@ class ClusterMap {
   std::shared_ptr<const Roster> roster();
   // The volumes where this node holds or inherits a slot.
   std::set<uint64_t> holdings() const;
+  // As ObjectReader::holders. It remembers them, since a search of the whole history asks for all.
+  std::vector<Holders> holders(std::span<const uint64_t> volumes);
   // All of them, to go through without holding up the catalog.
   VolumeList volumes() const { return all_volumes(catalog_.view()); }
 
@@ -37,6 +41,10 @@ class ClusterMap {
   std::mutex roster_mutex_;
   std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();
   std::atomic<bool> roster_stale_ = true;
+
+  std::mutex holders_mutex_;
+  std::shared_ptr<const Roster> holders_roster_;  // The one that `holders_` follows from.
+  std::unordered_map<uint64_t, Holders> holders_;
 
   std::vector<std::shared_ptr<void>> subscriptions_;
 };

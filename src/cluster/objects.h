@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <functional>
 #include <optional>
 #include <vector>
@@ -51,6 +53,8 @@ Commit commit_object(Transaction& transaction, ObjectId object);
 // The object's bytes are deleted after a grace period. Does nothing if it is not committed.
 void release_object(Transaction& transaction, ObjectId object);
 
+using Holders = absl::InlinedVector<NodeId, 3>;
+
 // Reads committed objects from wherever they can be had: this node's disk, another holder, or rebuilt from
 // other fragments. It works around dead, paused and rotten holders. Safe to use from many threads.
 class ObjectReader : public ByteSource {
@@ -60,7 +64,7 @@ class ObjectReader : public ByteSource {
   virtual void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) = 0;
 
   // For each volume of copies, the nodes that hold it and that the catalog takes to be up.
-  virtual std::vector<std::vector<NodeId>> holders(std::span<const uint64_t> volumes) = 0;
+  virtual std::vector<Holders> holders(std::span<const uint64_t> volumes) = 0;
 };
 
 }  // namespace corrow

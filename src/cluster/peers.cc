@@ -12,6 +12,7 @@ constexpr std::string_view kPing = "ping";
 constexpr Duration kTick = 4ms;
 constexpr Duration kLeastPatience = 12ms;
 constexpr Duration kMostPatience = 300ms;
+constexpr Duration kLongestUsualCall = 50ms;
 constexpr Duration kPingTimeout = 1s;
 // Between pings to a node that is alive but slow, and to one that is stalled.
 constexpr Duration kBusyGap = 50ms;
@@ -34,6 +35,9 @@ struct Peers::State {
   // this node or the whole cluster is short of processor time.
   Duration patience() const { return std::clamp(4 * round_trip, kLeastPatience, kMostPatience); }
 
+  // Silence that most calls have is no reason to ask. A search of hundreds of nodes would ping them all.
+  Duration usual_silence() const { return std::max(patience(), 2 * usual_call); }
+
   void call_started(NodeId node) {
     std::lock_guard lock(mutex);
     Peer& peer = watched[node];
@@ -41,11 +45,15 @@ struct Peers::State {
     if (asleep) wake.notify_one();
   }
 
-  void call_ended(NodeId node, bool answered, bool cancelled) {
+  void call_ended(NodeId node, Duration took, bool answered, bool cancelled) {
     std::lock_guard lock(mutex);
     Peer& peer = watched[node];
     --peer.calls;
-    if (answered) peer.quiet_since = Clock::now();
+    if (answered) {
+      peer.quiet_since = Clock::now();
+      usual_call += took > usual_call ? usual_call * 3 / 256 : -usual_call / 256;
+      usual_call = std::clamp(usual_call, kTick, kLongestUsualCall);
+    }
     if (answered || !cancelled) peer.stalled = !answered;
   }
 
@@ -72,7 +80,7 @@ struct Peers::State {
     for (auto& [node, peer] : watched) {
       if (peer.pinged) {
         if (now - std::max(*peer.pinged, peer.quiet_since) > patience()) peer.stalled = true;
-      } else if (now >= peer.next_ping && (peer.stalled || now - peer.quiet_since > patience())) {
+      } else if (now >= peer.next_ping && (peer.stalled || now - peer.quiet_since > usual_silence())) {
         peer.pinged = now;
         due.push_back(node);
       }
@@ -107,6 +115,7 @@ struct Peers::State {
   std::condition_variable_any wake;
   std::unordered_map<NodeId, Peer> watched;  // Those with a call under way, and the stalled.
   Duration round_trip = 1ms;                 // Of pings, smoothed.
+  Duration usual_call = kTick;               // Three in four are answered sooner.
   bool asleep = false;
   std::jthread watcher;
 };
@@ -134,8 +143,10 @@ void Peers::call(NodeId to, std::string_view method, Bytes request, Duration tim
                  OnReply done) {
   if (to != state_->self) {
     state_->call_started(to);
-    done = [state = state_.get(), to, cancel, done = std::move(done)](Reply reply) mutable {
-      state->call_ended(to, reply || reply.error().fault() != Fault::kRetry, cancel.stop_requested());
+    done = [state = state_.get(), to, sent = Clock::now(), cancel,
+            done = std::move(done)](Reply reply) mutable {
+      state->call_ended(to, Clock::now() - sent, reply || reply.error().fault() != Fault::kRetry,
+                        cancel.stop_requested());
       done(std::move(reply));
     };
   }

@@ -70,18 +70,4 @@ void Reader::read(const Address& address, std::span<char> out) {
   }
 }
 
-std::vector<std::vector<NodeId>> Reader::holders(std::span<const uint64_t> volumes) {
-  const auto roster = state_.context.map.roster();
-  const CatalogView view = state_.context.catalog.view();
-  std::vector<std::vector<NodeId>> all(volumes.size());
-  for (auto [id, nodes] : std::views::zip(volumes, all)) {
-    const VolumePtr volume = view.get<Volume>(volume_key(id));
-    if (!volume) continue;
-    for (const Slot& slot : volume->slots()) {
-      if (roster->is_whole(*volume, slot)) nodes.push_back(slot.node());
-    }
-  }
-  return all;
-}
-
 }  // namespace corrow::cluster

@@ -10,7 +10,9 @@ class Reader : public ObjectReader {
 
   void read(const Address& address, std::span<char> out) override;
   void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) override;
-  std::vector<std::vector<NodeId>> holders(std::span<const uint64_t> volumes) override;
+  std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
+    return state_.context.map.holders(volumes);
+  }
 
   // Fills all that are within reach, following their volumes if those have moved. False if some are not.
   bool gather(std::span<Want> wants);

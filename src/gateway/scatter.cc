@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "gateway/slice_job.h"
 
@@ -9,7 +10,7 @@ namespace corrow {
 namespace {
 
 // How often a search looks for stalled nodes: seldom once it is old, since many old searches may be waiting.
-constexpr Duration kLeastReviewPeriod = 4ms;
+constexpr Duration kLeastReviewPeriod = 2ms;
 constexpr Duration kMostReviewPeriod = 50ms;
 // A node that answers pings, yet holds a call this long, may have a hung disk.
 constexpr Duration kOverdue = kSliceQueueTime + 4 * kSliceWorkTime;
@@ -24,35 +25,26 @@ constexpr size_t kMostWindows = 3;
 }  // namespace
 
 Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema,
-                 const std::vector<Slice>& slices, Peers& peers, Pace& pace, ObjectReader& reader)
+                 const std::vector<Slice>& slices, Peers& peers, ObjectReader& reader, Counter& hedged)
     : query_(std::move(query)),
       timeline_(std::move(timeline)),
       peers_(peers),
-      pace_(pace),
+      hedged_(hedged),
       ledger_(slices, timeline_->rows()) {
   inbox_->schema = std::move(schema);
-  std::vector<size_t> segments;
   std::vector<uint64_t> volumes;
+  volumes.reserve(slices.size());
+  auto segment = timeline_->segments.begin();
   for (const Slice& slice : slices) {
-    waiting_.insert(waiting_.end(), slice.from);
-    const size_t segment = timeline_->segment_of(slice.from.prompt);
-    if (!segments.empty() && segments.back() == segment) continue;
-    segments.push_back(segment);
-    volumes.push_back(timeline_->segments[segment].stored.footer.volume);
+    while (segment->first_row + segment->rows <= slice.from.prompt) ++segment;
+    volumes.push_back(segment->stored.footer.volume);
+    rows_ += slice.end - slice.from.prompt;
   }
-  std::vector<std::vector<NodeId>> holders = reader.holders(volumes);
-  for (size_t i = 0; i < segments.size(); ++i) {
-    for (NodeId node : holders[i]) workers_.try_emplace(node);
-    holders_[segments[i]] = std::move(holders[i]);
-  }
-  for (const auto& [node, weight] : pace.weights()) {
-    if (auto worker = workers_.find(node); worker != workers_.end()) worker->second.weight = weight;
-  }
+  holders_ = reader.holders(volumes);
 }
 
 Scatter::~Scatter() {
   for (auto& [id, call] : calls_) call.cancel.request_stop();
-  pace_.observe(std::move(latencies_));
 }
 
 void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone) {
@@ -67,71 +59,83 @@ void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::f
 }
 
 void Scatter::dispatch(size_t window_bytes) {
-  std::map<NodeId, uint64_t> fresh;  // The calls being put together.
+  const uint32_t first_call = next_call_;
   size_t held_before = 0;
-  Cursor counted;
-  while (!waiting_.empty()) {
-    const Cursor from = *waiting_.begin();
-    Ledger::Part& part = ledger_.part(from);
-    const bool idle = part.calls.empty();
-    if (idle && ledger_.held_bytes() + expected_bytes_ >= window_bytes) {
-      held_before += ledger_.held_bytes(std::exchange(counted, from), from);
-      const bool next_wanted = from == ledger_.cursor();
-      if (!next_wanted && (held_before + expected_bytes_ >= window_bytes ||
-                           ledger_.held_bytes() + expected_bytes_ >= kMostWindows * window_bytes)) {
+  Part counted = ledger_.begin();
+  while (!waiting_.empty() || unsent_ != ledger_.end()) {
+    const Part part = waiting_.empty() ? unsent_ : waiting_.begin()->second;
+    const bool idle = part->calls.empty();
+    if (idle && ledger_.held_bytes() + expected_bytes_ >= window_bytes && part != ledger_.begin()) {
+      for (; counted != part && held_before + expected_bytes_ < window_bytes; ++counted)
+        held_before += counted->bytes;
+      if (held_before + expected_bytes_ >= window_bytes ||
+          ledger_.held_bytes() + expected_bytes_ >= kMostWindows * window_bytes) {
         break;
       }
     }
-    waiting_.erase(waiting_.begin());
+    if (part == unsent_) {
+      ++unsent_;
+    } else {
+      waiting_.erase(waiting_.begin());
+    }
 
-    const double density = ledger_.density(from);
-    const bool whole = !idle || density * (part.end - from.prompt - 1) < 2 * kPieceBytes;
-    if (!whole) waiting_.insert(ledger_.split(from, std::max(1.0, kPieceBytes / density)));
+    const Slice& slice = part->slice;
+    const double density = ledger_.density(part);
+    const bool whole = !idle || density * (slice.end - slice.from.prompt - 1) < 2 * kPieceBytes;
+    if (!whole) wait_again(ledger_.split(part, std::max(1.0, kPieceBytes / density)));
 
-    const std::optional<NodeId> node = choose(from, whole);
+    const std::optional<NodeId> node = choose(part, whole);
     if (!node) continue;
-    auto [entry, added] = fresh.try_emplace(*node, next_call_);
-    next_call_ += added;
-    Call& call = calls_[entry->second];
-    const uint64_t rows = part.end - from.prompt;
+    Worker& chosen = worker(*node);
+    if (!chosen.forming) chosen.forming = &calls_[chosen.forming_id = next_call_++];
+    Call& call = *chosen.forming;
+    const uint64_t rows = slice.end - slice.from.prompt;
     const size_t bytes = density * rows;
     call.node = *node;
-    call.parts.push_back(from);
+    call.parts.push_back(part);
     call.rows += rows;
     call.expected_bytes += bytes;
-    part.calls.push_back(entry->second);
-    workers_[*node].rows += rows;
+    part->calls.push_back(chosen.forming_id);
+    chosen.rows += rows;
     expected_bytes_ += bytes;
   }
-  const size_t share = window_bytes / std::max<size_t>(workers_.size(), 1);
-  for (const auto& [node, id] : fresh) send(id, std::max(share, kLeastCallBytes));
+  if (first_call == 0) stragglers_ = {first_round_ = next_call_, rows_};
+  const size_t share = window_bytes / std::max<size_t>(first_round_, 1);
+  for (uint32_t id = first_call; id < next_call_; ++id) send(id, std::max(share, kLeastCallBytes));
+}
+
+Scatter::Worker& Scatter::worker(NodeId node) {
+  auto [entry, added] = workers_.try_emplace(node);
+  if (added) entry->second.stalled = peers_.stalled(node);
+  return entry->second;
 }
 
 // Of the holders that have not failed the part, the least busy. A part that was handed back stays with its
 // node unless another has run out of work, which keeps the number of calls near the number of nodes.
-std::optional<NodeId> Scatter::choose(Cursor from, bool whole) {
-  const Ledger::Part& part = ledger_.part(from);
-  auto cost = [&](NodeId node) {
-    const Worker& worker = workers_[node];
-    const bool moves = whole && part.last && node != part.last;
-    return std::tuple(worker.stalled, worker.rows > 0, moves, worker.rows * worker.weight);
-  };
+std::optional<NodeId> Scatter::choose(Part part, bool whole) {
   std::optional<NodeId> best;
-  for (NodeId node : holders_.at(timeline_->segment_of(from.prompt))) {
-    if (!std::ranges::contains(part.tried, node) && (!best || cost(node) < cost(*best))) best = node;
+  std::tuple<bool, bool, bool, uint64_t> least;
+  for (NodeId node : holders_[part->origin]) {
+    if (std::ranges::contains(part->tried, node)) continue;
+    const Worker& holder = worker(node);
+    const bool moves = whole && part->last && node != part->last;
+    const std::tuple cost(holder.stalled, holder.rows > 0, moves, holder.rows);
+    if (!best || cost < least) std::tie(best, least) = std::tie(node, cost);
   }
-  if (!part.calls.empty()) return best;
+  if (!part->calls.empty()) return best;
   // Any node can read any segment, and this one will look up afresh where it lies.
-  return best.value_or(peers_.self());
+  return best ? best : peers_.self();
 }
 
-void Scatter::send(uint64_t id, size_t least_bytes) {
+void Scatter::send(uint32_t id, size_t least_bytes) {
   Call& call = calls_.at(id);
+  worker(call.node).forming = nullptr;
   call.sent = Clock::now();
   SliceCall request{.query = query_,
                     .long_running = long_running_,
                     .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
-  for (Cursor from : call.parts) request.slices.push_back({from, ledger_.part(from).end});
+  request.slices.reserve(call.parts.size());
+  for (const Part part : call.parts) request.slices.push_back(part->slice);
   peers_.call(call.node, kSliceMethod, encode(request), kCallTimeout, call.cancel.get_token(),
               [inbox = inbox_, id](Reply reply) {
                 std::expected<SliceReply, Error> decoded;
@@ -154,41 +158,37 @@ void Scatter::receive(Clock::time_point until) {
   lock.unlock();
   for (auto& [id, reply, arrived] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
-    const Call& call = calls_.at(id);
-    if (reply && !std::exchange(workers_[call.node].timed, true))
-      latencies_.emplace_back(call.node, arrived - call.sent);
+    if (reply && id < first_round_) stragglers_.answered(arrived - calls_.at(id).sent);
     reply ? accept(id, *std::move(reply)) : give_up(id, reply.error());
   }
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
 // all.
-void Scatter::accept(uint64_t id, SliceReply reply) {
-  const NodeId node = calls_.at(id).node;
-  const std::vector<Cursor> parts = calls_.at(id).parts;
-  for (Cursor from : parts) {
-    for (const Ledger::Part& part = ledger_.part(from); !part.calls.empty();) withdraw(part.calls.back());
+void Scatter::accept(uint32_t id, SliceReply reply) {
+  const Call call = end_call(id);
+  for (const Part part : call.parts) {
+    while (!part->calls.empty()) withdraw(part->calls.back());
   }
-  for (Cursor from : parts) waiting_.erase(from);
+  for (const Part part : call.parts) waiting_.erase(part->slice.from);
   const bool worked =
       std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
-  const std::vector<Cursor> left = ledger_.settle(parts, std::move(reply), node);
+  const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply), call.node);
   long_running_ = long_running_ || (worked && !left.empty());
-  waiting_.insert_range(left);
+  for (const Part part : left) wait_again(part);
 }
 
-void Scatter::give_up(uint64_t id, const Error& error) {
+void Scatter::give_up(uint32_t id, const Error& error) {
   if (error.fault() != Fault::kRetry && error.fault() != Fault::kMissing) throw error;
-  const NodeId node = calls_.at(id).node;
-  const std::vector<Cursor> parts = calls_.at(id).parts;
-  withdraw(id);
+  const Call call = end_call(id);
   std::set<uint32_t> lost_runs;
-  for (Cursor from : parts) {
-    Ledger::Part& part = ledger_.part(from);
-    part.tried.push_back(node);
-    const size_t segment = timeline_->segment_of(from.prompt);
-    auto tried = [&](NodeId holder) { return std::ranges::contains(part.tried, holder); };
-    if (part.calls.empty() && node == peers_.self() && std::ranges::all_of(holders_.at(segment), tried)) {
+  for (const Part part : call.parts) {
+    part->tried.push_back(call.node);
+    if (!part->calls.empty()) continue;
+    wait_again(part);
+    auto tried = [&](NodeId holder) { return std::ranges::contains(part->tried, holder); };
+    if (call.node == peers_.self() && std::ranges::all_of(holders_[part->origin], tried)) {
+      const size_t segment = timeline_->segment_of(part->slice.from.prompt);
       lost_runs.insert(timeline_->runs[timeline_->segments[segment].run].number);
     }
   }
@@ -197,30 +197,39 @@ void Scatter::give_up(uint64_t id, const Error& error) {
   }
 }
 
-void Scatter::withdraw(uint64_t id) {
+Scatter::Call Scatter::end_call(uint32_t id) {
   Call call = std::move(calls_.extract(id).mapped());
-  call.cancel.request_stop();
-  workers_[call.node].rows -= call.rows;
+  worker(call.node).rows -= call.rows;
   expected_bytes_ -= call.expected_bytes;
-  for (Cursor from : call.parts) {
-    std::vector<uint64_t>& calls = ledger_.part(from).calls;
-    std::erase(calls, id);
-    if (calls.empty()) waiting_.insert(from);
+  for (const Part part : call.parts) part->calls.erase(std::ranges::find(part->calls, id));
+  return call;
+}
+
+void Scatter::withdraw(uint32_t id) {
+  Call call = end_call(id);
+  call.cancel.request_stop();
+  for (const Part part : call.parts) {
+    if (part->calls.empty()) wait_again(part);
   }
 }
 
-// The parts of a call to a stalled node go to other holders as well. The first reply wins.
+// The parts of a call to a stalled or straggling node go to other holders as well. The first reply wins.
 void Scatter::hedge() {
   const auto now = Clock::now();
   if (now < next_review_) return;
   next_review_ = now + std::clamp((now - started_) / 8, kLeastReviewPeriod, kMostReviewPeriod);
   for (auto& [node, worker] : workers_) worker.stalled = peers_.stalled(node);
   for (auto& [id, call] : calls_) {
-    if (call.hedged || !(workers_[call.node].stalled || now - call.sent > kOverdue)) continue;
-    call.hedged = true;
-    for (Cursor from : call.parts) {
-      ledger_.part(from).tried.push_back(call.node);
-      waiting_.insert(from);
+    if (call.hedged) continue;
+    const Duration waited = now - call.sent;
+    // A long search hands its slices back in turns, and idle nodes take them over by themselves.
+    call.hedged = worker(call.node).stalled || waited > kOverdue ||
+                  (!long_running_ && stragglers_.grant(waited, call.rows));
+    if (!call.hedged) continue;
+    ++hedged_;
+    for (const Part part : call.parts) {
+      part->tried.push_back(call.node);
+      wait_again(part);
     }
   }
 }

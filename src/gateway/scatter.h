@@ -1,13 +1,14 @@
 #pragma once
 
 #include <condition_variable>
-#include <set>
+#include <map>
 #include <unordered_map>
 
+#include "base/counters.h"
 #include "cluster/objects.h"
 #include "cluster/peers.h"
 #include "gateway/ledger.h"
-#include "gateway/pace.h"
+#include "gateway/stragglers.h"
 
 namespace corrow {
 
@@ -17,7 +18,7 @@ namespace corrow {
 class Scatter {
  public:
   Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema,
-          const std::vector<Slice>& slices, Peers& peers, Pace& pace, ObjectReader& reader);
+          const std::vector<Slice>& slices, Peers& peers, ObjectReader& reader, Counter& hedged);
   ~Scatter();
 
   // Sends what fits a window of `window_bytes`, and takes replies, until the ledger has rows or is complete,
@@ -28,9 +29,10 @@ class Scatter {
   Ledger& ledger() { return ledger_; }
 
  private:
+  using Part = Ledger::Part;
   struct Call {
     NodeId node = 0;
-    std::vector<Cursor> parts;
+    std::vector<Part> parts;
     uint64_t rows = 0;
     size_t expected_bytes = 0;
     Clock::time_point sent;
@@ -38,7 +40,7 @@ class Scatter {
     std::stop_source cancel;
   };
   struct Answer {
-    uint64_t call = 0;
+    uint32_t call = 0;
     std::expected<SliceReply, Error> reply;
     Clock::time_point arrived = Clock::now();
   };
@@ -50,33 +52,40 @@ class Scatter {
   };
   struct Worker {
     uint64_t rows = 0;  // Of this search, in calls to it now.
-    double weight = 1;
     bool stalled = false;
-    bool timed = false;  // Its first reply is in `latencies_`.
+    Call* forming = nullptr;  // The call to it that dispatch() is putting together.
+    uint32_t forming_id = 0;
   };
 
   void dispatch(size_t window_bytes);
-  std::optional<NodeId> choose(Cursor from, bool whole);
-  void send(uint64_t id, size_t least_bytes);
+  std::optional<NodeId> choose(Part part, bool whole);
+  Worker& worker(NodeId node);
+  void send(uint32_t id, size_t least_bytes);
   void receive(Clock::time_point until);
-  void accept(uint64_t id, SliceReply reply);
-  void give_up(uint64_t id, const Error& error);
-  void withdraw(uint64_t id);
+  void accept(uint32_t id, SliceReply reply);
+  void give_up(uint32_t id, const Error& error);
+  Call end_call(uint32_t id);
+  void withdraw(uint32_t id);
+  void wait_again(Part part) { waiting_.emplace(part->slice.from, part); }
   void hedge();
 
   const Query query_;
   const std::shared_ptr<const Timeline> timeline_;
   Peers& peers_;
-  Pace& pace_;
+  Counter& hedged_;
   const Clock::time_point started_ = Clock::now();
 
   Ledger ledger_;
-  std::unordered_map<size_t, std::vector<NodeId>> holders_;  // By segment.
+  std::vector<Holders> holders_;  // By the parts' origin.
   std::unordered_map<NodeId, Worker> workers_;
-  Pace::Latencies latencies_;
-  std::set<Cursor> waiting_;  // Parts that want a call.
-  std::map<uint64_t, Call> calls_;
-  uint64_t next_call_ = 0;
+  // The parts that want a call: those that have had one, and after them all from `unsent_` on.
+  std::map<Cursor, Part> waiting_;
+  Part unsent_ = ledger_.begin();
+  std::map<uint32_t, Call> calls_;
+  uint32_t next_call_ = 0;
+  uint32_t first_round_ = 0;  // Its number of calls.
+  uint64_t rows_ = 0;         // Of all slices.
+  Stragglers stragglers_;
   bool long_running_ = false;  // Some node has needed more than one call.
   size_t expected_bytes_ = 0;  // From all calls.
   Clock::time_point next_review_;

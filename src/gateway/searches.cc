@@ -51,7 +51,7 @@ class Searches::Result : public Download {
 
     if (!scatter_) {
       scatter_.emplace(std::move(query_), timeline_, search_.schema(), search_.slices(from_), owner_.peers_,
-                       owner_.pace_, owner_.reader_);
+                       owner_.reader_, owner_.hedged_);
     }
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
     scatter_->advance(window, Clock::now() + kHeartbeat, caller_.gone);
@@ -93,6 +93,7 @@ Searches::Searches(Datasets& datasets, ObjectReader& reader, SegmentCache& cache
       searches_(counters["searches"]),
       refused_(counters["searches_refused"]),
       slice_calls_(counters["slice_calls"]),
+      hedged_(counters["slice_calls_hedged"]),
       scheduler_(cores) {
   peers.serve(std::string(kSliceMethod), std::bind_front(&Searches::work, this));
 }

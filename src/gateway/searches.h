@@ -4,7 +4,6 @@
 #include "cluster/peers.h"
 #include "dataset/datasets.h"
 #include "gateway/admission.h"
-#include "gateway/pace.h"
 #include "gateway/scheduler.h"
 #include "gateway/seal.h"
 
@@ -39,9 +38,9 @@ class Searches {
   Counter& searches_;
   Counter& refused_;
   Counter& slice_calls_;
+  Counter& hedged_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
-  Pace pace_;
   Scheduler scheduler_;
 };
 

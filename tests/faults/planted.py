@@ -45,7 +45,7 @@ BUGS = {
     "counts_a_retried_page_twice": Bug(
         "src/gateway/ledger.cc",
         "auto table = std::make_shared<const Table>(std::move(reply.rows));",
-        "if (!part(asked[0]).tried.empty()) add(tally_, reply.tally);",
+        "if (!asked[0]->tried.empty()) add(tally_, reply.tally);",
         EXACT,
         ["kill", "isolate"],
     ),
