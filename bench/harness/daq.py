@@ -6,9 +6,10 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from queue import Queue
-from threading import Thread
+from threading import Semaphore, Thread
 
 import corrow
 import numpy as np
@@ -34,7 +35,13 @@ class Daq:
         untils = [start + round((k + 1) * self.batch_seconds * SECOND) for k in range(count)]
         made: Queue[pa.Table] = Queue(maxsize=20)
         Thread(target=self._generate, args=(untils, made), daemon=True).start()
-        delays, rows = [], 0
+        delays, rows = [0.0] * count, 0
+        acknowledged = Semaphore(0)
+
+        def note_delay(k: int, due: float, _: object) -> None:
+            delays[k] = time.monotonic() - due
+            acknowledged.release()
+
         with corrow.connect(self.config, self.dataset) as db:
             with db.open_run(self.run) as live:
                 for k, until in enumerate(untils):
@@ -43,9 +50,10 @@ class Daq:
                         began = time.monotonic()
                     due = began + k * self.batch_seconds
                     time.sleep(max(0, due - time.monotonic()))
-                    live.append(events, until=until)
-                    delays.append(time.monotonic() - due)
+                    live.submit(events, until=until).add_done_callback(partial(note_delay, k, due))
                     rows += len(events)
+            for _ in untils:
+                acknowledged.acquire()
             require(db.snapshot().count(runs=[self.run]) == rows, "every acknowledged event is searchable")
         return delays
 

@@ -1,12 +1,18 @@
 """Writing the run that is being recorded."""
 
+import math
 import os
+import threading
 from collections import deque
+from concurrent.futures import Future, wait
+from dataclasses import dataclass, replace
+from itertools import count
 from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
-from corrow import times
+from corrow import times, workers
+from corrow.errors import Error
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, common_schema, fit, open_events
 from corrow.wire import Call, Json, encode
@@ -15,6 +21,23 @@ if TYPE_CHECKING:
     from corrow.database import Database
 
 _NO_EVENTS = pa.schema({"time": pa.int64(), "run": pa.uint32(), "event": pa.uint64()})
+_MOST_IN_FLIGHT = 8
+_MOST_BYTES_IN_FLIGHT = 256 << 20
+
+
+@dataclass(frozen=True)
+class _Batch:
+    request: Json
+    schema: pa.Schema
+    pieces: list[pa.RecordBatch]
+
+
+@dataclass(frozen=True)
+class _InFlight:
+    lane: int
+    size: int
+    until: int
+    saved: Future[Snapshot]
 
 
 class LiveRun:
@@ -25,6 +48,10 @@ class LiveRun:
         self._db = db
         self._names = {"run": run, "writer": os.urandom(16).hex()}
         self._closed = False
+        self._in_flight: deque[_InFlight] = deque()  # The oldest first.
+        self._failure: BaseException | None = None  # The first, of a submitted batch.
+        self._failed_until: float = math.inf  # The end of the earliest that failed.
+        self._lock = threading.Lock()
         # Everything before it is saved. None until the first batch is.
         self.watermark: int | None = db.action("open_run", **self._names)["watermark"]
 
@@ -34,35 +61,88 @@ class LiveRun:
         `until` is later than every time in it, and nothing earlier may follow. A `since` later than the last
         `until` declares that the detector was off in between.
         """
-        options = ReadOptions.of(set)
-        until = times.instant(until, "until")
-        request = {"op": "append", "dataset": self._db.dataset, **self._names, "until": until}
-        if self.watermark is not None:
-            request["after"] = self.watermark
+        self.flush()
+        return self._send(self._read(events, until, since, set), self.watermark, lane=0)
+
+    def submit(self, events: Any, until: Any, *, since: Any = None, set: Steps = ()) -> Future[Snapshot]:
+        """As `append`, but returns once the batch is on its way. It is saved when the future has its result.
+
+        Batches travel side by side and are saved in order. If one fails, no later one is saved, and every
+        call on this writer raises its error: open the run again, and go on from its watermark.
+        """
+        batch = self._read(events, until, since, set)
+        batch = replace(batch, pieces=[_copied(piece) for piece in batch.pieces])
+        size = sum(piece.nbytes for piece in batch.pieces)
+        self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - size)
+        ends = [self.watermark, *(earlier.until for earlier in self._in_flight)]
+        after = max((end for end in ends if end is not None), default=None)
+        # A writer that keeps up stays with one node. One that falls behind spreads over several.
+        busy = [earlier.lane for earlier in self._in_flight]
+        lane = next(lane for lane in count() if lane not in busy)
+
+        def send() -> Snapshot:
+            try:
+                return self._send(batch, after, lane)
+            except BaseException as error:
+                with self._lock:
+                    self._failure = self._failure or error
+                    self._failed_until = min(self._failed_until, batch.request["until"])
+                raise
+
+        self._in_flight.append(_InFlight(lane, size, batch.request["until"], saved := workers.submit(send)))
+        if after is not None and batch.request["until"] <= after:
+            self.flush()  # It moves no watermark, so the cluster would not hold back the next if it failed.
+        return saved
+
+    def flush(self) -> None:
+        """Returns once every submitted batch is saved."""
+        self._wait_until(0, 0)
+
+    def close(self) -> None:
+        """Ends the run, once every submitted batch is saved."""
+        if not self._closed:
+            self.flush()
+            self._db.action("close_run", **self._names)
+            self._closed = True
+
+    def _wait_until(self, most: int, most_bytes: int) -> None:
+        flying = self._in_flight
+        while flying and (
+            flying[0].saved.done() or len(flying) > most or sum(one.size for one in flying) > most_bytes
+        ):
+            wait([flying[0].saved])
+            flying.popleft()
+        if self._failure:
+            raise self._failure
+
+    def _read(self, events: Any, until: Any, since: Any, steps: Steps) -> _Batch:
+        options = ReadOptions.of(steps)
+        request = {"op": "append", "dataset": self._db.dataset, **self._names}
+        request["until"] = times.instant(until, "until")
         if since is not None:
             request["since"] = times.instant(since, "since")
         sources = [] if events is None else open_events(events, options)
-        batches = [batch for source in sources for batch in source.batches()]
-        if batches:
-            request["set"] = options.steps
-        schema = common_schema(sources) if batches else _NO_EVENTS
-        command = encode(request)
+        pieces = [piece for source in sources for piece in source.batches()]
+        if not pieces:
+            return _Batch(request, _NO_EVENTS, [])
+        return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)
+
+    def _send(self, batch: _Batch, after: int | None, lane: int) -> Snapshot:
+        command = encode(batch.request if after is None else batch.request | {"after": after})
 
         def send(call: Call) -> Json:
-            fitted = (fit(batch, schema) for batch in batches)
-            return deque(call.upload(command, schema, fitted), maxlen=1)[0] or {}
+            if after is not None and after >= self._failed_until:
+                raise Error(f"an earlier batch of run {self.run} failed: {self._failure}")
+            fitted = (fit(piece, batch.schema) for piece in batch.pieces)
+            return deque(call.upload(command, batch.schema, fitted), maxlen=1)[0] or {}
 
         # The cluster acknowledges rows that it already has, so a silent node can be raced by a second.
         gateways = self._db.gateways
-        answer = gateways.once(send, gateways.patience("append", least=1.0), gateways.responsive())
-        self.watermark = until if self.watermark is None else max(self.watermark, until)
+        answer = gateways.once(send, gateways.patience("append", least=1.0), gateways.responsive(lane))
+        until = batch.request["until"]
+        with self._lock:
+            self.watermark = until if self.watermark is None else max(self.watermark, until)
         return Snapshot.after(self._db, answer)
-
-    def close(self) -> None:
-        """Ends the run."""
-        if not self._closed:
-            self._db.action("close_run", **self._names)
-            self._closed = True
 
     def __enter__(self) -> Self:
         return self
@@ -70,3 +150,8 @@ class LiveRun:
     def __exit__(self, error_type: object, *_: object) -> None:
         if error_type is None:
             self.close()
+
+
+def _copied(piece: pa.RecordBatch) -> pa.RecordBatch:
+    """Arrow shares a NumPy array's memory, which a DAQ may fill again while the batch is still being sent."""
+    return pa.record_batch([pa.concat_arrays([column]) for column in piece.columns], piece.schema)

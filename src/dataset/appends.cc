@@ -24,6 +24,13 @@ struct Appends::Saved {
   }
 };
 
+// A whole batch, synced but not committed.
+struct Appends::Stored {
+  Table rows;
+  std::vector<SegmentInfo> segments;
+  std::vector<ObjectId> objects;
+};
+
 namespace {
 
 constexpr Duration kLongestWaitForPredecessor = 5s;
@@ -132,6 +139,15 @@ Appends::Saved Appends::read_saved(const LiveWriter& who) {
   return {id, std::move(version), segments_of(view, id)};
 }
 
+// A batch that has to wait for its turn is stored meanwhile, once the run's columns are known.
+std::optional<Appends::Stored> Appends::store_ahead(const LiveBatch& batch) {
+  const Saved saved = read_saved(batch.who);
+  if (saved.watermark() >= batch.after || saved.version->rows() == 0) return std::nullopt;
+  Stored stored{batch.rows_to_store(*saved.version, 0, batch.events.rows)};
+  stored.objects = store_rows(context_, pool_, stored.rows, batch.records, stored.segments);
+  return stored;
+}
+
 void Appends::wait_for_predecessor(const LiveBatch& batch) {
   const auto deadline = Clock::now() + kLongestWaitForPredecessor;
   std::unique_lock lock(mutex_);
@@ -144,9 +160,11 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
   }
 }
 
-bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row) {
+bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row,
+                     std::optional<Stored> ahead) {
   const Interval step = step_of(batch, saved.watermark());
-  Table rows = batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row);
+  Table rows = ahead ? std::move(ahead->rows)
+                     : batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row);
   if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
   pb::Version next = *saved.version;
   add_step(next, step, process_);
@@ -156,9 +174,11 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
 
   const RawRecords records =
       batch.records.empty() ? RawRecords() : RawRecords(batch.records).subspan(first_new_row);
-  std::vector<SegmentInfo> segments;
+  std::vector<SegmentInfo> segments = ahead ? ahead->segments : std::vector<SegmentInfo>();
   const auto write = [&] {
-    std::vector<ObjectId> objects = store_rows(context_, pool_, rows, records, segments);
+    std::vector<ObjectId> objects =
+        ahead ? ahead->objects : store_rows(context_, pool_, rows, records, segments);
+    ahead.reset();
     next.set_raw_digest(saved.version->raw_digest() + raw_digest(rows));
     return objects;
   };
@@ -189,7 +209,11 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
 Json Appends::run(const Json& request, const Upload& upload) {
   const LiveBatch batch(request, upload);
   context_.catalog.sync();
-  if (batch.after) wait_for_predecessor(batch);
+  std::optional<Stored> ahead;
+  if (batch.after) {
+    ahead = store_ahead(batch);
+    wait_for_predecessor(batch);
+  }
   // Another try of this batch, here or on another node, may commit first. Then this one is a resend.
   while (true) {
     const Saved saved = read_saved(batch.who);
@@ -199,7 +223,8 @@ Json Appends::run(const Json& request, const Upload& upload) {
       compare_resent(context_.reader, batch, resent, *saved.version, saved.segments);
       if (batch.until <= *watermark) break;
     }
-    if (extend(batch, saved, resent)) break;
+    if (resent > 0) ahead.reset();
+    if (extend(batch, saved, resent, std::exchange(ahead, std::nullopt))) break;
   }
   return written(context_, batch.who.dataset);
 }

@@ -18,10 +18,12 @@ class Appends {
 
  private:
   struct Saved;
+  struct Stored;
   Saved read_saved(const LiveWriter& who);
+  std::optional<Stored> store_ahead(const LiveBatch& batch);
   void wait_for_predecessor(const LiveBatch& batch);
-  // False if the run changed meanwhile.
-  bool extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row);
+  // False if the run changed meanwhile. `ahead` has the new rows, if they are on the disks already.
+  bool extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row, std::optional<Stored> ahead);
 
   Context& context_;
   LiveNumbers numbers_{context_};

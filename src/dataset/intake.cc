@@ -53,7 +53,11 @@ void Intake::add(Batch batch) {
 void Intake::join(Batch batch) {
   check(batch.raw->records.size() == batch.table.rows, "a batch has one raw record for each row");
   joined_.raw_bytes += raw_bytes(batch.raw->records);
-  joined_.records.append_range(batch.raw->records);
+  if (joined_.records.empty()) {
+    joined_.records = std::move(batch.raw->records);
+  } else {
+    joined_.records.append_range(batch.raw->records);
+  }
   joined_.owners.push_back(std::move(batch.raw->owner));
   append_to(joined_.table, std::move(batch.table));
 }
@@ -71,8 +75,9 @@ void Intake::submit_joined() {
 
 void Intake::submit(Table table, std::optional<RawColumn> raw) {
   // A worker adds an address for each record, in the table and in the pack, and lays the pack out.
+  constexpr size_t kBytesForEachRecord = 2 * sizeof(Address) + sizeof(RawRecords::value_type);
   const size_t bytes =
-      table.bytes() + (raw ? 2 * (raw_bytes(raw->records) + table.rows * sizeof(Address)) : 0);
+      table.bytes() + (raw ? 2 * raw_bytes(raw->records) + table.rows * kBytesForEachRecord : 0);
   const uint64_t first_row = std::exchange(rows_, rows_ + table.rows);
   batches_.submit(
       bytes,
@@ -87,12 +92,15 @@ void Intake::submit(Table table, std::optional<RawColumn> raw) {
 std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawColumn>& raw,
                                           uint64_t first_row) const {
   Table events = to_events(std::move(table), raw, first_row);
+  const auto held = std::make_shared<HeldRecords>();
   if (raw) {
     const std::span<Address> addresses = addresses_of(events);
-    if (staging_ != nullptr) {
-      staging_->store_pack(raw->records, runs_of(events), addresses);
-    } else {
+    if (staging_ == nullptr) {
       describe_records(raw->records, addresses);
+    } else if (HeldRecords::suits(raw->records, runs_of(events))) {
+      *held = HeldRecords(raw->records, addresses);
+    } else {
+      staging_->store_pack(raw->records, runs_of(events), addresses);
     }
   }
   std::vector<Part> parts;
@@ -102,7 +110,7 @@ std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawCo
                         .rows = of_run.rows,
                         .events = {times_of(of_run).front(), times_of(of_run).back() + 1},
                         .fields_digest = fields_digest(of_run)};
-    parts.push_back({std::move(of_run), std::move(summary)});
+    parts.push_back({std::move(of_run), std::move(summary), held});
   }
   return parts;
 }
@@ -154,7 +162,7 @@ void Intake::gather(Part part) {
     buffered_bytes_ -= idle.writer.buffered_bytes();
     idle.writer.flush();
   }
-  run.writer.add(std::move(part.events));
+  run.writer.add(std::move(part.events), *part.records);
   run.buffering = buffering_.insert(buffering_.end(), &run);
   buffered_bytes_ += run.writer.buffered_bytes();
 }

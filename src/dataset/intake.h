@@ -44,6 +44,7 @@ class Intake {
   struct Part {
     Table events;
     UploadedRun summary;
+    std::shared_ptr<const HeldRecords> records;  // Of the whole batch.
   };
   struct Run {
     UploadedRun summary;

@@ -15,6 +15,9 @@ class RowBuffer {
   // Removes the first `count` rows in event order.
   Table take(size_t count);
 
+  // Of the rows that are waiting, which have that column.
+  std::span<Address> addresses() { return held_.columns.back().values<Address>(); }
+
   size_t rows() const { return held_.rows; }
   size_t bytes() const { return held_.bytes(); }
 

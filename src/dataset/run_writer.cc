@@ -19,7 +19,8 @@ size_t bytes_to_store(const Table& rows) { return rows.bytes() * 3 / 2 + rows.ro
 
 }  // namespace
 
-void RunWriter::add(Table events) {
+void RunWriter::add(Table events, const HeldRecords& records) {
+  if (!records.empty()) records_.adopt(records, addresses_of(events));
   const size_t segment_rows = full_segment_rows(sink_.context, events.schema());
   const size_t sortable =
       std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / (events.bytes() / events.rows));
@@ -36,6 +37,8 @@ void RunWriter::flush() {
 
 void RunWriter::cut(size_t rows) {
   Table front = buffer_.take(rows);
+  auto records = std::make_shared<const HeldRecords>(std::exchange(records_, {}));
+  if (!records->empty()) records_.adopt(*records, buffer_.addresses());
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
   if (!merging_) sink_.numbers.add(front);
@@ -45,7 +48,7 @@ void RunWriter::cut(size_t rows) {
     if (!inherited_.empty()) inherit_addresses(front);
     raw_digest_ += dataset::raw_digest(front);
   }
-  if (sink_.staging != nullptr) store(std::move(front));
+  if (sink_.staging != nullptr) store(std::move(front), std::move(records));
 }
 
 void RunWriter::inherit_addresses(Table& rows) const {
@@ -54,16 +57,19 @@ void RunWriter::inherit_addresses(Table& rows) const {
     numbers.take_addresses(sink_.context.reader, version, addresses_of(rows));
 }
 
-void RunWriter::store(Table rows) {
+void RunWriter::store(Table rows, std::shared_ptr<const HeldRecords> records) {
   const size_t segment_rows = full_segment_rows(sink_.context, rows.schema());
   const size_t total = rows.rows;
   const size_t step = segment_rows * kSegmentsInTask;
   sequences_.emplace_back();
   const auto submit = [&](Table part) {
-    MemoryBudget::Lease lease = sink_.memory.take(bytes_to_store(part));
+    MemoryBudget::Lease lease = sink_.memory.take(bytes_to_store(part) + records->bytes());
     sink_.window.submit(
         0,
-        [sink = sink_, lease = std::move(lease), part = std::move(part), segment_rows]() mutable {
+        [sink = sink_, lease = std::move(lease), part = std::move(part), records, run = run_,
+         segment_rows]() mutable {
+          if (!records->empty()) sink.staging->store_held(*records, run, addresses_of(part));
+          records.reset();
           const std::vector<EncodedSegment> encoded =
               encode_segments(std::move(part), segment_rows, &sink.pool);
           return sink.staging->store_segments(encoded);

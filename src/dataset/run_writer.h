@@ -31,25 +31,26 @@ class RunWriter {
 
   // `events` has rows, in event order. This and the next throw kInput for an event that comes twice in one
   // buffer. The sink's `numbers` find the others.
-  void add(Table events);
+  void add(Table events, const HeldRecords& records = {});
   // Frees the buffer.
   void flush();
   // Call once, after flush(). Returns the run's segments.
   std::vector<SegmentInfo> finish();
 
-  size_t buffered_bytes() const { return buffer_.bytes(); }
+  size_t buffered_bytes() const { return buffer_.bytes() + records_.bytes(); }
   // Valid after finish().
   uint64_t raw_digest() const { return raw_digest_; }
 
  private:
   void cut(size_t rows);
   void inherit_addresses(Table& rows) const;
-  void store(Table rows);
+  void store(Table rows, std::shared_ptr<const HeldRecords> records);
 
   Sink sink_;
   uint32_t run_;
   std::vector<Sequence> inherited_;
   RowBuffer buffer_;
+  HeldRecords records_;  // Of rows in the buffer.
   std::vector<Sequence> sequences_;
   std::optional<EventKey> last_;  // Of the last sequence.
   bool scattered_ = false;        // Some sequence does not follow the one before.

@@ -208,6 +208,11 @@ void Staging::store_pack(RawRecords records, std::span<const uint32_t> runs, std
   store(write, {runs.begin(), runs.end()});
 }
 
+void Staging::store_held(const HeldRecords& records, uint32_t run, std::span<Address> addresses) {
+  const HeldRecords::Offsets offsets = HeldRecords::offsets_of(addresses);
+  store([&] { return records.write(context_, offsets, addresses, persistence_); }, {run});
+}
+
 std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment> encoded) {
   std::vector<SegmentInfo> segments;
   store([&] { return objects_of(segments = write_segments(context_, encoded, persistence_)); }, {});

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "dataset/writing.h"
+#include "dataset/held_records.h"
 
 namespace corrow::dataset {
 
@@ -54,6 +54,7 @@ class Staging {
 
   // `runs` are those of the records' events.
   void store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses);
+  void store_held(const HeldRecords& records, uint32_t run, std::span<Address> addresses);
   std::vector<SegmentInfo> store_segments(std::span<const EncodedSegment> encoded);
 
   struct Run {

@@ -56,7 +56,7 @@ std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::sp
 void describe_records(RawRecords records, std::span<Address> addresses) {
   for (auto [record, address] : std::views::zip(records, addresses)) {
     if (!record) continue;
-    address = {.volume = ~uint64_t{0},
+    address = {.volume = kNoVolumeYet,
                .length = static_cast<uint32_t>(record->size()),
                .checksum = checksum(*record)};
   }

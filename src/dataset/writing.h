@@ -23,6 +23,7 @@ std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::sp
                                    const Persistence& persistence = {});
 
 // Fills in addresses that lead nowhere, but have the records' lengths and checksums, for a digest.
+inline constexpr uint64_t kNoVolumeYet = ~uint64_t{0};
 void describe_records(RawRecords records, std::span<Address> addresses);
 
 // The rows of a full segment: fewer than the setting if the rows are very wide.

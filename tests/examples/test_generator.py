@@ -72,6 +72,16 @@ def test_runs_that_share_an_upload_leave_no_gap_in_the_recorded_time(cluster, db
     assert all(before[1] == after[0] for before, after in pairwise(spans))
 
 
+def test_uploads_go_to_the_gateway_that_is_named(make_cluster):
+    cluster = make_cluster()
+    command = ["corrow-sim", f"--config={cluster.config}", "--run-seconds=3", "--runs=4"]
+    subprocess.run([*command, f"--gateway={cluster.nodes[2].address}"], check=True)
+    nodes = cluster.connect().status()["nodes"]
+    assert [node["id"] for node in nodes if node["counters"].get("rows_loaded")] == [2]
+    done = subprocess.run([*command, "--gateway=elsewhere"], capture_output=True, text=True)
+    assert done.returncode == 2 and "lists no node elsewhere" in done.stderr
+
+
 def test_a_load_goes_round_dead_nodes(make_cluster):
     cluster = make_cluster()
     for node in cluster.nodes[:2]:

@@ -1,6 +1,7 @@
 """The live run, through the Python client."""
 
 import corrow
+import numpy as np
 import pytest
 
 from tests.ingest.events import SECOND, assert_holds, make_run, shuffled, time_at
@@ -24,6 +25,54 @@ def test_snapshots_stay_whole_while_batches_are_compacted(db):
     for end in (10, 170, 400):
         assert snapshots[end].watermark == time_at(events, end)
         assert_holds(snapshots[end], events.slice(0, end))
+
+
+def submit(run, events, first, end):
+    return run.submit(events.slice(first, end - first), until=time_at(events, end))
+
+
+def test_submitted_batches_are_saved_in_order(db):
+    events = make_run(1, 411)
+    with db.open_run(1) as run:
+        futures = {end: submit(run, events, end - 10, end) for end in range(10, 401, 10)}
+        assert_holds(append(run, events, 400, 410), events.slice(0, 410))
+    assert all(future.result(0).watermark >= time_at(events, end) for end, future in futures.items())
+
+
+def test_a_submitted_array_may_be_filled_again_at_once(db):
+    numbers = np.arange(1000)
+    with db.open_run(1) as run:
+        for end in range(1000, 20_001, 1000):
+            run.submit({"time": numbers, "event": numbers}, until=end)
+            numbers += 1000
+    assert db.snapshot().count() == 20_000
+
+
+def test_no_batch_is_saved_after_one_that_failed(db):
+    events = make_run(1, 41)
+    run = db.open_run(1)
+    submit(run, events, 0, 10).result()
+    futures = [run.submit(events.slice(10, 11), until=time_at(events, 20))]  # One event is too late.
+    with pytest.raises(corrow.InputError, match="later than every time"):
+        futures.append(submit(run, events, 20, 30))
+        run.flush()
+    assert all(future.exception() for future in futures)
+    for call in (run.close, lambda: submit(run, events, 30, 40), lambda: append(run, events, 30, 40)):
+        with pytest.raises(corrow.InputError, match="later than every time"):
+            call()
+    with db.open_run(1) as again:
+        assert again.watermark == time_at(events, 10)
+        assert_holds(append(again, events, 10, 40), events.slice(0, 40))
+
+
+def test_a_submitted_batch_with_too_early_an_end_leaves_no_hole(db):
+    events = make_run(1, 31)
+    run = db.open_run(1)
+    submit(run, events, 0, 10)
+    with pytest.raises(corrow.InputError, match="later than every time"):
+        run.submit(events.slice(10, 10), until=time_at(events, 5))
+        submit(run, events, 20, 30)
+    assert db.open_run(1).watermark == time_at(events, 10)
 
 
 def test_a_writer_resumes_after_a_crash_and_fences_the_old_one(db):

@@ -28,6 +28,7 @@ struct Options {
   std::filesystem::path truth;
   bool stream = false;
   std::filesystem::path config;
+  std::string gateway;
   std::string dataset = "main";
   bool reprocess = false;
   uint32_t runs_per_upload = 1;
@@ -68,11 +69,12 @@ void declare(CLI::App& app, Options& options) {
       ->check(CLI::Range(0, 1 << 23));
   app.add_option("--threads", options.threads, "Runs made at once")->check(CLI::PositiveNumber);
   app.add_option("--dataset", options.dataset);
+  app.add_option("--gateway", options.gateway,
+                 "HOST or HOST:PORT of the node to try first, best this machine's");
   app.add_flag("--reprocess", options.reprocess, "Swap the runs instead of loading them");
   app.add_option("--runs-per-upload", options.runs_per_upload, "More, when hundreds of machines load at once")
       ->check(CLI::PositiveNumber);
-  app.add_option("--batch-megabytes", options.batch_megabytes, "More makes fewer commits of tiny raw records")
-      ->check(CLI::Range(1, 256));
+  app.add_option("--batch-megabytes", options.batch_megabytes, "Of one message")->check(CLI::Range(1, 256));
   app.add_option("--timeout", options.timeout_seconds, "Seconds to go on retrying an upload");
   auto* outputs = app.add_option_group("Outputs")->require_option();
   outputs->add_option("--parquet", options.parquet, "Write runNNNNNN.parquet files in this folder");
@@ -114,9 +116,8 @@ void load(const Options& options, const Runs& runs) {
     const Interval recorded = options.detector.recorded(run);
     request["live"].push_back({recorded.start, recorded.end});
   }
-  Uploader(options.config, random_id(), std::chrono::seconds(options.timeout_seconds)).upload(request, [&] {
-    return batches_of(options, runs);
-  });
+  Uploader(options.config, options.gateway, std::chrono::seconds(options.timeout_seconds))
+      .upload(request, [&] { return batches_of(options, runs); });
 }
 
 void generate(const Options& options) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <thread>
 
 namespace corrow::sim {
@@ -31,12 +32,20 @@ toml::table read_config(const std::filesystem::path& path) {
 
 }  // namespace
 
-Uploader::Uploader(const std::filesystem::path& config, size_t first_node, Duration patience)
-    : next_node_(first_node), patience_(patience) {
+Uploader::Uploader(const std::filesystem::path& config, const std::string& gateway, Duration patience)
+    : next_node_(random_id()), patience_(patience) {
   const toml::table table = read_config(config);
   if (const toml::array* nodes = table["nodes"].as_array())
     for (const toml::node& node : *nodes) nodes_.push_back(node.value_or(std::string()));
   if (nodes_.empty()) fail(Fault::kInput, "{} lists no nodes: it should be a client.toml", config.string());
+  if (!gateway.empty()) {
+    next_node_ = std::ranges::find_if(nodes_,
+                                      [&](const std::string& node) {
+                                        return node == gateway || node.starts_with(gateway + ':');
+                                      }) -
+                 nodes_.begin();
+    if (next_node_ == nodes_.size()) fail(Fault::kInput, "{} lists no node {}", config.string(), gateway);
+  }
   client_options_.tls_root_certs = table["authority"].value_or(std::string());
   // Pings end a call to a node that has stopped without closing its connections.
   client_options_.generic_options = {{"grpc.keepalive_time_ms", 2000},

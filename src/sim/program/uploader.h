@@ -13,8 +13,9 @@ namespace corrow::sim {
 // Sends uploads to a cluster, as docs/protocol.md describes. For one thread.
 class Uploader {
  public:
-  // `config` is a client.toml. Uploads go to its nodes in turn, from `first_node` modulo their number.
-  Uploader(const std::filesystem::path& config, size_t first_node, Duration patience);
+  // `config` is a client.toml. Uploads go to its nodes in turn, from `gateway` or, if that is empty, from
+  // any.
+  Uploader(const std::filesystem::path& config, const std::string& gateway, Duration patience);
 
   // Returns once the upload is saved. After a retryable failure it calls `batches` again and asks the next
   // node, until `patience` has passed since the first failure.

@@ -87,6 +87,40 @@ TEST(Races, ObjectsInAVolumeThatWasSealedBeforeTheCommitAreWrittenAgain) {
   EXPECT_EQ(kept_objects(site[2]), 4);
 }
 
+TEST(Races, ABatchIsStoredWhileItWaitsForItsTurnAndAgainIfItsVolumeIsSealed) {
+  for (const bool sealed : {false, true}) {
+    Site site;
+    const Events events = make_run(1, 31);
+    const Writer writer{site, 1};
+    writer.open();
+    writer.append(part(events, 0, 10), events[10].time);
+    std::promise<void> stored;
+    site[1].writer.after_next_segment([&] {
+      if (sealed) seal_written_volumes(site[1]);
+      stored.set_value();
+    });
+    auto third = std::async(std::launch::async, [&] {
+      Writer{site, 1, "writer", 1}.append(part(events, 20, 30), events[30].time,
+                                          {{"after", events[20].time}});
+    });
+    stored.get_future().wait();
+    EXPECT_EQ(site[2].read(), part(events, 0, 10));
+    writer.append(part(events, 10, 20), events[20].time);
+    third.get();
+    EXPECT_EQ(site[2].read(), part(events, 0, 30));
+    EXPECT_EQ(site[1].writer.written().size(), sealed ? 4 : 2);
+  }
+}
+
+TEST(Races, TinyRecordsInAVolumeThatWasSealedAreWrittenAgain) {
+  Site site({.segment_rows = 20'000, .sort_rows = 20'000, .upkeep_period = 5ms});
+  const Events events = make_run(1, 10'000);
+  site[0].writer.after_next_pack([&] { seal_written_volumes(site[0]); });
+  site[0].send("load", upload_of(make_batches(events, 5000)));
+  EXPECT_EQ(site[0].writer.written().size(), 3);
+  EXPECT_EQ(site[1].read(), events);
+}
+
 TEST(Races, ASwapNeedsTheVersionThatItBeganOn) {
   Site site;
   site[0].load(make_run(1, 10));

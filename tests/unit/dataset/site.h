@@ -111,7 +111,11 @@ class WatchedWriter : public ObjectWriter {
   // Runs once, after the next segment is written.
   void after_next_segment(std::function<void()> act) {
     std::lock_guard lock(mutex_);
-    act_ = std::move(act);
+    after_segment_ = std::move(act);
+  }
+  void after_next_pack(std::function<void()> act) {
+    std::lock_guard lock(mutex_);
+    after_pack_ = std::move(act);
   }
   std::vector<ObjectId> written() {
     std::lock_guard lock(mutex_);
@@ -120,24 +124,28 @@ class WatchedWriter : public ObjectWriter {
 
   ObjectId write_segment(std::string_view bytes, const Persistence& persistence) override {
     const ObjectId object = writer_.write_segment(bytes, persistence);
-    std::unique_lock lock(mutex_);
-    written_.push_back(object);
-    const auto act = std::exchange(act_, nullptr);
-    lock.unlock();
-    if (act) act();
+    note(object, after_segment_);
     return object;
   }
   Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) override {
     Pack pack = writer_.write_pack(records, persistence);
-    std::lock_guard lock(mutex_);
-    written_.push_back(pack.object);
+    note(pack.object, after_pack_);
     return pack;
   }
 
  private:
+  void note(ObjectId object, std::function<void()>& next_act) {
+    std::unique_lock lock(mutex_);
+    written_.push_back(object);
+    const auto act = std::exchange(next_act, nullptr);
+    lock.unlock();
+    if (act) act();
+  }
+
   ObjectWriter& writer_;
   std::mutex mutex_;
-  std::function<void()> act_;
+  std::function<void()> after_segment_;
+  std::function<void()> after_pack_;
   std::vector<ObjectId> written_;
 };
 
