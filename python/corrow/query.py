@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 DEFAULT_MAX_ROWS = 100_000_000
 _MISSED_SIGN_OF_LIFE_SECONDS = 2.0  # A gateway sends a batch at least every second.
+_COMPRESSION = "zstd"
 
 _Message = tuple[pa.RecordBatch, Json]
 
@@ -40,6 +41,7 @@ class Query:
             "dataset": db.dataset,
             "snapshot": snapshot_id,
             "output": output,
+            "compression": _COMPRESSION,
         }
         self._request |= {"skims": self.search.pop("skims", True), "search": self.search, "options": options}
 

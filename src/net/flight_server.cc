@@ -2,6 +2,8 @@
 
 #include <arrow/flight/server.h>
 #include <arrow/ipc/writer.h>
+#include <arrow/util/compression.h>
+#include <arrow/util/thread_pool.h>
 #include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
 
@@ -9,6 +11,7 @@
 #include <future>
 
 #include "base/text.h"
+#include "base/threads.h"
 #include "net/arrow_batch.h"
 #include "net/signs_of_life.h"
 
@@ -21,6 +24,7 @@ constexpr size_t kMaxRequestBytes = 32 << 20;
 constexpr int kMaxRequestDepth = 32;
 constexpr int kMaxBatchBytes = 512 << 20;
 constexpr size_t kLongestErrorText = 1500;  // It travels in headers, three times over.
+constexpr unsigned kMostCompressingThreads = 4;
 
 std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
@@ -112,12 +116,22 @@ class Session {
   Caller caller_;
 };
 
-// This thread spends most of its time encrypting and sending. So while a large batch goes out, another thread
-// prepares the next.
+// The codec that a download's request names, or null.
+std::shared_ptr<arrow::util::Codec> requested_codec(const Json& request) {
+  const std::string name = request.value("compression", "none");
+  if (name == "none") return nullptr;
+  if (name != "lz4" && name != "zstd")
+    fail(Fault::kInput, "compression: '{}' is none of lz4, zstd and none", name);
+  return arrow::util::Codec::Create(*arrow::util::Codec::GetCompressionType(name)).ValueOrDie();
+}
+
+// This thread spends most of its time compressing, encrypting and sending. So while a large batch goes out,
+// another thread prepares the next.
 class DownloadStream : public flight::FlightDataStream {
  public:
-  DownloadStream(Session session, std::unique_ptr<Download> download)
-      : session_(std::move(session)), download_(std::move(download)) {
+  DownloadStream(Session session, std::unique_ptr<Download> download,
+                 std::shared_ptr<arrow::util::Codec> codec)
+      : session_(std::move(session)), download_(std::move(download)), codec_(std::move(codec)) {
     Message first = pull();
     schema_ = first.batch->schema();
     next_ = std::async(std::launch::deferred, [first = std::move(first)] { return first; });
@@ -142,8 +156,8 @@ class DownloadStream : public flight::FlightDataStream {
       const bool large = message.batch->num_rows() >= kLargeBatchRows;
       next_ = std::async(large ? std::launch::async : std::launch::deferred, &DownloadStream::pull, this);
       if (!message.note.is_null()) payload.app_metadata = arrow::Buffer::FromString(to_text(message.note));
-      return arrow::ipc::GetRecordBatchPayload(*message.batch, arrow::ipc::IpcWriteOptions::Defaults(),
-                                               &payload.ipc_message);
+      const arrow::ipc::IpcWriteOptions options{.codec = large ? codec_ : nullptr};
+      return arrow::ipc::GetRecordBatchPayload(*message.batch, options, &payload.ipc_message);
     }));
     return payload;
   }
@@ -165,6 +179,7 @@ class DownloadStream : public flight::FlightDataStream {
 
   Session session_;
   std::unique_ptr<Download> download_;
+  const std::shared_ptr<arrow::util::Codec> codec_;
   std::shared_ptr<arrow::Schema> schema_;
   std::future<Message> next_;  // Last, since its thread uses the rest.
 };
@@ -236,8 +251,9 @@ class FlightServer::Server : public flight::FlightServerBase {
     return guarded([&] {
       Session session(service, context);
       const Json request = parse_request(ticket.ticket);
+      auto codec = requested_codec(request);
       auto download = session.run(session.api().downloads, request.at("op").get<std::string>(), request);
-      *stream = std::make_unique<DownloadStream>(std::move(session), std::move(download));
+      *stream = std::make_unique<DownloadStream>(std::move(session), std::move(download), std::move(codec));
       return arrow::Status::OK();
     });
   }
@@ -247,6 +263,7 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
                            Service service)
     : server_(std::make_unique<Server>()) {
   offer(std::move(service));
+  arrow::SetCpuThreadPoolCapacity(std::min(core_count(), kMostCompressingThreads)).Warn();
   flight::FlightServerOptions options(
       flight::Location::Parse("grpc+tls://" + host_and_port(listen, port)).ValueOrDie());
   options.tls_certificates = {{credentials.certificate, credentials.key}};
