@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from corrow import memory, workers
 from corrow.errors import InputError, RetryableError
-from corrow.gateways import LANES, Work
+from corrow.gateways import Work
 from corrow.progress import Progress
 from corrow.wire import Call, encode
 
@@ -102,8 +102,7 @@ def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatc
     memory.expect_download(int(lengths(addresses).sum()))
     abandoned = Event()
     tasks = (
-        partial(_fetch_chunk, db, chunk, index % LANES, abandoned)
-        for index, chunk in enumerate(chunks(addresses))
+        partial(_fetch_chunk, db, chunk, index, abandoned) for index, chunk in enumerate(chunks(addresses))
     )
     try:
         with Progress("fetching", " records", len(addresses)) as progress:

@@ -1,12 +1,16 @@
 """The client's one failure rule: ask another node, from where I had got to."""
 
 import math
+import os
 import random
+import socket
 import threading
 import time
 from collections.abc import Callable, Generator
 from contextlib import closing
 from dataclasses import dataclass
+from hashlib import blake2b
+from itertools import islice
 from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar
 
@@ -46,13 +50,24 @@ class Patience:
         self._mean += (seconds - self._mean) / 8
 
 
+def _in_order_of_choice(config: Config) -> list[str]:
+    """The same LANES nodes come first for all of a user's programs on one machine, and in random order.
+
+    So those gateways are connected to their peers already, and other users and machines have other gateways.
+    """
+    who = os.fsencode(f"{config.token} {socket.gethostname()} ")
+    ranked = sorted(config.nodes, key=lambda address: blake2b(who + address.encode()).digest())
+    usual = ranked[:LANES]
+    return _RANDOM.sample(usual, len(usual)) + ranked[LANES:]
+
+
 class Gateways:
     """A cluster's nodes, best first. Safe to share between threads."""
 
     def __init__(self, config: Config, timeout: float) -> None:
         self.timeout = timeout
-        self._nodes = [Node(address, config) for address in _RANDOM.sample(config.nodes, len(config.nodes))]
-        self._avoid_until: dict[Node, float] = {}
+        self._nodes = [Node(address, config) for address in _in_order_of_choice(config)]
+        self._avoided: dict[Node, tuple[float, float]] = {}
         self._patience: dict[str, Patience] = {}
         self._lock = threading.Lock()
 
@@ -105,15 +120,23 @@ class Gateways:
         return _Race(self, resume, patience, first).messages(is_progress)
 
     def pick(self, busy: list[Node], lane: int = 0) -> Node | None:
-        now = time.monotonic()
-        free = [node for node in self._nodes[: LANES + len(busy)] if node not in busy]
-        sound = [node for node in free if self._avoid_until.get(node, 0) < now] or free[:1]
-        return sound[lane % len(sound)] if sound else None
+        """Goes beyond the usual nodes only in place of those that are busy or avoided."""
+        now, nodes = time.monotonic(), self._nodes
+        sound = (node for node in nodes if node not in busy and self._avoided_until(node) < now)
+        if best := list(islice(sound, min(lane + 1, LANES))):
+            return best[lane % len(best)]
+        return min((node for node in nodes if node not in busy), key=self._avoided_until, default=None)
 
-    def demote(self, node: Node) -> None:
+    def demote(self, node: Node, silent_since: float = math.inf) -> None:
+        """Makes the node the last of the usual ones, and avoids it for a while or until its silence ends."""
         with self._lock:
-            self._avoid_until[node] = time.monotonic() + _AVOID_SECONDS
-            self._nodes = [*(other for other in self._nodes if other is not node), node]
+            self._avoided[node] = (time.monotonic() + _AVOID_SECONDS, silent_since)
+            usual = sorted(self._nodes[:LANES], key=lambda other: other is node)
+            self._nodes = usual + self._nodes[LANES:]
+
+    def _avoided_until(self, node: Node) -> float:
+        until, silent_since = self._avoided.get(node, (0, 0))
+        return until if node.last_heard <= silent_since else 0
 
 
 @dataclass(eq=False)
@@ -129,11 +152,12 @@ class _Try:
         try:
             with closing(work(self.call)) as messages:
                 for count, message in enumerate(messages):
+                    self.call.node.last_heard = time.monotonic()
                     inbox.put((self, message))
                     if count >= _MESSAGES_AHEAD and not self.call.cancelled:
                         self.taken.get()
                     if self.call.cancelled:
-                        return
+                        raise RetryableError(f"the call to {self.call.node.address} was cancelled")
             inbox.put((self, _END))
         except BaseException as error:
             inbox.put((self, error))
@@ -141,6 +165,10 @@ class _Try:
     def cancel(self) -> None:
         self.call.cancel()
         self.taken.put(None)
+
+    def interrupt(self) -> None:
+        self.cancel()
+        self.call.node.hang_up()
 
 
 class _Race(Generic[T]):
@@ -206,7 +234,7 @@ class _Race(Generic[T]):
         if node is not None:
             attempt, work = _Try(Call(node), now, SimpleQueue()), self._resume()
             self._tries.append(attempt)
-            workers.spawn(lambda: attempt.pump(work, self._inbox))
+            workers.spawn(lambda: attempt.pump(work, self._inbox), attempt.interrupt)
 
     def _won(self, winner: _Try) -> None:
         winner.taken.put(None)
@@ -217,7 +245,7 @@ class _Race(Generic[T]):
             if loser is not winner:
                 loser.cancel()
                 if loser.started < winner.started:
-                    self._gateways.demote(loser.call.node)
+                    self._gateways.demote(loser.call.node, silent_since=winner.started)
         self._tries = [winner]
 
     def _failed(self, attempt: _Try, error: BaseException) -> None:

@@ -12,7 +12,7 @@ from typing import Any
 import pyarrow as pa
 from pyarrow import flight
 
-from corrow import memory
+from corrow import memory, sockets
 from corrow.config import Config
 from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
 
@@ -50,6 +50,7 @@ class Node:
 
     def __init__(self, address: str, config: Config) -> None:
         self.address = address
+        self.last_heard = 0.0  # By time.monotonic.
         self._config = config
         self._client: flight.FlightClient | None = None
         self._lock = threading.Lock()
@@ -79,6 +80,10 @@ class Node:
     def disconnect(self) -> None:
         """The connection closes once the calls that still use it have ended."""
         self._client = None
+
+    def hang_up(self) -> None:
+        """Fails all of this process's calls to the node, also those that Flight can't cancel."""
+        sockets.shut_down_all_to(self.address)
 
 
 class Call:

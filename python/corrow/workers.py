@@ -20,20 +20,27 @@ _Inbox = SimpleQueue[Callable[[], None]]
 # Longer than a call to a dead or paused node can block, given the channel options in wire.py.
 _EXIT_GRACE_SECONDS = 6.0
 
-_all: list[_Inbox] = []
+_busy: dict[_Inbox, Callable[[], None]] = {}  # With what interrupts each.
 _idle: list[_Inbox] = []
+_exiting = threading.Event()
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_all.clear)
+    os.register_at_fork(after_in_child=_busy.clear)
     os.register_at_fork(after_in_child=_idle.clear)
 
 
-def spawn(task: Callable[[], None]) -> None:
-    """Starts `task` at once, on an idle thread or a new one."""
+def spawn(task: Callable[[], None], interrupt: Callable[[], None] = lambda: None) -> None:
+    """Starts `task` at once, on an idle thread or a new one.
+
+    If the program exits first, `interrupt` is called again and again until the task has ended.
+    """
+    if _exiting.is_set():
+        raise SystemExit
     try:
         inbox = _idle.pop()
     except IndexError:
-        _all.append(inbox := SimpleQueue())
+        inbox = SimpleQueue()
         threading.Thread(target=_serve, args=(inbox,), name="corrow", daemon=True).start()
+    _busy[inbox] = interrupt
     inbox.put(task)
 
 
@@ -83,13 +90,18 @@ def read_ahead(items: Iterator[T]) -> Generator[T, None, None]:
 
 @atexit.register
 def _settle() -> None:
-    """Python ends its daemon threads by unwinding them, which aborts in the destructor of a Flight call."""
+    """A Flight call that returns into a finalized interpreter crashes it, so all must end before that."""
     deadline = time.monotonic() + _EXIT_GRACE_SECONDS
-    while len(_idle) < len(_all) and time.monotonic() < deadline:
-        time.sleep(0.001)
+    _exiting.set()
+    while _busy and time.monotonic() < deadline:
+        for interrupt in _busy.copy().values():
+            interrupt()
+        time.sleep(0.002)
+    _exiting.clear()  # The program's own exit handlers may still have work for the cluster.
 
 
 def _serve(inbox: _Inbox) -> None:
     while True:
         inbox.get()()
+        del _busy[inbox]
         _idle.append(inbox)

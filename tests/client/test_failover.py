@@ -3,6 +3,7 @@
 import json
 import struct
 import threading
+import time
 import zlib
 
 import corrow
@@ -12,8 +13,11 @@ from corrow import fetch
 from corrow.config import Config
 from corrow.database import Database
 from corrow.deploy.authority import issue, new_authority
+from corrow.gateways import LANES, Gateways, Patience
 from corrow.snapshot import Snapshot
 from pyarrow import flight
+
+from tests.waiting import eventually
 
 ROWS = 12
 RECORDS = [bytes([index]) * (100 + index) for index in range(ROWS)]
@@ -159,3 +163,42 @@ def test_a_failed_save_leaves_the_old_file_and_no_other(scripted, tmp_path):
     with pytest.raises(corrow.InputError):
         snapshot.save(tmp_path / "pairs.parquet")
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"pairs.parquet": "old"}
+
+
+def many_nodes(token="token"):
+    return Gateways(Config([f"node{number}.invalid:1" for number in range(300)], token, ""), timeout=1)
+
+
+def lanes(gateways):
+    return {gateways.pick([], lane).address for lane in range(100)}
+
+
+def test_a_user_keeps_to_a_few_gateways_and_users_spread_over_all():
+    usual = lanes(many_nodes())
+    assert len(usual) == LANES
+    assert {many_nodes().pick([]).address for _ in range(200)} == usual
+    assert len({many_nodes(f"user {number}").pick([]).address for number in range(400)}) > 180
+
+
+def test_other_gateways_serve_only_while_the_usual_ones_are_avoided(monkeypatch):
+    gateways = many_nodes()
+    usual, tried = lanes(gateways), []
+    for _ in range(301):
+        tried.append(gateways.pick([]))
+        gateways.demote(tried[-1])
+    assert {node.address for node in tried[:LANES]} == usual
+    assert len(set(tried)) == 300
+    assert tried[-1] is tried[0]
+    later = time.monotonic() + 60
+    monkeypatch.setattr(time, "monotonic", lambda: later)
+    assert lanes(gateways) == usual
+
+
+def test_a_gateway_that_answers_late_is_used_again_but_not_first(scripted):
+    gateways = scripted([])[0].db.gateways
+    slow, answer = gateways.pick([]), threading.Event()
+    gateways.once(lambda call: call.node is slow and answer.wait(), Patience(0.01))
+    assert slow.address not in lanes(gateways)
+    answer.set()
+    eventually(lambda: slow.address in lanes(gateways))
+    assert gateways.pick([]) is not slow

@@ -1,0 +1,37 @@
+"""Reaching the sockets that gRPC holds, since pyarrow can't cancel a call before its first message."""
+
+import os
+import socket
+import sys
+from contextlib import suppress
+
+_SO_PEERNAME = 28  # Linux's. Unlike getpeername, it also knows where a socket is still connecting to.
+_SOCKADDR_BYTES = {socket.AF_INET: 16, socket.AF_INET6: 28}
+_IPV4_AS_IPV6 = bytes(10) + b"\xff\xff"
+
+
+def shut_down_all_to(address: str) -> None:
+    """Breaks this process's connections to HOST:PORT, made or half made. Does nothing but on Linux."""
+    if sys.platform != "linux":
+        return
+    host, _, port = address.rpartition(":")
+    with suppress(OSError):
+        peers = {
+            (socket.inet_pton(family, str(peer[0])), int(peer[1]))
+            for family, *_, peer in socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)
+        }
+        for descriptor in os.listdir("/proc/self/fd"):
+            with suppress(OSError, KeyError):
+                _shut_down_if_to(int(descriptor), peers)
+
+
+def _shut_down_if_to(descriptor: int, peers: set[tuple[bytes, int]]) -> None:
+    # Told that it is non-blocking, Python leaves its mode alone, whatever the default timeout.
+    found = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK, fileno=descriptor)
+    try:
+        name = found.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, _SOCKADDR_BYTES[found.family])
+        host = name[4:8] if found.family == socket.AF_INET else name[8:24].removeprefix(_IPV4_AS_IPV6)
+        if (host, int.from_bytes(name[2:4])) in peers:
+            found.shutdown(socket.SHUT_RDWR)
+    finally:
+        found.detach()

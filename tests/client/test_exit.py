@@ -1,0 +1,91 @@
+"""A script ends at once, and with its own exit status, whatever calls it leaves under way."""
+
+import socket
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
+
+import pytest
+from corrow.config import Config
+
+from tests.client.samples import events
+
+# Left alone, a call to a silent node lasts 4 s or more.
+PROMPT_SECONDS = 3
+PROLOGUE = """
+import ctypes, os, signal, sys, time
+import corrow
+db = corrow.connect(sys.argv[1], sys.argv[2])
+"""
+EPILOGUE = """
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.sleep, {lingers}, None)
+print(time.monotonic(), flush=True)
+sys.exit(7)
+"""
+
+
+def run_to_exit(body, config, dataset, before="", lingers=0):
+    """Returns what the script printed after its end.
+
+    The process `lingers` for that many seconds after Python has gone, as in a library's slow exit handler.
+    A call that returned then would crash it.
+    """
+    script = before + PROLOGUE + body + EPILOGUE.format(lingers=lingers)
+    done = subprocess.run([sys.executable, "-c", script, config, dataset], capture_output=True, text=True)
+    assert (done.returncode, done.stderr) == (7, "")
+    ended, *later = done.stdout.splitlines()
+    assert time.monotonic() - float(ended) < PROMPT_SECONDS + lingers
+    return later
+
+
+@contextmanager
+def silent_node(*, accepts):
+    """Like a paused node if it accepts connections, and like a dead machine if its queue for them is full."""
+    with ExitStack() as sockets:
+        listener = sockets.enter_context(socket.create_server(("127.0.0.1", 0), backlog=8 if accepts else 0))
+        if not accepts:
+            sockets.enter_context(socket.create_connection(listener.getsockname()))
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize(("accepts", "lingers"), [(True, 0), (False, 0), (False, 5)])
+def test_a_call_that_is_still_connecting(cluster, dataset, tmp_path, accepts, lingers):
+    config = Config.read(cluster.config)
+    with silent_node(accepts=accepts) as silent:
+        replace(config, nodes=[silent, config.nodes[0]]).write(tmp_path / "client.toml")
+        body = f"""
+while (first := db.gateways.pick([])).address != {silent!r}:
+    db = corrow.connect(sys.argv[1])
+db.users()
+"""
+        run_to_exit(body, tmp_path, dataset, lingers=lingers)
+
+
+def test_calls_to_a_gateway_that_was_paused_after_connecting(make_cluster):
+    cluster = make_cluster()
+    cluster.connect().load(events())
+    pids = {node.address: node.pid for node in cluster.nodes}
+    body = f"""
+snapshot = db.snapshot()
+os.kill({pids}[db.gateways.responsive().address], signal.SIGSTOP)
+snapshot.count()
+"""
+    run_to_exit(body, cluster.config, "main")
+
+
+def test_streams_left_open_and_a_later_exit_handler_that_uses_the_cluster(cluster, db, dataset):
+    db.load(events(pairs=1000))
+    body = """
+snapshot = db.snapshot()
+addresses = snapshot.search().table["prompt_address"].to_pylist()
+records = db.fetch(addresses * (1_000_000 // len(addresses)))
+for _ in range(12):
+    next(records)
+rows = snapshot.stream(window=["0 ns", "10 s"])
+next(rows)
+"""
+    handler = "import atexit; atexit.register(lambda: print(db.snapshot().count()))"
+    assert run_to_exit(body, cluster.config, dataset, handler) == ["3000"]
