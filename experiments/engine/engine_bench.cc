@@ -1,10 +1,12 @@
 // Times the search engine alone, on generated segments in files: no cluster and no network.
 //
-//   engine_bench FOLDER RUNS THREADS SEARCHES.json [NAME-PART]
+//   engine_bench FOLDER RUNS THREADS SEARCHES.json [NAME-PATTERN]
 //
 // SEARCHES.json maps names to search requests. Segments are written to FOLDER on first use. Set SHOWER or
 // SOURCE to put a 10 s burst in run 1, DIRT to multiply the radioactivity, and RAW to a mean record size.
-// RUN_SECONDS, STANDARD_COLUMNS, CACHE_MB and MS (how long to repeat each search) do as they say.
+// RUN_SECONDS, USER_COLUMNS, CACHE_MB and MS (how long to repeat each search) do as they say. WARM warms the
+// cache first, as a node does. COLD empties the processor's caches before each search. HISTORY pads the
+// timeline to that many segments, of which only the real ones are searched, as on one node of many.
 
 #include <fcntl.h>
 #include <malloc.h>
@@ -15,6 +17,7 @@
 #include <fstream>
 #include <print>
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "index/segment_writer.h"
@@ -53,7 +56,6 @@ Column addresses(size_t rows, uint32_t mean) {
 
 void write_run(const sim::Detector& detector, uint32_t run, const std::string& path) {
   Table rows = sim::generate_run(detector, run);
-  if (getenv("STANDARD_COLUMNS")) rows.columns.resize(8);
   rows.columns.push_back(addresses(rows.rows, setting("RAW", 63000)));
   double started = cpu_ms();
   EncodedSegment segment = encode_segment(rows);
@@ -66,7 +68,7 @@ void write_run(const sim::Detector& detector, uint32_t run, const std::string& p
 std::shared_ptr<Timeline> open_runs(const std::string& folder, uint32_t runs, Files& files) {
   sim::Detector detector{.run_seconds = static_cast<int64_t>(setting("RUN_SECONDS", 4000)),
                          .dirt = setting("DIRT", 1),
-                         .user_columns = !getenv("STANDARD_COLUMNS")};
+                         .user_columns = getenv("USER_COLUMNS") != nullptr};
   if (getenv("SHOWER")) detector.showers = {100};
   if (getenv("SOURCE")) detector.source_bursts = {100};
   std::filesystem::create_directories(folder);
@@ -92,17 +94,33 @@ std::shared_ptr<Timeline> open_runs(const std::string& folder, uint32_t runs, Fi
                      100.0 * layer->rows / info.rows, bytes / info.rows);
       }
     }
-    timeline->runs.push_back({run, 1, timeline->rows(), info.rows, schema, {detector.recorded(run)}});
+    timeline->add({run, 1, timeline->rows(), info.rows, schema, {detector.recorded(run)}});
     timeline->segments.push_back({timeline->rows(), info.rows, run - 1, info});
   }
+  for (uint32_t run = runs + 1; timeline->segments.size() < setting("HISTORY", 0); ++run) {
+    Interval recorded = detector.recorded(run + 1);
+    timeline->add({run, 1, timeline->rows(), 7, schema, {recorded}});
+    for (Nanos time = recorded.start; time < recorded.start + 7; ++time)
+      timeline->segments.push_back({timeline->rows(), 1, run - 1, {1, time, time}});
+    timeline->watermark = recorded.end;
+  }
   return timeline;
+}
+
+[[gnu::noinline]] void empty_processor_caches() {
+  static std::vector<char> other(128 << 20);
+  for (size_t i = 0; i < other.size(); i += 64) ++other[i];
 }
 
 // Pages of 4 ms, as a node runs them.
 int64_t run_search(const Json& request, const std::shared_ptr<Timeline>& timeline, SegmentCache& cache,
                    int threads) {
   Search search(request, timeline);
-  std::vector<Slice> slices = search.slices();
+  std::vector<Slice> slices;
+  for (const Timeline::Segment& segment : timeline->segments) {
+    if (segment.rows == 1) break;
+    slices.push_back({{segment.first_row}, segment.first_row + segment.rows});
+  }
   std::atomic<size_t> next = 0;
   std::atomic<int64_t> count = 0;
   auto work = [&] {
@@ -133,26 +151,35 @@ int main(int argc, char** argv) {
   auto timeline = open_runs(argv[1], atoi(argv[2]), files);
   Json searches = Json::parse(std::ifstream(argv[4]));
   for (const auto& [name, request] : searches.items()) {
-    if (argc > 5 && !name.contains(argv[5])) continue;
+    if (argc > 5 && !std::regex_match(name, std::regex(argv[5]))) continue;
     Counters counters;
     SegmentCache cache(files, size_t(setting("CACHE_MB", 1024)) << 20, counters);
+    std::vector<Resident> held;
+    for (const Timeline::Segment& segment : timeline->segments)
+      if (getenv("WARM") && segment.rows > 1) held.push_back({segment.stored});
+    cache.keep_resident(held);
     std::vector<double> times;
     int64_t count = 0;
     int64_t read = 0;
     for (double total = 0; times.size() < 2 || total < setting("MS", 400); total += times.back()) {
       read = counters["index_bytes_searched"];
+      if (getenv("COLD")) empty_processor_caches();
       double started = cpu_ms();
       count = run_search(request, timeline, cache, atoi(argv[3]));
       times.push_back(cpu_ms() - started);
     }
-    double planned = cpu_ms();
-    for (int i = 0; i < 20; ++i) Search(request, timeline);
-    planned = (cpu_ms() - planned) / 20;
+    double planned = 0;
+    for (int i = 0; i < 10; ++i) {
+      if (getenv("COLD")) empty_processor_caches();
+      double started = cpu_ms();
+      Search(request, timeline);
+      planned += (cpu_ms() - started) / 10;
+    }
     double first = times.front();
     times.erase(times.begin());
     std::ranges::sort(times);
     std::println(
-        "{:28} {:10} pairs  cpu ms: plan {:.2f} first {:8.2f} median {:8.3f} worst {:8.2f}  warm read {:5} "
+        "{:28} {:10} pairs  cpu ms: plan {:.3f} first {:8.2f} median {:8.3f} worst {:8.2f}  warm read {:5} "
         "MB  cached "
         "{:4} MB",
         name, count, planned, first, times[times.size() / 2], times.back(),

@@ -59,6 +59,10 @@ std::shared_ptr<const Timeline> Datasets::resolve(const std::string& dataset, co
   return state_->snapshots.resolve(dataset, snapshot).timeline;
 }
 
+std::vector<std::shared_ptr<const Timeline>> Datasets::latest_seen() {
+  return state_->snapshots.latest_seen();
+}
+
 Json Datasets::status() const { return state_->snapshots.status(); }
 
 }  // namespace corrow

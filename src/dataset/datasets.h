@@ -37,6 +37,9 @@ class Datasets {
   // knows needs no quorum. Throws kInput for one that a synced catalog does not know. Cheap when repeated.
   std::shared_ptr<const Timeline> resolve(const std::string& dataset, const std::string& snapshot);
 
+  // The latest snapshot of each dataset in this node's copy of the catalog, which may lag.
+  std::vector<std::shared_ptr<const Timeline>> latest_seen();
+
   // The key "datasets" of the status in docs/protocol.md.
   Json status() const;
 

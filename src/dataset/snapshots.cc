@@ -153,6 +153,15 @@ Json Snapshots::tags(const Json& request) {
   return {{"tags", std::move(tags)}};
 }
 
+std::vector<std::shared_ptr<const Timeline>> Snapshots::latest_seen() {
+  std::vector<std::shared_ptr<const Timeline>> timelines;
+  const CatalogView view = context_.catalog.view();
+  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
+    timelines.push_back(find(view, key.substr(key::kHeads.size()), std::string(kLatest)).value().timeline);
+  });
+  return timelines;
+}
+
 Json Snapshots::status() {
   Json datasets = Json::array();
   const CatalogView view = context_.catalog.view();

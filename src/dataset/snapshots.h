@@ -13,6 +13,7 @@ class Snapshots {
 
   // See Datasets::resolve.
   Snapshot resolve(const std::string& dataset, const std::string& name);
+  std::vector<std::shared_ptr<const Timeline>> latest_seen();
 
   Json describe(const Json& request);
   Json runs(const Json& request);

@@ -40,7 +40,7 @@ void add_run(Timeline& timeline, const CatalogView& view, const RunTable::Entry&
     left -= taken;
   }
   check(left == 0, "a run's segments hold all its rows");
-  timeline.runs.push_back(std::move(run));
+  timeline.add(std::move(run));
 }
 
 std::optional<ClosedRuns::Place> settled_place(const ClosedRuns& known, const RunTable::Entry& entry) {
@@ -57,7 +57,7 @@ void copy_run(Timeline& timeline, const Timeline& from, const ClosedRuns::Place&
   }
   Timeline::Run run = from.runs[place.run];
   run.first_row = timeline.rows() - run.rows;
-  timeline.runs.push_back(std::move(run));
+  timeline.add(std::move(run));
 }
 
 // Shares with `known` the runs that both begin with. `in_time` orders the entries of `closed`'s table.

@@ -7,8 +7,10 @@
 
 namespace corrow {
 
-// A thread that keeps the skims of this node's segments in its cache, newest first, as far as there is room.
-// A search that moves here from a failed node then waits for no disk.
-std::jthread keep_skims_warm(NodeId self, Datasets& datasets, ObjectReader& reader, SegmentCache& cache);
+// A thread that keeps resident the skims of this node's segments, newest first, and then the edges that they
+// borrow from other nodes, as far as there is room. A search that moves here then waits for no disk and no
+// other node. It asks nothing of etcd.
+std::jthread keep_skims_warm(NodeId self, Catalog& catalog, Datasets& datasets, ObjectReader& reader,
+                             SegmentCache& cache);
 
 }  // namespace corrow

@@ -1,5 +1,6 @@
 #include "index/footer.h"
 
+#include <bit>
 #include <limits>
 
 #include "index/wire.h"
@@ -63,27 +64,70 @@ Layer parse_layer(WireReader& in, size_t columns) {
   return layer;
 }
 
+void put_layer(Bytes& object, const Layer& layer) {
+  put(object, layer.kind);
+  put(object, layer.rows);
+  put_all(object, layer.summary);
+  put_all(object, layer.blocks);
+  put_all(object, layer.pieces);
+}
+
+const Layer& add_layer(WireReader& in, const SegmentInfo& segment, Footer& footer) {
+  Layer layer = parse_layer(in, footer.schema.size());
+  require_well_formed(footer.layer(layer.kind) == nullptr, "no layer comes twice");
+  validate(layer, footer, segment);
+  return *(footer.layers[std::to_underlying(layer.kind)] = std::move(layer));
+}
+
+// The annex ends where the contents begin. There is one only if no piece of the listed layers ends there.
+void parse_annex(const SegmentInfo& segment, Footer& footer) {
+  std::string_view rest = footer.tail;
+  for (const auto& layer : footer.layers) {
+    if (!layer || layer->pieces.empty()) continue;
+    const PiecePlace& last = layer->pieces.back();
+    if (uint64_t{last.offset} + last.length == segment.footer.offset + rest.size()) return;
+  }
+  require_well_formed(rest.size() >= sizeof(uint32_t), "an annex has a length");
+  auto length = WireReader(rest.substr(rest.size() - sizeof(uint32_t))).get<uint32_t>();
+  rest.remove_suffix(sizeof length);
+  require_well_formed(length <= rest.size(), "an annex lies within the footer");
+  WireReader in(rest.substr(rest.size() - length));
+  require_well_formed(add_layer(in, segment, footer).kind == LayerKind::kCore,
+                      "an annex starts with the core");
+  auto limit = [&] { return std::bit_cast<double>(in.get<uint64_t>()); };
+  footer.core = {limit(), limit(), limit()};
+}
+
 }  // namespace
 
-size_t Footer::bytes() const { return sizeof(Footer) + schema.size() * sizeof(Field) + address.length; }
+size_t Footer::bytes() const {
+  size_t total =
+      sizeof(Footer) + schema.size() * sizeof(Field) + address.length + (memory ? memory->size() : 0);
+  for (const auto& layer : layers)
+    if (layer)
+      total += layer->resident.size() * sizeof(void*) + layer->summary.size() * sizeof(ColumnSummary);
+  return total;
+}
 
 Address append_footer(const Footer& footer, Bytes& object) {
   size_t start = object.size();
+  // Readers that know no core skim never look here.
+  if (const Layer* core = footer.layer(LayerKind::kCore)) {
+    put_layer(object, *core);
+    for (double limit : {footer.core.floor, footer.core.ceiling, footer.core.radius})
+      put(object, std::bit_cast<uint64_t>(limit));
+    put<uint32_t>(object, object.size() - start);
+  }
+  const size_t contents = object.size();
   put<uint32_t>(object, footer.schema.size());
   for (const Field& field : footer.schema) {
     put(object, field.type);
     put<uint32_t>(object, field.name.size());
     object += field.name;
   }
-  for (const auto& layer : footer.layers) {
-    if (!layer) continue;
-    put(object, layer->kind);
-    put(object, layer->rows);
-    put_all(object, layer->summary);
-    put_all(object, layer->blocks);
-    put_all(object, layer->pieces);
-  }
-  put(object, Trailer{static_cast<uint32_t>(object.size() - start), kVersion, kMagic});
+  for (const auto& layer : footer.layers)
+    if (layer && layer->kind != LayerKind::kCore) put_layer(object, *layer);
+  put(object, Trailer{static_cast<uint32_t>(object.size() - contents), kVersion, kMagic});
   if (object.size() > std::numeric_limits<uint32_t>::max())
     fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
          footer.schema.size());
@@ -109,14 +153,10 @@ Footer parse_footer(std::string_view bytes, const SegmentInfo& segment) {
   Footer footer{.address = segment.footer, .tail = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
   footer.schema = parse_schema(in);
   uint64_t band_rows = 0;
-  while (!in.done()) {
-    Layer layer = parse_layer(in, footer.schema.size());
-    require_well_formed(footer.layer(layer.kind) == nullptr, "no layer comes twice");
-    validate(layer, footer, segment);
-    if (is_band(layer.kind)) band_rows += layer.rows;
-    footer.layers[std::to_underlying(layer.kind)] = std::move(layer);
-  }
+  while (!in.done())
+    if (const Layer& layer = add_layer(in, segment, footer); is_band(layer.kind)) band_rows += layer.rows;
   require_well_formed(band_rows == segment.rows, "the bands hold every row");
+  parse_annex(segment, footer);
   return footer;
 }
 

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "base/table.h"
+#include "index/buffer.h"
 #include "index/timeline.h"
+#include "index/times.h"
 
 namespace corrow {
 
@@ -26,10 +28,22 @@ enum class LayerKind : uint8_t {
   kHighNeighbours = 3,
   kFlagged = 4,
   kCloseNeighbours = 5,
+  kCore = 6,
 };
-constexpr size_t kLayerKinds = 6;
+constexpr size_t kLayerKinds = 7;
 constexpr std::array kBands = {LayerKind::kLowBand, LayerKind::kHighBand};
 constexpr bool is_band(LayerKind kind) { return kind <= LayerKind::kHighBand; }
+constexpr bool is_neighbour_skim(LayerKind kind) {
+  return kind == LayerKind::kNeighbours || kind == LayerKind::kHighNeighbours ||
+         kind == LayerKind::kCloseNeighbours;
+}
+
+// The core skim holds each event above `floor` that is also above `ceiling`, or has `r` at most `radius`.
+struct CoreLimits {
+  double floor = 0;
+  double ceiling = 0;
+  double radius = 0;
+};
 
 // What holds for one column over a set of rows.
 struct ColumnSummary {
@@ -64,6 +78,11 @@ struct Layer {
   std::vector<BlockBounds> blocks;
   std::vector<PiecePlace> pieces;  // By column, then block. The row numbers follow the schema's columns.
 
+  // Not stored: see read_resident().
+  std::vector<const void*> resident;  // Empty, or by block and then column, with nulls for what is not.
+  Interval covers = kAllTime;         // It lacks its rows outside these times.
+
+  bool covers_all(Interval times) const { return covers.start <= times.start && times.end <= covers.end; }
   uint32_t block_rows(size_t block) const { return std::min<size_t>(kBlockRows, rows - block * kBlockRows); }
   const PiecePlace& piece(size_t block, size_t column) const {
     return pieces[column * blocks.size() + block];
@@ -75,14 +94,24 @@ struct Footer {
   Schema schema;
   // By kind. A band without rows is absent. A skim that is absent promises nothing.
   std::array<std::optional<Layer>, kLayerKinds> layers;
-  Address address;  // Where it was read.
-  Bytes tail;       // The pieces from `address.offset` on: the last layers, if small, come in the same read.
+  CoreLimits core;                       // If it has that skim.
+  std::shared_ptr<const Buffer> memory;  // Holds its layers' resident pieces.
+  Address address;                       // Where it was read.
+  Bytes tail;  // The pieces from `address.offset` on: the last layers, if small, come in the same read.
 
   const Layer* layer(LayerKind kind) const {
     const auto& found = layers[std::to_underlying(kind)];
     return found ? &*found : nullptr;
   }
   size_t row_column() const { return schema.size(); }
+  // After the stored columns come a block's guides: its PairList and its TimeTable.
+  size_t pairs_column() const { return schema.size() + 1; }
+  size_t time_table_column() const { return schema.size() + 2; }
+  size_t block_columns() const { return schema.size() + 3; }
+  bool is_only_for_results(size_t column) const {
+    return column == kRunColumn || column == kEventColumn ||
+           (column < schema.size() && type(column) == Type::kAddress);
+  }
   Type type(size_t column) const { return column == row_column() ? Type::kUInt32 : schema[column].type; }
   size_t bytes() const;
 };

@@ -21,13 +21,11 @@ constexpr double kBelowUsualThresholds = 0.69;  // MeV. Published selections sta
 constexpr size_t kFloorSamples = 4096;
 constexpr size_t kSkimsShare = 8;
 constexpr size_t kFlaggedShare = 40;
+constexpr size_t kCoreShareOfHighBand = 5;
+constexpr size_t kShareAboveCeiling = 200;
 
 // One row in `share`; in a small segment more, since a few dozen rows cost little.
 size_t allowance(size_t rows, size_t share) { return std::max(rows / share, std::min<size_t>(rows / 2, 64)); }
-
-uint64_t time_between(Nanos earlier, Nanos later) {
-  return static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier);
-}
 
 // An integer in 64-bit two's complement.
 uint64_t bits_of(std::integral auto value) { return static_cast<uint64_t>(+value); }
@@ -77,13 +75,12 @@ void summarise(const Table& table, const Marks& in_high_band, const Marks& is_fl
   });
 }
 
-// Marks the most energetic tenth of the rows, or up to a third if the usual thresholds need it. The floor
-// comes from events taken evenly in time, not by row, so that a calibration burst does not lift it above the
-// thresholds that the rest of the segment is searched with.
-Marks mark_high_band(const Table& table) {
-  Marks high(table.rows);
+// Above it lie the most energetic tenth of the rows, or up to a third if the usual thresholds need it. The
+// floor comes from events taken evenly in time, not by row, so that a calibration burst does not lift it
+// above the thresholds that the rest of the segment is searched with.
+double high_band_floor(const Table& table) {
   const Floats energy(table, "energy");
-  if (energy.empty()) return high;
+  if (energy.empty()) return INFINITY;
   std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
   size_t count = std::min(kFloorSamples, table.rows);
   uint64_t step = time_between(times.front(), times.back()) / count;
@@ -93,10 +90,16 @@ Marks mark_high_band(const Table& table) {
     row = std::ranges::lower_bound(times.subspan(row), time) - times.begin();
     if (!std::isnan(energy[row])) sample.push_back(energy[row]);
   }
-  if (sample.empty()) return high;
+  if (sample.empty()) return INFINITY;
   std::ranges::sort(sample, std::greater());
-  double floor = std::clamp(kBelowUsualThresholds, sample[sample.size() / kWidestHighBandShare],
-                            sample[sample.size() / kHighBandShare]);
+  return std::clamp(kBelowUsualThresholds, sample[sample.size() / kWidestHighBandShare],
+                    sample[sample.size() / kHighBandShare]);
+}
+
+Marks mark_above(const Table& table, double floor) {
+  Marks high(table.rows);
+  const Floats energy(table, "energy");
+  if (energy.empty()) return high;
   for (size_t row = 0; row < table.rows; ++row) high[row] = energy[row] > floor;
   return high;
 }
@@ -204,9 +207,44 @@ Marks mark_flagged(const Table& table) {
   return flagged;
 }
 
-// The bands, and the neighbours within the high one.
-void find_bands(const Table& table, const Marks& in_high_band, std::vector<LayerRows>& bands,
-                std::vector<LayerRows>& skims) {
+// A detector's background comes mostly from its walls and is mostly low in energy, so searches keep away from
+// one or the other. Nothing outside `high_band` exceeds `floor`.
+LayerRows find_core(const Table& table, const Rows& high_band, double floor) {
+  const Floats energy(table, "energy"), x(table, "x"), y(table, "y"), z(table, "z");
+  auto r = [&](uint32_t row) { return std::sqrt(x[row] * x[row] + y[row] * y[row] + z[row] * z[row]); };
+  LayerRows core{.kind = LayerKind::kCore, .core = {.floor = floor, .ceiling = floor, .radius = INFINITY}};
+  CoreLimits& limits = core.core;
+
+  // The limits need only be about right, so a sample chooses them.
+  const size_t step = high_band.size() / kFloorSamples + 1;
+  std::vector<std::pair<double, double>> sample;
+  for (size_t i = 0; i < high_band.size(); i += step)
+    if (uint32_t row = high_band[i]; energy[row] > floor)
+      sample.emplace_back(energy[row], std::fmin(r(row), INFINITY));
+  std::ranges::sort(sample, std::greater());
+  const size_t room = high_band.size() / kCoreShareOfHighBand / step;
+  const size_t above = std::min(table.rows / kShareAboveCeiling / step, room);
+  if (above < sample.size()) limits.ceiling = sample[above].first;
+  if (room < sample.size()) {
+    std::ranges::nth_element(sample.begin() + above, sample.begin() + room, sample.end(), {},
+                             &std::pair<double, double>::second);
+    limits.radius = std::nextafter(sample[room].second, -INFINITY);
+  }
+
+  core.rows.resize(high_band.size());
+  size_t count = 0;
+  for (uint32_t row : high_band) {
+    core.rows[count] = row;
+    count += (energy[row] > floor) & ((energy[row] > limits.ceiling) | (r(row) <= limits.radius));
+  }
+  core.rows.resize(count);
+  return core;
+}
+
+// The bands, and the skims within the high one. Returns the marks of that band.
+Marks find_bands(const Table& table, std::vector<LayerRows>& bands, std::vector<LayerRows>& skims) {
+  const double floor = high_band_floor(table);
+  Marks in_high_band = mark_above(table, floor);
   for (const LayerKind kind : kBands) {
     Rows rows = rows_marked(in_high_band, kind == LayerKind::kHighBand);
     if (rows.empty()) continue;
@@ -214,9 +252,11 @@ void find_bands(const Table& table, const Marks& in_high_band, std::vector<Layer
       Rows neighbours = finder.among(rows, kNeighbourDistance);
       skims.push_back({LayerKind::kCloseNeighbours, finder.among(neighbours, kCloseDistance)});
       skims.push_back({LayerKind::kHighNeighbours, std::move(neighbours)});
+      skims.push_back(find_core(table, rows, std::max(floor, kBelowUsualThresholds)));
     }
     bands.push_back({kind, std::move(rows)});
   }
+  return in_high_band;
 }
 
 std::optional<LayerRows> find_neighbours(const Table& table) {
@@ -237,14 +277,14 @@ std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers) {
   Rows flagged;
   std::optional<LayerRows> neighbours;
   const std::array<std::function<void()>, 3> searches = {
-      [&] { neighbours = find_neighbours(rows); },
-      [&] { find_bands(rows, in_high_band = mark_high_band(rows), layers, skims); },
+      [&] { neighbours = find_neighbours(rows); }, [&] { in_high_band = find_bands(rows, layers, skims); },
       [&] { flagged = rows_marked(is_flagged = mark_flagged(rows), 1); }};
   for_each_index(helpers, searches.size(), [&](size_t index) { searches[index](); });
 
   // The skims share one allowance, in order of what they save for each row that they hold.
   if (!flagged.empty()) skims.insert(skims.begin(), {LayerKind::kFlagged, std::move(flagged)});
   if (neighbours) skims.push_back(*std::move(neighbours));
+  std::ranges::stable_partition(skims, [](const LayerRows& skim) { return skim.kind != LayerKind::kCore; });
   size_t room = allowance(rows.rows, kSkimsShare);
   for (LayerRows& skim : skims) {
     if (skim.rows.size() > room) continue;

@@ -19,6 +19,7 @@ struct LayerRows {
   LayerKind kind;
   std::vector<uint32_t> rows;  // Ascending.
   std::vector<ColumnSummary> summary;
+  CoreLimits core;  // Of that skim.
 };
 
 // The bands of a segment's rows, and those skims that are small enough to be worth storing, in order of kind.

@@ -1,154 +1,143 @@
 #include "index/segment_cache.h"
 
-#include <array>
-#include <deque>
-#include <mutex>
-#include <unordered_map>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "base/error.h"
+#include "index/cache_shard.h"
 
 namespace corrow {
 namespace {
 
-enum Tier : uint8_t { kBand, kSkim };
+// Nullopt for a piece that is read each time.
+std::optional<CacheShard::Tier> tier_of(const PieceId& piece) {
+  const auto& [footer, layer, block, column] = piece;
+  if (layer.kind == LayerKind::kNeighbours || layer.kind == LayerKind::kCore)
+    return footer.is_only_for_results(column) ? CacheShard::kBand : CacheShard::kLargeSkim;
+  if (!is_band(layer.kind)) return CacheShard::kSmallSkim;
+  bool at_an_end = block == 0 || block + 1 == layer.blocks.size();
+  if (at_an_end || (layer.kind == LayerKind::kHighBand && footer.type(column) != Type::kAddress))
+    return CacheShard::kBand;
+  return std::nullopt;
+}
 
-struct AddressHash {
-  size_t operator()(const Address& address) const {
-    uint64_t mixed =
-        (address.volume << 20) ^ address.object ^ (uint64_t{address.offset} << 32) ^ address.checksum;
-    return (mixed * 0x9e3779b97f4a7c15) >> 16;
-  }
-};
+// That of the skims is the footer's own, so they are found in its place.
+Address key_of(const SegmentInfo& segment, Resident::Part part) {
+  Address key = segment.footer;
+  key.seal = std::to_underlying(part);
+  return key;
+}
 
-// Two queues, from which a piece used since it last came round gets a second chance. Bands give way to skims
-// until they are down to a quarter of the room.
-class Shard {
+class CountedSource : public ByteSource {
  public:
-  std::shared_ptr<const void> find(const Address& address) {
-    std::lock_guard lock(mutex_);
-    auto found = entries_.find(address);
-    if (found == entries_.end()) return nullptr;
-    found->second.used = true;
-    return found->second.value;
-  }
-
-  // Returns the change in bytes held.
-  int64_t keep(const Address& address, std::shared_ptr<const void> value, size_t bytes, Tier tier,
-               size_t capacity) {
-    std::lock_guard lock(mutex_);
-    bytes += kEntryOverhead;
-    // A repeated scan of more than fits would evict each piece just before its next use. Once the shard is
-    // full it admits few, so most of what it holds stays.
-    if (tier == kBand && held() + bytes > capacity && ++offered_ % kAdmitOneIn != 0) return 0;
-    const auto [entry, fresh] = entries_.try_emplace(address);
-    if (!fresh) return 0;
-    entry->second.value = std::move(value);
-    entry->second.bytes = bytes;
-    int64_t before = held();
-    queues_[tier].push_back(address);
-    bytes_[tier] += bytes;
-    while (held() > capacity) age(bytes_[kBand] > capacity / 4 ? kBand : kSkim);
-    return static_cast<int64_t>(held()) - before;
-  }
-
-  size_t skim_bytes() {
-    std::lock_guard lock(mutex_);
-    return bytes_[kSkim];
+  CountedSource(ByteSource& source, Counter& bytes) : source_(source), bytes_(bytes) {}
+  void read(const Address& address, std::span<char> out) override {
+    source_.read(address, out);
+    bytes_ += address.length;
   }
 
  private:
-  static constexpr size_t kEntryOverhead = 256;
-  static constexpr size_t kAdmitOneIn = 16;
-
-  struct Entry {
-    std::shared_ptr<const void> value;
-    size_t bytes = 0;
-    bool used = true;
-  };
-
-  size_t held() const { return bytes_[kBand] + bytes_[kSkim]; }
-
-  void age(Tier tier) {
-    auto oldest = entries_.find(queues_[tier].front());
-    queues_[tier].pop_front();
-    if (std::exchange(oldest->second.used, false)) return queues_[tier].push_back(oldest->first);
-    bytes_[tier] -= oldest->second.bytes;
-    entries_.erase(oldest);
-  }
-
-  std::mutex mutex_;
-  std::unordered_map<Address, Entry, AddressHash> entries_;
-  std::array<std::deque<Address>, 2> queues_;
-  std::array<size_t, 2> bytes_{};
-  size_t offered_ = 0;
+  ByteSource& source_;
+  Counter& bytes_;
 };
-
-bool worth_keeping(const PieceId& piece) {
-  const Layer& layer = piece.layer;
-  if (!is_band(layer.kind) || piece.block == 0 || piece.block + 1 == layer.blocks.size()) return true;
-  return layer.kind == LayerKind::kHighBand && piece.footer.type(piece.column) != Type::kAddress;
-}
 
 }  // namespace
 
 struct SegmentCache::State {
-  ByteSource& source;
+  CountedSource source;
   size_t capacity;
   Counter& bytes_held;
-  Counter& bytes_read;
   Counter& band_rows;
   Counter& skim_rows;
-  std::array<Shard, 32> shards;
+  std::array<CacheShard, 32> shards;
 
-  Shard& shard(const Address& address) { return shards[(AddressHash()(address) >> 40) % shards.size()]; }
+  std::mutex warming;
+  std::map<Address, size_t> resident;  // Its bytes. Guarded by `warming`.
+  std::atomic<size_t> resident_bytes = 0;
 
-  void keep(const Address& address, std::shared_ptr<const void> value, size_t bytes, Tier tier) {
-    bytes_held += shard(address).keep(address, std::move(value), bytes, tier, capacity / shards.size());
+  CacheShard& shard(const Address& address) { return shards[(AddressHash()(address) >> 40) % shards.size()]; }
+  size_t shard_capacity() const { return (capacity - resident_bytes) / shards.size(); }
+
+  template <class T>
+  std::shared_ptr<const T> find(const Address& address) {
+    return std::static_pointer_cast<const T>(shard(address).find(address));
+  }
+
+  void keep(const Address& address, std::shared_ptr<const void> value, size_t bytes, CacheShard::Tier tier) {
+    bytes_held += shard(address).keep(address, std::move(value), bytes, tier, shard_capacity());
+  }
+
+  void pin(const Address& key, Footer footer) {
+    size_t bytes = resident[key] = footer.bytes();
+    resident_bytes += bytes;
+    for (CacheShard& other : shards) bytes_held += other.shrink_to(shard_capacity());
+    bytes_held += bytes;
+    shard(key).pin(key, std::make_shared<const Footer>(std::move(footer)));
+  }
+
+  void unpin(const Address& key) {
+    auto entry = resident.extract(key);
+    if (!entry) return;
+    shard(key).pin(key, nullptr);
+    resident_bytes -= entry.mapped();
+    bytes_held -= entry.mapped();
   }
 };
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters)
-    : state_(std::make_unique<State>(source, capacity, counters["index_cache_bytes"],
-                                     counters["index_bytes_searched"], counters["band_rows_searched"],
+    : state_(std::make_unique<State>(CountedSource(source, counters["index_bytes_searched"]), capacity,
+                                     counters["index_cache_bytes"], counters["band_rows_searched"],
                                      counters["skim_rows_searched"])) {}
 
 SegmentCache::~SegmentCache() = default;
 
 std::shared_ptr<const Footer> SegmentCache::footer(const SegmentInfo& segment) {
-  if (auto found = state_->shard(segment.footer).find(segment.footer))
-    return std::static_pointer_cast<const Footer>(std::move(found));
+  if (auto found = state_->find<Footer>(segment.footer)) return found;
   auto footer = std::make_shared<const Footer>(read_footer(state_->source, segment));
-  state_->bytes_read += segment.footer.length;
-  state_->keep(segment.footer, footer, footer->bytes(), kSkim);
+  state_->keep(segment.footer, footer, footer->bytes(), CacheShard::kSmallSkim);
   return footer;
 }
 
+std::shared_ptr<const Footer> SegmentCache::edge(const SegmentInfo& segment, Interval times) {
+  if (times.end <= shifted(segment.first_time, Resident::kEdgeReach))
+    return state_->find<Footer>(key_of(segment, Resident::Part::kStart));
+  if (times.start >= shifted(segment.last_time, -Resident::kEdgeReach))
+    return state_->find<Footer>(key_of(segment, Resident::Part::kEnd));
+  return nullptr;
+}
+
 std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece) {
-  const Layer& layer = piece.layer;
   Address address = piece.address();
-  bool kept = worth_keeping(piece);
-  if (auto found = kept ? state_->shard(address).find(address) : nullptr)
-    return std::static_pointer_cast<const Buffer>(std::move(found));
+  std::optional<CacheShard::Tier> tier = tier_of(piece);
+  if (auto found = tier ? state_->find<Buffer>(address) : nullptr) return found;
   auto values = std::make_shared<const Buffer>(read_piece(state_->source, piece));
-  if (!piece.in_tail()) state_->bytes_read += address.length;
-  if (kept) state_->keep(address, values, values->size(), is_band(layer.kind) ? kBand : kSkim);
+  if (tier) state_->keep(address, values, values->size(), *tier);
   return values;
 }
 
-bool SegmentCache::warm(const SegmentInfo& segment) {
-  // Skims have three quarters of each shard to themselves. The rest of the margin is for unevenness.
-  size_t held = 0;
-  for (Shard& shard : state_->shards) held += shard.skim_bytes();
-  if (held >= state_->capacity / 8 * 5) return false;
-  std::shared_ptr<const Footer> contents = footer(segment);
-  for (LayerKind kind : {LayerKind::kCloseNeighbours, LayerKind::kHighNeighbours, LayerKind::kFlagged}) {
-    const Layer* skim = contents->layer(kind);
-    for (size_t column = 0; skim && column <= contents->row_column(); ++column) {
-      bool only_for_results =
-          column == kRunColumn || column == kEventColumn || contents->type(column) == Type::kAddress;
-      if (kind == LayerKind::kFlagged && only_for_results) continue;
-      for (size_t block = 0; block < skim->blocks.size(); ++block) piece({*contents, *skim, block, column});
+void SegmentCache::keep_resident(std::span<const Resident> wanted, const std::stop_token& stop) {
+  State& state = *state_;
+  std::lock_guard lock(state.warming);
+  auto keys =
+      wanted | std::views::transform([](const Resident& what) { return key_of(what.segment, what.part); });
+  const std::set<Address> still_wanted(std::from_range, keys);
+  for (const Address& key : std::vector(std::from_range, std::views::keys(state.resident)))
+    if (!still_wanted.contains(key)) state.unpin(key);
+
+  const size_t room = state.capacity / 4 * 3;
+  std::exception_ptr failure;
+  for (size_t next = 0, end = wanted.size(); next < end && room > 0 && !stop.stop_requested(); ++next) {
+    if (state.resident.contains(keys[next])) continue;
+    try {
+      Footer footer = read_resident(state.source, wanted[next]);
+      while (end > next && state.resident_bytes + footer.bytes() > room) state.unpin(keys[--end]);
+      if (end > next) state.pin(keys[next], std::move(footer));
+    } catch (const Error&) {
+      failure = std::current_exception();
     }
   }
-  return true;
+  if (failure) std::rethrow_exception(failure);
 }
 
 void SegmentCache::count_rows(const Layer& layer, size_t rows) {

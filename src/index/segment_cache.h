@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 
 #include "base/address.h"
 #include "base/counters.h"
+#include "index/resident.h"
 #include "index/segment_reader.h"
 
 namespace corrow {
@@ -11,19 +13,23 @@ namespace corrow {
 // Verified pieces of segments that are worth keeping in memory, up to `capacity` bytes. One for each
 // node. Safe to use from many threads.
 //
-// Footers and skims are kept ahead of the high band, so that a scan can't push them out. Of the low band, and
-// of the high band's addresses, only the blocks at a segment's ends are kept, which its neighbours borrow.
+// What keep_resident() loads, no search can push out. In the rest of the room, footers and small skims are
+// kept ahead of large skims, and those ahead of the high band. Of the low band, and of the high band's
+// addresses, only the blocks at a segment's ends are kept, which its neighbours borrow.
 class SegmentCache {
  public:
   SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
   ~SegmentCache();
 
   std::shared_ptr<const Footer> footer(const SegmentInfo& segment);
+  // The resident edge that `times` reach into, if they reach no further. Otherwise null.
+  std::shared_ptr<const Footer> edge(const SegmentInfo& segment, Interval times);
+  // Does not look among the resident pieces, to which the layer points.
   std::shared_ptr<const Buffer> piece(const PieceId& piece);
 
-  // Loads what an on-time search with muon vetoes reads of the segment. False, with nothing loaded, once more
-  // might push out other skims.
-  bool warm(const SegmentInfo& segment);
+  // Makes `wanted` resident, from the first for as long as they fit in three quarters of the room, and lets
+  // go of all others. If some can't be read it does the rest, and then throws.
+  void keep_resident(std::span<const Resident> wanted, const std::stop_token& stop = {});
 
   // Counts rows that a search has tested.
   void count_rows(const Layer& layer, size_t rows);

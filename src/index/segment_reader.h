@@ -5,15 +5,16 @@
 
 namespace corrow {
 
-// One column of one block. Column `footer.row_column()` has the rows' numbers.
+// One column of one block. Column `footer.row_column()` has the rows' numbers, and the guides follow.
 struct PieceId {
   const Footer& footer;
   const Layer& layer;
   size_t block;
   size_t column;
 
+  // A guide is not stored, so it is known by the address of the block's times with a seal.
   Address address() const;
-  bool in_tail() const { return layer.piece(block, column).offset >= footer.address.offset; }
+  bool in_tail() const { return address().offset >= footer.address.offset; }
 };
 
 Footer read_footer(ByteSource& source, const SegmentInfo& segment);

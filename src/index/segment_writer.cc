@@ -111,6 +111,7 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers) {
   reserve_large(segment.bytes, rows.bytes());
   Footer footer{.schema = rows.schema()};
   for (LayerRows& chosen : choose_layers(rows, helpers)) {
+    if (chosen.kind == LayerKind::kCore) footer.core = chosen.core;
     Layer layer = write_layer(rows, footer, std::move(chosen), segment.bytes, helpers);
     footer.layers[std::to_underlying(layer.kind)] = std::move(layer);
   }

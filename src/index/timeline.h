@@ -31,6 +31,7 @@ struct Timeline {
     // time (int64), run (uint32), event (uint64), the selection fields, and last, address.
     std::shared_ptr<const Schema> schema;
     std::vector<Interval> recorded;  // When the detector was on: ordered, disjoint, below the watermark.
+    uint32_t like_before = 0;        // At least this many runs just before it share its `schema`.
   };
   struct Segment {
     uint64_t first_row = 0;
@@ -43,6 +44,11 @@ struct Timeline {
   Nanos watermark = 0;
   SharedList<Run> runs;          // In time order.
   SharedList<Segment> segments;  // They tile the rows exactly; none is empty.
+
+  void add(Run run) {
+    run.like_before = !runs.empty() && runs.back().schema == run.schema ? runs.back().like_before + 1 : 0;
+    runs.push_back(std::move(run));
+  }
 
   uint64_t rows() const { return segments.empty() ? 0 : segments.back().first_row + segments.back().rows; }
   // The index of the segment that holds `row`, which is below rows().

@@ -16,7 +16,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, catalog_, peers, directory),
       monitor_(peers.self(), searches_.running(), counters, peers, directory),
-      warmer_(keep_skims_warm(peers.self(), datasets_, storage_.reader(), cache_)) {}
+      warmer_(keep_skims_warm(peers.self(), catalog_, datasets_, storage_.reader(), cache_)) {}
 
 Node::~Node() { peers_.close(); }
 

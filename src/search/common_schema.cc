@@ -1,6 +1,7 @@
 #include "search/common_schema.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "search/reach.h"
@@ -25,6 +26,21 @@ void add_variant(Variants& variants, const Timeline::Run& run) {
   };
   if (run.rows > 0 && std::ranges::none_of(variants, same))
     variants.push_back({run.schema.get(), run.number});
+}
+
+// Visits one run of each stretch that shares a schema.
+Variants all_variants(const Timeline& timeline) {
+  std::vector<size_t> firsts;
+  for (size_t end = timeline.runs.size(); end > 0;) {
+    const size_t start = end - 1 - timeline.runs[end - 1].like_before;
+    size_t first = start;
+    while (first + 1 < end && timeline.runs[first].rows == 0) ++first;
+    firsts.push_back(first);
+    end = start;
+  }
+  Variants variants;
+  for (size_t first : firsts | std::views::reverse) add_variant(variants, timeline.runs[first]);
+  return variants;
 }
 
 Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope,
@@ -78,13 +94,11 @@ void convert(std::span<const From> values, std::span<To> out, Type from, const F
 
 }  // namespace
 
-CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope,
-                           Offsets reach) {
-  CommonSchema common;
-  for (const Timeline::Run& run : timeline.runs) add_variant(common.variants, run);
+CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
+  CommonSchema common{.variants = all_variants(timeline)};
   bool nothing_in_reach = false;
-  if (common.variants.size() > 1 && !scope.empty()) {
-    Variants reached = variants_in_reach(timeline, scope, reach);
+  if (common.variants.size() > 1 && !scope.is_everything()) {
+    Variants reached = variants_in_reach(timeline, scope.by_run(timeline), reach);
     nothing_in_reach = reached.empty();
     if (!nothing_in_reach) common.variants = std::move(reached);
   }
@@ -104,10 +118,12 @@ CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vect
   return common;
 }
 
-Buffer convert_values(const Buffer& values, Type from, const Field& to) {
-  Buffer converted(values.size() / width(from) * width(to.type));
+Buffer convert_values(const void* values, size_t rows, Type from, const Field& to) {
+  Buffer converted(rows * width(to.type));
   visit_type(from, [&]<class From>(From) {
-    visit_type(to.type, [&]<class To>(To) { convert(values.as<From>(), converted.as<To>(), from, to); });
+    visit_type(to.type, [&]<class To>(To) {
+      convert(std::span(static_cast<const From*>(values), rows), converted.as<To>(), from, to);
+    });
   });
   return converted;
 }

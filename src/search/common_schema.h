@@ -16,11 +16,9 @@ struct CommonSchema {
   std::vector<Variant> variants;  // The distinct schemas of those runs.
 };
 
-// `scope` is from prompt_scope(), or empty if the search has every run in scope.
-CommonSchema common_schema(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope,
-                           Offsets reach);
+CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach);
 
 // The same values in the type of `to`. Throws kInput if it can't hold one exactly.
-Buffer convert_values(const Buffer& values, Type from, const Field& to);
+Buffer convert_values(const void* values, size_t rows, Type from, const Field& to);
 
 }  // namespace corrow

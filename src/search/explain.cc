@@ -7,8 +7,8 @@
 namespace corrow {
 namespace {
 
-constexpr std::array kLayerNames = {"low band", "high band",       "neighbours", "high-band neighbours",
-                                    "flagged",  "close neighbours"};
+constexpr std::array kLayerNames = {"low band", "high band",        "neighbours", "high-band neighbours",
+                                    "flagged",  "close neighbours", "core"};
 static_assert(kLayerNames.size() == kLayerKinds);
 
 const char* name_of(LayerKind kind) { return kLayerNames[std::to_underlying(kind)]; }
@@ -78,6 +78,8 @@ class Explain : public Output {
     if (!skim.is_null()) {
       std::string reason = skim == name_of(LayerKind::kFlagged)
                                ? "its cut passes only events with a rare flag"
+                           : skim == name_of(LayerKind::kCore)
+                               ? "its cut keeps away from the detector's wall, or passes only rare energies"
                                : "only events with another close by in time and space can matter";
       return reason + (low || high ? "; some segments lack that skim, as in a burst" : "");
     }

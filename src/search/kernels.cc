@@ -50,6 +50,45 @@ size_t select_in_ranges(std::span<const float> values, std::span<const FloatRang
   return found;
 }
 
+size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t first, size_t end,
+                      uint16_t* out) {
+  const hn::CappedTag<uint16_t, 32> d;
+  size_t found = 0;
+  for (size_t at = first; at < end; at += hn::Lanes(d)) {
+    auto passed = hn::FirstN(d, end - at);
+    for (const KeyTest& test : tests) {
+      auto key = hn::LoadU(d, test.keys + at);
+      passed =
+          hn::And(passed, hn::And(hn::Ge(key, hn::Set(d, test.low)), hn::Le(key, hn::Set(d, test.high))));
+    }
+    found += append_where(d, hn::Iota(d, at), passed, out + found);
+  }
+  return found;
+}
+
+// Each pass has no branch that waits for memory, so the processor overlaps its misses.
+void locate_by_table(const int64_t* times, const TimeTable& table, std::span<const int64_t> keys,
+                     uint32_t* out) {
+  constexpr size_t kAtOnce = 8;
+  const hn::CappedTag<int64_t, kAtOnce> d;
+  for (size_t i = 0; i < keys.size(); ++i)
+    std::memcpy(&out[i], &table.starts[table.step(keys[i])], sizeof out[i]);
+  for (size_t i = 0; i < keys.size(); ++i) __builtin_prefetch(times + (out[i] & 0xffff));
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const size_t first = out[i] & 0xffff;
+    const size_t count = (out[i] >> 16) - first;
+    if (count > kAtOnce) [[unlikely]] {
+      out[i] = std::lower_bound(times + first, times + first + count, keys[i]) - times;
+      continue;
+    }
+    size_t below = 0;
+    for (size_t at = 0; at < kAtOnce; at += hn::Lanes(d))
+      below += hn::CountTrue(d, hn::And(hn::Lt(hn::LoadU(d, times + first + at), hn::Set(d, keys[i])),
+                                        hn::FirstN(d, count - std::min(count, at))));
+    out[i] = first + below;
+  }
+}
+
 // A vector of keys counts the values below each of them as they go by, with no branch for each key to
 // mispredict. Keys that lie far apart, or go back, are found by bisection.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {
@@ -128,13 +167,23 @@ HWY_AFTER_NAMESPACE();
 namespace corrow::kernels {
 
 HWY_EXPORT(select_in_ranges);
-
+HWY_EXPORT(select_by_keys);
+HWY_EXPORT(locate_by_table);
 HWY_EXPORT(locate);
 HWY_EXPORT(find_close);
 
 size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
                         uint32_t* out) {
   return HWY_DYNAMIC_DISPATCH(select_in_ranges)(values, ranges, first, out);
+}
+
+size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t first, size_t end,
+                      uint16_t* out) {
+  return HWY_DYNAMIC_DISPATCH(select_by_keys)(tests, first, end, out);
+}
+
+void locate(const int64_t* times, const TimeTable& table, std::span<const int64_t> keys, uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(locate_by_table)(times, table, keys, out);
 }
 
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {

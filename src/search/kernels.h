@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "index/guides.h"
+
 // The search's inner loops, compiled for several instruction sets. All give the same results.
 namespace corrow::kernels {
 
@@ -20,8 +22,21 @@ struct FloatRange {
 size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
                         uint32_t* out);
 
+// Passes the i for which keys[i] lies from `low` to `high`. 64 readable bytes follow the keys.
+struct KeyTest {
+  const uint16_t* keys;
+  uint16_t low;
+  uint16_t high;
+};
+
+// Writes each i from `first` to before `end` that passes all the tests, and returns how many.
+size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t first, size_t end,
+                      uint16_t* out);
+
 // For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out);
+// The same for a block's times, which 64 readable bytes follow, in two cache misses for each key.
+void locate(const int64_t* times, const TimeTable& table, std::span<const int64_t> keys, uint32_t* out);
 
 // The x, y and z of some events. Eight readable values follow each.
 using Positions = std::array<const double*, 3>;

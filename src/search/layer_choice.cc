@@ -64,6 +64,8 @@ bool may_pass_in(const Role& role, const Footer& footer, LayerKind band) {
 // Close neighbours: the same again, within kCloseDistance.
 //
 // Flagged. The footer describes the rows that the skim leaves out, and none of them can pass the cut.
+//
+// Core. Every event that passes the cut lies within the skim's limits.
 bool serves(const Layer& skim, const Plan& plan, size_t index, const Footer& footer) {
   const Role& role = plan.roles[index];
   switch (skim.kind) {
@@ -78,6 +80,11 @@ bool serves(const Layer& skim, const Plan& plan, size_t index, const Footer& foo
              !may_pass_in(plan.roles[Plan::kDelayedRole], footer, LayerKind::kLowBand);
     case LayerKind::kFlagged:
       return !may_pass(role, footer, skim.summary);
+    case LayerKind::kCore: {
+      double least = role.energies.hull().low;
+      bool inside = !role.radii.nan && role.radii.hull().high <= footer.core.radius;
+      return !role.energies.nan && least > footer.core.floor && (inside || least > footer.core.ceiling);
+    }
     default:
       return false;
   }
@@ -85,15 +92,17 @@ bool serves(const Layer& skim, const Plan& plan, size_t index, const Footer& foo
 
 }  // namespace
 
-std::vector<const Layer*> layers_for(const Plan& plan, size_t role, const Footer& footer) {
+Layers layers_for(const Plan& plan, size_t role, const Footer& footer, Interval times) {
   const Layer* best = nullptr;
   for (LayerKind kind : {LayerKind::kCloseNeighbours, LayerKind::kHighNeighbours, LayerKind::kFlagged,
-                         LayerKind::kNeighbours}) {
+                         LayerKind::kNeighbours, LayerKind::kCore}) {
     const Layer* skim = plan.request.skims ? footer.layer(kind) : nullptr;
-    if (skim && (!best || skim->rows < best->rows) && serves(*skim, plan, role, footer)) best = skim;
+    if (skim && skim->covers_all(times) && (!best || skim->rows < best->rows) &&
+        serves(*skim, plan, role, footer))
+      best = skim;
   }
   if (best) return {best};
-  std::vector<const Layer*> bands;
+  Layers bands;
   for (LayerKind kind : kBands)
     if (may_pass_in(plan.roles[role], footer, kind)) bands.push_back(footer.layer(kind));
   return bands;

@@ -5,8 +5,11 @@
 
 namespace corrow {
 
+using Layers = std::vector<const Layer*>;
+
 // Disjoint layers of a segment that together hold every event that the search needs in `role`: the smallest
-// skim that is proved to hold them, or else the bands in which its cut can pass.
-std::vector<const Layer*> layers_for(const Plan& plan, size_t role, const Footer& footer);
+// skim that is proved to hold them, or else the bands in which its cut can pass. It passes over the skims of
+// an edge that do not cover `times`.
+Layers layers_for(const Plan& plan, size_t role, const Footer& footer, Interval times = kAllTime);
 
 }  // namespace corrow

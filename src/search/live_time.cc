@@ -98,7 +98,7 @@ class LiveTime : public Output {
     Wide all = 0;
     for (size_t index = 0; index < plan_.timeline->runs.size(); ++index) {
       const Timeline::Run& run = plan_.timeline->runs[index];
-      TimeSet times = common_times(run.recorded, plan_.prompt_times(index));
+      TimeSet times = common_times(run.recorded, plan_.scope.times_in(run));
       if (times.empty()) continue;
       Nanos total = total_time(times);
       runs_.push_back({index, run.number, std::move(times), total});

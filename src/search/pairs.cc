@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/listed_pairs.h"
 #include "search/looks.h"
 #include "search/prompt_rows.h"
 #include "search/rarer_side.h"
@@ -49,8 +50,12 @@ class PairFinder {
   Page run() && {
     for (RowRange range : prompt_rows(reader_, {slice_.from.prompt, slice_.end})) {
       cursor_ = std::max(cursor_, {range.first});
-      bool look_back = delayed_is_rarer(reader_, range);
-      while (cursor_.prompt < range.end && !full()) step(range.end, look_back);
+      while (cursor_.prompt < range.end && !full()) {
+        uint64_t unlisted_end = cursor_.delayed > 0 ? cursor_.prompt + 1 : take_listed(range.end);
+        bool look_back = unlisted_end - cursor_.prompt > kBlockRows &&
+                         delayed_is_rarer(reader_, {cursor_.prompt, unlisted_end});
+        while (cursor_.prompt < unlisted_end && !full()) step(unlisted_end, look_back);
+      }
       page_.tally[kEntriesKey] += cursor_.prompt - range.first;
       if (cursor_.prompt < range.end) {
         page_.resume = cursor_;
@@ -74,6 +79,18 @@ class PairFinder {
     batch_ = std::min(std::max(affordable, kFirstBatch), largest_batch_);
     if (std::exchange(got_going_, true) || started_ >= limits_.until) return;
     limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
+  }
+
+  // Takes the next pairs from a list, if there is one. Returns the row up to which there is none.
+  uint64_t take_listed(uint64_t end) {
+    Reader::Scope scope(reader_);
+    auto began = Clock::now();
+    ListedPairs listed = listed_pairs(reader_, {cursor_.prompt, end}, batch_);
+    if (!listed.pairs) return listed.end;
+    deliver(*std::move(listed.pairs));
+    cursor_ = {listed.end};
+    if (listed.end < end) pace(began);
+    return listed.end;
   }
 
   // Works on the next chunk of prompts before row `end`.

@@ -215,8 +215,7 @@ class Planner {
 
 Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
     : timeline(std::move(snapshot)), request(parse_search_request(json)), reach(reach_of(request)) {
-  const SearchSpec& spec = search();
-  if (spec.runs || spec.times || spec.events || spec.gap_margin > 0) scope = prompt_scope(spec, *timeline);
+  scope = prompt_scope(search(), *timeline);
   columns = common_schema(*timeline, scope, reach);
   position_columns = find_position(schema());
   Planner(*this).plan_search();
@@ -241,10 +240,6 @@ expr::Program Plan::compile(const Expression& expression) const {
 
 std::optional<expr::Program> Plan::compile_cut(const Expression& cut) const {
   return cut.passes_everything() ? std::nullopt : std::optional(compile(cut));
-}
-
-std::span<const Interval> Plan::prompt_times(size_t run) const {
-  return scope.empty() ? std::span(&kAllTime, 1) : std::span(scope[run]);
 }
 
 }  // namespace corrow

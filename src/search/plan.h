@@ -76,12 +76,10 @@ struct Plan {
 
   const SearchSpec& search() const { return request.search; }
   const Schema& schema() const { return columns.schema; }
-  // The times at which the events of timeline->runs[run] may be prompts.
-  std::span<const Interval> prompt_times(size_t run) const;
 
   std::shared_ptr<const Timeline> timeline;
   SearchRequest request;
-  std::vector<std::vector<Interval>> scope;  // By run; empty if nothing restricts the prompts' times.
+  PromptScope scope;
   Offsets reach;
   CommonSchema columns;
   std::optional<std::array<size_t, 3>> position_columns;

@@ -8,7 +8,7 @@ namespace corrow {
 namespace {
 
 std::span<const Interval> times_within(const Plan& plan, const Timeline::Segment& segment) {
-  std::span<const Interval> times = plan.prompt_times(segment.run);
+  std::span<const Interval> times = plan.scope.times_in(plan.timeline->runs[segment.run]);
   auto first = std::ranges::upper_bound(times, segment.stored.first_time, {}, &Interval::end);
   return {first,
           std::ranges::upper_bound(first, times.end(), segment.stored.last_time, {}, &Interval::start)};
@@ -24,8 +24,7 @@ bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment) {
 }
 
 std::vector<RowRange> prompt_rows(Reader& reader, RowRange rows) {
-  const Timeline& timeline = *reader.plan().timeline;
-  const Timeline::Segment& segment = timeline.segments[timeline.segment_of(rows.first)];
+  const Timeline::Segment& segment = reader.segment_at(rows.first);
   check(rows.end <= segment.first_row + segment.rows, "a slice's prompts lie in one segment");
   auto row_at = [&](Nanos time) {
     return std::clamp(segment.first_row + rows_before(reader.cache(), segment.stored, time), rows.first,

@@ -15,10 +15,6 @@ constexpr ChunkLimits kRareChunk{1 << 11, 32, 256};
 constexpr ChunkLimits kSample{1, 1, 1};
 constexpr double kRarerBy = 4;
 
-const Timeline::Segment& segment_at(const Plan& plan, uint64_t row) {
-  return plan.timeline->segments[plan.timeline->segment_of(row)];
-}
-
 double sampled_share(Reader& reader, size_t role, RowRange rows) {
   Scan scan(reader, role, {kAllTime}, rows);
   auto count = static_cast<double>(scan.next(kSample).size());
@@ -43,7 +39,7 @@ Condition looking_back(const Plan& plan) {
 bool delayed_is_rarer(Reader& reader, RowRange rows) {
   const Plan& plan = reader.plan();
   if (!plan.search().window) return false;
-  auto footer = reader.cache().footer(segment_at(plan, rows.first).stored);
+  auto footer = reader.footer(reader.segment_at(rows.first));
   // One block of prompts is paired as soon as it is sampled.
   auto is_short = [](const Layer* layer) { return layer->blocks.size() < 2; };
   if (std::ranges::all_of(layers_for(plan, Plan::kPromptRole, *footer), is_short)) return false;
@@ -56,7 +52,7 @@ PromptChunk all_prompts(Reader& reader, RowRange rows) { return prompts_at(reade
 
 PromptChunk promising_prompts(Reader& reader, RowRange rows) {
   const Plan& plan = reader.plan();
-  const Timeline::Segment& segment = segment_at(plan, rows.first);
+  const Timeline::Segment& segment = reader.segment_at(rows.first);
   Offsets window = *plan.search().window;
   Scan scan(reader, Plan::kDelayedRole, {kAllTime}, {rows.first, segment.first_row + segment.rows});
   Tuples delayed(Subject::kDelayed, scan.next(kRareChunk));

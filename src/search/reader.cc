@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "search/events.h"
+
 namespace corrow {
 namespace {
 
@@ -15,25 +17,31 @@ Buffer absent_values(Type type, size_t rows) {
   return values;
 }
 
-std::shared_ptr<const Buffer> read_field(SegmentCache& cache, const Footer& footer, const Layer& layer,
-                                         size_t block, const Field& field) {
-  auto stored = std::ranges::find(footer.schema, field.name, &Field::name);
-  if (stored == footer.schema.end())
-    return std::make_shared<Buffer>(absent_values(field.type, layer.block_rows(block)));
-  auto values = cache.piece({footer, layer, block, static_cast<size_t>(stored - footer.schema.begin())});
-  if (stored->type == field.type) return values;
-  return std::make_shared<Buffer>(convert_values(*values, stored->type, field));
+}  // namespace
+
+const Timeline::Segment& Reader::segment_at(uint64_t row) {
+  if (!segment_ || row - segment_->first_row >= segment_->rows) {
+    segment_ = &plan_.timeline->segments[plan_.timeline->segment_of(row)];
+    footer_ = nullptr;
+  }
+  return *segment_;
 }
 
-}  // namespace
+std::shared_ptr<const Footer> Reader::footer(const Timeline::Segment& segment) {
+  if (&segment != segment_) return cache_.footer(segment.stored);
+  if (!footer_) footer_ = cache_.footer(segment.stored);
+  return footer_;
+}
 
 uint32_t Reader::open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
                       const Layer& layer, size_t block) {
   auto found = std::ranges::find_if(blocks_, [&](const Block& open) {
-    return open.index == block && open.segment == &segment && open.layer->kind == layer.kind;
+    return open.index == block && open.segment == &segment && open.layer->kind == layer.kind &&
+           open.layer->covers == layer.covers;
   });
   if (found != blocks_.end()) return found - blocks_.begin();
-  blocks_.push_back({&segment, footer, &layer, block});
+  blocks_.push_back({&segment, footer, &layer, block, footer->schema == plan_.schema(),
+                     layer.resident.empty() ? nullptr : &layer.resident[block * footer->block_columns()]});
   data_.resize(blocks_.size() * stride_);
   return blocks_.size() - 1;
 }
@@ -47,12 +55,47 @@ bool Reader::has_column(uint32_t block, size_t column) const {
   return std::ranges::contains(blocks_[block].footer->schema, plan_.schema()[column].name, &Field::name);
 }
 
+std::vector<expr::Values> Reader::bind(uint32_t block, const expr::Program& cut, uint32_t first,
+                                       const uint32_t* rows) {
+  const Schema& schema = plan_.schema();
+  std::vector<expr::Values> inputs;
+  inputs.reserve(cut.inputs().size());
+  for (const expr::Input& input : cut.inputs()) {
+    size_t column = index_of(schema, input.name);
+    inputs.push_back({values<char>(block, column) + first * width(schema[column].type), rows});
+  }
+  return inputs;
+}
+
+const void* Reader::time_table(uint32_t block) const {
+  const Block& open = blocks_[block];
+  return open.resident ? open.resident[open.footer->time_table_column()] : nullptr;
+}
+
 const void* Reader::load(uint32_t block, size_t column) {
-  auto& [segment, footer, layer, index, pieces] = blocks_[block];
-  pieces.push_back(column == stride_ - 1
-                       ? cache_.piece({*footer, *layer, index, footer->row_column()})
-                       : read_field(cache_, *footer, *layer, index, plan_.schema()[column]));
-  return data_[block * stride_ + column] = pieces.back()->data();
+  Block& open = blocks_[block];
+  const Schema& schema = plan_.schema();
+  return data_[block * stride_ + column] =
+             column >= schema.size() ? stored_values(open, open.footer->row_column() + column - schema.size())
+             : open.has_plan_schema  ? stored_values(open, column)
+                                     : converted_values(open, schema[column]);
+}
+
+const void* Reader::stored_values(Block& block, size_t stored_column) {
+  if (block.resident && block.resident[stored_column]) return block.resident[stored_column];
+  return block.pieces.emplace_back(cache_.piece({*block.footer, *block.layer, block.index, stored_column}))
+      ->data();
+}
+
+const void* Reader::converted_values(Block& block, const Field& field) {
+  const Schema& schema = block.footer->schema;
+  const size_t rows = block.layer->block_rows(block.index);
+  const size_t column = index_of(schema, field.name);
+  const void* values = column < schema.size() ? stored_values(block, column) : nullptr;
+  if (values && schema[column].type == field.type) return values;
+  Buffer made =
+      values ? convert_values(values, rows, schema[column].type, field) : absent_values(field.type, rows);
+  return block.pieces.emplace_back(std::make_shared<Buffer>(std::move(made)))->data();
 }
 
 }  // namespace corrow

@@ -50,13 +50,20 @@ class Reader {
   };
 
   Reader(const Plan& plan, SegmentCache& cache, std::stop_token abandoned)
-      : plan_(plan), cache_(cache), abandoned_(std::move(abandoned)), stride_(plan.schema().size() + 1) {}
+      : plan_(plan),
+        cache_(cache),
+        abandoned_(std::move(abandoned)),
+        stride_(plan.schema().size() + kOwnColumns) {}
 
   const Plan& plan() const { return plan_; }
   SegmentCache& cache() { return cache_; }
   void stop_if_abandoned() const {
     if (abandoned_.stop_requested()) fail(Fault::kRetry, "the search was abandoned");
   }
+
+  // The segment that holds `row`.
+  const Timeline::Segment& segment_at(uint64_t row);
+  std::shared_ptr<const Footer> footer(const Timeline::Segment& segment);
 
   // Returns the block's number among the open ones.
   uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
@@ -71,9 +78,16 @@ class Reader {
     return static_cast<const T*>(data ? data : load(block, column));
   }
   bool has_column(uint32_t block, size_t column) const;
+  // The inputs of `cut`, which reads one event's columns, for the block's `rows`, or else those from `first`.
+  std::vector<expr::Values> bind(uint32_t block, const expr::Program& cut, uint32_t first,
+                                 const uint32_t* rows);
+
+  // The block's guides. Only a resident block has a time table; otherwise that is null.
+  const void* pair_list(uint32_t block) { return values<char>(block, stride_ - kOwnColumns + 1); }
+  const void* time_table(uint32_t block) const;
 
   // The events' row numbers within their segment.
-  const uint32_t* local_rows(uint32_t block) { return values<uint32_t>(block, stride_ - 1); }
+  const uint32_t* local_rows(uint32_t block) { return values<uint32_t>(block, stride_ - kOwnColumns); }
   // The event's row in the snapshot.
   uint64_t row(Place place) {
     return blocks_[place / kBlockRows].segment->first_row +
@@ -81,20 +95,28 @@ class Reader {
   }
 
  private:
+  static constexpr size_t kOwnColumns = 2;  // After the schema's: the row numbers and the pair list.
+
   struct Block {
     const Timeline::Segment* segment;
     std::shared_ptr<const Footer> footer;
     const Layer* layer;
     size_t index;
+    bool has_plan_schema;
+    const void* const* resident;  // By stored column; null if none is.
     std::vector<std::shared_ptr<const Buffer>> pieces;
   };
 
   const void* load(uint32_t block, size_t column);
+  const void* stored_values(Block& block, size_t stored_column);
+  const void* converted_values(Block& block, const Field& field);
 
   const Plan& plan_;
   SegmentCache& cache_;
   std::stop_token abandoned_;
   size_t stride_;
+  const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.
+  std::shared_ptr<const Footer> footer_;        // Its footer, once asked for.
   std::vector<Block> blocks_;
   std::vector<const void*> data_;  // By block, then column; null until it is read.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "index/guides.h"
 #include "search/layer_choice.h"
 
 namespace corrow {
@@ -74,12 +75,23 @@ bool Scan::enter_segment() {
     }
     segment_ = &*next;
     rows_.first = std::max(rows_.first, segment_->first_row);
-    footer_ = reader_.cache().footer(segment_->stored);
-    tracks_.clear();
-    for (const Layer* layer : layers_for(reader_.plan(), role_, *footer_)) tracks_.push_back({layer, 0});
+    choose_tracks();
     return true;
   }
   return false;
+}
+
+void Scan::choose_tracks() {
+  const Interval wanted{times_.front().start, times_.back().end};
+  footer_ = reader_.cache().edge(segment_->stored, wanted);
+  Layers layers = footer_ ? layers_for(reader_.plan(), role_, *footer_, wanted) : Layers();
+  if (!footer_ ||
+      !std::ranges::all_of(layers, [&](const Layer* layer) { return layer->covers_all(wanted); })) {
+    footer_ = reader_.footer(*segment_);
+    layers = layers_for(reader_.plan(), role_, *footer_);
+  }
+  tracks_.clear();
+  for (const Layer* layer : layers) tracks_.push_back({layer, 0});
 }
 
 bool Scan::seek_in_segment() {
@@ -169,23 +181,40 @@ Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& 
     stretch.end = stretch.first;
     return {};
   }
-  auto find = [&](uint32_t from, Nanos time) {
-    return first_at_least(reader_.values<Nanos>(block, kTimeColumn), from, stretch.end, time);
+  const void* table = reader_.time_table(block);
+  auto find = [&](std::span<const Nanos> keys, uint32_t* found) {
+    const auto* times = reader_.values<Nanos>(block, kTimeColumn);
+    if (table) {
+      kernels::locate(times, TimeTable(table, bounds.first_time, bounds.last_time), keys, found);
+      for (uint32_t& at : std::span(found, keys.size())) at = std::clamp(at, stretch.first, stretch.end);
+    } else {
+      kernels::locate({times + stretch.first, times + stretch.end}, keys, found);
+      for (uint32_t& at : std::span(found, keys.size())) at += stretch.first;
+    }
   };
-  if (wanted.front().start > bounds.first_time) stretch.first = find(stretch.first, wanted.front().start);
-  if (wanted.back().end <= bounds.last_time) stretch.end = find(stretch.first, wanted.back().end);
+  if (wanted.front().start > bounds.first_time || wanted.back().end <= bounds.last_time) {
+    std::array<uint32_t, 2> ends{};
+    find(std::array{wanted.front().start, wanted.back().end}, ends.data());
+    stretch = {ends[0], ends[1]};
+  }
   size_t rows = stretch.end - stretch.first;
   if (wanted.size() == 1 || wanted.size() * kRowsPerLookup > rows) return {};
 
-  std::vector<Nanos> edges;
-  for (const Interval& times : wanted) edges.insert(edges.end(), {times.start, times.end});
+  std::vector<Nanos> edges(2 * wanted.size());
+  std::memcpy(edges.data(), wanted.data(), wanted.size_bytes());
   Indices found(edges.size());
-  kernels::locate({reader_.values<Nanos>(block, kTimeColumn) + stretch.first, rows}, edges, found.data());
-  Indices among;
-  for (size_t i = 0; i < found.size(); i += 2) {
-    for (uint32_t at = found[i]; at < found[i + 1]; ++at) among.push_back(stretch.first + at);
-    if (among.size() * 2 > rows) return {};
+  find(edges, found.data());
+  size_t count = 0;
+  for (size_t i = 0; i < found.size(); i += 2) count += found[i + 1] - found[i];
+  if (count * 2 > rows) return {};
+  // Most windows hold one event or none, so the first is written without a branch.
+  Indices among(count + 1);
+  for (size_t i = 0, out = 0; i < found.size(); i += 2) {
+    among[out] = found[i];
+    for (uint32_t more = 1; more < found[i + 1] - found[i]; ++more) among[out + more] = found[i] + more;
+    out += found[i + 1] - found[i];
   }
+  among.pop_back();
   if (among.empty()) stretch.end = stretch.first;
   return among;
 }
@@ -220,7 +249,7 @@ void Scan::apply_cut(uint32_t block, Stretch stretch, const Indices* among, std:
     return out.append_range(
         std::views::iota(block * kBlockRows + stretch.first, block * kBlockRows + stretch.end));
   Indices passed;
-  role.own_cut->select(bind(block, *role.own_cut, stretch.first, nullptr), rows, passed);
+  role.own_cut->select(reader_.bind(block, *role.own_cut, stretch.first, nullptr), rows, passed);
   out.append_range(passed |
                    std::views::transform([=](uint32_t i) { return block * kBlockRows + stretch.first + i; }));
 }
@@ -230,19 +259,8 @@ void Scan::append_passing(uint32_t block, const std::optional<expr::Program>& cu
   auto place = std::views::transform([block](uint32_t row) { return block * kBlockRows + row; });
   if (!cut || rows.empty()) return out.append_range(rows | place);
   Indices passed;
-  cut->select(bind(block, *cut, 0, rows.data()), rows.size(), passed);
+  cut->select(reader_.bind(block, *cut, 0, rows.data()), rows.size(), passed);
   out.append_range(passed | std::views::transform([rows](uint32_t i) { return rows[i]; }) | place);
-}
-
-std::vector<expr::Values> Scan::bind(uint32_t block, const expr::Program& cut, uint32_t first,
-                                     const uint32_t* rows) {
-  const Schema& schema = reader_.plan().schema();
-  std::vector<expr::Values> inputs;
-  for (const expr::Input& input : cut.inputs()) {
-    size_t column = index_of(schema, input.name);
-    inputs.push_back({reader_.values<char>(block, column) + first * width(schema[column].type), rows});
-  }
-  return inputs;
 }
 
 }  // namespace corrow

@@ -49,6 +49,7 @@ class Scan {
 
   bool seek();
   bool enter_segment();
+  void choose_tracks();
   bool seek_in_segment();
   void read_stretch(std::vector<Place>& out);
   void interleave(std::span<Place> places, size_t middle);
@@ -58,8 +59,6 @@ class Scan {
   void apply_cut(uint32_t block, Stretch stretch, const Indices* among, std::vector<Place>& out);
   void append_passing(uint32_t block, const std::optional<expr::Program>& cut, std::span<const uint32_t> rows,
                       std::vector<Place>& out);
-  std::vector<expr::Values> bind(uint32_t block, const expr::Program& cut, uint32_t first,
-                                 const uint32_t* rows);
 
   Reader& reader_;
   size_t role_;

@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "base/json.h"
+#include "base/time_set.h"
 #include "expr/expression.h"
 #include "index/timeline.h"
+#include "index/times.h"
 
 // A search request, parsed and checked. A missing cut is the Expression that passes everything.
 //
@@ -121,9 +123,20 @@ struct SearchRequest {
 // reach, by making an expr::Program.
 SearchRequest parse_search_request(const Json& request);
 
-// For each of `timeline.runs`, the times at which its events may be prompts: ascending and disjoint, none if
-// the run is out of scope, and [lowest, highest) if nothing restricts it. Throws kInput if a run named by a
-// single number, or in `events`, is not in the snapshot.
-std::vector<std::vector<Interval>> prompt_scope(const SearchSpec& search, const Timeline& timeline);
+// The events that may be prompts.
+struct PromptScope {
+  TimeSet runs{kAllTime};  // Their run numbers, as intervals.
+  TimeSet times{kAllTime};
+
+  bool is_everything() const { return runs == PromptScope().runs && times == PromptScope().times; }
+  std::span<const Interval> times_in(const Timeline::Run& run) const {
+    return holds(runs, run.number) ? times : std::span<const Interval>();
+  }
+  // For each of `timeline.runs`, those of its times that lie within the run; or kAllTime, if `times` is that.
+  std::vector<TimeSet> by_run(const Timeline& timeline) const;
+};
+
+// Throws kInput if a run named by a single number, or in `events`, is not in the snapshot.
+PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline);
 
 }  // namespace corrow

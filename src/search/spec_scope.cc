@@ -109,12 +109,16 @@ std::vector<EventId> read_picks(const SpecEntry& entry) {
 // A snapshot's run numbers, which need not ascend with time.
 class RunNumbers {
  public:
-  explicit RunNumbers(const Timeline& timeline) {
-    for (const Timeline::Run& run : timeline.runs) numbers_.push_back(run.number);
-    std::ranges::sort(numbers_);
-  }
+  explicit RunNumbers(const Timeline& timeline) : timeline_(timeline) {}
 
-  void require(uint32_t run, std::string_view key) const {
+  void require(uint32_t run, std::string_view key) {
+    // They mostly do, and then there is no need to list them.
+    auto likely = std::ranges::lower_bound(timeline_.runs, run, {}, &Timeline::Run::number);
+    if (likely != timeline_.runs.end() && likely->number == run) return;
+    if (numbers_.empty()) {
+      for (const Timeline::Run& known : timeline_.runs) numbers_.push_back(known.number);
+      std::ranges::sort(numbers_);
+    }
     if (std::ranges::binary_search(numbers_, run)) return;
     if (numbers_.empty())
       fail(Fault::kInput, "{}: run {} is not in this snapshot, which has no runs.", key, run);
@@ -125,6 +129,7 @@ class RunNumbers {
   }
 
  private:
+  const Timeline& timeline_;
   std::vector<uint32_t> numbers_;
 };
 
@@ -192,10 +197,14 @@ void read_scope(const SpecEntry& search, SearchSpec& spec) {
   }
 }
 
-std::vector<std::vector<Interval>> prompt_scope(const SearchSpec& search, const Timeline& timeline) {
-  TimeSet runs = runs_in_scope(search, timeline);
-  TimeSet times = search.times.value_or(TimeSet{kAllTime});
-  if (search.gap_margin > 0) times = times_without(times, after_gaps(timeline, search.gap_margin));
+PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline) {
+  PromptScope scope{runs_in_scope(search, timeline), search.times.value_or(TimeSet{kAllTime})};
+  if (search.gap_margin > 0)
+    scope.times = times_without(scope.times, after_gaps(timeline, search.gap_margin));
+  return scope;
+}
+
+std::vector<TimeSet> PromptScope::by_run(const Timeline& timeline) const {
   bool all_times = times == TimeSet{kAllTime};
   std::vector<Interval> spans = all_times ? std::vector<Interval>() : run_spans(timeline);
 

@@ -184,11 +184,42 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
     threads.emplace_back([&, thread] {
       for (size_t turn = 0; turn < 300; ++turn) {
         size_t which = turn * (thread + 1) % segments.size();
-        cache.warm(segments[which]);
+        if (turn % 8 == 0) cache.keep_resident(std::array{Resident{segments[which]}});
         EXPECT_EQ(rows_before(cache, segments[which], tables[which].columns[0].values<Nanos>()[turn]), turn);
       }
     });
   }
+}
+
+TEST(SegmentCache, ResidentSkimsOutlastAnyScanAndKeepToTheirShare) {
+  constexpr int64_t kCapacity = 1 << 20;
+  MemorySegments store;
+  Table rows = detector_rows(50'000, 3);
+  std::vector<Resident> wanted;
+  for (int i = 0; i < 30; ++i) wanted.push_back({store.add(rows)});
+  Counters counters;
+  SegmentCache cache(store, kCapacity, counters);
+  auto is_resident = [&](const Resident& what) { return cache.footer(what.segment)->memory != nullptr; };
+  cache.keep_resident(wanted);
+  EXPECT_LE(counters["index_cache_bytes"], kCapacity / 4 * 3);
+  const auto fitted = std::ranges::count_if(wanted, is_resident);
+  EXPECT_GT(fitted, 2);
+  EXPECT_FALSE(is_resident(wanted.back()));
+  for (const Resident& what : wanted) {
+    auto footer = cache.footer(what.segment);
+    for (const auto& layer : footer->layers)
+      for (size_t column = 0; column <= footer->row_column(); ++column)
+        cache.piece({*footer, *layer, 0, column});
+  }
+  EXPECT_LE(counters["index_cache_bytes"], kCapacity);
+  EXPECT_TRUE(std::ranges::all_of(std::span(wanted).first(fitted), is_resident));
+
+  std::ranges::reverse(wanted);
+  cache.keep_resident(wanted);
+  EXPECT_TRUE(std::ranges::all_of(std::span(wanted).first(fitted), is_resident));
+  EXPECT_FALSE(is_resident(wanted.back()));
+  cache.keep_resident({});
+  EXPECT_FALSE(is_resident(wanted.front()));
 }
 
 TEST(SegmentCache, ScanningTheBandsLeavesSkimsInMemory) {

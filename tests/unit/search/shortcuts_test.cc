@@ -72,6 +72,71 @@ TEST_F(Shortcuts, AWarmSearchWithMuonVetoesReadsNothing) {
   EXPECT_EQ(snapshot.counters["band_rows_searched"], 0);
 }
 
+TEST_F(Shortcuts, TheCoreSkimServesCutsOnRadiusOrOnHighEnergy) {
+  auto skim = [](const std::string& cut) { return skims({{"prompt", cut}})[0]; };
+  EXPECT_EQ(skim("energy > 0.7 and r < 15 m"), "core");
+  EXPECT_EQ(skim("energy > 0.7 and not (r >= 15 m)"), nullptr);
+  EXPECT_EQ(skim("not (energy <= 0.7) and r < 15 m"), nullptr);
+  EXPECT_EQ(skim("energy >= 0.5 and r < 15 m"), nullptr);
+  // The limits come from the data, so some of these lie on either side of each.
+  for (int radius = 16'000; radius < 32'000; radius += 500)
+    skim(std::format("energy > 0.7 and r <= {} mm", radius));
+  for (double energy : {3.0, 3.25, 3.5}) skim(std::format("energy >= {}", energy));
+}
+
+// Short segments, so that most vetoes and off-time windows reach into another.
+TEST_F(Shortcuts, ResidentEdgesServeUsualBorrowsAndFallBackOnOthers) {
+  std::vector<Table> runs = runs_of(random_events({200'000, 1e6, 40000}, 7));
+  TestSnapshot cold(runs, [] { return 10'000; });
+  TestSnapshot warm(runs, [] { return 10'000; });
+  warm.warm(2);
+  const Driving held{.slice_step = 2};
+  auto bytes_read = [&](const Json& search) {
+    int64_t before = warm.counters["index_bytes_searched"];
+    Table rows = warm.search({{"search", search}}, held).rows;
+    EXPECT_GT(rows.rows, 0) << search;
+    expect_same_rows(rows, cold.search({{"search", search}, {"skims", false}}, held).rows);
+    return warm.counters["index_bytes_searched"] - before;
+  };
+  Json search = Json::parse(R"json({
+      "prompt": "energy > 0.7", "delayed": "energy > 1", "window": ["0 ns", "2 ms"], "where": "distance <= 1.5 m",
+      "near": {"muon": {"events": "flags != 0", "window": ["prompt - 4 s", "delayed"], "columns": {"at": "time"}}}})json");
+  EXPECT_EQ(bytes_read(search), 0);
+  search["near"]["muon"]["window"][0] = "prompt - 8 s";
+  EXPECT_GT(bytes_read(search), 0);
+
+  search = {{"prompt", "energy > 0.7 and r < 15 m"},
+            {"delayed", "energy > 1 and r < 15 m"},
+            {"window", {"0 s", "1 s"}}};
+  warm.search({{"search", {{"prompt", search["prompt"]}}}}, held);
+  search["window"] = {"2 s", "4 s"};
+  EXPECT_EQ(bytes_read(search), 0);
+  search["delayed"] = "energy > 1";
+  EXPECT_GT(bytes_read(search), 0);
+}
+
+// The neighbour skim has several blocks here, so that pairs straddle them.
+TEST_F(Shortcuts, ListedPairsAreThoseOfTheBands) {
+  std::vector<TestEvent> events = random_events({500'000, 1e6, 28000}, 8);
+  for (TestEvent& event : events) event.run = 1;
+  TestSnapshot snapshot(runs_of(events), [] { return 400'000; });
+  for (const Json& window : {Json::array({"0 ns", "2 ms"}), Json::array({"250 us", "750 us"})}) {
+    for (const char* cut :
+         {"", "energy >= 0.125 and flags == 0", "0.75 <= energy <= 2.25", "not (energy > 0)"}) {
+      Json search = {{"prompt", cut}, {"delayed", cut}, {"window", window}, {"where", "distance <= 3 m"}};
+      Table plain = snapshot.search({{"search", search}, {"skims", false}}).rows;
+      EXPECT_GT(plain.rows, 50);
+      expect_same_rows(snapshot.search({{"search", search}}).rows, plain);
+      expect_same_rows(snapshot.search({{"search", search}}, {.page_bytes = 3000, .slice_rows = 70'001}).rows,
+                       plain);
+    }
+  }
+  Json search = {{"window", {"0 ns", "2 ms"}}, {"where", "distance <= 3 m"}};
+  EXPECT_GT(snapshot.search({{"search", search}, {"output", "explain"}})
+                .report["explain"]["roles"][0]["layers"]["neighbours"],
+            2 * kBlockRows);
+}
+
 TEST_F(Shortcuts, LookingBackFromRareDelayedEventsLosesNoPair) {
   for (const Json& window : {Json::array({"0 ns", "1 ms"}), Json::array({"3 ms", "40 ms"})}) {
     Json search = {{"delayed", "energy >= 3.5"}, {"window", window}, {"where", "distance <= 4 m"}};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "search/search.h"
 #include "support/memory_segments.h"
@@ -16,6 +17,7 @@ struct Driving {
   bool hurried = false;     // Every page is out of time at once.
   uint64_t slice_rows = 0;  // Splits the slices into parts of this many rows, unless 0.
   std::stop_token abandoned;
+  size_t slice_step = 1;  // Searches only every so many slices.
 };
 
 struct Answer {
@@ -37,7 +39,7 @@ class TestSnapshot {
     Search search(request, timeline_);
     Answer answer{Table::zeros(search.schema())};
     Tally total;
-    for (Slice whole : search.slices()) {
+    for (Slice whole : search.slices() | std::views::stride(driving.slice_step)) {
       uint64_t step = driving.slice_rows > 0 ? driving.slice_rows : whole.end;
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {
         for (std::optional<Cursor> from = Cursor{first}; from;) {
@@ -55,8 +57,18 @@ class TestSnapshot {
     return answer;
   }
 
-  void warm() {
-    for (const Timeline::Segment& segment : timeline_->segments) cache_.warm(segment.stored);
+  // As on a node that holds every `step`-th segment.
+  void warm(size_t step = 1) {
+    std::vector<Resident> wanted;
+    for (size_t index = 0; index < timeline_->segments.size(); ++index) {
+      const SegmentInfo& segment = timeline_->segments[index].stored;
+      if (index % step == 0)
+        wanted.push_back({segment});
+      else
+        wanted.append_range(
+            std::array<Resident, 2>{{{segment, Resident::Part::kStart}, {segment, Resident::Part::kEnd}}});
+    }
+    cache_.keep_resident(wanted);
   }
 
   Counters counters;

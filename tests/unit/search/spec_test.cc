@@ -105,7 +105,9 @@ TEST(Spec, ScopeAppliesRunsTimesAndGapMargin) {
   Timeline timeline{.runs = {{.number = 9, .recorded = {{0, 100}, {200, 203}}},
                              {.number = 2, .recorded = {{203, 300}}},
                              {.number = 3, .recorded = {{300, 400}}}}};
-  auto scope = [&](const char* text) { return prompt_scope(parse_search(Json::parse(text)), timeline); };
+  auto scope = [&](const char* text) {
+    return prompt_scope(parse_search(Json::parse(text)), timeline).by_run(timeline);
+  };
   EXPECT_THAT(scope(R"({"gap_margin": 10})"),
               ElementsAre(ElementsAre(Interval{10, 200}), ElementsAre(Interval{210, 300}),
                           ElementsAre(Interval{300, 400})));
