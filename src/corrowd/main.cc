@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/exit.h"
+#include "base/threads.h"
 #include "corrowd/daemon.h"
 #include "net/grpc_threads.h"
 
@@ -28,7 +29,8 @@ sigset_t prepare_process() {
   // filling them.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  mallopt(M_ARENA_MAX, 8);
+  // Each arena keeps free memory of its own, and more arenas than cores gain nothing.
+  mallopt(M_ARENA_MAX, static_cast<int>(std::min(core_count(), 8U)));
 
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

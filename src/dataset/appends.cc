@@ -115,7 +115,7 @@ std::vector<ObjectId> store_rows(Context& context, ThreadPool& pool, Table& rows
         0,
         [=, &context, &rows] {
           Table part = rows.slice(first, std::min(step, rows.rows - first));
-          return write_segments(context, encode_segments(std::move(part), segment_rows));
+          return write_segments(context, encode_segments(part, segment_rows));
         },
         [&](const std::vector<SegmentInfo>& stored) { segments.append_range(stored); });
   }

@@ -39,7 +39,9 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
       std::ranges::fold_left(inputs | std::views::transform(&SegmentInfo::rows), size_t{0}, std::plus());
   for (const SegmentInfo& input : inputs)
     buffer.add(read_rows_in_bulk(context.reader, input, 0, input.rows), rows);
-  const std::vector<EncodedSegment> encoded = encode_segments(buffer.take(rows), rows);
+  Table all = buffer.take(rows);
+  const std::vector<EncodedSegment> encoded = encode_segments(all, rows);
+  std::exchange(all, {});  // Frees the rows before the write.
   std::vector<SegmentInfo> merged;
   const auto write = [&] { return objects_of(merged = write_segments(context, encoded)); };
   write_and_commit(context, write, [&](Transaction& transaction) {

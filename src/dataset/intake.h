@@ -80,6 +80,7 @@ class Intake {
   std::map<uint32_t, Run> runs_;
   std::list<Run*> buffering_;  // Those with rows in memory, the least recently added to first.
   size_t buffered_bytes_ = 0;
+  Table spare_;
   // Last, so that their tasks end first.
   TaskWindow segments_;
   TaskWindow batches_;

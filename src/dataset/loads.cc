@@ -29,6 +29,27 @@ uint64_t load_bytes(const DatasetOptions& options) {
   return std::max(std::min(wanted, memory / 3), 2 * kBytesForEachLoad);
 }
 
+// Calls `take` with each batch on another thread, so that the stream flows on while a segment is encoded.
+void receive(const Upload& upload, const std::function<void(Batch)>& take) {
+  constexpr size_t kMostWaiting = 256;
+  constexpr size_t kWaitingBytesForEachCore = 8 << 20;
+  bool failed = false;
+  ThreadPool thread(1);
+  TaskWindow waiting(thread, kMostWaiting, std::min(core_count(), 8U) * kWaitingBytesForEachCore);
+  while (std::optional<Batch> batch = upload()) {
+    const size_t bytes = batch->table.bytes() + (batch->raw ? raw_bytes(batch->raw->records) : 0);
+    waiting.submit(
+        bytes,
+        [&, batch = *std::move(batch)]() mutable {
+          if (std::exchange(failed, true)) return false;
+          take(std::move(batch));
+          return failed = false;
+        },
+        [](bool) {});
+  }
+  waiting.drain();
+}
+
 }  // namespace
 
 Loads::Loads(Context& context, Stagings& stagings)
@@ -52,10 +73,10 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (!dry_run) staging.open();
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
   Intake intake(context_, pool_, storing_, staging, dry_run, std::move(replaced));
-  while (std::optional<Batch> batch = upload()) {
-    derivation.apply(batch->table);
-    intake.add(*std::move(batch));
-  }
+  receive(upload, [&](Batch batch) {
+    derivation.apply(batch.table);
+    intake.add(std::move(batch));
+  });
   const Uploaded uploaded = intake.finish();
   if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
 

@@ -15,7 +15,7 @@ constexpr size_t kBytesWorthSharing = 2 << 20;
 
 }  // namespace
 
-void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers) {
+void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers, Table* spare) {
   if (held_.rows == 0) {
     held_ = std::move(events);
     return;
@@ -23,12 +23,18 @@ void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers) {
   check(events.schema() == held_.schema(), "a run has one schema");
   in_order_ &= key_of(held_, held_.rows - 1) <= key_of(events, 0);
   const bool large = held_.bytes() + events.bytes() > kLargeBytes;
+  Table room = large && spare != nullptr && inherited_bytes_ == 0 ? std::exchange(*spare, {}) : Table();
+  inherited_bytes_ += room.bytes();
+  room.columns.resize(held_.columns.size());
   for_each_index(events.bytes() > kBytesWorthSharing ? helpers : nullptr, held_.columns.size(),
                  [&](size_t index) {
                    Column& column = held_.columns[index];
                    const Bytes& added = events.columns.at(index).data;
+                   const size_t full = full_rows * width(column.field.type);
+                   if (Bytes& used = room.columns[index].data; used.capacity() >= full)
+                     column.data.swap(used.assign(column.data));
                    if (large && column.data.size() + added.size() > column.data.capacity())
-                     reserve_large(column.data, full_rows * width(column.field.type) + 2 * added.size());
+                     reserve_large(column.data, full + 2 * added.size());
                    column.data += added;
                  });
   held_.rows += events.rows;
@@ -36,6 +42,7 @@ void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers) {
 
 Table RowBuffer::take(size_t count) {
   if (!std::exchange(in_order_, true)) sort_events(held_);
+  inherited_bytes_ = 0;
   return split_front(held_, count);
 }
 

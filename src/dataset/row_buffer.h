@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/table.h"
 #include "base/threads.h"
 
@@ -9,8 +11,9 @@ namespace corrow::dataset {
 class RowBuffer {
  public:
   // `events` has rows, in event order, and the schema of the others. The buffer is emptied at about
-  // `full_rows`. The free threads of `helpers` share the copying.
-  void add(Table events, size_t full_rows, ThreadPool* helpers = nullptr);
+  // `full_rows`. The free threads of `helpers` share the copying. A large buffer moves into the memory of
+  // `spare`, if that has any, which spares the kernel clearing as much again.
+  void add(Table events, size_t full_rows, ThreadPool* helpers = nullptr, Table* spare = nullptr);
 
   // Removes the first `count` rows in event order.
   Table take(size_t count);
@@ -19,10 +22,12 @@ class RowBuffer {
   std::span<Address> addresses() { return held_.columns.back().values<Address>(); }
 
   size_t rows() const { return held_.rows; }
-  size_t bytes() const { return held_.bytes(); }
+  // Of memory, which may be more than the rows take.
+  size_t bytes() const { return std::max(held_.bytes(), inherited_bytes_); }
 
  private:
   Table held_;
+  size_t inherited_bytes_ = 0;
   bool in_order_ = true;
 };
 

@@ -14,8 +14,18 @@ constexpr size_t kSegmentsInTask = 32;
 
 constexpr size_t kMostSortBytes = 128 << 20;
 
-// The rows, their encoded copy, and the encoder's lists of rows.
-size_t bytes_to_store(const Table& rows) { return rows.bytes() * 3 / 2 + rows.rows * 16; }
+// Below this the allocator reuses memory by itself, and tasks encode side by side.
+constexpr size_t kLargeBytes = 32 << 20;
+
+// The encoded copy, and the encoder's lists of rows or the parts that are being sent.
+size_t bytes_to_encode(const Table& rows) { return rows.bytes() / 2 + rows.rows * 16; }
+
+std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
+                                   std::shared_ptr<const HeldRecords> records) {
+  if (!records->empty()) sink.staging->store_held(*records, runs_of(rows)[0], addresses_of(rows));
+  records.reset();
+  return encode_segments(rows, full_segment_rows(sink.context, rows.schema()), &sink.pool);
+}
 
 }  // namespace
 
@@ -27,7 +37,7 @@ void RunWriter::add(Table events, const HeldRecords& records) {
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
   // The latest rows stay behind, so that rows which arrive a little late still find their place.
   const size_t slack = unit / 16;
-  buffer_.add(std::move(events), unit + slack, &sink_.pool);
+  buffer_.add(std::move(events), unit + slack, &sink_.pool, &sink_.spare);
   while (buffer_.rows() > unit + slack) cut(unit);
 }
 
@@ -57,30 +67,34 @@ void RunWriter::inherit_addresses(Table& rows) const {
     numbers.take_addresses(sink_.context.reader, version, addresses_of(rows));
 }
 
+template <class Store>
+void RunWriter::submit(Store store) {
+  sink_.window.submit(0, std::move(store), [this, sequence = sequences_.size() - 1](const Sequence& stored) {
+    sequences_[sequence].append_range(stored);
+  });
+}
+
+// The load waits while free threads help to encode. So it never holds two large buffers, and fills the same
+// memory again.
+void RunWriter::store_large(Table rows, std::shared_ptr<const HeldRecords> records) {
+  MemoryBudget::Lease lease = sink_.memory.take(bytes_to_encode(rows));
+  submit([staging = sink_.staging, lease = std::move(lease),
+          encoded = encode(sink_, rows, std::move(records))] { return staging->store_segments(encoded); });
+  sink_.spare = std::move(rows);
+}
+
 void RunWriter::store(Table rows, std::shared_ptr<const HeldRecords> records) {
-  const size_t segment_rows = full_segment_rows(sink_.context, rows.schema());
   const size_t total = rows.rows;
-  const size_t step = segment_rows * kSegmentsInTask;
+  const size_t step = full_segment_rows(sink_.context, rows.schema()) * kSegmentsInTask;
   sequences_.emplace_back();
-  const auto submit = [&](Table part) {
-    MemoryBudget::Lease lease = sink_.memory.take(bytes_to_store(part) + records->bytes());
-    sink_.window.submit(
-        0,
-        [sink = sink_, lease = std::move(lease), part = std::move(part), records, run = run_,
-         segment_rows]() mutable {
-          if (!records->empty()) sink.staging->store_held(*records, run, addresses_of(part));
-          records.reset();
-          const std::vector<EncodedSegment> encoded =
-              encode_segments(std::move(part), segment_rows, &sink.pool);
-          return sink.staging->store_segments(encoded);
-        },
-        [this, sequence = sequences_.size() - 1](const Sequence& stored) {
-          sequences_[sequence].append_range(stored);
-        });
-  };
-  if (total <= step) return submit(std::move(rows));
-  for (size_t first = 0; first < total; first += step)
-    submit(rows.slice(first, std::min(step, total - first)));
+  if (total <= step && rows.bytes() >= kLargeBytes) return store_large(std::move(rows), std::move(records));
+  for (size_t first = 0; first < total; first += step) {
+    Table part = total <= step ? std::exchange(rows, {}) : rows.slice(first, std::min(step, total - first));
+    MemoryBudget::Lease lease = sink_.memory.take(part.bytes() + bytes_to_encode(part) + records->bytes());
+    submit([sink = sink_, lease = std::move(lease), part = std::move(part), records]() mutable {
+      return sink.staging->store_segments(encode(sink, part, std::move(records)));
+    });
+  }
 }
 
 std::vector<SegmentInfo> RunWriter::finish() {

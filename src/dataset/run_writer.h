@@ -23,11 +23,11 @@ class RunWriter {
     ThreadPool& pool;
     TaskWindow& window;    // Its results must be drained or dropped while the writer lives.
     MemoryBudget& memory;  // For rows on their way to the disks.
+    Table& spare;          // The memory of a large buffer that has been stored, for the next.
   };
 
   // Each event takes its raw record from the first of the versions `inherited` that has the event.
-  RunWriter(Sink sink, uint32_t run, std::vector<Sequence> inherited)
-      : sink_(sink), run_(run), inherited_(std::move(inherited)) {}
+  RunWriter(Sink sink, std::vector<Sequence> inherited) : sink_(sink), inherited_(std::move(inherited)) {}
 
   // `events` has rows, in event order. This and the next throw kInput for an event that comes twice in one
   // buffer. The sink's `numbers` find the others.
@@ -45,9 +45,11 @@ class RunWriter {
   void cut(size_t rows);
   void inherit_addresses(Table& rows) const;
   void store(Table rows, std::shared_ptr<const HeldRecords> records);
+  void store_large(Table rows, std::shared_ptr<const HeldRecords> records);
+  template <class Store>
+  void submit(Store store);
 
   Sink sink_;
-  uint32_t run_;
   std::vector<Sequence> inherited_;
   RowBuffer buffer_;
   HeldRecords records_;  // Of rows in the buffer.

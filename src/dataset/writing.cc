@@ -68,18 +68,20 @@ size_t full_segment_rows(const Context& context, const Schema& schema) {
   return std::min<size_t>(context.options.segment_rows, kMaxSegmentBytes / row_bytes);
 }
 
-std::vector<EncodedSegment> encode_segments(Table events, size_t segment_rows, ThreadPool* helpers) {
-  const auto encode = [helpers](Table rows) {
-    if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
-    return encode_segment(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr);
-  };
+std::vector<EncodedSegment> encode_segments(Table& events, size_t segment_rows, ThreadPool* helpers) {
   std::vector<EncodedSegment> segments;
+  const auto encode = [&](Table& rows) {
+    if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
+    segments.push_back(encode_segment(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr));
+  };
   if (events.rows <= segment_rows) {
-    segments.push_back(encode(std::move(events)));
+    encode(events);
     return segments;
   }
-  for (size_t first = 0; first < events.rows; first += segment_rows)
-    segments.push_back(encode(events.slice(first, std::min(segment_rows, events.rows - first))));
+  for (size_t first = 0; first < events.rows; first += segment_rows) {
+    Table rows = events.slice(first, std::min(segment_rows, events.rows - first));
+    encode(rows);
+  }
   return segments;
 }
 

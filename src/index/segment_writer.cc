@@ -59,14 +59,14 @@ void write_column(const Table& table, size_t column, Type type, const std::vecto
   for (size_t block = 0; block < blocks; ++block) {
     const size_t start = out.size();
     if (all_zero && block > 0 && layer.block_rows(block) == kBlockRows) {
-      out.append(out, 0, places[0].length);
+      out.append(out, places[0].offset, places[0].length);
     } else {
       const Buffer values = stored_values(table, column, rows_of_block(rows, layer, block));
       encode_piece(type, {values.data(), values.size()}, out);
     }
     const std::string_view piece = std::string_view(out).substr(start);
     places[block] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)};
-    if (block == 0) out.reserve(piece.size() * blocks * 9 / 8);
+    if (block == 0) out.reserve(start + piece.size() * blocks * 9 / 8);
   }
 }
 
@@ -85,10 +85,14 @@ Layer write_layer(const Table& table, const Footer& footer, LayerRows chosen, By
       for (size_t block = 0; block < blocks; ++block)
         layer.blocks[block] = bounds_of(table, rows_of_block(chosen.rows, layer, block));
     }
+    // A column whose turn has come goes straight into the object. The others join it when theirs does.
+    std::unique_lock lock(mutex);
+    const bool in_turn = column == joined;
+    lock.unlock();
     Bytes written;
-    write_column(table, column, footer.type(column), chosen.rows, layer, written);
-    // Columns join the object as soon as their turn comes, while others are still being encoded.
-    std::lock_guard lock(mutex);
+    write_column(table, column, footer.type(column), chosen.rows, layer, in_turn ? object : written);
+    lock.lock();
+    joined += in_turn;
     columns[column] = std::move(written);
     for (; joined < columns.size() && !columns[joined].empty(); ++joined) {
       for (PiecePlace& place : std::span(layer.pieces).subspan(joined * blocks, blocks))
