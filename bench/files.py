@@ -41,7 +41,7 @@ def run(options: Namespace) -> None:
             path.unlink()
         db = cluster.connect()
         result = db.load(events.slice(0, len(events) // 6)).search(window=["0 ns", "1 ms"])
-        for name in ("parquet", "csv", "root"):
+        for name in ("parquet", "arrow", "csv", "root"):
             _time_export(result, cluster.folder / f"pairs.{name}", FORMATS[name][0], options.repeats)
 
 
@@ -65,7 +65,7 @@ def _time_load(cluster: LocalCluster, path: Path, read: Read, rows: int, repeats
 def _time_export(result: Result, path: Path, write: Write, repeats: int) -> None:
     """The libraries can't write an address to CSV or ROOT, so there they are spared those two columns."""
     table = result.table
-    if path.suffix != ".parquet":
+    if path.suffix in (".csv", ".root"):
         table = table.drop_columns(["prompt_address", "delayed_address"])
 
     def write_and_sync() -> None:
@@ -85,6 +85,16 @@ def _time_export(result: Result, path: Path, write: Write, repeats: int) -> None
 
 def _columns(table: pa.Table) -> dict[str, Any]:
     return {name: table[name].to_numpy() for name in table.column_names}
+
+
+def _write_arrow(table: pa.Table, path: Path) -> None:
+    with pa.ipc.new_file(str(path), table.schema) as writer:
+        writer.write_table(table, max_chunksize=65536)
+
+
+def _read_arrow(path: Path) -> object:
+    with pa.OSFile(str(path)) as file:
+        return pa.ipc.open_file(file).read_all()
 
 
 def _write_root(table: pa.Table, path: Path, kind: str = "mktree") -> None:
@@ -112,6 +122,7 @@ def _read_hdf5(path: Path) -> object:
 
 FORMATS: dict[str, tuple[Write, Read]] = {
     "parquet": (pq.write_table, pq.read_table),
+    "arrow": (_write_arrow, _read_arrow),
     "csv": (pyarrow.csv.write_csv, pyarrow.csv.read_csv),
     "root": (_write_root, _read_root),
     "rntuple.root": (lambda table, path: _write_root(table, path, "mkrntuple"), _read_root),

@@ -155,6 +155,10 @@ VARIANTS = {
     "decimal commas": CLEAN.replace(",", ";").replace(".", ","),
     "tabs": CLEAN.replace(",", "\t"),
     "spaces": CLEAN.replace(",", " "),
+    "aligned": "".join(
+        "".join(f"{cell:>22}" for cell in line.split(",")) + "\n" for line in CLEAN.splitlines()
+    ),
+    "numpy.savetxt": "# run 1 of 2\n# " + CLEAN.replace(",", " "),
     "padded": CLEAN.replace(",", " , "),
     "windows": "\ufeff" + CLEAN.replace("\n", "\r\n"),
     "capitals": CLEAN.upper(),
@@ -165,7 +169,7 @@ VARIANTS = {
     "empty rows": CLEAN.replace("\n", "\n\n,,,,\n  \n"),
     "trailing separator": CLEAN.replace("\n", ",\n"),
     "quoted": "".join('"' + line.replace(",", '","') + '"\n' for line in CLEAN.splitlines()),
-    "whole numbers with a point": CLEAN.replace(",1,0,", ",1.0,0.0,"),
+    "whole numbers with a point": CLEAN.replace(",1,0,", ",1.0,0.0,").replace(",2,1", ",2,1.0"),
     "hexadecimal": CLEAN.replace("18446744073709551615", "0xFFFFFFFFFFFFFFFF"),
 }
 
@@ -194,6 +198,7 @@ def test_csv_as_people_save_it(tmp_path, variant):
         (CLEAN.partition("\n")[2], "no header"),
         (CLEAN.replace("flags", "energy"), "two columns called 'energy'"),
         (CLEAN.encode("utf-16"), "UTF-8"),
+        (CLEAN.replace("flags\n", "flags\nns,-,-,keV,-\n"), "keV, -. If those are units"),
         ("", "no header"),
     ],
 )
@@ -240,6 +245,29 @@ class MakesAFolder:
 
     def __reduce__(self):
         return os.mkdir, (str(self.path),)
+
+
+def test_a_typographic_minus_is_a_minus(tmp_path):
+    (tmp_path / "a.csv").write_text("x,shift\n\N{MINUS SIGN}1.5,\N{MINUS SIGN}2\n")
+    assert read(tmp_path / "a.csv").to_pydict() == {"x": [-1.5], "shift": [-2]}
+
+
+def test_hdf5_from_pandas_loads_by_name_or_says_how_to_save_it(tmp_path):
+    frame = pd.DataFrame({"time": [1, 2], "energy": [1.5, 2.5]})
+    for kind in ("fixed", "table"):
+        frame.to_hdf(tmp_path / "a.h5", key="events", mode="w", format=kind)
+        with pytest.raises(corrow.InputError, match="data_columns=True"):
+            read(tmp_path / "a.h5")
+    frame.to_hdf(tmp_path / "a.h5", key="events", mode="w", format="table", data_columns=True)
+    assert read(tmp_path / "a.h5").select(["time", "energy"]).to_pandas().equals(frame)
+
+
+def test_an_rntuples_clusters_come_in_order(tmp_path):
+    with uproot.recreate(tmp_path / "a.root") as file:
+        ntuple = file.mkrntuple("events", {"time": np.arange(100)})
+        for start in range(100, 1100, 100):
+            ntuple.extend({"time": np.arange(start, start + 100)})
+    assert read(tmp_path / "a.root")["time"].to_pylist() == list(range(1100))
 
 
 def test_an_hdf5_files_attributes_are_not_unpickled(tmp_path):

@@ -1,5 +1,7 @@
 """Writes at the documented limits, where etcd's and gRPC's own limits come closest."""
 
+import json
+
 import corrow
 import numpy as np
 import pyarrow as pa
@@ -51,3 +53,22 @@ def test_the_largest_records_in_more_bytes_than_a_message_between_nodes(db):
             live.append(with_records([16 * MIB + 1]), until=EPOCH + 10**6)
         batch = with_records([16 * MIB] * 17 + [0])
         assert_holds(live.append(batch, until=EPOCH + 10**6), batch)
+
+
+def test_a_live_batch_beyond_the_limit_is_refused_and_the_run_goes_on(db):
+    events = make_run(0, 33, raw=False)
+    records = pa.chunked_array([pa.array([bytes(16 * MIB)])] * 33)
+    with db.open_run(0) as live:
+        with pytest.raises(corrow.InputError, match="over 512 MiB"):
+            live.append(events.append_column("raw", records), until=EPOCH + 10**9)
+        assert live.append(events, until=EPOCH + 10**9).count() == 33
+
+
+@pytest.mark.parametrize(
+    ("value", "cause"),
+    [("x" * 32 * MIB, "at most 33554432 bytes"), (json.loads("[" * 40 + "]" * 40), "at most 32 deep")],
+    ids=["long", "deep"],
+)
+def test_a_request_beyond_the_limits_is_refused(db, value, cause):
+    with pytest.raises(corrow.InputError, match=cause):
+        db.action("snapshot", snapshot=value)

@@ -12,7 +12,10 @@ def test_the_bundle_does_the_main_job_on_its_own(make_cluster, tmp_path, monkeyp
     with tarfile.open(tmp_path / "made" / "corrow-server.tar.gz") as archive:
         archive.extractall(tmp_path / "moved", filter="tar")
     programs = tmp_path / "moved" / "corrow-server" / "bin"
-    monkeypatch.setenv("PATH", str(programs))
+    unit = (programs.parent / "corrowd.service").read_text().replace("/opt/", f"{tmp_path}/moved/")
+    settings = dict(line.split("=", 1) for line in unit.splitlines() if "=" in line)
+    assert settings["ExecStart"].split()[0] == str(programs / "corrowd")
+    monkeypatch.setenv(*settings["Environment"].split("="))
 
     cluster = make_cluster()
     load = ["--run-seconds=20", "--reactor-per-day=86400", "--raw-bytes=50", f"--config={cluster.config}"]

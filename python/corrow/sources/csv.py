@@ -4,6 +4,7 @@ Arrow's own guess at types would turn a 64-bit mask into a float, and holds only
 column takes the first of _TYPES that holds all its values, and cells that Arrow refuses are read as text.
 """
 
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial, reduce
@@ -25,7 +26,7 @@ _MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
 _HEAD_BYTES = 1 << 16
 _BLOCK_BYTES = 2 << 20
 _BLOCKS_AT_ONCE = 16
-_LIKE_A_NUMBER = r"^\s*[-+]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
+_LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
 _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
 
 
@@ -43,6 +44,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
 
     as_text = pa.schema((name, pa.string()) for name in names)
     sample = _split(b"".join(islice(_blocks(path, start), 2)), layout, as_text)  # A last line may come apart.
+    _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
 
@@ -75,6 +77,8 @@ def _blocks(path: Path, start: int) -> Iterator[bytes]:
 
 def _split(block: bytes, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
     """The cells of the schema's columns, without the empty rows."""
+    if layout.aligned:
+        block = b"\n".join(b" ".join(line.split()) for line in block.splitlines()) + b"\n"
     ragged: list[str] = []
 
     def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
@@ -105,6 +109,20 @@ def _split(block: bytes, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
     )
 
 
+def _refuse_units(sample: pa.RecordBatch) -> None:
+    """Passing over them would load centimetres as millimetres."""
+    rows = [[cell or "" for cell in row.values()] for row in sample.slice(0, 2).to_pylist()]
+    has_number = [
+        any(re.match(r"\W*([0-9]|(nan|inf|true|false)$)", cell, re.I) for cell in row) for row in rows
+    ]
+    if has_number == [False, True]:
+        raise InputError(
+            f"the row under the header has no numbers: {', '.join(rows[0])}. "
+            "If those are units, delete the row, "
+            "and convert what is not in ns, MeV and mm, as in --set 'x = x * 1 cm'"
+        )
+
+
 def _decimal_mark(sample: pa.RecordBatch) -> str:
     doubtful = None
     for name, column in zip(sample.column_names, sample.columns, strict=True):
@@ -124,7 +142,9 @@ def _decimal_mark(sample: pa.RecordBatch) -> str:
 
 def _whole(name: str, texts: pa.Array) -> pa.Array:
     """Run 7.0 is run 7. Not so a time, where a point means seconds."""
-    return pc.replace_substring_regex(texts, r"[.,]00?\s*$", "") if name in ("run", "event") else texts
+    return (
+        pc.replace_substring_regex(texts, r"[.,]00?\s*$", "") if name in ("run", "event", "flags") else texts
+    )
 
 
 class _Cells:
@@ -177,7 +197,9 @@ class _Cells:
         try:
             return texts.cast(kind)
         except pa.ArrowInvalid:
-            bare = pc.utf8_ltrim(pc.utf8_trim_whitespace(texts), "+")
+            bare = pc.replace_substring(
+                pc.utf8_ltrim(pc.utf8_trim_whitespace(texts), "+"), "\N{MINUS SIGN}", "-"
+            )
         try:
             return pc.if_else(pc.equal(bare, ""), None, bare).cast(kind)
         except pa.ArrowInvalid:

@@ -3,7 +3,7 @@
 import csv
 import re
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD, identifier
@@ -17,6 +17,7 @@ class Layout:
     separator: str
     names: list[str]  # Empty for a column without a heading.
     lines_before_data: int
+    aligned: bool = False  # Any number of spaces lies between cells, and may lie before the first.
 
 
 def find_layout(lines: list[str], inputs: set[str]) -> Layout:
@@ -24,13 +25,23 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
     if any("\0" in line for line in lines):
         raise InputError("it is not UTF-8 text: save it as CSV in UTF-8")
     layouts = [layout for separator in _SEPARATORS if (layout := _with_separator(lines, separator))]
+    if aligned := _with_separator([_squeezed(line) for line in lines], " "):
+        layouts.append(replace(aligned, aligned=True))
     if not layouts:
         raise InputError(
             "found no header: a row of column names must stand above the numbers, "
-            "both separated by commas, semicolons, tabs, bars or single spaces"
+            "both separated by commas, semicolons, tabs, bars or spaces"
         )
     layout = layouts[0]
-    return Layout(layout.separator, _names(layout.names, inputs), layout.lines_before_data)
+    if layout.separator == " ":
+        layout = max(layouts, key=lambda candidate: (_known(candidate.names), _words(candidate.names)))
+    return replace(layout, names=_names(layout.names, inputs))
+
+
+def _squeezed(line: str) -> str:
+    """With single spaces. A header's `#`, as NumPy writes it, is no cell."""
+    cells = line.split()
+    return " ".join(cells[1:] if cells[:1] == ["#"] and not _is_data(cells[1:]) else cells)
 
 
 def _with_separator(lines: list[str], separator: str) -> Layout | None:

@@ -54,6 +54,7 @@ def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
 
 def _source(path: Path, node: Any, options: ReadOptions) -> Source:
     where = node._v_pathname
+    _refuse_pandas_blocks(node, options)
     if hasattr(node, "colnames"):
         names, rows = options.choose(node.colnames), int(node.nrows)
     else:
@@ -77,6 +78,18 @@ def _source(path: Path, node: Any, options: ReadOptions) -> Source:
                 yield from table.to_batches()
 
     return Source(f"{path}:{where}", sample.schema, rows, batches)
+
+
+def _refuse_pandas_blocks(node: Any, options: ReadOptions) -> None:
+    """pandas joins columns into blocks, and pickles a table's names."""
+    names = node.colnames if hasattr(node, "colnames") else node._v_children
+    if {"values_block_0", "block0_values"} & set(names) and not (
+        options.columns or options.skip or any("block" in name for name in options.inputs())
+    ):
+        raise InputError(
+            "pandas saved it without its columns' names in the table: save it with "
+            "to_hdf(..., format='table', data_columns=True), or load the DataFrame in Python"
+        )
 
 
 def _read(node: Any, names: list[str], start: int, end: int) -> pa.Table:
