@@ -4,6 +4,8 @@
 #include <cmath>
 #include <type_traits>
 
+#include "expr/elementary.h"
+
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "expr/kernels.cc"
@@ -120,18 +122,18 @@ Kernel operator_kernel(Op op, double) {
     case Op::kFloorDivide:
       return each_row<T, 2>([](T a, T b) { return b == 0 ? a / b : std::round((a - real_modulo(a, b)) / b); });
     case Op::kModulo: return each_row<T, 2>([](T a, T b) { return real_modulo(a, b); });
-    case Op::kPower: return each_row<T, 2>([](T a, T b) { return std::pow(a, b); });
+    case Op::kPower: return each_row<T, 2>([](T a, T b) { return elementary::pow(a, b); });
     case Op::kNegate: return each_row<T, 1>([](T a) { return -a; });
     case Op::kSqrt: return each_row<T, 1>([](T a) { return std::sqrt(a); });
     case Op::kAbs: return each_row<T, 1>([](T a) { return std::abs(a); });
     case Op::kMin: return each_row<T, 2>([](T a, T b) { return a < b || std::isnan(a) ? a : b; });
     case Op::kMax: return each_row<T, 2>([](T a, T b) { return a > b || std::isnan(a) ? a : b; });
-    case Op::kExp: return each_row<T, 1>([](T a) { return std::exp(a); });
-    case Op::kLog: return each_row<T, 1>([](T a) { return std::log(a); });
-    case Op::kLog10: return each_row<T, 1>([](T a) { return std::log10(a); });
-    case Op::kSin: return each_row<T, 1>([](T a) { return std::sin(a); });
-    case Op::kCos: return each_row<T, 1>([](T a) { return std::cos(a); });
-    case Op::kAtan2: return each_row<T, 2>([](T a, T b) { return std::atan2(a, b); });
+    case Op::kExp: return each_row<T, 1>([](T a) { return elementary::exp(a); });
+    case Op::kLog: return each_row<T, 1>([](T a) { return elementary::log(a); });
+    case Op::kLog10: return each_row<T, 1>([](T a) { return elementary::log10(a); });
+    case Op::kSin: return each_row<T, 1>([](T a) { return elementary::sin(a); });
+    case Op::kCos: return each_row<T, 1>([](T a) { return elementary::cos(a); });
+    case Op::kAtan2: return each_row<T, 2>([](T a, T b) { return elementary::atan2(a, b); });
     case Op::kLineDistance: return each_row<T, 9>([](auto... values) { return line_distance(values...); });
     default: return comparison_kernel<T>(op);
   }
