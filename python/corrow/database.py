@@ -93,6 +93,7 @@ class Database:
         `events` is a path (`FILE[:TREE]`), an Arrow, pandas or awkward table, or a list of them.
         `set` derives columns ("time = sec * 1 s + nsec * 1 ns"); `live` lists the `[start, end]` when the
         detector was on; `columns` and `skip` choose what to read; `decimal` is a CSV's decimal mark.
+        `future` allows times over a day ahead, which shut out any live run until then.
         A `dry_run` saves nothing, and returns the `runs` and `columns` that it found.
         """
         return self._upload("load", events, dry_run, options)
@@ -111,11 +112,11 @@ class Database:
             self, self.action("revert", run=run, version=version, request=os.urandom(16).hex())
         )
 
-    def open_run(self, run: int) -> "LiveRun":
-        """Starts or resumes the live run, fencing any earlier writer."""
+    def open_run(self, run: int, *, future: bool = False) -> "LiveRun":
+        """Starts or resumes the live run, fencing any earlier writer. `future` is as for `load`."""
         from corrow.live_run import LiveRun
 
-        return LiveRun(self, run)
+        return LiveRun(self, run, future)
 
     def status(self, *, counters: bool = True) -> Json:
         """The cluster's state, as docs/protocol.md describes it."""

@@ -43,8 +43,9 @@ class _InFlight:
 class LiveRun:
     """The writer of the live run. A clean exit from `with` ends the run; an exception leaves it live."""
 
-    def __init__(self, db: "Database", run: int) -> None:
+    def __init__(self, db: "Database", run: int, future: bool) -> None:
         self.run = run
+        self._future = future
         self._db = db
         self._names = {"run": run, "writer": os.urandom(16).hex()}
         self._closed = False
@@ -117,7 +118,7 @@ class LiveRun:
 
     def _read(self, events: Any, until: Any, since: Any, steps: Steps) -> _Batch:
         options = ReadOptions.of(steps)
-        request = {"op": "append", "dataset": self._db.dataset, **self._names}
+        request = {"op": "append", "dataset": self._db.dataset, "future": self._future, **self._names}
         request["until"] = times.instant(until, "until")
         if since is not None:
             request["since"] = times.instant(since, "since")

@@ -28,12 +28,15 @@ def load_runs(
     dry_run: bool,
     set: Steps = (),
     live: Any = None,
+    future: bool = False,
     **reading: Any,
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
     options = ReadOptions.of(set, **reading)
     events = list(events) if isinstance(events, Iterator) else events  # It may have to be read twice.
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
+    if future:
+        request["future"] = True
     if live is not None:
         request["live"] = times.intervals(live, "live")
     while True:

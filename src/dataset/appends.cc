@@ -5,6 +5,7 @@
 #include "dataset/compaction.h"
 #include "dataset/digest.h"
 #include "dataset/events.h"
+#include "dataset/future.h"
 #include "dataset/resend.h"
 #include "dataset/snapshots.h"
 #include "dataset/task_window.h"
@@ -163,6 +164,10 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
 bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row,
                      std::optional<Stored> ahead) {
   const Interval step = step_of(batch, saved.watermark());
+  if (!batch.future) {
+    const Nanos of_closed_runs = context_.tables.latest(context_.catalog.view(), batch.who.dataset)->watermark;
+    refuse_future(context_, batch.who.run, batch.until, saved.watermark().value_or(of_closed_runs));
+  }
   Table rows = ahead ? std::move(ahead->rows)
                      : batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row);
   if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);

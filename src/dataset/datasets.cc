@@ -11,7 +11,7 @@ namespace corrow {
 struct Datasets::State {
   State(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
         Counters& counters)
-      : context{options, catalog, writer, reader, counters} {}
+      : context{std::move(options), catalog, writer, reader, counters} {}
 
   dataset::Context context;
   dataset::Snapshots snapshots{context};
@@ -30,7 +30,7 @@ struct Datasets::State {
 
 Datasets::Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
                    Counters& counters)
-    : state_(std::make_unique<State>(options, catalog, writer, reader, counters)) {}
+    : state_(std::make_unique<State>(std::move(options), catalog, writer, reader, counters)) {}
 
 Datasets::~Datasets() = default;
 

@@ -10,6 +10,9 @@
 
 namespace corrow {
 
+// It only ever decides whether a write's times are plausible.
+inline Nanos wall_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1ns; }
+
 struct DatasetOptions {
   NodeId self = 0;
   uint32_t segment_rows = 1 << 22;
@@ -21,6 +24,8 @@ struct DatasetOptions {
   Duration upkeep_period = 500ms;
   // A load whose gateway gives no sign of life for this long is abandoned.
   Duration abandon_after = 10min;
+  // The time by most of the nodes' clocks. It may be slow, and throw kRetry.
+  std::function<Nanos()> cluster_clock = wall_clock;
 };
 
 // One node's part in keeping datasets: loads, the live run, snapshots, tags and compaction.

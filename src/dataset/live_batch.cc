@@ -23,7 +23,8 @@ LiveBatch::LiveBatch(const Json& request, const Upload& upload)
     : who(request),
       until(time_of(request, "until")),
       since(optional_time_of(request, "since")),
-      after(optional_time_of(request, "after")) {
+      after(optional_time_of(request, "after")),
+      future(flag_of(request, "future")) {
   if (since && *since > until) fail(Fault::kInput, "'since' ({}) is later than 'until' ({})", *since, until);
   receive(request, upload);
   if (events.rows == 0) return;

@@ -61,9 +61,9 @@ Loads::Loads(Context& context, Stagings& stagings)
 Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess) {
   const std::string dataset = dataset_of(request);
   const LoadRequest load{dataset, key::receipt(dataset, request_id_of(request)), reprocess,
-                         live_intervals_of(request)};
+                         live_intervals_of(request), flag_of(request, "future")};
   expr::Derivation derivation(set_steps_of(request));
-  const bool dry_run = has(request, "dry_run") && request["dry_run"].get<bool>();
+  const bool dry_run = flag_of(request, "dry_run");
   if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
   const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);
 

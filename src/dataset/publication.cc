@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "dataset/future.h"
 #include "dataset/recorded.h"
 #include "dataset/request.h"
 #include "dataset/snapshots.h"
@@ -71,6 +72,8 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
   }
   check_disjoint(candidates_, &Candidate::span,
                  [](const Candidate& candidate) { return candidate.run.number; });
+  if (!request.future && !candidates_.empty())
+    refuse_future(context, candidates_.back().run.number, candidates_.back().span.end, base.watermark);
 }
 
 // What the upload leaves out, its raw records or its recorded time, is no difference.

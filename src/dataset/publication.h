@@ -9,12 +9,14 @@ struct LoadRequest {
   std::string receipt;  // A key, the same for every try.
   bool reprocess = false;
   std::optional<std::vector<Interval>> live;
+  bool future = false;  // Times in the future are meant.
 };
 
 // Decides what an upload does to the run table, and makes that one change.
 class Publication {
  public:
-  // `base` is the table that the upload began on. Throws kInput if the upload's runs overlap each other.
+  // `base` is the table that the upload began on. Throws kInput if the upload's runs overlap each other,
+  // or lie in the future by mistake.
   Publication(Context& context, const LoadRequest& request, const RunTable& base, const Uploaded& uploaded);
 
   // Each returns the key "runs" of the answer, or throws kConflict or kInput and changes nothing.

@@ -57,6 +57,8 @@ std::string text_of(const Json& request, const char* key) {
   return value.get<std::string>();
 }
 
+bool flag_of(const Json& request, const char* key) { return has(request, key) && request[key].get<bool>(); }
+
 uint32_t number_of(const Json& request, const char* key) {
   return to_integer<uint32_t>(required(request, key), key, "a whole number from 0 to 4294967295");
 }

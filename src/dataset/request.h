@@ -17,6 +17,7 @@ void check_dataset_name(const std::string& name);
 std::string dataset_of(const Json& request);
 std::string snapshot_of(const Json& request);
 std::string text_of(const Json& request, const char* key);
+bool flag_of(const Json& request, const char* key);  // False if absent.
 uint32_t number_of(const Json& request, const char* key);
 Nanos time_of(const Json& request, const char* key);
 std::optional<Nanos> optional_time_of(const Json& request, const char* key);

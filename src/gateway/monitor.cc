@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+#include "dataset/datasets.h"
 #include "gateway/broadcast.h"
 
 namespace corrow {
@@ -9,6 +11,8 @@ namespace {
 
 constexpr std::string_view kActivity = "activity";
 constexpr std::string_view kCancel = "cancel_search";
+constexpr std::string_view kClock = "clock";
+constexpr size_t kFewestClocks = 3;
 
 }  // namespace
 
@@ -20,6 +24,8 @@ Monitor::Monitor(NodeId self, const Admission& searches, const Counters& counter
   transport.serve(std::string(kCancel), [this](const Bytes& request, const std::stop_token&) {
     return Bytes(cancel_here(Json::parse(request)) ? "cancelled" : "");
   });
+  transport.serve(std::string(kClock),
+                  [](const Bytes&, const std::stop_token&) { return std::to_string(wall_clock()); });
 }
 
 void Monitor::add_operations(Api& api) {
@@ -45,6 +51,15 @@ void Monitor::add_activity(Json& status) {
     status["searches"].insert(status["searches"].end(), activity["searches"].begin(),
                               activity["searches"].end());
   }
+}
+
+Nanos Monitor::cluster_clock() {
+  std::vector<Nanos> clocks;
+  for (const auto& [node, reply] : broadcast(transport_, directory_, kClock, {}))
+    clocks.push_back(leading_number<Nanos>(reply));
+  if (clocks.size() < kFewestClocks) fail(Fault::kRetry, "too few nodes answer to tell the time");
+  std::ranges::sort(clocks);
+  return clocks[clocks.size() / 2];
 }
 
 Json Monitor::activity() const {

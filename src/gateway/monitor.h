@@ -20,6 +20,9 @@ class Monitor {
   // Adds "searches", and each node's "counters", to a status of docs/protocol.md.
   void add_activity(Json& status);
 
+  // The median of the nodes' wall clocks. Throws kRetry if too few answer.
+  Nanos cluster_clock();
+
  private:
   Json activity() const;
   bool cancel_here(const Json& request) const;

@@ -3,13 +3,21 @@
 #include "gateway/warmer.h"
 
 namespace corrow {
+namespace {
+
+DatasetOptions with_clock(DatasetOptions options, std::function<Nanos()> clock) {
+  options.cluster_clock = std::move(clock);
+  return options;
+}
+
+}  // namespace
 
 Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, Directory& directory,
            Counters& counters)
     : peers_(peers),
       catalog_(kv),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
-      datasets_(options.datasets, catalog_, storage_.writer(), storage_.reader(), counters),
+      datasets_(with_clock(options.datasets, [this] { return monitor_.cluster_clock(); }), catalog_, storage_.writer(), storage_.reader(), counters),
       cache_(storage_.reader(), options.cache_bytes, counters),
       searches_(datasets_, storage_.reader(), cache_, peers, Seal(options.storage.cluster_id), options.cores,
                 counters),

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import corrow
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from corrow.wire import Call, encode
 
@@ -104,3 +105,16 @@ def test_a_load_gives_signs_of_life_only_if_asked(db, progress):
     _sent, *signs, answer = call.upload(request, events.schema, events.to_batches())
     assert bool(signs) == progress
     assert answer["runs"][0]["rows"] == 100
+
+
+def test_times_in_the_future_are_saved_only_if_they_are_meant(db, cli, tmp_path):
+    run = make_run(1, 10)
+    run = replace(run, "time", run["time"].to_numpy() * 4)
+    pq.write_table(run, tmp_path / "run.parquet")
+    assert "reaches 2185-06-" in cli("load", "run.parquet", status=2).stderr
+    cli("load", "run.parquet", "--future")
+    assert_holds(db.snapshot(), run)
+    with db.open_run(2) as live, pytest.raises(corrow.InputError, match="in the future"):
+        live.append(None, until=5 * EPOCH)
+    with db.open_run(2, future=True) as live:
+        assert live.append(None, until=5 * EPOCH).watermark == 5 * EPOCH

@@ -32,6 +32,7 @@ def register(commands: Commands) -> None:
             metavar=("START", "END"),
             help="when the detector was on",
         )
+        parser.add_argument("--future", action="store_true", help="times in the future are meant")
         parser.add_argument("--columns", action="extend", type=_names, metavar="A,B", help="read only these")
         parser.add_argument(
             "--skip", action="extend", type=_names, default=[], metavar="A,B", help="leave these out"
@@ -110,7 +111,7 @@ def tags(options: Options) -> None:
 def _write(write: Callable[..., Any], options: Options) -> None:
     from corrow.display import text_table
 
-    chosen = {key: getattr(options, key) for key in ("set", "live", "columns", "skip", "decimal", "dry_run")}
+    chosen = {key: getattr(options, key) for key in ("set", "live", "future", "columns", "skip", "decimal", "dry_run")}
     answer = write(options.files, **chosen)
     if options.dry_run:
         print(

@@ -111,6 +111,7 @@ Batches batches_of(const Options& options, Runs runs) {
 void load(const Options& options, const Runs& runs) {
   Json request = {{"op", options.reprocess ? "reprocess" : "load"},
                   {"dataset", options.dataset},
+                  {"future", true},
                   {"request", std::format("{:016x}", random_id())}};
   for (const uint32_t run : runs) {
     const Interval recorded = options.detector.recorded(run);

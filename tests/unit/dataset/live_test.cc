@@ -220,5 +220,43 @@ TEST(LiveRun, AClosedRunIsCompactedThoughItsNodeIsLost) {
   EXPECT_EQ(site[2].read(), part(events, 0, 10));
 }
 
+Events moved_to(Nanos start, Events events) {
+  const Nanos shift = start - events.front().time;
+  for (Event& event : events) event.time += shift;
+  return events;
+}
+
+TEST(Future, IsRefusedUnlessMeantAndLeavesTheLiveRunPossible) {
+  Site site;
+  const Nanos now = wall_clock();
+  const Events ahead = moved_to(now + 48 * kHour, make_run(1, 4));
+  const auto refused = Fails(Fault::kInput, "in the future");
+  EXPECT_THAT([&] { site[0].load(ahead); }, refused);
+  site[0].load(make_run(1, 4));
+  EXPECT_THAT([&] { site[0].reprocess(ahead); }, refused);
+  EXPECT_THAT([&] { site[0].load(make_run(2, 4), {{"live", {{kEpoch + 1'500'000'000, ahead[0].time}}}}); }, refused);
+
+  Writer writer{site, 2};
+  writer.open();
+  EXPECT_THAT([&] { writer.append({}, ahead[0].time); }, refused);
+  writer.append(moved_to(now, make_run(2, 4)), now + 100);
+  EXPECT_THAT([&] { writer.append({}, ahead[0].time, {{"since", now + 100}}); }, refused);
+  writer.append({}, ahead[0].time, {{"since", now + 100}, {"future", true}});
+  writer.append({}, ahead[0].time + 100);
+  writer.close();
+  site[0].load(moved_to(now + 50 * kHour, make_run(3, 4)));
+  EXPECT_THAT([&] { site[0].load(moved_to(now + 500 * kHour, make_run(4, 4))); }, refused);
+  site[0].load(moved_to(now + 500 * kHour, make_run(4, 4)), {{"future", true}});
+  EXPECT_EQ(site[1].read().size(), 16U);
+}
+
+TEST(Future, AGatewayWhoseClockIsAMonthBehindRefusesNothing) {
+  const Nanos truth = wall_clock() + 720 * kHour;
+  Site site({.cluster_clock = [truth] { return truth; }});
+  const Events events = moved_to(truth, make_run(1, 4));
+  site[0].load(events);
+  EXPECT_EQ(site[1].read(), events);
+}
+
 }  // namespace
 }  // namespace corrow::dataset
