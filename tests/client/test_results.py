@@ -78,6 +78,8 @@ def test_other_libraries_get_exact_times_and_nulls(db, tmp_path):
     with uproot.open(tmp_path / "a.root") as file:
         assert file.classname_of("pairs") == "TTree"
         assert file["pairs"]["prompt_time"].array().tolist() == times
+        assert file["pairs"]["last_gap"].array().tolist()[:2] == [2**63 - 1, 7_800_000]
+    assert corrow.read_result(tmp_path / "a.root").table.equals(result.table)
     assert pa.Table.from_batches(result.fetch())["raw"].null_count == 20
 
 

@@ -1,6 +1,7 @@
 """A flat ROOT TTree, `pairs` or `records`, that a C++ macro can read. The origin is the string `corrow`.
 
-A TTree has no nulls: they become NaN in floats, zeros in integers and addresses, and an empty record.
+A TTree has no nulls: they become NaN in floats, the type's largest value in integers, false, an address of zeros,
+and an empty record. An integer 0 would pass for a measurement, such as a muon at the very same time.
 """
 
 from collections.abc import Callable, Iterator
@@ -13,7 +14,7 @@ import pyarrow as pa
 
 from corrow.extras import require
 from corrow.fetch import ADDRESS, record_bytes
-from corrow.result import ORIGIN_KEY
+from corrow.result import ORIGIN_KEY, Origin
 from corrow.sources.root import open_root
 
 
@@ -41,6 +42,10 @@ def read_origin(path: Path) -> str | None:
 def read_table(path: Path) -> pa.Table:
     with open_root(path) as file:
         branches = file["pairs"].arrays(library="np")
+        nears = Origin.from_json(str(file[ORIGIN_KEY])).search.get("near") or {}
+    for name, near in nears.items():
+        for column in (f"{name}_{key}" for key in near.get("columns") or ()):
+            branches[column] = np.ma.array(branches[column], mask=branches[f"{name}_count"] == 0)
     return pa.table(
         {name: _addresses(values) if values.ndim == 2 else values for name, values in branches.items()}
     )
@@ -64,7 +69,9 @@ def _branch(column: pa.Array) -> Any:
         filled, width = column.fill_null(bytes(ADDRESS.byte_width)), ADDRESS.byte_width
         return np.frombuffer(filled.buffers()[1], (np.uint8, width), len(filled), filled.offset * width)
     if column.null_count and not pa.types.is_floating(column.type):
-        column = column.fill_null(pa.scalar(0).cast(column.type))
+        column = column.fill_null(
+            False if column.type == pa.bool_() else np.iinfo(_branch_type(column.type)).max
+        )
     return column.to_numpy(zero_copy_only=False)
 
 
