@@ -65,6 +65,7 @@ void Membership::come_up() {
   beat();
   context_.catalog.sync();
   heartbeat_ = run_periodically("heartbeat", context_.options.down_after / 8, [this](const std::stop_token&) {
+    context_.options.note_draining((*context_.map.roster())[context_.self].draining);
     beat();
     report_disk();
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <string>
 
 #include "base/directory.h"
@@ -27,6 +28,9 @@ struct StorageOptions {
   // Written by each node. Faster repair would take the cores that searches need.
   uint64_t repair_bytes_per_second = uint64_t{std::min(12 * core_count(), 200U)} << 20;
   uint64_t scrub_bytes_per_second = 16 << 20;
+
+  // Told again and again whether this node is draining.
+  std::function<void(bool)> note_draining = [](bool) {};
 };
 
 }  // namespace corrow

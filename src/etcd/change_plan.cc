@@ -32,7 +32,7 @@ std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
   // Otherwise the leader's quorum rests on a member that looks dead from here, and must not be removed.
   if (following < quorum(voters.size())) return std::nullopt;
 
-  const size_t full_strength = 2 * failures_tolerated(wanted) + 1;
+  const size_t full_strength = fewest_voters(wanted);
   auto vacant = std::ranges::find(voters, State::kVacant, &SeatHealth::state);
   auto dead = std::ranges::find_if(voters, [&](const SeatHealth& s) { return is_dead(s, catch_up_time); });
   if (dead != voters.end() && voters.size() > full_strength)
@@ -40,7 +40,12 @@ std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
   auto learner = std::ranges::find_if(seats, [](const SeatHealth& s) { return s.seat.learner(); });
   if (learner != seats.end()) return advance_learner(*learner, catch_up_time);
 
-  const bool needs_replacing = vacant != voters.end() || dead != voters.end();
+  auto leaving =
+      following == voters.size() ? std::ranges::find_if(voters, &SeatHealth::leaving) : voters.end();
+  if (leaving != voters.end() && voters.size() > full_strength)
+    return MemberChange{Kind::kRemove, leaving->seat.node()};
+
+  const bool needs_replacing = vacant != voters.end() || dead != voters.end() || leaving != voters.end();
   if (!spares.empty() && (voters.size() < wanted || (needs_replacing && voters.size() <= full_strength))) {
     // A new member's start waits 10 s for each member that hangs, so those go first.
     auto silent = std::ranges::find(voters, State::kSilent, &SeatHealth::state);

@@ -22,6 +22,7 @@ struct SeatHealth {
   Seat seat;
   State state = State::kFollowing;
   Duration ailing_for{};  // Since it was last following.
+  bool leaving = false;   // Its node is draining.
 };
 
 struct MemberChange {
@@ -37,6 +38,7 @@ struct MemberChange {
 //
 // Every quorum keeps more members than the failures tolerated, so a commit always survives them. Where two
 // are tolerated, a dead voter is dropped only while five remain, and a fifth only to be replaced at once.
+// A voter that is leaving goes the same way, but only while all voters follow.
 std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
                                         const std::vector<NodeId>& spares, size_t wanted,
                                         Duration catch_up_time);

@@ -21,6 +21,7 @@ constexpr Duration kPauseGrowth = 10ms;  // With each round of all voters.
 constexpr Duration kLocalProbation = 2s;
 constexpr Duration kAskStrangersAfter = 2s;
 constexpr size_t kStrangersPerDiscovery = 8;
+constexpr std::string_view kNoSpace = "database space exceeded";  // Its status code has other uses too.
 
 std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
                                        const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
@@ -84,8 +85,11 @@ void Client::call(const Try& attempt, size_t bytes) {
       blame(member);
       // Time that a try may have spent moving bytes does not count, up to a point.
       if (tries <= 2) give_up += std::min(transfer, Clock::now() - start);
-      if (Clock::now() > give_up)
+      if (Clock::now() > give_up) {
+        if (std::string_view(error.what()).contains(kNoSpace))
+          fail(Fault::kRetry, "the catalog is full: it may hold {} MiB", options_.quota_bytes >> 20);
         fail(Fault::kRetry, "the catalog has no quorum in reach ({})", error.what());
+      }
     }
     if (Clock::now() - start >= patience && ++timeouts >= kShortTimeouts)
       patience = std::min(2 * patience, kLongestTry);

@@ -64,11 +64,11 @@ struct Etcd::State {
   }
 
   void discover(const std::stop_token& stop) {
-    const bool runs = member.report().running();
+    const Report report = member.report();
     const std::vector<Seat> seats = client.discover();
     if (!seats.empty()) {
       if (!found_at) found_at = Clock::now();
-      settled = settled || has_settled(seats, runs) || Clock::now() - *found_at > kLongestSettling;
+      settled = settled || has_settled(seats, report) || Clock::now() - *found_at > kLongestSettling;
       member.mark_founded();
     }
     if (seats.empty()) {
@@ -78,10 +78,11 @@ struct Etcd::State {
     }
   }
 
-  bool has_settled(const std::vector<Seat>& seats, bool runs) const {
+  bool has_settled(const std::vector<Seat>& seats, const Report& report) const {
     auto own = std::ranges::find(seats, options.self, &Seat::node);
-    if (own != seats.end()) return !own->learner() && runs;
-    return std::cmp_greater_equal(std::ranges::count(seats, false, &Seat::learner), options.founders.size());
+    if (own != seats.end()) return !own->learner() && report.running();
+    return report.leaving() ||
+           std::cmp_greater_equal(std::ranges::count(seats, false, &Seat::learner), options.founders.size());
   }
 
   // Throws kRetry unless `voter` is part of a quorum.
@@ -147,6 +148,8 @@ Etcd::~Etcd() {
 Kv& Etcd::kv() { return state_->kv; }
 
 bool Etcd::settled() const { return state_->settled; }
+
+void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
 
 void Etcd::add_operations(Api& api) {
   api.actions["declare_lost"] = {Role::kAdmin, [this](const Caller&, const Json& request) {

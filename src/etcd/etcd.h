@@ -23,6 +23,8 @@ class Etcd {
   // True from when this node has its vote (back), or the catalog has no need of it. Until then, stopping
   // other nodes risks the quorum, so the node should not call itself ready.
   bool settled() const;
+  // A node that is leaving passes its seat on, and takes one only if the catalog is short of voters.
+  void set_leaving(bool leaving);
 
   // Adds the operators' actions. They work without a quorum where that makes sense.
   void add_operations(Api& api);

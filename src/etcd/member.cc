@@ -75,6 +75,7 @@ bool Member::poll() {
   has_answered_ |= answered;
   if (status_.leader() == 0) return false;
   led_at_ = Clock::now();
+  starts_ = 0;
   log_is_current_ = false;
   if (!status_.is_learner()) client_.favour_local();
   return true;
@@ -105,6 +106,7 @@ void Member::start(const Order& order) {
   }
   process_.emplace(command, member_environment());
   led_at_ = Clock::now();
+  ++starts_;
   unusable_until_ = {};
   has_answered_ = false;
 }
@@ -151,6 +153,9 @@ Report Member::make_report() {
   report.set_ticket(ticket_);
   report.set_running(process_.has_value());
   report.set_starting(process_ && !has_answered_);
+  report.set_starts(starts_);
+  report.set_leaving(leaving_);
+  report.set_alarmed(!status_.errors().empty());
   report.set_member(status_.header().member_id());
   report.set_leader(status_.leader());
   report.set_revision(status_.header().revision());

@@ -23,6 +23,7 @@ class Member {
   bool poll();
   // Records that the catalog has worked, after which this node objects to founding it again.
   void mark_founded();
+  void set_leaving(bool leaving) { leaving_ = leaving; }
 
  private:
   void stop();
@@ -50,6 +51,8 @@ class Member {
   Clock::time_point led_at_;          // When it last had a leader, or started.
   Clock::time_point unusable_until_;  // It ended before it ever answered, so its disk may be at fault.
   bool has_answered_ = false;
+  uint32_t starts_ = 0;
+  std::atomic<bool> leaving_ = false;
   std::optional<Log> log_;
   bool log_is_current_ = false;
 };

@@ -46,7 +46,7 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
       "--strict-reconfig-check=false",
       std::format("--max-txn-ops={}", Kv::kMaxOperations),
       std::format("--max-request-bytes={}", 2 * Kv::kMaxCommitBytes),
-      std::format("--quota-backend-bytes={}", 8ULL << 30),
+      std::format("--quota-backend-bytes={}", options.quota_bytes),
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=2m",
       "--snapshot-count=2000",

@@ -18,6 +18,7 @@ struct EtcdOptions {
   TlsFiles tls;
   std::string listen;  // The IP address that the member binds; if empty, the node's host.
   Duration election_timeout = 500ms;
+  int64_t quota_bytes = int64_t{8} << 30;
 };
 
 }  // namespace corrow

@@ -15,5 +15,7 @@ constexpr size_t quorum(size_t voters) { return voters / 2 + 1; }
 
 // How many machines may fail, by losing their disks or coming back on old ones, without loss of a commit.
 constexpr size_t failures_tolerated(size_t founders) { return std::min<size_t>(2, (founders - 1) / 2); }
+// The fewest voters that have a quorum after that many failures.
+constexpr size_t fewest_voters(size_t founders) { return 2 * failures_tolerated(founders) + 1; }
 
 }  // namespace corrow::etcd

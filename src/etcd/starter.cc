@@ -13,11 +13,22 @@ namespace {
 constexpr Duration kTurn = 500ms;            // Nodes try in order of id, this far apart.
 constexpr Duration kWaitForAbsent = 1s;      // One that starts with the others need not rejoin.
 constexpr Duration kWaitForOrders = 1500ms;  // Another node's orders may still be arriving.
+constexpr Duration kLongestHeadStart = kWaitForOrders / 2;
+constexpr Duration kWaitForElection = 10s;
+constexpr uint32_t kMostDoublings = 6;
 constexpr Duration kQuietAtFirst = 3s;
 constexpr Duration kOrderTimeout = 10s;
 
 bool has_leader(const Reports& reports) {
   return std::ranges::any_of(reports | std::views::values, &Report::leader);
+}
+
+// A busy machine or a large catalog makes a member slow to start, so each start gets twice as long as the
+// last. The member does the counting, or the node that has tried least would cut short the others' tries.
+bool may_yet_elect(const Report& report, const StartPlan& plan) {
+  const Duration first = plan.under_way ? kWaitForElection : kWaitForOrders;
+  const uint32_t doublings = std::min(std::max(report.starts(), 1U) - 1, kMostDoublings);
+  return report.running() && report.leaderless_ms() * 1ms < first * (1 << doublings);
 }
 
 // `order` for each of the nodes that `wanted` picks, with that node's ticket.
@@ -45,18 +56,13 @@ bool Starter::step() {
       spdlog::warn("catalog: no quorum: {}", plan.error());
     return has_waited_long();
   }
-  const Duration patience = plan->under_way ? election_patience_ : kWaitForOrders;
-  auto may_yet_elect = [&](const Report& report) {
-    return report.running() && report.leaderless_ms() * 1ms < patience;
-  };
-  if (std::ranges::any_of(reports | std::views::values, may_yet_elect)) {
+  if (std::ranges::any_of(reports | std::views::values, std::bind_back(may_yet_elect, *plan))) {
     possible_since_.reset();
-    return false;
+    return has_waited_long();
   }
   if (!possible_since_) possible_since_ = Clock::now();
   if (is_due(*plan, reports)) {
     possible_since_.reset();
-    if (plan->under_way) election_patience_ *= 2;  // A large catalog takes long to open.
     start(plan->kind, reports, {});
   }
   return false;
@@ -66,7 +72,6 @@ void Starter::rest() {
   possible_since_.reset();
   logged_obstacle_.clear();
   led_at_ = Clock::now();
-  election_patience_ = kFirstElectionPatience;
 }
 
 void Starter::declare_lost(const std::set<NodeId>& lost) {
@@ -151,15 +156,15 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
 }
 
 // A new member first asks the others, in order of URL, until one answers; and each that is itself still
-// asking costs it a second. So the first in that order gets its order alone, and is waited for.
+// asking costs it a second. So the first in that order gets its order alone, and is waited for, unless
+// it is so slow that those seconds hardly count.
 void Starter::give_head_start(std::map<NodeId, Order>& orders) {
   const NodeId first = std::ranges::min(orders | std::views::keys, {},
                                         [this](NodeId node) { return peer_url(directory_, node); });
   Reports report = send_orders(transport_, {{first, orders.extract(first).mapped()}}, kOrderTimeout);
-  const auto give_up = Clock::now() + kOrderTimeout;
-  while (!report[first].has_log() && report[first].leader() == 0) {
-    if (!report[first].running() || Clock::now() > give_up)
-      fail(Fault::kRetry, "node {}'s member did not start", first);
+  const auto give_up = Clock::now() + kLongestHeadStart;
+  while (Clock::now() < give_up && !report[first].has_log() && report[first].leader() == 0) {
+    if (!report[first].running()) fail(Fault::kRetry, "node {}'s member did not start", first);
     std::this_thread::sleep_for(10ms);
     report = survey(transport_, {first});
   }

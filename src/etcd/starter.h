@@ -41,9 +41,6 @@ class Starter {
   std::optional<Clock::time_point> possible_since_;
   std::string logged_obstacle_;
   std::atomic<Clock::time_point> led_at_ = Clock::now();
-  Duration election_patience_ = kFirstElectionPatience;
-
-  static constexpr Duration kFirstElectionPatience = 10s;
 };
 
 }  // namespace corrow::etcd

@@ -45,7 +45,7 @@ Steward::Steward(const EtcdOptions& options, const Directory& directory, Transpo
 
 bool Steward::step(const Report& own) {
   if (following_at_.empty()) seats_ = read_seats();
-  const bool wants_spares = !all_following_ || seats_.size() < options_.founders.size();
+  const bool wants_spares = !all_staying_ || seats_.size() < options_.founders.size();
   std::vector<NodeId> spares = wants_spares ? candidates(seats_) : std::vector<NodeId>();
   const Reports reports = hear_from(spares);
 
@@ -58,23 +58,27 @@ bool Steward::step(const Report& own) {
   for (const SeatHealth& each : health) {
     if (each.state == State::kFollowing) following[each.seat.node()] = reports.at(each.seat.node());
   }
-  all_following_ = following.size() == seats_.size();
+  const bool all_following = following.size() == seats_.size();
+  all_staying_ = all_following && std::ranges::none_of(health, &SeatHealth::leaving);
   voters_following_ = std::ranges::count_if(health, [](const SeatHealth& each) {
     return !each.seat.learner() && (each.state == State::kFollowing || each.state == State::kStarting);
   });
-  if (!all_following_ && !wants_spares) return true;  // Look for spares before deciding.
+  if (!all_staying_ && !wants_spares) return true;  // Look for spares before deciding.
+  if (voters_following_ >= fewest_voters(options_.founders.size()))
+    drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
   if (admitting || !change) compare_databases(following, admitting);
-  if (compared_.diverged.contains(own.member())) {
+  if (compared_.diverged.contains(own.member()) ||
+      change == MemberChange{MemberChange::Kind::kRemove, options_.self}) {
     hand_over(own.member());
   } else if (admitting) {
     admit(change->node, reports.at(change->node), own.generation());
   } else if (change) {
     carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node));
-  } else if (all_following_) {
-    defragment_one(following, own);
+  } else if (all_following) {
+    free_space(following, own);
   }
   if (change) seats_ = read_seats();
   return change || std::ranges::any_of(seats_, &Seat::learner);
@@ -86,11 +90,14 @@ Reports Steward::hear_from(std::vector<NodeId>& spares) {
   nodes.insert_range(seats_ | std::views::transform(&Seat::node));
   nodes.erase(kUnknownNode);
   Reports reports = survey(transport_, nodes);
-  std::erase_if(spares, [&](NodeId node) {
-    if (!reports.contains(node)) failed_at_[node] = Clock::now();
-    return !reports.contains(node);
-  });
+  drop_spares(spares, [&](NodeId node) { return !reports.contains(node); });
   return reports;
+}
+
+// Other nodes are then asked before these.
+void Steward::drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit) {
+  for (const NodeId node : spares | std::views::filter(unfit)) failed_at_[node] = Clock::now();
+  std::erase_if(spares, unfit);
 }
 
 // Linearizable, which etcd 3.4's list of members alone is not.
@@ -108,7 +115,8 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
     const State state = state_of(seat, reports);
     const bool starts_afresh = state == State::kFollowing || !following_at_.contains(seat.member());
     const auto since = following_at[seat.member()] = starts_afresh ? now : following_at_[seat.member()];
-    health.push_back({seat, state, now - since});
+    health.push_back(
+        {seat, state, now - since, state == State::kFollowing && reports.at(seat.node()).leaving()});
     if (state == State::kFollowing && compared_.diverged.contains(seat.member()) &&
         seat.node() != options_.self)
       health.back() = {seat, State::kStruggling, Duration::max()};
@@ -193,12 +201,17 @@ void Steward::compare_databases(const Reports& following, bool admitting) {
   compared_at_ = Clock::now();
 }
 
-void Steward::defragment_one(const Reports& following, const Report& own) {
-  const auto bloated = find_bloated(following);
-  if (bloated == options_.self && following.size() > 1) {
+// etcd counts pages as free only as it goes on writing. So under an alarm, only trying tells if there are
+// any.
+void Steward::free_space(const Reports& following, const Report& own) {
+  const auto crowded = own.alarmed() ? find_full(following, options_.quota_bytes) : find_bloated(following);
+  if (!crowded) {
+    if (own.alarmed()) lift_alarms(client_.link(options_.self));
+  } else if (crowded == options_.self && following.size() > 1) {
     hand_over(own.member());
-  } else if (bloated) {
-    defragment(client_.link(*bloated), following.at(*bloated));
+  } else if (Clock::now() > next_defragment_[*crowded]) {
+    defragment(client_.link(*crowded), following.at(*crowded));
+    next_defragment_[*crowded] = Clock::now() + time_to_read(following.at(*crowded));
   }
 }
 

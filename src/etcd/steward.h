@@ -25,12 +25,13 @@ class Steward {
  private:
   std::vector<Seat> read_seats();
   Reports hear_from(std::vector<NodeId>& spares);
+  void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   void refresh_eligible();
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
   void admit(NodeId node, const Report& report, uint32_t generation);
   void carry_out(const MemberChange& change, const Seat& seat);
-  void defragment_one(const Reports& following, const Report& own);
+  void free_space(const Reports& following, const Report& own);
   void compare_databases(const Reports& following, bool admitting);
 
   const EtcdOptions& options_;
@@ -38,12 +39,13 @@ class Steward {
   Transport& transport_;
   Client& client_;
   std::vector<NodeAddress> eligible_;
-  std::vector<Seat> seats_;  // As of the last step.
-  bool all_following_ = false;
+  std::vector<Seat> seats_;   // As of the last step.
+  bool all_staying_ = false;  // Every seat follows, and none is leaving.
   std::atomic<uint32_t> voters_following_ = 0;
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;
+  std::map<NodeId, Clock::time_point> next_defragment_;  // No sooner.
   Clock::time_point compared_at_;
   Comparison compared_;
 };

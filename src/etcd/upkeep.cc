@@ -8,8 +8,7 @@ namespace corrow::etcd {
 namespace {
 
 constexpr int64_t kWorthDefragmenting = 64 << 20;
-
-Duration time_to_read(const Report& report) { return 2s + report.bytes() * 30ns; }
+constexpr int64_t kQuotaParts = 16;
 
 std::optional<api::HashResponse> hash_of(Link& member, const Report& report, int64_t revision) {
   Context context(time_to_read(report));
@@ -21,6 +20,15 @@ std::optional<api::HashResponse> hash_of(Link& member, const Report& report, int
 }
 
 }  // namespace
+
+Duration time_to_read(const Report& report) { return 2s + report.bytes() * 30ns; }
+
+std::optional<NodeId> find_full(const Reports& following, int64_t quota) {
+  for (const auto& [node, report] : following) {
+    if (report.bytes() > quota - quota / kQuotaParts) return node;
+  }
+  return std::nullopt;
+}
 
 std::optional<NodeId> find_bloated(const Reports& following) {
   for (const auto& [node, report] : following) {
@@ -35,6 +43,25 @@ void defragment(Link& member, const Report& report) {
   Context context(5 * time_to_read(report));
   api::Nothing response;
   expect_ok(member.maintenance.Defragment(&context, {}, &response));
+}
+
+void lift_alarms(Link& leader) {
+  const auto send = [&](const api::AlarmRequest& request) {
+    Context context(2s);
+    api::AlarmResponse response;
+    expect_ok(leader.maintenance.Alarm(&context, request, &response));
+    return response;
+  };
+  const api::AlarmResponse listed = send({});
+  for (const auto& raised : listed.alarms()) {
+    if (raised.alarm() != api::NOSPACE) continue;
+    api::AlarmRequest request;
+    request.set_action(api::AlarmRequest::DEACTIVATE);
+    request.set_member(raised.member());
+    request.set_alarm(api::NOSPACE);
+    send(request);
+    spdlog::info("catalog: it was full, and has room again");
+  }
 }
 
 Comparison compare_hashes(Client& client, const Reports& following) {

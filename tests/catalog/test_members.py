@@ -63,3 +63,16 @@ def test_a_spare_node_takes_a_dead_voters_seat_and_keeps_it_through_a_power_cut(
         probes.kill(cluster)
         cluster.start()
     probes.wait_for(cluster, lambda status: len(status["voters"]) == 7)
+
+
+def test_a_draining_leader_passes_its_seat_on_and_gets_one_back_when_it_is_needed(make_cluster):
+    cluster = make_cluster(8)
+    leader = probes.catalog(cluster)["leader"]
+    others = [node for node in range(8) if node != leader]
+    with committing(cluster), cluster.connect() as db:
+        db.action("drain", node=leader)
+        probes.wait_for_voters(cluster, others)
+        probes.kill(cluster, others[:1])
+        probes.wait_for_voters(cluster, others[1:])
+        db.action("drain", node=leader, undo=True)
+        probes.wait_for_voters(cluster, sorted([leader, *others[1:]]))

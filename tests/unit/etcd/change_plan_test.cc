@@ -9,14 +9,12 @@ namespace {
 
 using State = SeatHealth::State;
 
-// One letter a node: following, vacant, starting ('b'), struggling or silent ('q'), in capitals if that has
-// lasted. The node after a '+' is a learner.
+// One letter a node: following, leaving, vacant, starting ('b'), struggling or silent ('q'), in capitals if
+// that has lasted. The node after a '+' is a learner.
 std::string next(std::string_view picture, const std::vector<NodeId>& spares = {}, size_t wanted = 7) {
-  const std::map<char, State> states = {{'f', State::kFollowing},
-                                        {'v', State::kVacant},
-                                        {'b', State::kStarting},
-                                        {'s', State::kStruggling},
-                                        {'q', State::kSilent}};
+  const std::map<char, State> states = {{'f', State::kFollowing},  {'l', State::kFollowing},
+                                        {'v', State::kVacant},     {'b', State::kStarting},
+                                        {'s', State::kStruggling}, {'q', State::kSilent}};
   std::vector<SeatHealth> seats;
   bool learner = false;
   for (char letter : picture) {
@@ -25,7 +23,8 @@ std::string next(std::string_view picture, const std::vector<NodeId>& spares = {
       continue;
     }
     SeatHealth health{.state = states.at(std::tolower(letter)),
-                      .ailing_for = std::isupper(letter) ? 1min : 0s};
+                      .ailing_for = std::isupper(letter) ? 1min : 0s,
+                      .leaving = letter == 'l'};
     health.seat.set_node(seats.size());
     health.seat.set_learner(learner);
     seats.push_back(health);
@@ -79,6 +78,15 @@ TEST(ChangePlan, WithoutASpareFiveVotersGoToFourButNoLower) {
   EXPECT_EQ(next("fffvv", {}, 5), "remove 3");
   EXPECT_EQ(next("ffffS", {}, 5), "remove 4");
   EXPECT_EQ(next("fffv", {}, 5), "wait");
+}
+
+TEST(ChangePlan, ALeavingVoterGoesOnlyIfFiveThatFollowRemain) {
+  EXPECT_EQ(next("lffffff"), "remove 0");
+  EXPECT_EQ(next("lfffqqq"), "wait");
+  EXPECT_EQ(next("lffff", {}, 5), "wait");
+  EXPECT_EQ(next("lffff", {9}, 5), "admit 9");
+  EXPECT_EQ(next("lffff+f", {}, 5), "promote 5");
+  EXPECT_EQ(next("lfffff", {}, 5), "remove 0");
 }
 
 TEST(ChangePlan, NothingChangesUnlessAQuorumIsSeenToFollow) { EXPECT_EQ(next("fffQQQv", {9}), "wait"); }

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "support/errors.h"
 #include "test_members.h"
 
 namespace corrow::etcd {
@@ -140,6 +143,28 @@ TEST(Members, WatchAndCommitsOutliveEveryFounder) {
     ASSERT_TRUE(members.settles_on(5, {node + 1, node + 2, node + 3}));
   }
   EXPECT_THAT(follower.once_it_has(3), ElementsAre("0=gone", "1=gone", "2=gone"));
+}
+
+TEST(Members, AFullCatalogTakesCommitsAgainOnceItHasRoom) {
+  TestMembers members(1, 1, {.quota_bytes = 16 << 20});
+  ASSERT_TRUE(members.settles_on(0, {0}));
+  Kv& kv = members[0].kv();
+  EXPECT_THAT(
+      [&] {
+        while (true) kv.commit({}, {{"big", Bytes(1 << 20, 'x')}});
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("the catalog is full")));
+  ASSERT_TRUE(members.etcdctl({"compact", "--physical", std::to_string(kv.revision())}));
+  EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.commit({}, {{"big", "small"}}); }); }));
+}
+
+TEST(Members, ThatAreSlowToStartStillFoundACatalog) {
+  const auto program = std::filesystem::temp_directory_path() / std::format("slow-etcd-{:x}", random_id());
+  std::ofstream(program) << std::format("#!/bin/sh\nPATH='{}'\nsleep 4\nexec etcd \"$@\"\n", getenv("PATH"));
+  std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+  TestMembers members(3, 3, {.program = program});
+  EXPECT_TRUE(members.settles_on(0, {0, 1, 2}));
+  std::filesystem::remove(program);
 }
 
 }  // namespace

@@ -11,7 +11,10 @@ namespace corrow::etcd {
 // Supervisors in this process, with real members of etcd on loopback.
 class TestMembers : public Loopback {
  public:
-  TestMembers(NodeId founders, NodeId nodes) : nodes_(nodes) {
+  TestMembers(NodeId founders, NodeId nodes, EtcdOptions given = {})
+      : options(std::move(given)), nodes_(nodes) {
+    options.cluster_id = "test";
+    options.tls = tls;
     for (NodeId node = 0; node < nodes; ++node) {
       if (node < founders) options.founders.push_back(node);
       directory.add({.id = node,
@@ -50,7 +53,7 @@ class TestMembers : public Loopback {
     return eventually([&] { return (*this)[asked].status()["voters"] == Json(voters); });
   }
 
-  EtcdOptions options{.cluster_id = "test", .tls = tls};
+  EtcdOptions options;
   Directory directory;
   LossyNetwork network;
 
