@@ -108,7 +108,7 @@ void Gather::plan(size_t want) {
 void Gather::enqueue(const Ask& ask) {
   progress_[ask.want].asked |= bit(ask.slot);
   progress_[ask.want].awaited |= bit(ask.slot);
-  const NodeId node = wants_[ask.want].volume->slots(ask.slot).node();
+  const NodeId node = source_of(wants_[ask.want].volume->slots(ask.slot), wants_[ask.want].range.id.object);
   (node == state_.context.self ? local_ : unsent_[node]).push_back(ask);
 }
 

@@ -96,9 +96,11 @@ void remove_node(Transaction& transaction, NodeId node) {
 
 }  // namespace
 
-Json storage_status(Context context, const Directory& directory) {
+Json storage_status(Context context, const Directory& directory, const std::set<NodeId>& silent) {
   const auto roster = context.map.roster();
-  Census census = take_census(context.map.volumes(), *roster);
+  Roster answering = *roster;
+  for (const NodeId node : silent) answering.nodes.erase(node);
+  Census census = take_census(context.map.volumes(), answering);
   Json nodes = Json::array();
   for (const auto& [id, state] : roster->nodes) {
     const NodeAddress address = directory.find(id).value();

@@ -20,6 +20,7 @@ class JobRun {
       lacking = !is_empty(rest);
       if (slot.node() != context_.self || is_empty(slot.missing() & whole)) return false;
       *slot.mutable_missing() = rest;
+      if (!lacking) slot.clear_former();
       return true;
     });
     if (lacking && is_empty(whole)) fail(Fault::kRetry, "its lost objects are out of reach");
@@ -33,12 +34,15 @@ class JobRun {
     if (!claim()) return;
     const VolumePtr claimed = context_.map.volume(job_.volume);
     if (!claimed) return;
-    const NumberSet whole = copy(live_objects(*claimed));
+    const auto roster = context_.map.roster();
+    const NumberSet stranded = roster->stranded(*claimed, claimed->slots(job_.slot));
+    const NumberSet whole = copy(live_objects(*claimed) - stranded);
     edit([&](Volume& volume, Slot& slot) {
       if (!is_mine_to_take(slot)) return false;
-      if (!is_empty(live_objects(volume) - whole)) fail(Fault::kRetry, "some objects are out of reach");
-      slot.Clear();
-      slot.set_node(context_.self);
+      const NumberSet lacking = live_objects(volume) - whole;
+      const bool gains = is_empty(lacking) || !is_empty(whole) || (*roster)[slot.node()].draining;
+      if (!gains || !is_empty(lacking - stranded)) fail(Fault::kRetry, "some objects are out of reach");
+      slot = succession(volume, slot, lacking);
       return true;
     });
   }
@@ -57,6 +61,19 @@ class JobRun {
       edit_volume(transaction, job_.volume,
                   [&](Volume& volume) { return change(volume, *volume.mutable_slots(job_.slot)); });
     });
+  }
+
+  // A stranded object must not keep the rest from being repaired, nor lose a node that may return with it.
+  Slot succession(const Volume& volume, const Slot& before, const NumberSet& lacking) const {
+    Slot after;
+    after.set_node(context_.self);
+    if (is_empty(lacking)) return after;
+    const bool second_time = needs_former(volume, before);
+    if (second_time && !is_empty(lacking - before.missing()))
+      fail(Fault::kRetry, "two absent nodes may each have a last fragment");
+    *after.mutable_missing() = lacking;
+    after.set_former(second_time ? before.former() : before.node());
+    return after;
   }
 
   bool is_mine_to_take(const Slot& slot) const { return slot.has_heir() && slot.heir() == context_.self; }

@@ -14,6 +14,11 @@ constexpr size_t kMostChoices = 8;
 constexpr Duration kWorseRackWait = 5min;
 // A node that has lost slots of this size whole would be slow to refill them all by itself.
 constexpr uint64_t kWorthSpreading = 64 << 20;
+// When more than two nodes, and more than a tenth of all, go down together, they have most likely not failed:
+// the catalog or the network has. Rebuilding their data would add to the trouble, so they get more time.
+constexpr size_t kMostRealFailures = 2;
+constexpr size_t kNodesForEachRealFailure = 10;
+constexpr int kDelaysForACrowd = 15;
 
 }  // namespace
 
@@ -28,10 +33,30 @@ bool is_unsettled(const Roster& roster, const Volume& volume) {
          });
 }
 
+// Nodes whose data is rebuilt, or whose time is up, are no part of a crowd. One that was due before the crowd
+// formed is not held up by it.
+std::set<NodeId> RepairPlanner::find_awaited(const Roster& roster, const VolumeList& unsettled,
+                                             Clock::time_point now) const {
+  std::set<std::pair<Clock::time_point, NodeId>> down;
+  for (const auto& [id, volume] : unsettled) {
+    for (const Slot& slot : volume->slots()) {
+      const NodeState& holder = roster[slot.node()];
+      if (!holder.up && now - holder.down_since < kDelaysForACrowd * delay_)
+        down.emplace(holder.down_since, slot.node());
+    }
+  }
+  const size_t credible = std::max(kMostRealFailures, roster.nodes.size() / kNodesForEachRealFailure);
+  if (down.size() <= credible) return {};
+  const Clock::time_point formed = std::next(down.begin(), credible)->first;
+  std::erase_if(down, [&](const auto& node) { return formed - node.first >= delay_; });
+  return {std::from_range, down | std::views::values};
+}
+
 bool RepairPlanner::needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
                                     Clock::time_point now) const {
   const NodeState& holder = roster[slot.node()];
   if (holder.draining) return true;
+  if (awaited_.contains(slot.node())) return false;
   if (!holder.up) return now - holder.down_since >= (roster.tolerance(volume) > 0 ? delay_ : delay_ / 4);
   if (roster.is_whole(volume, slot)) return false;
   return holder.unwritable ||
@@ -72,6 +97,7 @@ bool RepairPlanner::is_own_turn(const Roster& roster, uint64_t id, const Volume&
 
 std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& unsettled,
                                      Clock::time_point now) {
+  awaited_ = find_awaited(roster, unsettled, now);
   vacant_before_ = std::exchange(vacant_since_, {});
   std::multimap<int, Job> by_tolerance;
   for (const auto& [id, volume] : unsettled) {

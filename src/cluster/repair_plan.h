@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/roster.h"
 
 namespace corrow::cluster {
@@ -30,8 +32,12 @@ class RepairPlanner {
   RepairPlanner(NodeId self, Duration delay) : self_(self), delay_(delay) {}
   // The most endangered volume first.
   std::vector<Job> plan(const Roster& roster, const VolumeList& unsettled, Clock::time_point now);
+  // The nodes whose repair the last plan held back, because too many went down at once.
+  const std::set<NodeId>& awaited() const { return awaited_; }
 
  private:
+  std::set<NodeId> find_awaited(const Roster& roster, const VolumeList& unsettled,
+                                Clock::time_point now) const;
   std::optional<Job> job_for(const Roster& roster, uint64_t id, const Volume& volume, Clock::time_point now);
   bool is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot, Clock::time_point now);
   bool needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
@@ -39,6 +45,7 @@ class RepairPlanner {
 
   const NodeId self_;
   const Duration delay_;
+  std::set<NodeId> awaited_;
   // For each slot that needs a successor and might fall to this node: since when.
   std::map<std::pair<uint64_t, int>, Clock::time_point> vacant_since_, vacant_before_;
 };

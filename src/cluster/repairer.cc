@@ -65,11 +65,16 @@ std::vector<Job> Repairer::find_jobs() {
   const auto unsettled = find_unsettled(roster);
   std::vector<Job> jobs;
   if ((*roster)[context_.self].up) jobs = planner_.plan(*roster, unsettled, Clock::now());
-  const bool all_whole = std::ranges::all_of(unsettled | std::views::values, [&](const VolumePtr& volume) {
-    return std::ranges::all_of(volume->slots(),
-                               [&](const Slot& slot) { return roster->is_whole(*volume, slot); });
+  const int64_t awaited = std::ssize(planner_.awaited());
+  if (context_.counters["repair_nodes_awaited"].exchange(awaited) == 0 && awaited > 0)
+    spdlog::warn("{} nodes went down together; repair waits longer for them to return", awaited);
+  const bool all_repaired = std::ranges::all_of(unsettled | std::views::values, [&](const VolumePtr& volume) {
+    return std::ranges::all_of(volume->slots(), [&](const Slot& slot) {
+      return (*roster)[slot.node()].up &&
+             is_empty(missing_objects(*volume, slot) - roster->stranded(*volume, slot));
+    });
   });
-  if (jobs.empty() && all_whole) {
+  if (jobs.empty() && all_repaired) {
     if (const auto job = find_rebalance(*roster)) jobs.push_back(*job);
   }
   return jobs;

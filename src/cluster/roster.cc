@@ -37,6 +37,18 @@ int Roster::tolerance(const Volume& volume) const {
   return static_cast<int>(whole) - static_cast<int>(volume.data_fragments());
 }
 
+NumberSet Roster::stranded(const Volume& volume, const Slot& slot) const {
+  // At i: the objects that at least i of the slots so far have in reach.
+  std::vector<NumberSet> held(volume.data_fragments() + 1);
+  held[0] = live_objects(volume);
+  for (const Slot& each : volume.slots()) {
+    if (!(*this)[each.node()].up) continue;
+    for (size_t i = held.size() - 1; i > 0; --i) held[i] = held[i] | (held[i - 1] - each.missing());
+  }
+  const NumberSet short_of_fragments = held.front() - held.back();
+  return (*this)[slot.node()].up ? short_of_fragments & slot.missing() : short_of_fragments;
+}
+
 int Roster::rack_mates(const Volume& volume, int slot, NodeId node) const {
   const std::string& rack = (*this)[node].rack;
   int mates = 0;

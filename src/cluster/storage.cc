@@ -83,6 +83,8 @@ ObjectWriter& Storage::writer() { return state_->writer; }
 ObjectReader& Storage::reader() { return state_->reader; }
 
 void Storage::add_operations(Api& api) { cluster::add_node_operations(state_->context, api); }
-Json Storage::status() const { return cluster::storage_status(state_->context, state_->directory); }
+Json Storage::status(const std::set<NodeId>& silent) const {
+  return cluster::storage_status(state_->context, state_->directory, silent);
+}
 
 }  // namespace corrow

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/api.h"
 #include "base/counters.h"
@@ -29,7 +30,8 @@ class Storage {
   // Adds the operators' actions.
   void add_operations(Api& api);
   // From the catalog: the keys "nodes" and "redundancy" of the status in docs/protocol.md.
-  Json status() const;
+  // The nodes in `silent` add nothing to the redundancy, though they may not count as down yet.
+  Json status(const std::set<NodeId>& silent = {}) const;
 
  private:
   struct State;

@@ -13,6 +13,12 @@ std::optional<int> part_of(const Volume* volume, NodeId node) {
   return slot_of(*volume, node).or_else([&] { return slot_inherited_by(*volume, node); });
 }
 
+bool is_former(const Volume* volume, NodeId node) {
+  return volume && std::ranges::any_of(volume->slots(), [&](const Slot& slot) {
+           return slot.former() == node && needs_former(*volume, slot);
+         });
+}
+
 Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
   const Record* record = view.find(volume_key(id));
   return record ? record->changed() : 0;
@@ -63,7 +69,11 @@ void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
   } else if (past_grace(*memory.foreign_since)) {
     // A volume is recorded before any file of it is written, so a synced catalog has the last word.
     context_.catalog.sync();
-    if (part_of(context_.map.volume(id).get(), context_.self)) return;
+    const VolumePtr volume = context_.map.volume(id);
+    if (part_of(volume.get(), context_.self) || is_former(volume.get(), context_.self)) {
+      memory.foreign_since.reset();
+      return;
+    }
     const uint64_t bytes = context_.store.size(id);
     context_.store.remove_volume(id);
     context_.counters["swept_bytes"] += bytes;
@@ -77,10 +87,10 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
   std::optional<FragmentId> abandoned;
   uint64_t live_bytes = 0;
   for (const FragmentStore::Entry& entry : context_.store.list(id)) {
-    if (entry.finished && entry.id.index == fragment_in_slot(volume, slot) &&
-        contains(live, entry.id.object)) {
-      live_bytes += entry.size;
-      continue;
+    if (entry.finished && contains(live, entry.id.object)) {
+      const bool own = entry.id.index == fragment_in_slot(volume, slot);
+      if (own) live_bytes += entry.size;
+      if (own || is_former(&volume, context_.self)) continue;
     }
     const bool committed = contains(volume.committed(), entry.id.object);
     const Leftover leftover(entry.id, entry.finished, committed);

@@ -30,6 +30,15 @@ bool has_live_objects(const Volume& volume);
 // The live objects that the slot's node lacks.
 NumberSet missing_objects(const Volume& volume, const Slot& slot);
 
+// The slot's earlier holder may have the last fragment of an object that the present one lacks.
+inline bool needs_former(const Volume& volume, const Slot& slot) {
+  return slot.has_former() && !is_empty(missing_objects(volume, slot));
+}
+// The node to ask for the slot's fragment of the object.
+inline NodeId source_of(const Slot& slot, uint32_t object) {
+  return slot.has_former() && contains(slot.missing(), object) ? slot.former() : slot.node();
+}
+
 std::optional<int> slot_of(const Volume& volume, NodeId node);
 std::optional<int> slot_inherited_by(const Volume& volume, NodeId node);
 

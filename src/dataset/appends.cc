@@ -165,7 +165,8 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
                      std::optional<Stored> ahead) {
   const Interval step = step_of(batch, saved.watermark());
   if (!batch.future) {
-    const Nanos of_closed_runs = context_.tables.latest(context_.catalog.view(), batch.who.dataset)->watermark;
+    const Nanos of_closed_runs =
+        context_.tables.latest(context_.catalog.view(), batch.who.dataset)->watermark;
     refuse_future(context_, batch.who.run, batch.until, saved.watermark().value_or(of_closed_runs));
   }
   Table rows = ahead ? std::move(ahead->rows)

@@ -17,7 +17,7 @@ struct LiveBatch {
   Nanos until;
   std::optional<Nanos> since;
   std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
-  bool future;  // Times in the future are meant.
+  bool future;                 // Times in the future are meant.
 
   Table events;  // Without addresses. It has no columns if it has no rows.
   std::vector<std::optional<std::string_view>> records;  // One for each row, or none at all.

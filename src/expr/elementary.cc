@@ -10,8 +10,9 @@ namespace {
 // At least 8 units in the last place of a long double. The C library's errors are up to 3.
 constexpr long double kDoubt = 0x1p-60L;
 
-// libquadmath is linked in and works in software, so it is the same everywhere, but slow. The C library's long
-// double settles 99% of values: if all within its error round to one float64, the precise result does too.
+// libquadmath is linked in and works in software, so it is the same everywhere, but slow. The C library's
+// long double settles 99% of values: if all within its error round to one float64, the precise result does
+// too.
 template <auto kQuick, auto kPrecise>
 double nearest(auto... arguments) {
   const long double estimate = kQuick(arguments...);

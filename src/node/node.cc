@@ -17,7 +17,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
     : peers_(peers),
       catalog_(kv),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
-      datasets_(with_clock(options.datasets, [this] { return monitor_.cluster_clock(); }), catalog_, storage_.writer(), storage_.reader(), counters),
+      datasets_(with_clock(options.datasets, [this] { return monitor_.cluster_clock(); }), catalog_,
+                storage_.writer(), storage_.reader(), counters),
       cache_(storage_.reader(), options.cache_bytes, counters),
       searches_(datasets_, storage_.reader(), cache_, peers, Seal(options.storage.cluster_id), options.cores,
                 counters),
@@ -42,7 +43,13 @@ Json Node::status(bool activity) {
   status["datasets"] = datasets_.status();
   status["searches"] = Json::array();
   for (Json& node : status["nodes"]) node["counters"] = nullptr;
-  if (activity) monitor_.add_activity(status);
+  if (!activity) return status;
+  monitor_.add_activity(status);
+  std::set<NodeId> silent;
+  for (const Json& node : status["nodes"]) {
+    if (node["counters"].is_null() && node["state"] != "down") silent.insert(node["id"].get<NodeId>());
+  }
+  if (!silent.empty()) status["redundancy"] = storage_.status(silent)["redundancy"];
   return status;
 }
 

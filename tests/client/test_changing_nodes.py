@@ -106,3 +106,16 @@ def test_a_rolling_restart_fails_no_search_and_no_append(make_cluster):
             node.stop()
             cluster.start()
     assert {node["state"] for node in nodes_of(cluster).values()} == {"up"}
+
+
+def test_the_status_counts_a_failed_machine_before_it_is_down(make_cluster, capsys):
+    cluster = make_cluster(8, down_after_seconds=600)
+    with cluster.connect() as db:
+        for run in range(1, 12):
+            db.load(events(run, run * BATCH, BATCH))
+        # The node without a vote, so that the catalog's own count does not hide the data's.
+        assert nodes_of(cluster)[7]["volumes"] > 0
+        cluster.nodes[7].kill()
+        assert (db.status()["redundancy"]["tolerates"], nodes_of(cluster)[7]["state"]) == (1, "up")
+    assert operate(cluster, "status") == 0
+    assert "7 up, 1 silent" in capsys.readouterr().out

@@ -111,7 +111,10 @@ def tags(options: Options) -> None:
 def _write(write: Callable[..., Any], options: Options) -> None:
     from corrow.display import text_table
 
-    chosen = {key: getattr(options, key) for key in ("set", "live", "future", "columns", "skip", "decimal", "dry_run")}
+    chosen = {
+        key: getattr(options, key)
+        for key in ("set", "live", "future", "columns", "skip", "decimal", "dry_run")
+    }
     answer = write(options.files, **chosen)
     if options.dry_run:
         print(

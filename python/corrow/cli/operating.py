@@ -54,7 +54,7 @@ def cancel(options: Options) -> None:
 def wait(options: Options) -> None:
     """Return once a node is ready and nothing is left to repair, so that the next may be restarted."""
     db = connect(options).through(options.node)
-    while not (answer := db.status(counters=False))["ready"] or answer["redundancy"]["degraded_volumes"]:
+    while not (answer := db.status())["ready"] or answer["redundancy"]["degraded_volumes"]:
         time.sleep(_POLL_SECONDS)
 
 

@@ -14,7 +14,7 @@ def report(status: Json) -> str:
     heading = f"Cluster {status['cluster']}, as node {status['node']} sees it"
     if not status["ready"]:
         return f"{heading}\nThis node is not ready.\n{_catalog(status['catalog'])}"
-    states = Counter(node["state"] for node in status["nodes"])
+    states = Counter(_state(node) for node in status["nodes"])
     stale = "" if status["catalog"]["quorum"] else ", when there was last a quorum"
     summary = [
         heading,
@@ -29,6 +29,10 @@ def report(status: Json) -> str:
         _searches(status["searches"]),
     ]
     return "\n\n".join(filter(None, sections))
+
+
+def _state(node: Json) -> str:
+    return "silent" if node["state"] != "down" and node["counters"] is None else str(node["state"])
 
 
 def _catalog(catalog: Json) -> str:
@@ -64,7 +68,7 @@ def _nodes(status: Json) -> str:
             node["id"],
             node["address"],
             node["rack"],
-            node["state"],
+            _state(node),
             roles.get(node["id"], ""),
             *_disk(node["counters"]),
         ]

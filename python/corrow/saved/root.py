@@ -1,7 +1,7 @@
 """A flat ROOT TTree, `pairs` or `records`, that a C++ macro can read. The origin is the string `corrow`.
 
-A TTree has no nulls: they become NaN in floats, the type's largest value in integers, false, an address of zeros,
-and an empty record. An integer 0 would pass for a measurement, such as a muon at the very same time.
+A TTree has no nulls: they become NaN in floats, the type's largest value in integers, false, an address of
+zeros, and an empty record. An integer 0 would pass for a measurement, such as a muon at the very same time.
 """
 
 from collections.abc import Callable, Iterator

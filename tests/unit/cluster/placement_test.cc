@@ -124,6 +124,52 @@ TEST(RepairPlan, ANodeInTheWrongRackLeavesABusyOneTime) {
   EXPECT_EQ(planner.plan(roster, volumes, down + 1h).size(), 1U);
 }
 
+// Node N of the first 20 shares a volume with nodes 20 and 21.
+class Brake : public testing::Test {
+ protected:
+  Brake() {
+    for (NodeId node = 0; node < 20; ++node) volumes.emplace_back(node, copies_on({node, 20, 21}));
+  }
+  void go_down(NodeId first, NodeId end, Duration at) {
+    for (NodeId node = first; node < end; ++node) roster.nodes[node] = {.down_since = Clock::time_point(at)};
+  }
+  // The nodes whose slots are being taken over.
+  std::set<NodeId> replaced(Duration at) const {
+    std::set<NodeId> holders;
+    for (const auto& [node, state] : roster.nodes) {
+      if (!state.up) continue;
+      for (const Job& job : RepairPlanner(node, 20s).plan(roster, volumes, Clock::time_point(at)))
+        holders.insert(job.holder);
+    }
+    return holders;
+  }
+
+  Roster roster = all_up(40);
+  VolumeList volumes;
+};
+
+TEST_F(Brake, LetsATenthOfTheNodesBeRepairedAtOnceAndMoreAfterFiveMinutes) {
+  go_down(0, 4, 0s);
+  EXPECT_EQ(replaced(20s).size(), 4U);
+  go_down(4, 15, 10s);
+  EXPECT_EQ(replaced(299s).size(), 0U);
+  EXPECT_EQ(replaced(310s).size(), 15U);
+}
+
+TEST_F(Brake, HoldsUpNoFailureBeforeOrAfterTheCrowd) {
+  go_down(0, 2, 0s);
+  go_down(2, 15, 25s);
+  EXPECT_EQ(replaced(60s), (std::set<NodeId>{0, 1}));
+  for (NodeId node = 0; node < 14; ++node) roster.nodes[node].up = true;
+  EXPECT_EQ(replaced(60s), std::set<NodeId>{14});
+}
+
+TEST_F(Brake, DoesNotCountNodesWhoseDataIsAlreadyRebuilt) {
+  go_down(30, 40, 0s);
+  go_down(0, 2, 0s);
+  EXPECT_EQ(replaced(20s).size(), 2U);
+}
+
 TEST(Hedging, LearnsWhatIsLateAndStaysWithinItsBudget) {
   Hedging hedging;
   constexpr size_t kBytes = 1 << 20;

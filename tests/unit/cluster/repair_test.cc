@@ -124,6 +124,62 @@ TEST(Repair, ASlotIsNotTakenFromANodeThatMayHoldTheLastCopy) {
   EXPECT_TRUE(cluster.read_back(nodes[0]));
 }
 
+// Two packs share a volume. With as many of its nodes down as it can lose, the first rots on one more.
+void strand_one_object(NodeId cluster_size) {
+  StorageOptions options = prompt_repair();
+  options.sweep_grace = 1s;
+  options.raw_data_fragments = 2;
+  options.raw_parity_fragments = 2;
+  TestCluster cluster(cluster_size, options);
+  std::map<uint64_t, std::vector<Saved>> packs;
+  std::vector<Saved> stranded, other;
+  while (stranded.empty()) {
+    other = cluster.write_pack(0, 14, 9000);
+    if (cluster.commit(other[0].object()) == Commit::kDone)
+      stranded = std::exchange(packs[other[0].address.volume], other);
+  }
+  const uint64_t id = other[0].address.volume;
+  const auto nodes = cluster.nodes_of(id);
+  cluster.crash(nodes[1]);
+  cluster.crash(nodes[2]);
+  cluster.disks[nodes[0]].damage(*cluster.file_of(nodes[0], stranded[0].object()),
+                                 [](Bytes& file) { file.clear(); });
+  ASSERT_TRUE(eventually([&] {
+    const auto now = cluster.nodes_of(id);
+    return now[1] != nodes[1] && now[2] != nodes[2];
+  }));
+  EXPECT_EQ(cluster.copies_of(other[0].object()), std::ssize(nodes) + 2);
+  EXPECT_LT(cluster.status()["redundancy"]["tolerates"], 0);
+  EXPECT_EQ(fault_of([&] { cluster.read_back(nodes[0], stranded); }), Fault::kRetry);
+
+  // It returns, and has time to sweep before anyone can fetch from it.
+  cluster.network.isolate(nodes[1], true);
+  cluster.start(nodes[1]);
+  std::this_thread::sleep_for(3s);
+  cluster.network.isolate(nodes[1], false);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_TRUE(eventually([&] { return !cluster.file_of(nodes[1], stranded[0].object()); }));
+  cluster.destroy(nodes[0]);
+  cluster.destroy(nodes[1]);
+  EXPECT_TRUE(cluster.read_back(cluster.any(), stranded));
+  EXPECT_TRUE(cluster.read_back(cluster.any(), other));
+}
+
+TEST(Repair, OneCopyOutOfReachHoldsUpNoOtherAndIsFetchedWhenItsNodeReturns) { strand_one_object(5); }
+TEST(Repair, OneCodedObjectOutOfReachHoldsUpNoOtherAndIsRebuiltWhenANodeReturns) { strand_one_object(6); }
+
+TEST(Repair, AnObjectThatIsLostForGoodDoesNotKeepANodeFromDraining) {
+  TestCluster cluster(6);
+  cluster.fill(0, 1);
+  const Saved segment = cluster.saved[0];
+  const auto nodes = cluster.nodes_of(segment.address.volume);
+  for (const NodeId node : nodes)
+    cluster.disks[node].damage(*cluster.file_of(node, segment.object()), [](Bytes& file) { file.clear(); });
+  EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kRetry);
+  act(cluster, "drain", {{"node", nodes[0]}});
+  EXPECT_TRUE(eventually([&] { return cluster.status()["nodes"][nodes[0]]["volumes"] == 0; }));
+}
+
 TEST(Repair, AFullDiskIsLeftOutOfWritesUntilItHasRoom) {
   TestCluster cluster(5);
   cluster.fill(0, 5);

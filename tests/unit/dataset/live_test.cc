@@ -234,7 +234,8 @@ TEST(Future, IsRefusedUnlessMeantAndLeavesTheLiveRunPossible) {
   EXPECT_THAT([&] { site[0].load(ahead); }, refused);
   site[0].load(make_run(1, 4));
   EXPECT_THAT([&] { site[0].reprocess(ahead); }, refused);
-  EXPECT_THAT([&] { site[0].load(make_run(2, 4), {{"live", {{kEpoch + 1'500'000'000, ahead[0].time}}}}); }, refused);
+  EXPECT_THAT([&] { site[0].load(make_run(2, 4), {{"live", {{kEpoch + 1'500'000'000, ahead[0].time}}}}); },
+              refused);
 
   Writer writer{site, 2};
   writer.open();

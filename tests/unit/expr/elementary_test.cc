@@ -28,7 +28,8 @@ TEST(Elementary, CutsGetTheNearestFloatWhereTheCLibraryDoesNot) {
 TEST(Elementary, ExactAndSpecialValuesFollowC) {
   EXPECT_EQ(elementary::log10(1000), 3);
   EXPECT_EQ(elementary::pow(-2, 3), -8);
-  EXPECT_EQ(elementary::pow(3, 34), static_cast<double>(16'677'181'699'666'569));  // Midway between two floats.
+  EXPECT_EQ(elementary::pow(3, 34),
+            static_cast<double>(16'677'181'699'666'569));  // Midway between two floats.
   EXPECT_EQ(elementary::pow(NAN, 0), 1);
   EXPECT_EQ(elementary::exp(710), INFINITY);
   EXPECT_EQ(elementary::exp(-745), 0x1p-1074);
