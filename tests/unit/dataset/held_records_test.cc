@@ -5,7 +5,7 @@
 namespace corrow::dataset {
 namespace {
 
-constexpr DatasetOptions kOptions{.segment_rows = 20'000, .sort_rows = 20'000, .upkeep_period = 5ms};
+const DatasetOptions kOptions{.segment_rows = 20'000, .sort_rows = 20'000, .upkeep_period = 5ms};
 
 TEST(HeldRecords, TinyRecordsMakeOnePackForEachSegmentRatherThanEachBatch) {
   Site site(kOptions);
