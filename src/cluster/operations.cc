@@ -27,7 +27,7 @@ Census take_census(const VolumeList& volumes, const Roster& roster) {
     census.tolerates = std::min(tolerance, census.tolerates.value_or(tolerance));
     census.widest = std::max<size_t>(census.widest, volume->slots_size());
     for (const Slot& slot : volume->slots()) ++census.volumes_of[slot.node()];
-    if (tolerance + static_cast<int>(volume->data_fragments()) < volume->slots_size()) {
+    if (!roster.is_whole(*volume)) {
       ++census.degraded_volumes;
       census.degraded_bytes += volume->slot_bytes() * volume->data_fragments();
     }

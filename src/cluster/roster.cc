@@ -31,6 +31,11 @@ bool Roster::is_whole(const Volume& volume, const Slot& slot) const {
   return (*this)[slot.node()].up && is_empty(missing_objects(volume, slot));
 }
 
+bool Roster::is_whole(const Volume& volume) const {
+  return !has_live_objects(volume) ||
+         std::ranges::all_of(volume.slots(), [&](const Slot& slot) { return is_whole(volume, slot); });
+}
+
 int Roster::tolerance(const Volume& volume) const {
   const auto whole =
       std::ranges::count_if(volume.slots(), [&](const Slot& slot) { return is_whole(volume, slot); });

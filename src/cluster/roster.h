@@ -39,6 +39,8 @@ struct Roster {
 
   // The slot's node is up and has every live object.
   bool is_whole(const Volume& volume, const Slot& slot) const;
+  // Every slot is, or there is no live object.
+  bool is_whole(const Volume& volume) const;
   // How many more machines the volume can lose. Negative if some of it may be out of reach.
   int tolerance(const Volume& volume) const;
   // The live objects of which the nodes that are up can neither copy nor rebuild the fragment in `slot`.

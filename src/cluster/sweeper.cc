@@ -13,10 +13,9 @@ std::optional<int> part_of(const Volume* volume, NodeId node) {
   return slot_of(*volume, node).or_else([&] { return slot_inherited_by(*volume, node); });
 }
 
-bool is_former(const Volume* volume, NodeId node) {
-  return volume && std::ranges::any_of(volume->slots(), [&](const Slot& slot) {
-           return slot.former() == node && needs_former(*volume, slot);
-         });
+bool is_former(const Volume& volume, NodeId node) {
+  return std::ranges::any_of(
+      volume.slots(), [&](const Slot& slot) { return slot.former() == node && needs_former(volume, slot); });
 }
 
 Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
@@ -52,6 +51,7 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
 
   const auto slot = part_of(volume.get(), context_.self);
   if (!slot) {
+    if (volume && !is_former(*volume, context_.self)) offer_stranded(id, *volume);
     sweep_foreign(id, memory);
   } else if (changed || !memory.leftovers.empty()) {
     memory.foreign_since.reset();
@@ -62,6 +62,27 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
   if (slot) tidy_record(id, *volume, memory);
 }
 
+// A node that was replaced, or that took the slot after a restored backup was made, may have a last fragment.
+void Sweeper::offer_stranded(uint64_t id, const Volume& volume) {
+  for (const auto& [index, slot] : std::views::enumerate(volume.slots())) {
+    if (is_empty(slot.missing()) || needs_former(volume, slot)) continue;
+    const NumberSet stranded = context_.map.roster()->stranded(volume, slot) & slot.missing();
+    const auto is_wanted = [&](const FragmentStore::Entry& entry) {
+      return entry.finished && entry.id.index == fragment_in_slot(volume, index) &&
+             contains(stranded, entry.id.object);
+    };
+    if (is_empty(stranded) || std::ranges::none_of(context_.store.list(id), is_wanted)) continue;
+    return context_.catalog.transact([&](Transaction& transaction) {
+      edit_volume(transaction, id, [&](Volume& now) {
+        if (needs_former(now, now.slots(index))) return false;
+        now.mutable_slots(index)->set_former(context_.self);
+        return true;
+      });
+    });
+  }
+}
+
+// Spare fragments stay for as long as the holders lack any.
 void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
   if (!memory.foreign_since) {
     memory.foreign_since = Clock::now();
@@ -70,7 +91,7 @@ void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
     // A volume is recorded before any file of it is written, so a synced catalog has the last word.
     context_.catalog.sync();
     const VolumePtr volume = context_.map.volume(id);
-    if (part_of(volume.get(), context_.self) || is_former(volume.get(), context_.self)) {
+    if (part_of(volume.get(), context_.self) || (volume && !context_.map.roster()->is_whole(*volume))) {
       memory.foreign_since.reset();
       return;
     }
@@ -90,7 +111,7 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
     if (entry.finished && contains(live, entry.id.object)) {
       const bool own = entry.id.index == fragment_in_slot(volume, slot);
       if (own) live_bytes += entry.size;
-      if (own || is_former(&volume, context_.self)) continue;
+      if (own || is_former(volume, context_.self)) continue;
     }
     const bool committed = contains(volume.committed(), entry.id.object);
     const Leftover leftover(entry.id, entry.finished, committed);

@@ -30,6 +30,7 @@ class Sweeper {
   };
 
   void visit(uint64_t id, Memory& memory);
+  void offer_stranded(uint64_t id, const Volume& volume);
   void sweep_foreign(uint64_t id, Memory& memory);
   void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);
   void seal_against(FragmentId uncommitted);

@@ -98,6 +98,31 @@ TEST(Races, AReplacedNodeThatReturnsGivesUpItsOldFragments) {
   EXPECT_TRUE(cluster.read_back(1));
 }
 
+// A restored catalog is in the same state: it names holders that have since passed their slots on.
+TEST(Races, AReplacedNodeKeepsAndOffersWhatTheHoldersHaveLost) {
+  StorageOptions options = TestCluster::quiet();
+  options.repair_delay = 0s;
+  options.sweep_grace = 100ms;
+  TestCluster cluster(5, options);
+  cluster.fill(0, 1);
+  const Saved segment = cluster.saved[0];
+  const NodeId replaced = cluster.nodes_of(segment.address.volume)[0];
+  cluster.crash(replaced);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  for (const NodeId node : cluster.nodes_of(segment.address.volume))
+    cluster.disks[node].damage(*cluster.file_of(node, segment.object()), [](Bytes& file) { file.clear(); });
+  EXPECT_EQ(fault_of([&] { cluster.read_back(cluster.any()); }), Fault::kRetry);
+  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == 3; }));
+
+  cluster.network.isolate(replaced, true);
+  cluster.start(replaced);
+  std::this_thread::sleep_for(2s);
+  cluster.network.isolate(replaced, false);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.destroy(replaced);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
 TEST(Races, ADiskOfAnotherNodeOrClusterIsRefusedAndLeftAlone) {
   TestCluster cluster(5);
   cluster.fill(0, 5);

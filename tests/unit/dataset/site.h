@@ -154,7 +154,7 @@ class Gateway {
   Gateway(NodeId id, Kv& kv, LossyNetwork& network, DatasetOptions options)
       : link(kv, id),
         catalog(link),
-        options_(options),
+        options_(std::move(options)),
         transport_(network.attach(id)),
         peers_(id, *transport_),
         storage_({.cluster_id = "test", .self = {.id = id}, .directory = "objects"}, disk_, link, catalog,
@@ -264,7 +264,7 @@ class RecordingKv : public MemoryKv {
 
 class Site {
  public:
-  explicit Site(DatasetOptions options = {.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms},
+  explicit Site(const DatasetOptions& options = {.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms},
                 NodeId nodes = 3) {
     for (NodeId id = 0; id < nodes; ++id) gateways_.emplace_back(id, kv, network_, options);
     for (Gateway& gateway : gateways_) gateway.catalog.sync();
