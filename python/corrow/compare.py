@@ -9,8 +9,6 @@ import pyarrow.compute as pc
 from corrow.atomic import PathLike
 from corrow.result import Origin, Result
 
-_IDENTITY = ("prompt_run", "prompt_event", "delayed_run", "delayed_event")
-
 
 @dataclass(frozen=True, repr=False)
 class Comparison:
@@ -41,7 +39,7 @@ class Comparison:
 
 def compare(earlier: Result, later: Result) -> Comparison:
     before, after = earlier.table, later.table
-    keys = [name for name in _IDENTITY if name in before.column_names]
+    keys = earlier.columns_for("a comparison", ["run", "event"])
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")
     both = both.sort_by("after")
     old, new = before.take(both["before"]), after.take(both["after"])

@@ -48,7 +48,7 @@ def size(count: float) -> str:
 
 
 def caption(result: "Result") -> str:
-    noun = "pair" if "dt" in result.table.column_names else "event"
+    noun = "pair" if "delayed" in result.members else "event"
     return f"{len(result):,} {noun}{'' if len(result) == 1 else 's'} in snapshot {result.origin.snapshot}"
 
 
@@ -75,11 +75,13 @@ def _summary(result: "Result") -> tuple[list[str], list[list[Any]]]:
         name for name in all_names if name not in _SUMMARY and not name.startswith(("prompt_", "delayed_"))
     ]
     names = [name for name in _SUMMARY if name in all_names] + near
+    if "columns" in result.search:
+        names = [name for name in all_names if not name.endswith("_address")] or all_names
     rows = result.table.select(names).slice(0, SHOWN_ROWS).to_pylist()
     shown = [
         [times.iso(value) if name == "prompt_time" else value for name, value in row.items()] for row in rows
     ]
-    return [_SUMMARY.get(name) or name for name in names], shown
+    return names if "columns" in result.search else [_SUMMARY.get(name) or name for name in names], shown
 
 
 def _cell(value: Any) -> str:

@@ -31,7 +31,7 @@ def plot(result: "Result", path: PathLike | None) -> Any:
     names = [name for name in _PANELS if name in table.column_names]
     names = [name for name in names if not len(table) or np.isfinite(table[name].to_numpy()).any()]
     if not names:
-        raise InputError("the result has no energy, dt or distance to plot")
+        raise InputError(f"the result has no values to plot in any of the columns {', '.join(_PANELS)}")
     columns = min(len(names), 2)
     rows = math.ceil(len(names) / columns)
     make = (
@@ -42,7 +42,7 @@ def plot(result: "Result", path: PathLike | None) -> Any:
     for index, name in enumerate(names, 1):
         axes = figure.add_subplot(rows, columns, index)
         _draw(axes, table[name].to_numpy().astype(np.float64), *_PANELS[name])
-        axes.set_ylabel("Pairs per bin" if "dt" in table.column_names else "Events per bin")
+        axes.set_ylabel("Pairs per bin" if "delayed" in result.members else "Events per bin")
     if path:
         kind = Path(path).suffix.lower().lstrip(".")
         if kind not in figure.canvas.get_supported_filetypes():

@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 
 from corrow import fetch, times
 from corrow.atomic import PathLike
-from corrow.errors import InputError
 from corrow.result import Result
 
 if TYPE_CHECKING:
@@ -26,7 +25,7 @@ _RESUMABLE_BYTES = 32 << 20  # A smaller fetch is quicker to repeat.
 def events_of(result: Result, around: str | int | None) -> pa.RecordBatch:
     """The run, event, time and address of each member, and of all events within `around` of one."""
     reach = None if around is None else times.duration(around, "around")
-    members = _members(result.table)
+    members = _members(result)
     if reach is None:
         return members
     windows = _windows(members["time"].to_numpy(), reach)
@@ -95,9 +94,9 @@ def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Iter
         done += batch.num_rows
 
 
-def _members(pairs: pa.Table) -> pa.RecordBatch:
-    roles = ["prompt", "delayed"] if "delayed_run" in pairs.column_names else ["prompt"]
-    events = _one_batch([_role(pairs, role) for role in roles])
+def _members(result: Result) -> pa.RecordBatch:
+    result.columns_for("a fetch", _EVENTS.names)
+    events = _one_batch([_role(result.table, role) for role in result.members])
     run, event, time = (events[name].to_numpy() for name in ("run", "event", "time"))
     order = np.lexsort((event, run, time))
     first = np.ones(len(order), bool)
@@ -107,10 +106,7 @@ def _members(pairs: pa.Table) -> pa.RecordBatch:
 
 
 def _role(pairs: pa.Table, role: str) -> pa.Table:
-    names = [f"{role}_{name}" for name in _EVENTS.names]
-    if missing := [name for name in names if name not in pairs.column_names]:
-        raise InputError(f"the result has lost its column {missing[0]}, which a fetch needs")
-    return pa.Table.from_arrays([pairs[name] for name in names], schema=_EVENTS)
+    return pa.Table.from_arrays([pairs[f"{role}_{name}"] for name in _EVENTS.names], schema=_EVENTS)
 
 
 def _one_batch(tables: list[pa.Table]) -> pa.RecordBatch:

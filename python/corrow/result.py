@@ -1,7 +1,7 @@
 """The answer to a search."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
@@ -58,6 +58,21 @@ class Result:
 
     def __len__(self) -> int:
         return int(self.table.num_rows)
+
+    @property
+    def members(self) -> list[str]:
+        """Whose columns it may have: "prompt", and "delayed" unless the search is for single events."""
+        return ["prompt", "delayed"] if "window" in self.search else ["prompt"]
+
+    def columns_for(self, purpose: str, fields: Sequence[str]) -> list[str]:
+        """The names of these columns of each member. Fails if it lacks any."""
+        names = [f"{member}_{field}" for member in self.members for field in fields]
+        if missing := [name for name in names if name not in self.table.column_names]:
+            raise InputError(
+                f"{purpose} needs {', '.join(missing)}, which the result lacks: "
+                "add them to the search's `columns`, or leave `columns` out"
+            )
+        return names
 
     def __repr__(self) -> str:
         from corrow.display import result_text

@@ -16,6 +16,7 @@ std::string_view type_name(Type type) {
 
 Table Table::zeros(const Schema& schema, size_t rows) {
   Table table{.rows = rows};
+  table.columns.reserve(schema.size());
   for (const Field& field : schema) table.columns.push_back({field, Bytes(rows * width(field.type), '\0')});
   return table;
 }

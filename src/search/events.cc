@@ -75,15 +75,24 @@ const uint8_t* Events::in_class(size_t index) const {
   return remembered(Kind::kClass, index, make).as<uint8_t>().data();
 }
 
-void Events::append_to(Column& out, size_t column) const {
-  size_t start = out.data.size();
-  out.data.resize_and_overwrite(start + size() * width(out.field.type), [&](char* data, size_t end) {
-    gather(column, data + start);
-    return end;
-  });
-  if (reader_->plan().columns.variants.size() == 1) return;
+Bytes Events::append_to(Bytes& out, size_t column) const {
+  const size_t start = out.size();
+  out.resize_and_overwrite(start + size() * width(reader_->plan().schema()[column].type),
+                           [](char*, size_t end) { return end; });
+  gather(column, out.data() + start);
+  Bytes valid;
+  if (reader_->plan().columns.variants.size() == 1) return valid;
   for (Place place : places_)
-    out.valid.push_back(static_cast<char>(reader_->has_column(place / kBlockRows, column)));
+    valid.push_back(static_cast<char>(reader_->has_column(place / kBlockRows, column)));
+  return valid;
+}
+
+void Events::prefetch(size_t column) const {
+  constexpr size_t kFew = 16;
+  if (size() > kFew) return;
+  const size_t bytes = width(reader_->plan().schema()[column].type);
+  for (Place place : places_)
+    __builtin_prefetch(reader_->values<char>(place / kBlockRows, column) + place % kBlockRows * bytes);
 }
 
 Tuples Tuples::take(std::span<const uint32_t> indices) const {
@@ -95,7 +104,13 @@ Tuples Tuples::take(std::span<const uint32_t> indices) const {
 }
 
 std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {
+  for (const expr::Input& input : program.inputs()) {
+    if (input.source != expr::Source::kColumn) continue;
+    const Events& events = (*this)[input.subject];
+    events.prefetch(index_of(events.reader().plan().schema(), input.name));
+  }
   std::vector<expr::Values> bound;
+  bound.reserve(program.inputs().size());
   for (const expr::Input& input : program.inputs()) {
     if (input.source == expr::Source::kNear) {
       const Column& column = *near.find(input.name);

@@ -35,8 +35,11 @@ class Events {
   const uint8_t* in_class(size_t index) const;
   kernels::Positions positions() const;
 
-  // Appends to `out`, of the column's type, with nulls where an event's run lacks the column.
-  void append_to(Column& out, size_t column) const;
+  // Appends the column's values. Returns a byte for each, 0 where the event's run lacks the column; or none,
+  // if no run can.
+  Bytes append_to(Bytes& out, size_t column) const;
+  // For a few events, whose columns would each wait for memory in turn.
+  void prefetch(size_t column) const;
 
  private:
   enum class Kind { kColumn, kWidened, kClass };

@@ -19,7 +19,7 @@ class Output {
   virtual ~Output() = default;
 
   // The columns of the rows that add() appends.
-  virtual Schema schema() const { return {}; }
+  virtual const Schema& schema() const;
   // Whether add() reads the pairs' near columns.
   virtual bool needs_near() const { return false; }
 

@@ -31,7 +31,6 @@ std::unique_ptr<Output> make_output(const Plan& plan) {
 struct Search::State {
   Plan plan;
   std::unique_ptr<Output> output = make_output(plan);
-  Schema schema = output->schema();
 };
 
 Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline)
@@ -39,7 +38,7 @@ Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline)
 
 Search::~Search() = default;
 
-const Schema& Search::schema() const { return state_->schema; }
+const Schema& Search::schema() const { return state_->output->schema(); }
 
 std::vector<Slice> Search::slices(Cursor from) const {
   const Plan& plan = state_->plan;

@@ -18,6 +18,7 @@ using expr::Subject;
 constexpr size_t kMaxVetoes = 128;
 constexpr size_t kMaxNear = 32;
 constexpr size_t kMaxNearColumns = 64;
+constexpr size_t kMaxColumns = 4096;
 constexpr size_t kMaxBins = 1 << 20;
 constexpr uint64_t kMaxProbes = 10'000'000;
 constexpr Nanos kOffTime = 1'000'000;  // A window that starts this late is taken for an off-time one.
@@ -57,6 +58,18 @@ std::vector<double> read_edges(const SpecEntry& axis, const expr::Kind& kind) {
   return edges;
 }
 
+std::vector<std::string> read_columns(const SpecEntry& entry) {
+  if (!entry.json().is_array() || entry.json().empty())
+    entry.refuse_sort(R"(a list of one or more of the result's columns, such as ["prompt_energy", "dt"])");
+  std::vector<std::string> names;
+  for (const SpecEntry& item : entry.items(kMaxColumns)) {
+    if (std::ranges::contains(names, item.text()))
+      item.refuse(std::format("{} is named twice.", quote(item.text())));
+    names.push_back(item.text());
+  }
+  return names;
+}
+
 class SearchReader {
  public:
   explicit SearchReader(const SpecEntry& search) : classes_(checked(search)["classes"], spec_) {
@@ -71,6 +84,7 @@ class SearchReader {
     for (const auto& [name, near] : search["near"].members(kMaxNear)) read_near(name, near);
     spec_.where = search["where"].cut(scope(Context::kPair));
     read_scope(search, spec_);
+    if (search["columns"].given()) spec_.columns = read_columns(search["columns"]);
   }
 
   std::vector<AxisSpec> read_axes(const SpecEntry& entry) {
@@ -106,7 +120,7 @@ class SearchReader {
  private:
   static SpecEntry checked(const SpecEntry& search) {
     search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
-                  "events", "gap_margin"});
+                  "events", "gap_margin", "columns"});
     return search;
   }
 

@@ -93,6 +93,7 @@ struct SearchSpec {
   std::optional<std::vector<EventId>> events;  // Ascending and distinct.
   Nanos gap_margin = 0;
 
+  std::vector<std::string> columns;  // Of the rows: distinct, or empty for all.
   std::vector<std::string> warnings;
 };
 

@@ -233,3 +233,44 @@ def test_saving_records_points_out_events_without_one(db, tmp_path):
     result = db.load(events(raw_bytes=0)).search(**SEARCH)
     with pytest.warns(UserWarning, match="30 of the events have no raw record"):
         result.save_records(tmp_path / "raw.parquet", around=timedelta(milliseconds=2))
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".arrow", ".csv", ".root"])
+def test_a_result_has_just_the_columns_asked_for(db, snapshot, tmp_path, suffix):
+    columns = ["last_gap", "dt", "delayed_x", "prompt_address"]
+    whole = snapshot.search(**SEARCH, near=NEAR).table
+    for names in [columns, *([name] for name in columns)]:
+        result = snapshot.search(**SEARCH, near=NEAR, columns=names)
+        assert result.table.equals(whole.select(names))
+        assert "10 pairs" in repr(result)
+    snapshot.save(tmp_path / f"pairs{suffix}", **SEARCH, columns=columns[1:])
+    saved = corrow.read_result(tmp_path / f"pairs{suffix}", db)
+    assert saved.table.equals(whole.select(columns[1:]))
+    assert saved.snapshot.search(**saved.search).table.equals(saved.table)
+
+
+def test_what_needs_a_column_says_which(snapshot, cli):
+    def of_both(*fields):
+        return [f"{member}_{field}" for member in ["prompt", "delayed"] for field in fields]
+
+    few = snapshot.search(**SEARCH, columns=["prompt_run", "prompt_event", "prompt_time", "prompt_address"])
+    with pytest.raises(corrow.InputError, match="a fetch needs delayed_run, "):
+        few.fetch()
+    with pytest.raises(corrow.InputError, match="a comparison needs delayed_run, delayed_event"):
+        snapshot.compare(snapshot, **few.search)
+    with pytest.raises(corrow.InputError, match="prompt_energy"):
+        few.plot()
+    assert snapshot.compare(snapshot, **SEARCH, columns=of_both("run", "event")).unchanged == 10
+    enough = snapshot.search(**SEARCH, columns=of_both("run", "event", "time", "address"))
+    assert list(enough.fetch("1 ms")) == list(snapshot.search(**SEARCH).fetch("1 ms"))
+    assert snapshot.count(**SEARCH, columns=["dt"]) == 10
+    assert cli("search", "search.toml", "--columns", "dt, prompt_x").stdout.split()[:2] == ["dt", "prompt_x"]
+    for columns, message in [
+        (["dt", "energy"], r"columns\[1\]: .* no column `energy`. Did you mean `prompt_energy`"),
+        (["dt", "dt"], "named twice"),
+        ([], "one or more"),
+        ("dt", "a list"),
+        ([3], r"columns\[0\]"),
+    ]:
+        with pytest.raises(corrow.InputError, match=message):
+            snapshot.search(**SEARCH, columns=columns)

@@ -100,6 +100,12 @@ def plot(options: Options) -> None:
 
 def _add_search(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("file", metavar="FILE", help="a search in TOML, or a saved result")
+    parser.add_argument(
+        "--columns",
+        type=lambda names: [name.strip() for name in names.split(",")],
+        metavar="A,B",
+        help="the result's columns (default: all)",
+    )
     parser.add_argument("--good-runs", metavar="LIST", help="keep to the runs and times in this file")
     parser.add_argument(
         "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
@@ -116,7 +122,7 @@ def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
 
     given = {
         key: value
-        for key in ("good_runs", "max_rows", "skims")
+        for key in ("columns", "good_runs", "max_rows", "skims")
         if (value := getattr(options, key)) is not None
     }
     if not is_saved_result(options.file):
