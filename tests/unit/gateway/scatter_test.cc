@@ -1,0 +1,90 @@
+#include "gateway/scatter.h"
+
+#include <gmock/gmock.h>
+
+#include "support/lossy_network.h"
+
+namespace corrow {
+namespace {
+
+constexpr NodeId kNodes = 12;
+constexpr uint32_t kSegments = 240;
+const Schema kSchema = {{"row", Type::kUInt64}};
+
+// Volume N lies on three nodes in a row, from node N on.
+struct Ring : ObjectReader {
+  void read(const Address&, std::span<char>) override { FAIL(); }
+  void read_many(std::span<const Address>, std::span<const std::span<char>>) override { FAIL(); }
+  std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
+    std::vector<Holders> all;
+    for (const NodeId first : volumes)
+      all.push_back({first % kNodes, (first + 1) % kNodes, (first + 2) % kNodes});
+    return all;
+  }
+};
+
+// Nodes that find one pair in each segment of one row.
+class ScatterTest : public testing::Test {
+ protected:
+  ScatterTest() {
+    for (uint32_t row = 0; row < kSegments; ++row) {
+      timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row}}});
+      slices.push_back({{row}, row + 1});
+    }
+    for (NodeId node = 0; node < kNodes; ++node) {
+      peers.emplace_back(node, *transports.emplace_back(network.attach(node)))
+          .serve(std::string(kSliceMethod), std::bind_front(&ScatterTest::work, this, node));
+    }
+  }
+
+  Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
+    const SliceCall call = decode_call(request);
+    trouble(node, abandoned);
+    SliceReply reply{.tally = {{0, call.slices.size()}}, .rows = Table::zeros(kSchema, call.slices.size())};
+    for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
+      reply.spans.push_back({slice.from, 1});
+      row = slice.from.prompt;
+    }
+    return encode(std::move(reply));
+  }
+
+  void expect_each_pair_once() {
+    Scatter scatter({}, timeline, kSchema, slices, peers.front(), ring, hedged);
+    std::vector<uint64_t> rows;
+    while (!scatter.ledger().complete()) {
+      scatter.advance(1 << 20, Clock::now() + 1s, [] { return false; });
+      rows.append_range(scatter.ledger().take(kSchema, 1 << 20).columns[0].values<uint64_t>());
+    }
+    EXPECT_EQ(rows, std::views::iota(uint64_t{0}, kSegments) | std::ranges::to<std::vector>());
+    EXPECT_EQ(scatter.ledger().tally().at(0), kSegments);
+  }
+
+  std::function<void(NodeId, const std::stop_token&)> trouble;
+  std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
+  std::vector<Slice> slices;
+  Ring ring;
+  Counter hedged = 0;
+  LossyNetwork network;
+  std::vector<std::unique_ptr<Transport>> transports;
+  std::list<Peers> peers;
+};
+
+TEST_F(ScatterTest, ANodeThatAnswersPingsButNotItsCallIsGoneAround) {
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    if (node == 5) sleep_for(1h, abandoned);
+  };
+  expect_each_pair_once();
+  EXPECT_GT(hedged, 0);
+}
+
+TEST_F(ScatterTest, RacingHedgesAndFailuresCountNothingTwice) {
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    const uint64_t luck = random_id() >> 8;
+    if (luck % 8 == 0) sleep_for(luck / 8 % 30 * 1ms, abandoned);
+    if (node != 0 && luck % 8 == 1) fail(Fault::kRetry, "not now");
+  };
+  for (int search = 0; search < 50; ++search) expect_each_pair_once();
+}
+
+}  // namespace
+}  // namespace corrow
