@@ -24,6 +24,7 @@ struct Peer {
   Clock::time_point next_ping;              // No sooner.
   std::optional<Clock::time_point> pinged;  // Set while a ping is under way.
   bool stalled = false;
+  bool missed_ping = false;  // The last one timed out.
 };
 
 }  // namespace
@@ -41,7 +42,7 @@ struct Peers::State {
   void call_started(NodeId node) {
     std::lock_guard lock(mutex);
     Peer& peer = watched[node];
-    if (peer.calls++ == 0) peer.quiet_since = Clock::now();
+    if (peer.calls++ == 0 && !peer.pinged) peer.quiet_since = Clock::now();
     if (asleep) wake.notify_one();
   }
 
@@ -62,10 +63,11 @@ struct Peers::State {
     const auto now = Clock::now();
     Peer& peer = watched[node];
     if (answered) {
-      round_trip += (std::min(now - *peer.pinged, 2 * patience()) - round_trip) / 8;
+      // The end of a pause says nothing of how long pings take.
+      if (!peer.missed_ping) round_trip += (std::min(now - *peer.pinged, 2 * patience()) - round_trip) / 8;
       peer.quiet_since = now;
     }
-    peer.stalled = !answered;
+    peer.stalled = peer.missed_ping = !answered;
     peer.pinged.reset();
     peer.next_ping = now + (answered ? kBusyGap : kStalledGap);
   }
@@ -74,6 +76,7 @@ struct Peers::State {
   std::vector<NodeId> review() {
     const auto now = Clock::now();
     std::vector<NodeId> due;
+    round_trip -= round_trip / 1024;  // Only trouble brings pings, so good times must lower it by themselves.
     std::erase_if(watched, [](const auto& entry) {
       return entry.second.calls == 0 && !entry.second.stalled && !entry.second.pinged;
     });
