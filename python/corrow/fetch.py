@@ -9,10 +9,9 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from corrow import memory, workers
+from corrow import crc, memory, workers
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import Work
 from corrow.progress import Progress
@@ -28,7 +27,6 @@ _CHUNK_BYTES = 16 << 20
 _CHUNK_RECORDS = 16384
 _CHUNKS_AT_ONCE = 12
 _LEAST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
-_CRC_TO_ZERO = 0x6DD90A9D  # The little-endian word whose CRC-32 is zero.
 
 
 def as_addresses(addresses: Any) -> pa.Array:
@@ -78,16 +76,14 @@ def record_bytes(records: pa.Array) -> tuple[NDArray[np.int32], memoryview]:
 def intact(addresses: pa.Array, records: pa.Array) -> bool:
     """Whether each record has the length and checksum that its address gives.
 
-    A call to zlib for each record would hand the interpreter lock round 30,000 times a second. So each record
-    is followed by the four bytes that bring a right CRC back to zero, and one call checks them all.
+    A call to zlib for each record would hand the interpreter lock round 30,000 times a second. So one call
+    checks them all.
     """
     expected = fields(addresses)
-    if not np.array_equal(np.diff(record_bytes(records)[0]), expected["length"]) or records.null_count:
+    offsets, data = record_bytes(records)
+    if not np.array_equal(np.diff(offsets), expected["length"]) or records.null_count:
         return False
-    trailers = pa.py_buffer((expected["checksum"] ^ _CRC_TO_ZERO).astype("<u4"))
-    words = pa.Array.from_buffers(pa.binary(4), len(records), [None, trailers]).cast(pa.binary())
-    joined = pc.binary_join_element_wise(records, words, b"")
-    return zlib.crc32(record_bytes(joined)[1]) == 0
+    return zlib.crc32(data) == crc.combined(expected["checksum"], offsets[-1] - offsets[1:])
 
 
 def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:

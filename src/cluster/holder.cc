@@ -1,5 +1,7 @@
 #include "cluster/holder.h"
 
+#include <algorithm>
+
 #include "base/plain.h"
 
 namespace corrow::cluster {
@@ -46,14 +48,16 @@ Bytes Holder::answer_read(std::string_view request) {
   check(size <= kLargestReply, "a read's reply is of bounded size");
 
   Bytes reply;
-  reply.reserve(size);
+  reply.resize_and_overwrite(size, [](char*, size_t whole) { return whole; });
+  std::span<char> room = reply;
   std::vector<Outcome> outcomes;
   std::optional<FragmentFile> last;
   for (const Range& range : ranges) {
-    reply.resize(reply.size() + range.length);
-    outcomes.push_back(read(range, std::span(reply).last(range.length), last));
+    const std::span<char> out = room.first(range.length);
+    if (outcomes.emplace_back(read(range, out, last)) == kUnreadable) std::ranges::fill(out, 0);
+    room = room.subspan(range.length);
   }
-  reply += bytes_of(std::span(outcomes));
+  std::ranges::copy(bytes_of(std::span(outcomes)), room.begin());
   return reply;
 }
 
