@@ -274,3 +274,11 @@ def test_what_needs_a_column_says_which(snapshot, cli):
     ]:
         with pytest.raises(corrow.InputError, match=message):
             snapshot.search(**SEARCH, columns=columns)
+
+
+def test_a_count_from_the_command_line_starts_without_numpy(snapshot, cli, monkeypatch):
+    monkeypatch.setenv("PYTHONPROFILEIMPORTTIME", "1")
+    done = cli("search", "search.toml", "--count")
+    assert done.stdout == "10\n"
+    assert "pyarrow.lib" in done.stderr
+    assert "numpy._core" not in done.stderr

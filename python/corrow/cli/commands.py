@@ -1,7 +1,9 @@
 """What the commands share: how one is declared, and how it reaches the cluster."""
 
 import argparse
+import sys
 from collections.abc import Callable
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -43,6 +45,14 @@ def connect(options: Options) -> "Database":
     timeout = database.DEFAULT_TIMEOUT if options.timeout is None else options.timeout
     dataset = "main" if options.dataset is None else options.dataset
     return database.connect(options.config, dataset, timeout=timeout)
+
+
+def import_arrow_without_numpy() -> None:
+    """Saves a quarter of the start-up, for a command that converts nothing between the two."""
+    if "numpy" not in sys.modules:
+        sys.modules["numpy"] = None  # type: ignore[assignment]
+        import_module("pyarrow.flight")
+        del sys.modules["numpy"]
 
 
 def _add_cluster_options(parser: argparse.ArgumentParser) -> None:

@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from corrow.cli.commands import Commands, Options, connect
+from corrow.cli.commands import Commands, Options, connect, import_arrow_without_numpy
 from corrow.errors import InputError
 
 if TYPE_CHECKING:
@@ -54,6 +54,8 @@ def search(options: Options) -> None:
     """Find the pairs that a search file describes, or repeat a saved result's search."""
     if options.output and (options.cut_flow or options.live_time or options.explain):
         raise InputError("-o saves pairs, so it does not go with --cut-flow, --live-time or --explain")
+    if not options.output:
+        import_arrow_without_numpy()
     arguments, own_snapshot = _read_search(options)
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
     if options.output:
