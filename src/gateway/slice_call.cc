@@ -2,8 +2,20 @@
 
 #include "base/error.h"
 #include "gateway.pb.h"
+#include "index/column_codec.h"
 
 namespace corrow {
+namespace {
+
+Bytes unpacked(Bytes piece, Type type, size_t rows) {
+  if (piece.size() == rows * width(type)) return piece;
+  Buffer padded(piece.size());
+  piece.copy(padded.as<char>().data(), piece.size());
+  const Buffer values = decode_piece(type, rows, std::move(padded));
+  return {values.data(), values.size()};
+}
+
+}  // namespace
 
 Bytes encode(const SliceCall& call) {
   proto::SliceCall message;
@@ -40,7 +52,7 @@ Bytes encode(SliceReply reply) {
   message.mutable_tally()->insert(reply.tally.begin(), reply.tally.end());
   for (Column& column : reply.rows.columns) {
     proto::SliceReply::Column& sent = *message.add_columns();
-    sent.set_data(std::move(column.data));
+    if (reply.rows.rows > 0) encode_piece(column.field.type, column.data, *sent.mutable_data());
     sent.set_valid(std::move(column.valid));
   }
   return message.SerializeAsString();
@@ -59,10 +71,9 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   check(std::cmp_equal(message.columns_size(), schema.size()), "a slice reply has the search's columns");
   for (int c = 0; c < message.columns_size(); ++c) {
     Column& column = reply.rows.columns[c];
-    column.data = std::move(*message.mutable_columns(c)->mutable_data());
+    column.data =
+        unpacked(std::move(*message.mutable_columns(c)->mutable_data()), column.field.type, reply.rows.rows);
     column.valid = std::move(*message.mutable_columns(c)->mutable_valid());
-    check(column.data.size() == reply.rows.rows * width(column.field.type),
-          "a slice reply's columns are whole");
   }
   return reply;
 }
