@@ -7,6 +7,7 @@
 // RUN_SECONDS, USER_COLUMNS, CACHE_MB and MS (how long to repeat each search) do as they say. WARM warms the
 // cache first, as a node does. COLD empties the processor's caches before each search. HISTORY pads the
 // timeline to that many segments, of which only the real ones are searched, as on one node of many.
+// DISK empties the page cache before each search, and gives wall time.
 
 #include <fcntl.h>
 #include <malloc.h>
@@ -28,14 +29,28 @@ namespace corrow {
 namespace {
 
 double setting(const char* name, double otherwise) { return getenv(name) ? atof(getenv(name)) : otherwise; }
-double cpu_ms() { return 1e3 * std::clock() / CLOCKS_PER_SEC; }
+double cpu_ms() {
+  if (getenv("DISK")) return Clock::now().time_since_epoch() / 1.0ms;
+  return 1e3 * std::clock() / CLOCKS_PER_SEC; }
 
+// Opens the file for each read, as a node does.
 struct Files : ByteSource {
-  std::vector<int> files;
+  std::vector<std::string> paths;
+  template <class Use>
+  void with(size_t file, Use use) {
+    int descriptor = open(paths[file].c_str(), O_RDONLY);
+    use(descriptor);
+    close(descriptor);
+  }
   void read(const Address& address, std::span<char> out) override {
-    if (pread(files[address.object], out.data(), out.size(), address.offset) != std::ssize(out) ||
-        checksum({out.data(), out.size()}) != address.checksum)
-      std::abort();
+    with(address.object, [&](int file) {
+      if (pread(file, out.data(), out.size(), address.offset) != std::ssize(out) ||
+          checksum({out.data(), out.size()}) != address.checksum)
+        std::abort();
+    });
+  }
+  void forget() {
+    for (size_t i = 0; i < paths.size(); ++i) with(i, [](int file) { posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED); });
   }
 };
 
@@ -78,10 +93,9 @@ std::shared_ptr<Timeline> open_runs(const std::string& folder, uint32_t runs, Fi
   for (uint32_t run = 1; run <= runs; ++run) {
     std::string path = std::format("{}/{}", folder, run);
     if (!std::filesystem::exists(path)) write_run(detector, run, path);
-    files.files.push_back(open(path.c_str(), O_RDONLY));
+    files.paths.push_back(path);
     SegmentInfo info;
-    if (pread(files.files.back(), &info, sizeof info, std::filesystem::file_size(path) - sizeof info) < 0)
-      std::abort();
+    std::ifstream(path).seekg(-std::streamoff{sizeof info}, std::ios::end).read((char*)&info, sizeof info);
     info.footer.object = run - 1;
     if (!schema) {
       Footer footer = read_footer(files, info);
@@ -164,6 +178,7 @@ int main(int argc, char** argv) {
     for (double total = 0; times.size() < 2 || total < setting("MS", 400); total += times.back()) {
       read = counters["index_bytes_searched"];
       if (getenv("COLD")) empty_processor_caches();
+      if (getenv("DISK")) files.forget();
       double started = cpu_ms();
       count = run_search(request, timeline, cache, atoi(argv[3]));
       times.push_back(cpu_ms() - started);

@@ -69,12 +69,20 @@ void decode_addresses(WireReader& in, std::span<Address> addresses) {
     decode_words(in, fields[i] = narrow.as<uint32_t>().subspan(i * rows, rows));
   auto [objects, fragments, gaps, lengths, checksums, seals] = fields;
   std::span<const uint64_t> volumes = wide.as<uint64_t>();
-  Address before;
+  // This is expected_offset() in two passes, of which the first is vectorised and the second has no branch.
+  Buffer marks(rows);
+  const std::span<uint8_t> follows = marks.as<uint8_t>();
+  follows[0] = 0;
+  for (size_t i = 1; i < rows; ++i)
+    follows[i] =
+        (volumes[i] == volumes[i - 1]) & (objects[i] == objects[i - 1]) & (fragments[i] == fragments[i - 1]);
+  uint32_t end = 0;
   for (size_t i = 0; i < rows; ++i) {
-    Address address{volumes[i], objects[i], fragments[i], gaps[i], lengths[i], checksums[i], seals[i]};
-    address.offset += expected_offset(address, before);
-    addresses[i] = before = address;
+    gaps[i] += end & -uint32_t{follows[i]};
+    end = gaps[i] + lengths[i];
   }
+  for (size_t i = 0; i < rows; ++i)
+    addresses[i] = {volumes[i], objects[i], fragments[i], gaps[i], lengths[i], checksums[i], seals[i]};
 }
 
 Buffer decode_packed(Type type, size_t rows, const Buffer& piece) {

@@ -108,10 +108,6 @@ struct Footer {
   size_t pairs_column() const { return schema.size() + 1; }
   size_t time_table_column() const { return schema.size() + 2; }
   size_t block_columns() const { return schema.size() + 3; }
-  bool is_only_for_results(size_t column) const {
-    return column == kRunColumn || column == kEventColumn ||
-           (column < schema.size() && type(column) == Type::kAddress);
-  }
   Type type(size_t column) const { return column == row_column() ? Type::kUInt32 : schema[column].type; }
   size_t bytes() const;
 };

@@ -58,7 +58,9 @@ class Packer {
 bool is_resident(const Footer& footer, LayerKind kind, size_t column) {
   if (column == footer.pairs_column()) return is_neighbour_skim(kind);
   if (column == footer.time_table_column()) return kind == LayerKind::kFlagged;
-  return kind != LayerKind::kFlagged || !footer.is_only_for_results(column);
+  bool only_for_results =
+      column == kRunColumn || column == kEventColumn || footer.type(column) == Type::kAddress;
+  return kind != LayerKind::kFlagged || !only_for_results;
 }
 
 void add_skims(ByteSource& source, Footer& footer, Packer& packer) {

@@ -11,10 +11,10 @@ namespace corrow {
 namespace {
 
 // Nullopt for a piece that is read each time.
-std::optional<CacheShard::Tier> tier_of(const PieceId& piece) {
+std::optional<CacheShard::Tier> tier_of(const PieceId& piece, SegmentCache::Use use) {
   const auto& [footer, layer, block, column] = piece;
   if (layer.kind == LayerKind::kNeighbours || layer.kind == LayerKind::kCore)
-    return footer.is_only_for_results(column) ? CacheShard::kBand : CacheShard::kLargeSkim;
+    return use == SegmentCache::Use::kResult ? CacheShard::kBand : CacheShard::kLargeSkim;
   if (!is_band(layer.kind)) return CacheShard::kSmallSkim;
   bool at_an_end = block == 0 || block + 1 == layer.blocks.size();
   if (at_an_end || (layer.kind == LayerKind::kHighBand && footer.type(column) != Type::kAddress))
@@ -107,9 +107,9 @@ std::shared_ptr<const Footer> SegmentCache::edge(const SegmentInfo& segment, Int
   return nullptr;
 }
 
-std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece) {
+std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece, Use use) {
   Address address = piece.address();
-  std::optional<CacheShard::Tier> tier = tier_of(piece);
+  std::optional<CacheShard::Tier> tier = tier_of(piece, use);
   if (auto found = tier ? state_->find<Buffer>(address) : nullptr) return found;
   auto values = std::make_shared<const Buffer>(read_piece(state_->source, piece));
   if (tier) state_->keep(address, values, values->size(), *tier);

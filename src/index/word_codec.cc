@@ -6,6 +6,7 @@
 
 #include "index/buffer.h"
 #include "index/encode_kernels.h"
+#include "index/unpack.h"
 
 namespace corrow {
 namespace {
@@ -59,6 +60,15 @@ void unpack(WireReader& in, size_t count, Take take) {
   const char* bytes = in.bytes(frame.bytes(count)).data();
   if (frame.bits == 0) {
     for (size_t i = 0; i < count; ++i) take(i, frame.base);
+    return;
+  }
+  if (frame.bits <= 32) {
+    std::array<uint32_t, 1024> fields;
+    for (size_t first = 0; first < count; first += fields.size()) {
+      const size_t some = std::min(fields.size(), count - first);
+      unpack_fields(bytes + first / 8 * frame.bits, frame.bits, std::span(fields).first(some));
+      for (size_t i = 0; i < some; ++i) take(first + i, frame.base + fields[i]);
+    }
     return;
   }
   uint64_t mask = ~uint64_t{0} >> (64 - frame.bits);
@@ -143,13 +153,14 @@ void decode_exceptions(WireReader& in, std::span<T> out) {
   size_t count = in.get<uint32_t>();
   require_well_formed(count <= out.size(), "there are no more exceptions than values");
   std::vector<uint32_t> places(count);
-  size_t next = 0;
-  unpack(in, count, [&](size_t i, uint64_t gap) {
-    require_well_formed(gap < out.size() - next, "an exception lies within its block");
-    places[i] = next + gap;
-    next += gap + 1;
-  });
-  unpack(in, count, [&](size_t i, uint64_t word) { out[places[i]] = static_cast<T>(word); });
+  unpack(in, count,
+         [at = places.data(), size = out.size(), next = size_t{0}](size_t i, uint64_t gap) mutable {
+           require_well_formed(gap < size - next, "an exception lies within its block");
+           at[i] = next + gap;
+           next += gap + 1;
+         });
+  unpack(in, count,
+         [at = places.data(), out](size_t i, uint64_t word) { out[at[i]] = static_cast<T>(word); });
 }
 
 }  // namespace

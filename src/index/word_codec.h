@@ -11,7 +11,7 @@ namespace corrow {
 // If that would take `limit` bytes or more, it appends nothing and returns false.
 bool encode_words(std::span<const uint64_t> words, Bytes& out, size_t limit = SIZE_MAX);
 
-// Reads what encode_words wrote, cutting each word to T, which is unsigned. Eight readable bytes must
+// Reads what encode_words wrote, cutting each word to T, which is unsigned. 64 readable bytes must
 // follow the input.
 template <class T>
 void decode_words(WireReader& in, std::span<T> out);

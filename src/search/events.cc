@@ -5,6 +5,12 @@
 #include "search/looks.h"
 
 namespace corrow {
+namespace {
+
+constexpr size_t kFewEvents = 16;
+constexpr size_t kManyEvents = 400;
+
+}  // namespace
 
 Events Events::take(std::span<const uint32_t> indices) const {
   std::vector<Place> places(indices.size());
@@ -31,7 +37,25 @@ const Buffer& Events::remembered(Kind kind, size_t index, Make make) const {
 template <class Stored, class Out>
 void Events::gather(size_t column, Out* out) const {
   Reader::ColumnView<Stored> view(*reader_, column);
-  for (Place place : places_) *out++ = static_cast<Out>(view[place]);
+  constexpr size_t kGroup = 8;
+  const std::span<const Place> places = places_;
+  size_t done = 0;
+  // In a long list most groups lie in one block, and near each other.
+  for (; places.size() >= kManyEvents && done + kGroup <= places.size(); done += kGroup) {
+    const Place* group = &places[done];
+    Place differing = 0;
+    for (size_t i = 0; i < kGroup; ++i) differing |= group[i] ^ group[0];
+    if (differing >= kBlockRows) {
+      for (size_t i = 0; i < kGroup; ++i) out[done + i] = static_cast<Out>(view[group[i]]);
+      continue;
+    }
+    const Stored* values = &view[group[0] / kBlockRows * kBlockRows];
+    kernels::read_ahead(values + group[0] % kBlockRows);
+    kernels::read_ahead(values + group[kGroup / 2] % kBlockRows);
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kGroup; ++i) out[done + i] = static_cast<Out>(values[group[i] % kBlockRows]);
+  }
+  for (; done < places.size(); ++done) out[done] = static_cast<Out>(view[places[done]]);
 }
 
 void Events::gather(size_t column, void* out) const {
@@ -88,8 +112,7 @@ Bytes Events::append_to(Bytes& out, size_t column) const {
 }
 
 void Events::prefetch(size_t column) const {
-  constexpr size_t kFew = 16;
-  if (size() > kFew) return;
+  if (size() > kFewEvents) return;
   const size_t bytes = width(reader_->plan().schema()[column].type);
   for (Place place : places_)
     __builtin_prefetch(reader_->values<char>(place / kBlockRows, column) + place % kBlockRows * bytes);

@@ -30,6 +30,15 @@ HWY_INLINE size_t append_where(D d, hn::Vec<D> values, hn::Mask<D> keep, hn::TFr
   return hn::CountTrue(d, keep);
 }
 
+template <class D>
+HWY_INLINE hn::Mask<D> in_ranges(D d, hn::Vec<D> value, std::span<const FloatRange> ranges) {
+  auto inside = hn::MaskFalse(d);
+  for (FloatRange range : ranges)
+    inside =
+        hn::Or(inside, hn::And(hn::Ge(value, hn::Set(d, range.low)), hn::Le(value, hn::Set(d, range.high))));
+  return inside;
+}
+
 size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
                         uint32_t* out) {
   const hn::ScalableTag<float> d;
@@ -39,13 +48,33 @@ size_t select_in_ranges(std::span<const float> values, std::span<const FloatRang
   size_t found = 0;
   for (size_t at = 0; at < values.size(); at += lanes) {
     size_t left = values.size() - at;
+    read_ahead(&values[at]);
     auto value = left >= lanes ? hn::LoadU(d, &values[at]) : hn::LoadNOr(hn::NaN(d), d, &values[at], left);
-    auto inside = hn::MaskFalse(d);
-    for (FloatRange range : ranges)
-      inside = hn::Or(inside,
-                      hn::And(hn::Ge(value, hn::Set(d, range.low)), hn::Le(value, hn::Set(d, range.high))));
-    found += append_where(du, indices, hn::RebindMask(du, inside), out + found);
+    found += append_where(du, indices, hn::RebindMask(du, in_ranges(d, value, ranges)), out + found);
     indices = hn::Add(indices, hn::Set(du, lanes));
+  }
+  return found;
+}
+
+size_t select_inside(std::span<const float> values, std::span<const FloatRange> ranges,
+                     const std::array<const float*, 3>& position, double limit, uint32_t first,
+                     uint32_t* out) {
+  const hn::CappedTag<double, 8> d;
+  const hn::Rebind<float, decltype(d)> df;
+  const hn::Rebind<uint32_t, decltype(d)> du;
+  size_t found = 0;
+  for (size_t at = 0; at < values.size(); at += hn::Lanes(d)) {
+    auto square = [&](const float* axis) {
+      read_ahead(axis + at);
+      auto value = hn::PromoteTo(d, hn::LoadU(df, axis + at));
+      return hn::Mul(value, value);
+    };
+    // These are the very roundings of `r` in a cut.
+    auto squared = hn::Add(hn::Add(square(position[0]), square(position[1])), square(position[2]));
+    auto inside = hn::And(hn::Le(squared, hn::Set(d, limit)), hn::FirstN(d, values.size() - at));
+    auto passed = hn::And(hn::DemoteMaskTo(du, d, inside),
+                          hn::RebindMask(du, in_ranges(df, hn::LoadU(df, &values[at]), ranges)));
+    found += append_where(du, hn::Iota(du, first + at), passed, out + found);
   }
   return found;
 }
@@ -57,6 +86,7 @@ size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t fi
   for (size_t at = first; at < end; at += hn::Lanes(d)) {
     auto passed = hn::FirstN(d, end - at);
     for (const KeyTest& test : tests) {
+      read_ahead(test.keys + at);
       auto key = hn::LoadU(d, test.keys + at);
       passed =
           hn::And(passed, hn::And(hn::Ge(key, hn::Set(d, test.low)), hn::Le(key, hn::Set(d, test.high))));
@@ -167,6 +197,7 @@ HWY_AFTER_NAMESPACE();
 namespace corrow::kernels {
 
 HWY_EXPORT(select_in_ranges);
+HWY_EXPORT(select_inside);
 HWY_EXPORT(select_by_keys);
 HWY_EXPORT(locate_by_table);
 HWY_EXPORT(locate);
@@ -175,6 +206,12 @@ HWY_EXPORT(find_close);
 size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
                         uint32_t* out) {
   return HWY_DYNAMIC_DISPATCH(select_in_ranges)(values, ranges, first, out);
+}
+
+size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges,
+                        const std::array<const float*, 3>& position, double limit, uint32_t first,
+                        uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(select_inside)(values, ranges, position, limit, first, out);
 }
 
 size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t first, size_t end,

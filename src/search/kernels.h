@@ -12,6 +12,12 @@ namespace corrow::kernels {
 // A kernel may write this many values past the last that it returns.
 inline constexpr size_t kSlack = 64;
 
+// A piece is too short for the processor to learn that it is read in order.
+inline void read_ahead(const void* now) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie past the piece, where no pointer may go.
+  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(now) + 2048));
+}
+
 // Both ends are included.
 struct FloatRange {
   float low;
@@ -20,6 +26,12 @@ struct FloatRange {
 
 // Writes `first + i` for each values[i] that lies in one of `ranges`, and returns how many.
 size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
+                        uint32_t* out);
+
+// The same, for those whose `x*x + y*y + z*z` in float64 is also at most `limit`. 64 readable bytes follow
+// each column.
+size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges,
+                        const std::array<const float*, 3>& position, double limit, uint32_t first,
                         uint32_t* out);
 
 // Passes the i for which keys[i] lies from `low` to `high`. 64 readable bytes follow the keys.

@@ -12,8 +12,6 @@ namespace {
 using expr::Expression;
 using expr::Subject;
 
-constexpr double kFarthest = 1e100;  // Its square is finite.
-
 // Nullopt unless `where` fails for every distance above some finite one, and for NaN.
 std::optional<double> proved_radius(const Expression& where, const expr::Input& distance,
                                     expr::Assumptions known) {
@@ -22,13 +20,6 @@ std::optional<double> proved_radius(const Expression& where, const expr::Input& 
   // A cut on distance and time together may still keep within the skim.
   known[distance] = expr::ValueSet::between(kNeighbourDistance, expr::kInfinity, true);
   return expr::can_pass(where, known) ? std::nullopt : std::optional(kNeighbourDistance);
-}
-
-double largest_square_within(double radius) {
-  double squared = radius * radius;
-  while (std::sqrt(squared) > radius) squared = std::nextafter(squared, 0);
-  while (std::sqrt(std::nextafter(squared, INFINITY)) <= radius) squared = std::nextafter(squared, INFINITY);
-  return squared;
 }
 
 std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {

@@ -83,7 +83,8 @@ const void* Reader::load(uint32_t block, size_t column) {
 
 const void* Reader::stored_values(Block& block, size_t stored_column) {
   if (block.resident && block.resident[stored_column]) return block.resident[stored_column];
-  return block.pieces.emplace_back(cache_.piece({*block.footer, *block.layer, block.index, stored_column}))
+  return block.pieces
+      .emplace_back(cache_.piece({*block.footer, *block.layer, block.index, stored_column}, use_))
       ->data();
 }
 

@@ -35,7 +35,7 @@ class Reader {
    public:
     ColumnView(Reader& reader, size_t column)
         : reader_(reader), column_(column), data_(reader.data_.data() + column), stride_(reader.stride_) {}
-    T operator[](Place place) const {
+    const T& operator[](Place place) const {
       const void* data = data_[place / kBlockRows * stride_];
       if (!data) [[unlikely]]
         data = reader_.load(place / kBlockRows, column_);
@@ -60,6 +60,9 @@ class Reader {
   void stop_if_abandoned() const {
     if (abandoned_.stop_requested()) fail(Fault::kRetry, "the search was abandoned");
   }
+
+  // What the pieces read from now on are for.
+  void set_use(SegmentCache::Use use) { use_ = use; }
 
   // The segment that holds `row`.
   const Timeline::Segment& segment_at(uint64_t row);
@@ -115,6 +118,7 @@ class Reader {
   SegmentCache& cache_;
   std::stop_token abandoned_;
   size_t stride_;
+  SegmentCache::Use use_ = SegmentCache::Use::kSearch;
   const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.
   std::shared_ptr<const Footer> footer_;        // Its footer, once asked for.
   std::vector<Block> blocks_;

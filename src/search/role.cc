@@ -30,10 +30,28 @@ std::optional<Role::EnergyFilter> make_energy_filter(const Expression& cut, cons
   Role::EnergyFilter filter{.column = static_cast<size_t>(column - schema.begin()),
                             .rest = plan.compile_cut(left_to_test(cut, {{energy, values}}))};
   for (expr::Range range : values.ranges) filter.ranges.push_back(rounded_inward(range));
+
+  const expr::Input r{.source = expr::Source::kR};
+  const expr::ValueSet radii = expr::implied(cut, r);
+  const double radius = radii.hull().high;
+  auto is_float32 = [&](size_t axis) { return schema[axis].type == Type::kFloat32; };
+  if (radii.nan || !(radius >= 0 && radius < kFarthest) || !plan.position_columns ||
+      !std::ranges::all_of(*plan.position_columns, is_float32))
+    return filter;
+  filter.r_squared = largest_square_within(radius);
+  filter.rest_inside =
+      plan.compile_cut(left_to_test(cut, {{energy, values}, {r, expr::ValueSet::between(0, radius)}}));
   return filter;
 }
 
 }  // namespace
+
+double largest_square_within(double radius) {
+  double squared = radius * radius;
+  while (std::sqrt(squared) > radius) squared = std::nextafter(squared, 0);
+  while (std::sqrt(std::nextafter(squared, INFINITY)) <= radius) squared = std::nextafter(squared, INFINITY);
+  return squared;
+}
 
 std::pair<Expression, Expression> split_by(const Expression& cut, expr::Source source) {
   std::vector<Expression> without;

@@ -24,6 +24,10 @@ struct Role {
     size_t column;
     std::vector<kernels::FloatRange> ranges;
     std::optional<expr::Program> rest;
+
+    // If the cut limits `r`, the filter can test that too, which pays unless few pass the energy.
+    std::optional<double> r_squared;
+    std::optional<expr::Program> rest_inside;
   };
 
   Role(std::string role_name, const expr::Expression& whole_cut, const Plan& plan);
@@ -42,6 +46,10 @@ struct Role {
   // Why an event without a neighbour might matter in this role; empty if it is proved that none does.
   std::string_view needs_lone_events;
 };
+
+// The largest float64 whose square root is at most `radius`, which is from 0 to kFarthest.
+double largest_square_within(double radius);
+inline constexpr double kFarthest = 1e100;  // Its square is finite.
 
 // The conjuncts of a cut that read no input of `source`, and those that do.
 std::pair<expr::Expression, expr::Expression> split_by(const expr::Expression& cut, expr::Source source);

@@ -11,6 +11,8 @@ namespace {
 
 // Finding a window in a block costs about as much as testing this many rows.
 constexpr size_t kRowsPerLookup = 16;
+// And gathering one row's position, as much as reading this many in order.
+constexpr size_t kRowsPerGather = 12;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
 
@@ -243,6 +245,14 @@ void Scan::apply_cut(uint32_t block, Stretch stretch, const Indices* among, std:
     std::array<uint32_t, kBlockRows + kernels::kSlack> inside;
     std::span energies(reader_.values<float>(block, filter->column) + stretch.first, rows);
     size_t count = kernels::select_in_ranges(energies, filter->ranges, stretch.first, inside.data());
+    if (filter->r_squared && count * kRowsPerGather > rows) {
+      std::array<const float*, 3> position{};
+      for (auto [axis, column] : std::views::zip(position, *reader_.plan().position_columns))
+        axis = reader_.values<float>(block, column) + stretch.first;
+      count = kernels::select_in_ranges(energies, filter->ranges, position, *filter->r_squared, stretch.first,
+                                        inside.data());
+      return append_passing(block, filter->rest_inside, std::span(inside).first(count), out);
+    }
     return append_passing(block, filter->rest, std::span(inside).first(count), out);
   }
   if (!role.own_cut)

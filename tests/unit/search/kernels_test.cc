@@ -38,6 +38,23 @@ TEST_P(Kernels, SelectKeepsBothEndsAndDropsNan) {
   }
 }
 
+TEST_P(Kernels, SelectInsideKeepsTheSurfaceAndDropsNan) {
+  const std::array<kernels::FloatRange, 1> ranges = {{{0, 4}}};
+  for (size_t count = 0; count < 200; ++count) {
+    std::array<std::vector<float>, 4> columns;
+    for (auto& column : columns)
+      for (size_t i = 0; i < count + 16; ++i) column.push_back(random() % 20 == 0 ? NAN : random() % 6);
+    const auto& [energy, x, y, z] = columns;
+    std::vector<uint32_t> expected;
+    for (size_t i = 0; i < count; ++i)
+      if (energy[i] <= 4 && x[i] * x[i] + y[i] * y[i] + z[i] * z[i] <= 25) expected.push_back(100 + i);
+    std::vector<uint32_t> found(count + kernels::kSlack);
+    found.resize(kernels::select_in_ranges(std::span(energy).first(count), ranges,
+                                           {x.data(), y.data(), z.data()}, 25, 100, found.data()));
+    EXPECT_EQ(found, expected);
+  }
+}
+
 TEST_P(Kernels, LocateIsLowerBoundForKeysInAnyOrder) {
   for (int trial = 0; trial < 600; ++trial) {
     uint64_t range = 1 + random() % 5000;

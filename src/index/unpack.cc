@@ -1,0 +1,61 @@
+// Highway compiles this file once for each instruction set, and picks one when the program runs.
+#include "index/unpack.h"
+
+#include <cstring>
+
+#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "index/unpack.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace corrow::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Eight fields take whole bytes, so in each vector of them every lane finds its field at the same place: in
+// one word, or across two.
+void unpack_fields(const char* bytes, unsigned bits, std::span<uint32_t> out) {
+  const hn::CappedTag<uint32_t, 16> d;
+  const hn::Repartition<uint8_t, decltype(d)> d8;
+  const size_t lanes = hn::Lanes(d);
+  const uint32_t mask = ~uint32_t{0} >> (32 - bits);
+  size_t done = 0;
+  if (lanes % 8 == 0) {
+    const auto place = hn::Mul(hn::Iota(d, 0), hn::Set(d, bits));
+    const auto word = hn::ShiftRight<5>(place);
+    const auto low_words = hn::IndicesFromVec(d, word);
+    const auto high_words =
+        hn::IndicesFromVec(d, hn::Min(hn::Add(word, hn::Set(d, 1)), hn::Set(d, lanes - 1)));
+    const auto right = hn::And(place, hn::Set(d, 31));
+    const auto left = hn::Sub(hn::Set(d, 31), right);
+    for (const auto* from = reinterpret_cast<const uint8_t*>(bytes); done + lanes <= out.size();
+         done += lanes, from += lanes / 8 * bits) {
+      const auto words = hn::BitCast(d, hn::LoadU(d8, from));
+      const auto field = hn::Or(hn::Shr(hn::TableLookupLanes(words, low_words), right),
+                                hn::Shl(hn::ShiftLeft<1>(hn::TableLookupLanes(words, high_words)), left));
+      hn::StoreU(hn::And(field, hn::Set(d, mask)), d, &out[done]);
+    }
+  }
+  for (size_t bit = done * bits; done < out.size(); ++done, bit += bits) {
+    uint64_t field;
+    std::memcpy(&field, bytes + bit / 8, sizeof field);
+    out[done] = field >> bit % 8 & mask;
+  }
+}
+
+}  // namespace corrow::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace corrow {
+
+HWY_EXPORT(unpack_fields);
+
+void unpack_fields(const char* bytes, unsigned bits, std::span<uint32_t> out) {
+  HWY_DYNAMIC_DISPATCH(unpack_fields)(bytes, bits, out);
+}
+
+}  // namespace corrow
+#endif
