@@ -2,9 +2,11 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/exit.h"
 #include "base/threads.h"
@@ -58,17 +60,22 @@ bool join(Daemon& daemon, const sigset_t& stop) {
   return false;
 }
 
+// The process's own resident memory that is not in use: mostly what the allocator keeps of freed blocks.
+int64_t idle_bytes() {
+  int64_t size = 0;
+  int64_t resident = 0;
+  int64_t shared = 0;
+  std::ifstream("/proc/self/statm") >> size >> resident >> shared;
+  const struct mallinfo2 heap = mallinfo2();
+  return (resident - shared) * sysconf(_SC_PAGESIZE) - static_cast<int64_t>(heap.uordblks + heap.hblkhd);
+}
+
 // Until a signal comes. Memory that a load has left free goes back to the kernel, for the page cache.
 void serve(const sigset_t& stop) {
   constexpr timespec kPause{.tv_sec = 5};
-  constexpr size_t kMostFreeBytes = 256 << 20;
-  size_t free_after_trim = 0;  // Trimmed pages still count as free.
+  constexpr int64_t kMostIdleBytes = 64 << 20;
   while (sigtimedwait(&stop, nullptr, &kPause) < 0) {
-    const size_t free = mallinfo2().fordblks;
-    free_after_trim = std::min(free_after_trim, free);
-    if (free < free_after_trim + kMostFreeBytes) continue;
-    malloc_trim(0);
-    free_after_trim = mallinfo2().fordblks;
+    if (idle_bytes() > kMostIdleBytes) malloc_trim(0);
   }
 }
 

@@ -22,6 +22,7 @@ struct Datasets::State {
   std::jthread upkeep =
       run_periodically("datasets", context.options.upkeep_period, [this](const std::stop_token& stop) {
         appends.upkeep();
+        loads.upkeep();
         do {
           stagings.upkeep();
         } while (compactor.step() && !stop.stop_requested());

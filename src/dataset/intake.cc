@@ -23,7 +23,7 @@ constexpr size_t kIdleBufferBytes = 96 << 20;
 
 }  // namespace
 
-Intake::Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging& staging, bool dry_run,
+Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
                History replaced)
     : context_(context),
       pool_(pool),
@@ -136,7 +136,7 @@ Intake::Run& Intake::run_for(uint32_t number) {
   if (runs_.size() == kMaxRunsInLoad) {
     fail(Fault::kInput, "the upload has over {} runs; split it, or check its column 'run'", kMaxRunsInLoad);
   }
-  RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_, spare_}, inherited_by(number));
+  RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_}, inherited_by(number));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
 }
 
@@ -172,7 +172,6 @@ Uploaded Intake::finish() {
   batches_.drain();
   if (runs_.empty()) fail(Fault::kInput, "there are no events to load");
   for (auto& [number, run] : runs_) run.writer.flush();
-  spare_ = {};
   numbers_.finish();
   for (auto& [number, run] : runs_) {
     run.summary.segments = run.writer.finish();

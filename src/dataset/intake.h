@@ -29,7 +29,7 @@ class Intake {
  public:
   // A dry run uses `staging` only for scratch. If the upload has no raw records, the runs in `replaced` keep
   // theirs.
-  Intake(Context& context, ThreadPool& pool, MemoryBudget& memory, Staging& staging, bool dry_run,
+  Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
          History replaced);
 
   // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
@@ -62,7 +62,7 @@ class Intake {
 
   Context& context_;
   ThreadPool& pool_;
-  MemoryBudget& memory_;
+  LoadMemory& memory_;
   Staging* staging_;  // Null for a dry run.
   UniqueNumbers numbers_;
   History replaced_;
@@ -80,7 +80,6 @@ class Intake {
   std::map<uint32_t, Run> runs_;
   std::list<Run*> buffering_;  // Those with rows in memory, the least recently added to first.
   size_t buffered_bytes_ = 0;
-  Table spare_;
   // Last, so that their tasks end first.
   TaskWindow segments_;
   TaskWindow batches_;

@@ -13,6 +13,7 @@ namespace corrow::dataset {
 namespace {
 
 constexpr Duration kLongestWaitForSlot = 5s;
+constexpr Duration kKeepSparesFor = 5s;
 
 struct Release {
   void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
@@ -56,7 +57,12 @@ Loads::Loads(Context& context, Stagings& stagings)
     : context_(context),
       stagings_(stagings),
       slots_(std::clamp<ptrdiff_t>(load_bytes(context.options) / kBytesForEachLoad, 1, kMostLoads)),
-      storing_(load_bytes(context.options) / 3) {}
+      memory_{MemoryBudget(load_bytes(context.options) / 3)} {}
+
+void Loads::upkeep() {
+  memory_.rows.expire(kKeepSparesFor);
+  memory_.segments.expire(kKeepSparesFor);
+}
 
 Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess) {
   const std::string dataset = dataset_of(request);
@@ -72,7 +78,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   Staging staging(stagings_, caller, load.receipt);
   if (!dry_run) staging.open();
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
-  Intake intake(context_, pool_, storing_, staging, dry_run, std::move(replaced));
+  Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced));
   receive(upload, [&](Batch batch) {
     derivation.apply(batch.table);
     intake.add(std::move(batch));

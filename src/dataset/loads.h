@@ -2,7 +2,7 @@
 
 #include <semaphore>
 
-#include "dataset/memory_budget.h"
+#include "dataset/load_memory.h"
 #include "dataset/staging.h"
 
 namespace corrow::dataset {
@@ -18,6 +18,8 @@ class Loads {
   Json reprocess(const Caller& caller, const Json& request, const Upload& upload) {
     return run(caller, request, upload, true);
   }
+  // Call it regularly.
+  void upkeep();
 
  private:
   Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess);
@@ -26,7 +28,7 @@ class Loads {
   Stagings& stagings_;
   // Two thirds of `load_bytes` go to the loads' own buffers, which bounds their number. They share the rest.
   std::counting_semaphore<> slots_;
-  MemoryBudget storing_;
+  LoadMemory memory_;
   // Workers spend much of their time waiting for disks on other machines.
   ThreadPool pool_{16 + core_count()};
 };

@@ -15,7 +15,7 @@ constexpr size_t kBytesWorthSharing = 2 << 20;
 
 }  // namespace
 
-void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers, Table* spare) {
+void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers, Spares<Table>* spares) {
   if (held_.rows == 0) {
     held_ = std::move(events);
     return;
@@ -23,7 +23,7 @@ void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers, Table* 
   check(events.schema() == held_.schema(), "a run has one schema");
   in_order_ &= key_of(held_, held_.rows - 1) <= key_of(events, 0);
   const bool large = held_.bytes() + events.bytes() > kLargeBytes;
-  Table room = large && spare != nullptr && inherited_bytes_ == 0 ? std::exchange(*spare, {}) : Table();
+  Table room = large && spares != nullptr && !std::exchange(large_, true) ? spares->take() : Table();
   inherited_bytes_ += room.bytes();
   room.columns.resize(held_.columns.size());
   for_each_index(events.bytes() > kBytesWorthSharing ? helpers : nullptr, held_.columns.size(),
@@ -43,6 +43,7 @@ void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers, Table* 
 Table RowBuffer::take(size_t count) {
   if (!std::exchange(in_order_, true)) sort_events(held_);
   inherited_bytes_ = 0;
+  large_ = false;
   return split_front(held_, count);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/table.h"
 #include "base/threads.h"
+#include "dataset/spares.h"
 
 namespace corrow::dataset {
 
@@ -11,9 +12,8 @@ namespace corrow::dataset {
 class RowBuffer {
  public:
   // `events` has rows, in event order, and the schema of the others. The buffer is emptied at about
-  // `full_rows`. The free threads of `helpers` share the copying. A large buffer moves into the memory of
-  // `spare`, if that has any, which spares the kernel clearing as much again.
-  void add(Table events, size_t full_rows, ThreadPool* helpers = nullptr, Table* spare = nullptr);
+  // `full_rows`. The free threads of `helpers` share the copying. A large buffer moves into one of `spares`.
+  void add(Table events, size_t full_rows, ThreadPool* helpers = nullptr, Spares<Table>* spares = nullptr);
 
   // Removes the first `count` rows in event order.
   Table take(size_t count);
@@ -28,6 +28,7 @@ class RowBuffer {
  private:
   Table held_;
   size_t inherited_bytes_ = 0;
+  bool large_ = false;
   bool in_order_ = true;
 };
 

@@ -21,10 +21,10 @@ constexpr size_t kLargeBytes = 32 << 20;
 size_t bytes_to_encode(const Table& rows) { return rows.bytes() / 2 + rows.rows * 16; }
 
 std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
-                                   std::shared_ptr<const HeldRecords> records) {
+                                   std::shared_ptr<const HeldRecords> records, Bytes room = {}) {
   if (!records->empty()) sink.staging->store_held(*records, runs_of(rows)[0], addresses_of(rows));
   records.reset();
-  return encode_segments(rows, full_segment_rows(sink.context, rows.schema()), &sink.pool);
+  return encode_segments(rows, full_segment_rows(sink.context, rows.schema()), &sink.pool, std::move(room));
 }
 
 }  // namespace
@@ -37,7 +37,7 @@ void RunWriter::add(Table events, const HeldRecords& records) {
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
   // The latest rows stay behind, so that rows which arrive a little late still find their place.
   const size_t slack = unit / 16;
-  buffer_.add(std::move(events), unit + slack, &sink_.pool, &sink_.spare);
+  buffer_.add(std::move(events), unit + slack, &sink_.pool, &sink_.memory.rows);
   while (buffer_.rows() > unit + slack) cut(unit);
 }
 
@@ -77,10 +77,14 @@ void RunWriter::submit(Store store) {
 // The load waits while free threads help to encode. So it never holds two large buffers, and fills the same
 // memory again.
 void RunWriter::store_large(Table rows, std::shared_ptr<const HeldRecords> records) {
-  MemoryBudget::Lease lease = sink_.memory.take(bytes_to_encode(rows));
-  submit([staging = sink_.staging, lease = std::move(lease),
-          encoded = encode(sink_, rows, std::move(records))] { return staging->store_segments(encoded); });
-  sink_.spare = std::move(rows);
+  MemoryBudget::Lease lease = sink_.memory.storing.take(bytes_to_encode(rows));
+  std::vector<EncodedSegment> encoded = encode(sink_, rows, std::move(records), sink_.memory.segments.take());
+  submit([sink = sink_, lease = std::move(lease), encoded = std::move(encoded)]() mutable {
+    Sequence stored = sink.staging->store_segments(encoded);
+    sink.memory.segments.give(std::move(encoded.front().bytes));
+    return stored;
+  });
+  sink_.memory.rows.give(std::move(rows));
 }
 
 void RunWriter::store(Table rows, std::shared_ptr<const HeldRecords> records) {
@@ -90,7 +94,8 @@ void RunWriter::store(Table rows, std::shared_ptr<const HeldRecords> records) {
   if (total <= step && rows.bytes() >= kLargeBytes) return store_large(std::move(rows), std::move(records));
   for (size_t first = 0; first < total; first += step) {
     Table part = total <= step ? std::exchange(rows, {}) : rows.slice(first, std::min(step, total - first));
-    MemoryBudget::Lease lease = sink_.memory.take(part.bytes() + bytes_to_encode(part) + records->bytes());
+    MemoryBudget::Lease lease =
+        sink_.memory.storing.take(part.bytes() + bytes_to_encode(part) + records->bytes());
     submit([sink = sink_, lease = std::move(lease), part = std::move(part), records]() mutable {
       return sink.staging->store_segments(encode(sink, part, std::move(records)));
     });

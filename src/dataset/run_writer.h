@@ -1,7 +1,7 @@
 #pragma once
 
 #include "dataset/events.h"
-#include "dataset/memory_budget.h"
+#include "dataset/load_memory.h"
 #include "dataset/merge.h"
 #include "dataset/row_buffer.h"
 #include "dataset/staging.h"
@@ -21,9 +21,8 @@ class RunWriter {
     Staging* staging;  // Null for a dry run.
     UniqueNumbers& numbers;
     ThreadPool& pool;
-    TaskWindow& window;    // Its results must be drained or dropped while the writer lives.
-    MemoryBudget& memory;  // For rows on their way to the disks.
-    Table& spare;          // The memory of a large buffer that has been stored, for the next.
+    TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
+    LoadMemory& memory;
   };
 
   // Each event takes its raw record from the first of the versions `inherited` that has the event.

@@ -68,11 +68,13 @@ size_t full_segment_rows(const Context& context, const Schema& schema) {
   return std::min<size_t>(context.options.segment_rows, kMaxSegmentBytes / row_bytes);
 }
 
-std::vector<EncodedSegment> encode_segments(Table& events, size_t segment_rows, ThreadPool* helpers) {
+std::vector<EncodedSegment> encode_segments(Table& events, size_t segment_rows, ThreadPool* helpers,
+                                            Bytes room) {
   std::vector<EncodedSegment> segments;
   const auto encode = [&](Table& rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
-    segments.push_back(encode_segment(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr));
+    segments.push_back(
+        encode_segment(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr, std::exchange(room, {})));
   };
   if (events.rows <= segment_rows) {
     encode(events);

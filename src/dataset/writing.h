@@ -30,9 +30,10 @@ void describe_records(RawRecords records, std::span<Address> addresses);
 size_t full_segment_rows(const Context& context, const Schema& schema);
 
 // `events` has rows, in event order, with or without addresses. They become segments of `segment_rows`, and
-// perhaps a shorter last one. If it has no addresses, it may gain that column without data.
-std::vector<EncodedSegment> encode_segments(Table& events, size_t segment_rows,
-                                            ThreadPool* helpers = nullptr);
+// perhaps a shorter last one. If it has no addresses, it may gain that column without data. The first segment
+// reuses the memory of `room`.
+std::vector<EncodedSegment> encode_segments(Table& events, size_t segment_rows, ThreadPool* helpers = nullptr,
+                                            Bytes room = {});
 
 std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded,
                                         const Persistence& persistence = {});

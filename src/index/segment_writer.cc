@@ -105,14 +105,16 @@ Layer write_layer(const Table& table, const Footer& footer, LayerRows chosen, By
 
 }  // namespace
 
-EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers) {
+EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
   check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
         "a segment has rows, times and events");
   std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
   check(std::ranges::is_sorted(times), "a segment's rows are in time order");
 
-  EncodedSegment segment;
-  reserve_large(segment.bytes, rows.bytes());
+  EncodedSegment segment{std::move(room)};
+  segment.bytes.clear();
+  // Enough for most. Asking for a little more than `room` has would throw it away.
+  if (segment.bytes.capacity() < rows.bytes() / 2) reserve_large(segment.bytes, rows.bytes());
   Footer footer{.schema = rows.schema()};
   for (LayerRows& chosen : choose_layers(rows, helpers)) {
     if (chosen.kind == LayerKind::kCore) footer.core = chosen.core;

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from corrow.errors import Error, InputError
 
-BATCH_BYTES = 8 << 20
+BATCH_BYTES = 4 << 20  # A batch has up to twice this.
 Steps = str | Sequence[str] | Mapping[str, object]
 
 
