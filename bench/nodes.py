@@ -7,21 +7,21 @@ search's time is planning and fan-out.
 import time
 from argparse import ArgumentParser, Namespace
 from dataclasses import replace
-from pathlib import Path
 from random import Random
 
 import corrow
 from corrow.config import Config
-from corrow.local import LocalCluster, LocalNode
+from corrow.local import LocalCluster
 
-from bench.harness import answers, report, searches, setup
+from bench.harness import answers, processes, report, searches, setup
+from bench.harness.detector import Detector
 
 SEGMENTS_PER_RUN = 10
 SEGMENT_ROWS = 1050  # A little over one second of events.
 RUNS_PER_UPLOAD = 100
 GATEWAYS = 4
-IDLE_SECONDS = 5
-TICKS_PER_SECOND = 100
+SETTLE_SECONDS = 10
+IDLE_SECONDS = 10
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -56,42 +56,29 @@ def run(options: Namespace) -> None:
                 times.append(seconds)
             report.latencies("First searches, opening connections", times[:10])
             report.latencies(f"Standard search with vetoes, {result.table.num_rows:,} pairs", times[10:])
-            nothing = [report.timed(lambda: snapshot.count(prompt="energy < -1"))[0] for _ in range(20)]
-            report.latencies("A search that matches nothing", nothing)
+            report.latencies("A search that matches nothing", [_count_nothing(snapshot) for _ in range(20)])
+            beyond = [report.timed(lambda: snapshot.count(prompt="energy > 0", times=[(0, 1)]))[0] for _ in range(20)]
+            report.latencies("A search with no segment in scope", beyond)
+            report.latencies("Nothing, on a snapshot just appended", _search_live(db, detector, runs.stop))
 
-            _report_processes(cluster)
-            _report_restart(cluster, cluster.nodes[-1])
-
-
-def _report_processes(cluster: LocalCluster) -> None:
-    processes = [Path(f"/proc/{node.pid}") for node in cluster.nodes]
-
-    def ticks() -> int:
-        return sum(sum(map(int, (process / "stat").read_text().split()[13:15])) for process in processes)
-
-    before = ticks()
-    time.sleep(IDLE_SECONDS)
-    share = (ticks() - before) / TICKS_PER_SECOND / IDLE_SECONDS / len(processes)
-    report.note("Idle node, without etcd", f"{100 * share:.2f}% of a core")
-    for label, counts in {
-        "Threads": [len(list((process / "task").iterdir())) for process in processes],
-        "Open files and connections": [len(list((process / "fd").iterdir())) for process in processes],
-        "Own memory, MB": [_own_megabytes(process) for process in processes],
-    }.items():
-        report.note(label, f"median {sorted(counts)[len(counts) // 2]}, most {max(counts)}")
+            time.sleep(SETTLE_SECONDS)
+            processes.report_idle(cluster, IDLE_SECONDS)
+            processes.report_sizes(cluster.nodes)
+            times = [processes.restart(cluster, cluster.nodes[-1]) for _ in range(3)]
+            report.at_most("Restart of a gateway", times, 10, "s")
 
 
-def _own_megabytes(process: Path) -> int:
-    return int((process / "status").read_text().partition("RssAnon:")[2].split()[0]) // 1000
+def _count_nothing(snapshot: corrow.Snapshot) -> float:
+    seconds, count = report.timed(lambda: snapshot.count(prompt="energy < -1"))
+    answers.require(count == 0, "no energy is negative")
+    return seconds
 
 
-def _report_restart(cluster: LocalCluster, node: LocalNode) -> None:
-    def restart() -> None:
-        node.start()
-        cluster.wait_ready([node])
-
-    times = []
-    for _ in range(3):
-        node.kill()
-        times.append(report.timed(restart)[0])
-    report.at_most("Restart of a gateway", times, 10, "s")
+def _search_live(db: corrow.Database, detector: Detector, run: int) -> list[float]:
+    """Each search names a snapshot whose commit is still on its way to the nodes."""
+    events = detector.events(range(run, run + 1))
+    with db.open_run(run) as live:
+        return [
+            _count_nothing(live.append(events.slice(row, 100), until=events["time"][row + 100].as_py()))
+            for row in range(0, 2000, 100)
+        ]

@@ -1,9 +1,13 @@
 """What local nodes use of the machine."""
 
 import os
+import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from corrow.local import LocalCluster, LocalNode
+
+from bench.harness import report
 
 
 def private_bytes(node: LocalNode) -> int:
@@ -12,7 +16,42 @@ def private_bytes(node: LocalNode) -> int:
     return 1024 * int(status.partition("RssAnon:")[2].split()[0])
 
 
-def cpu_seconds(cluster: LocalCluster) -> float:
+def cpu_seconds(cluster: LocalCluster, leave_out: LocalNode | None = None) -> float:
     """Of every `corrowd` since it started."""
-    stats = (Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split() for node in cluster.nodes)
+    nodes = (node for node in cluster.nodes if node is not leave_out)
+    stats = (Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split() for node in nodes)
     return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def report_idle(cluster: LocalCluster, seconds: float) -> None:
+    """The traffic is all of this machine's on loopback."""
+    start, before = time.perf_counter(), (cpu_seconds(cluster), _loopback_bytes())
+    time.sleep(seconds)
+    after = (cpu_seconds(cluster), _loopback_bytes())
+    node_seconds = (time.perf_counter() - start) * len(cluster.nodes)
+    share, traffic = ((late - early) / node_seconds for early, late in zip(before, after, strict=True))
+    report.note("Idle node, without etcd", f"{100 * share:.2f}% of a core, {traffic:,.0f} bytes a second")
+
+
+def report_sizes(nodes: Sequence[LocalNode]) -> None:
+    processes = [Path(f"/proc/{node.pid}") for node in nodes]
+    for label, counts in {
+        "Threads": [len(list((process / "task").iterdir())) for process in processes],
+        "Open files and connections": [len(list((process / "fd").iterdir())) for process in processes],
+        "Own memory, MB": [private_bytes(node) // 10**6 for node in nodes],
+    }.items():
+        median = sorted(counts)[len(counts) // 2]
+        report.note(label, f"median {median}, most {max(counts)}, in all {sum(counts):,}")
+
+
+def restart(cluster: LocalCluster, node: LocalNode) -> float:
+    """Kills the node. Returns the seconds from its start until it is ready."""
+    node.kill()
+    start = time.perf_counter()
+    node.start()
+    cluster.wait_ready([node])
+    return time.perf_counter() - start
+
+
+def _loopback_bytes() -> int:
+    return int(Path("/proc/net/dev").read_text().partition(" lo:")[2].split()[0])
