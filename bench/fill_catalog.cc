@@ -100,9 +100,9 @@ class Filler {
       const auto rows = static_cast<uint32_t>(std::min<uint64_t>(kRowsInSegment, kRowsInRun - row));
       const auto time = [&](uint64_t of) { return span.start + static_cast<Nanos>(of) * (1ms / 1ns); };
       // Compaction has released the small segments that came before it in its volume.
-      const Address footer{
-          .volume = put_volume(transaction, cluster::kIndex, 1, 3, rows * kIndexBytesInRow, {0, 600}, {0, 599}),
-          .object = 599};
+      const Address footer{.volume = put_volume(transaction, cluster::kIndex, 1, 3, rows * kIndexBytesInRow,
+                                                {0, 600}, {0, 599}),
+                           .object = 599};
       const SegmentInfo segment{rows, time(row), time(row + rows - 1), row, row + rows - 1, footer};
       transaction.put(key::segment(id, row), to_record(segment, row));
     }
@@ -126,7 +126,8 @@ class Filler {
     volume.set_sealed(true);
     volume.set_slot_bytes(slot_bytes);
     volume.mutable_committed()->mutable_bounds()->Add(committed.begin(), committed.end());
-    if (released.size() > 0) volume.mutable_released()->mutable_bounds()->Add(released.begin(), released.end());
+    if (released.size() > 0)
+      volume.mutable_released()->mutable_bounds()->Add(released.begin(), released.end());
     const uint64_t id = random_id() << 1 | tier;
     transaction.put(cluster::volume_key(id), std::move(volume));
     return id;
@@ -160,7 +161,8 @@ int main(int argc, char** argv) {
   app.add_option("--holders", options.holders, "Nodes to spread the volumes over")
       ->required()
       ->check(CLI::Range(10, 2000));
-  app.add_option("--port", options.port, "A local port that refuses connections, for those nodes")->required();
+  app.add_option("--port", options.port, "A local port that refuses connections, for those nodes")
+      ->required();
   CLI11_PARSE(app, argc, argv);
   corrow::dataset::run(options);
   corrow::exit_without_teardown(0);

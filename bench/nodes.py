@@ -57,7 +57,10 @@ def run(options: Namespace) -> None:
             report.latencies("First searches, opening connections", times[:10])
             report.latencies(f"Standard search with vetoes, {result.table.num_rows:,} pairs", times[10:])
             report.latencies("A search that matches nothing", [_count_nothing(snapshot) for _ in range(20)])
-            beyond = [report.timed(lambda: snapshot.count(prompt="energy > 0", times=[(0, 1)]))[0] for _ in range(20)]
+            beyond = [
+                report.timed(lambda: snapshot.count(prompt="energy > 0", times=[(0, 1)]))[0]
+                for _ in range(20)
+            ]
             report.latencies("A search with no segment in scope", beyond)
             report.latencies("Nothing, on a snapshot just appended", _search_live(db, detector, runs.stop))
 

@@ -1,1 +1,1 @@
-corrow_library(catalog LINKS corrow_base protobuf::libprotobuf)
+corrow_library(catalog LINKS corrow_base absl::btree protobuf::libprotobuf)

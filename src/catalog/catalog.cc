@@ -28,27 +28,26 @@ void back_off(int tries) {
 struct Catalog::State {
   explicit State(Kv& kv) : kv(kv) {}
 
-  // Replaces the copy with a fresh listing.
+  // Replaces the copy with a fresh listing. Returns the old copy.
+  Records load() {
+    const Kv::Listing listing = kv.list();
+    Records fresh;
+    for (const Kv::Entry& entry : listing.entries)
+      fresh.insert(fresh.end(), Record::make(entry.key, entry.value, entry.changed));
+    std::unique_lock lock(records_mutex);
+    revision = listing.revision;
+    return std::exchange(records, std::move(fresh));
+  }
+
   void reload() {
-    Kv::Listing listing = kv.list();
+    Records old = load();
     std::vector<std::string> changed;
-    {
-      std::unique_lock lock(records_mutex);
-      Records fresh;
-      for (Kv::Entry& entry : listing.entries) {
-        auto old = records.extract(entry.key);
-        if (old && old.mapped().changed() == entry.changed) {
-          fresh.insert(std::move(old));
-        } else {
-          fresh.try_emplace(entry.key, std::move(entry.value), entry.changed);
-          changed.push_back(entry.key);
-        }
-      }
-      for (const auto& [erased, record] : records) changed.push_back(erased);
-      records = std::move(fresh);
-      revision = listing.revision;
+    for (const auto& record : records) {
+      const auto before = old.extract(record->key());
+      if (!before || before.value()->changed() != record->changed()) changed.emplace_back(record->key());
     }
-    announce(listing.revision, changed);
+    for (const auto& erased : old) changed.emplace_back(erased->key());
+    announce(revision, changed);
   }
 
   void apply(Kv::Revision at, std::vector<Kv::Change> changes) {
@@ -57,7 +56,7 @@ struct Catalog::State {
       std::unique_lock lock(records_mutex);
       for (Kv::Change& change : changes) {
         records.erase(change.key);
-        if (change.value) records.try_emplace(change.key, *std::move(change.value), at);
+        if (change.value) records.insert(Record::make(change.key, *change.value, at));
         changed.push_back(std::move(change.key));
       }
       revision = at;
@@ -102,8 +101,8 @@ struct Catalog::State {
   Kv& kv;
 
   mutable std::shared_mutex records_mutex;
-  Records records;
-  Kv::Revision revision = 0;  // Only the follower writes it.
+  Records records;  // Only the follower writes these two.
+  Kv::Revision revision = 0;
 
   std::mutex subscribers_mutex;
   std::list<Subscriber> subscribers;
@@ -123,7 +122,8 @@ struct Catalog::Proposal {
 };
 
 Catalog::Catalog(Kv& kv) : state_(std::make_unique<State>(kv)) {
-  state_->reload();
+  state_->load();
+  state_->announced = state_->revision;
   state_->follower = run_periodically("catalog", 100ms, std::bind_front(&State::follow, state_.get()));
 }
 

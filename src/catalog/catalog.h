@@ -1,44 +1,17 @@
 #pragma once
 
-#include <google/protobuf/message_lite.h>
-
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <shared_mutex>
+#include <utility>
 
 #include "base/error.h"
-#include "catalog/kv.h"
+#include "catalog/record.h"
 
 namespace corrow {
-
-// One value of the catalog, parsed on first use. Each key always holds the same type of message.
-class Record {
- public:
-  Record(Bytes bytes, Kv::Revision changed) : bytes_(std::move(bytes)), changed_(changed) {}
-  Kv::Revision changed() const { return changed_; }
-
-  template <class Message>
-  std::shared_ptr<const Message> as() const {
-    std::lock_guard lock(mutex_);
-    if (!message_) {
-      auto message = std::make_shared<Message>();
-      check(message->ParseFromString(bytes_), "a catalog record parses");
-      message_ = std::move(message);
-      Bytes().swap(bytes_);
-    }
-    return std::static_pointer_cast<const Message>(message_);
-  }
-
- private:
-  mutable std::mutex mutex_;
-  mutable Bytes bytes_;
-  mutable std::shared_ptr<const google::protobuf::MessageLite> message_;
-  Kv::Revision changed_;
-};
-using Records = std::map<std::string, Record, std::less<>>;
 
 // The whole catalog at one revision, which may lag. It holds up this node's updates, so keep it briefly:
 // never across I/O, nor while taking another view.
@@ -52,19 +25,34 @@ class CatalogView {
   // Null if there is no such key.
   const Record* find(std::string_view key) const {
     auto found = records_.find(key);
-    return found == records_.end() ? nullptr : &found->second;
+    return found == records_.end() ? nullptr : found->get();
   }
   template <class Message>
   std::shared_ptr<const Message> get(std::string_view key) const {
     const Record* record = find(key);
     return record ? record->as<Message>() : nullptr;
   }
-  // Calls visit(key, shared_ptr<const Message>) for each key with the prefix, in order.
+  // The same, but the parsed message is not kept. For records that are read in bulk, or once.
+  template <class Message>
+  std::shared_ptr<const Message> read(std::string_view key) const {
+    const Record* record = find(key);
+    if (!record) return nullptr;
+    auto message = std::make_shared<Message>();
+    record->parse_into(*message);
+    return message;
+  }
+  // Calls visit(key, shared_ptr<const Message>) for each key with the prefix, in order. A message lasts
+  // beyond the call only if the visitor copies the pointer.
   template <class Message, class Visit>
   void scan(std::string_view prefix, Visit visit) const {
-    for (auto at = records_.lower_bound(prefix); at != records_.end() && at->first.starts_with(prefix);
+    std::string key;
+    std::shared_ptr<Message> message;
+    for (auto at = records_.lower_bound(prefix); at != records_.end() && (*at)->key().starts_with(prefix);
          ++at) {
-      visit(at->first, at->second.template as<Message>());
+      key = (*at)->key();
+      if (message.use_count() != 1) message = std::make_shared<Message>();
+      (*at)->parse_into(*message);
+      visit(std::as_const(key), std::shared_ptr<const Message>(message));
     }
   }
 

@@ -10,7 +10,7 @@ uint32_t run_of(const RunTable::Entry& entry) { return entry.id.run; }
 
 std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::string& dataset,
                                             uint64_t revision) {
-  auto change = view.get<pb::Change>(key::change(dataset, revision));
+  auto change = view.read<pb::Change>(key::change(dataset, revision));
   check(change != nullptr, "a dataset has every change up to its revision");
   return change;
 }

@@ -102,7 +102,8 @@ Timelines::Closed Timelines::lay_out_closed(const CatalogView& view, const std::
     if (const auto place = known != nullptr ? settled_place(**known, entry) : std::nullopt) {
       copy_run(timeline, (*known)->timeline, *place);
     } else {
-      const auto version = version_of(view, entry.id);
+      const auto version = view.read<pb::Version>(key::version(entry.id));
+      check(version != nullptr, "a run in the run table has its version's record");
       add_run(timeline, view, entry, *version, version->rows(), entry.span.end);
       // A run without rows borrows its neighbour's schema, so it is not copied either.
       if (version->rows() == 0 || view.find(key::untidy(entry.id)) != nullptr) continue;

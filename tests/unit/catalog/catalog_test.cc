@@ -47,6 +47,23 @@ TEST(Catalog, CountsEachIncrementOnceThroughConflictsAndLostCommits) {
   EXPECT_EQ(Catalog(store).view().get<Number>("total")->value(), kWriters * kEach);
 }
 
+TEST(Catalog, AScanLeavesAloneTheMessagesThatItsVisitorKeeps) {
+  MemoryKv store;
+  Catalog catalog(store);
+  for (const int64_t value : {0, 1, 2, 3, 4}) put(catalog, std::format("k/{}", 4 - value), value);
+  put(catalog, "l", 5);
+  std::vector<int64_t> seen;
+  std::vector<std::shared_ptr<const Number>> kept;
+  catalog.view().scan<Number>("k/", [&](const std::string&, const auto& number) {
+    seen.push_back(number->value());
+    if (number->value() % 2 == 1) kept.push_back(number);
+  });
+  EXPECT_THAT(seen, testing::ElementsAre(4, 3, 2, 1, 0));
+  ASSERT_EQ(kept.size(), 2);
+  EXPECT_EQ(kept[0]->value(), 3);
+  EXPECT_EQ(kept[1]->value(), 1);
+}
+
 TEST(Catalog, NeverRefusesOnAStaleView) {
   MemoryKv store;
   KvLink link(store);
