@@ -23,7 +23,7 @@ ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
   const CatalogView view = catalog_.view();
   view.scan<Member>(kMemberPrefix,
                     [this](std::string_view key, const auto& member) { note_member(key, *member); });
-  for (const auto& [id, volume] : all_volumes(view)) note_volume(id, volume.get());
+  all_volumes(view)([this](uint64_t id, const VolumePtr& volume) { note_volume(id, volume.get()); });
 }
 
 void ClusterMap::note_member(std::string_view key, const Member& member) {

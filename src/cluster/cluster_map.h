@@ -25,7 +25,7 @@ class ClusterMap {
   // As ObjectReader::holders. It remembers them, since a search of the whole history asks for all.
   std::vector<Holders> holders(std::span<const uint64_t> volumes);
   // All of them, to go through without holding up the catalog.
-  VolumeList volumes() const { return all_volumes(catalog_.view()); }
+  VolumeWalk volumes() const { return all_volumes(catalog_); }
 
  private:
   void note_member(std::string_view key, const Member& member);

@@ -24,7 +24,9 @@ std::vector<NodeId> OpenVolumes::candidates(size_t needed) const {
     all.push_back(node);
     if (!context_.peers.stalled(node) && !shunned_.contains(node)) well.push_back(node);
   }
-  return well.size() >= needed ? well : all;
+  if (well.size() < needed) well = std::move(all);
+  std::ranges::sort(well);
+  return well;
 }
 
 // How many volumes to take turns on. With as many as there are nodes, all nodes get the same share.
@@ -38,8 +40,8 @@ size_t OpenVolumes::lanes() const {
 int64_t OpenVolumes::capacity() const {
   if (tier_ == kIndex) return kIndexCapacity;
   uint64_t total = 0;
-  for (const auto& [id, volume] : context_.map.volumes())
-    total += volume->slot_bytes() * volume->data_fragments();
+  context_.map.volumes()(
+      [&](uint64_t, const VolumePtr& volume) { total += volume->slot_bytes() * volume->data_fragments(); });
   const int64_t per_node = total / context_.map.roster()->nodes.size();
   return std::clamp(per_node / 8, kLeastRawCapacity, kMostRawCapacity);
 }

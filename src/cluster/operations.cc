@@ -10,7 +10,7 @@ constexpr size_t kFewestNodes = 5;
 
 // What the volumes with live objects add up to.
 struct Census {
-  std::map<NodeId, int64_t> volumes_of;
+  absl::flat_hash_map<NodeId, int64_t> volumes_of;
   int64_t volumes = 0;
   int64_t degraded_volumes = 0;
   uint64_t degraded_bytes = 0;
@@ -18,10 +18,10 @@ struct Census {
   size_t widest = 0;
 };
 
-Census take_census(const VolumeList& volumes, const Roster& roster) {
+Census take_census(const VolumeWalk& volumes, const Roster& roster) {
   Census census;
-  for (const auto& [id, volume] : volumes) {
-    if (!has_live_objects(*volume)) continue;
+  volumes([&](uint64_t, const VolumePtr& volume) {
+    if (!has_live_objects(*volume)) return;
     const int tolerance = roster.tolerance(*volume);
     ++census.volumes;
     census.tolerates = std::min(tolerance, census.tolerates.value_or(tolerance));
@@ -31,7 +31,7 @@ Census take_census(const VolumeList& volumes, const Roster& roster) {
       ++census.degraded_volumes;
       census.degraded_bytes += volume->slot_bytes() * volume->data_fragments();
     }
-  }
+  });
   return census;
 }
 
@@ -102,7 +102,7 @@ Json storage_status(Context context, const Directory& directory, const std::set<
   for (const NodeId node : silent) answering.nodes.erase(node);
   Census census = take_census(context.map.volumes(), answering);
   Json nodes = Json::array();
-  for (const auto& [id, state] : roster->nodes) {
+  for (const auto& [id, state] : std::map(std::from_range, roster->nodes)) {
     const NodeAddress address = directory.find(id).value();
     nodes.push_back({{"id", id},
                      {"address", host_and_port(address.host, address.client_port)},

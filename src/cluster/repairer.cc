@@ -33,7 +33,7 @@ VolumeList Repairer::find_unsettled(const std::shared_ptr<const Roster>& roster)
   const std::set<uint64_t> ids = std::exchange(to_review_, {});
   lock.unlock();
   if (std::exchange(reviewed_roster_, roster) != roster) {
-    for (const auto& [id, volume] : context_.map.volumes()) consider(id, volume);
+    context_.map.volumes()(consider);
     lock.lock();
     resting_.clear();  // The node that a job lacked may be back.
   } else {
@@ -46,16 +46,16 @@ VolumeList Repairer::find_unsettled(const std::shared_ptr<const Roster>& roster)
 
 std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   if (std::lock_guard lock(mutex_); working_ > 0 || Clock::now() < next_rebalance_) return std::nullopt;
-  const VolumeList volumes = context_.map.volumes();
+  const VolumeWalk volumes = context_.map.volumes();
+  const Balance balance = weigh(roster, volumes);
   // A cluster that is filling fast is uneven by chance, and evens out by itself.
-  uint64_t bytes = 0;
-  for (const auto& [id, volume] : volumes) bytes += volume->slot_bytes();
-  const bool filling = bytes > kFillingGrowth * std::exchange(bytes_at_last_look_, bytes);
-  const std::optional<Job> job = filling ? std::nullopt : choose_rebalance(roster, volumes, context_.self);
+  const bool filling = balance.bytes > kFillingGrowth * std::exchange(bytes_at_last_look_, balance.bytes);
+  const std::optional<Job> job =
+      filling ? std::nullopt : choose_rebalance(roster, balance, volumes, context_.self);
   if (!job) {
     std::lock_guard lock(mutex_);
     next_rebalance_ = Clock::now() + std::max<Duration>(context_.options.rebalance_pause,
-                                                        kRebalancePauseForEachVolume * std::ssize(volumes));
+                                                        kRebalancePauseForEachVolume * balance.volumes);
   }
   return job;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/directory.h"
 #include "cluster/volume.h"
@@ -30,7 +30,7 @@ NodeState state_of(Transaction& transaction, NodeId node);
 
 // All nodes at one moment.
 struct Roster {
-  std::map<NodeId, NodeState> nodes;
+  absl::flat_hash_map<NodeId, NodeState> nodes;
 
   // A node that is not listed is down.
   const NodeState& operator[](NodeId node) const;

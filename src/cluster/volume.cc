@@ -5,6 +5,14 @@
 #include "base/text.h"
 
 namespace corrow::cluster {
+namespace {
+
+void visit_volumes(const CatalogView& view, std::string_view prefix, const VolumeVisit& visit) {
+  view.scan<Volume>(prefix,
+                    [&](std::string_view key, const VolumePtr& volume) { visit(volume_id(key), volume); });
+}
+
+}  // namespace
 
 std::string volume_key(uint64_t volume) { return std::format("{}{:016x}", kVolumePrefix, volume); }
 
@@ -12,12 +20,15 @@ uint64_t volume_id(std::string_view key) {
   return leading_number<uint64_t>(key.substr(kVolumePrefix.size()), 16);
 }
 
-VolumeList all_volumes(const CatalogView& view) {
-  VolumeList all;
-  view.scan<Volume>(kVolumePrefix, [&](std::string_view key, VolumePtr volume) {
-    all.emplace_back(volume_id(key), std::move(volume));
-  });
-  return all;
+VolumeWalk all_volumes(const CatalogView& view) {
+  return [&view](const VolumeVisit& visit) { visit_volumes(view, kVolumePrefix, visit); };
+}
+
+VolumeWalk all_volumes(const Catalog& catalog) {
+  return [&catalog](const VolumeVisit& visit) {
+    for (int first_byte = 0; first_byte < 256; ++first_byte)
+      visit_volumes(catalog.view(), std::format("{}{:02x}", kVolumePrefix, first_byte), visit);
+  };
 }
 
 void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool(Volume&)>& edit) {

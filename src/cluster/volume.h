@@ -19,7 +19,15 @@ inline constexpr std::string_view kVolumePrefix = "volume/";
 std::string volume_key(uint64_t volume);
 uint64_t volume_id(std::string_view key);
 
-VolumeList all_volumes(const CatalogView& view);
+// Calls its argument for every volume. That runs under a view of the catalog, so it must take no other. There
+// can be hundreds of thousands, and only those whose pointer it copies stay in memory.
+using VolumeVisit = std::function<void(uint64_t id, const VolumePtr& volume)>;
+using VolumeWalk = std::function<void(const VolumeVisit&)>;
+// At the view's revision, for as long as the view lives.
+VolumeWalk all_volumes(const CatalogView& view);
+// Takes many short views, so as not to hold up the catalog. Each volume comes once, but not all as of one
+// moment.
+VolumeWalk all_volumes(const Catalog& catalog);
 
 // Lets `edit` change a copy of the volume, if there is one, and writes the copy if it returns true.
 void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool(Volume&)>& edit);

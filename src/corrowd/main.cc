@@ -74,6 +74,7 @@ int64_t idle_bytes() {
 void serve(const sigset_t& stop) {
   constexpr timespec kPause{.tv_sec = 5};
   constexpr int64_t kMostIdleBytes = 64 << 20;
+  malloc_trim(0);  // The listing of the catalog has come and gone.
   while (sigtimedwait(&stop, nullptr, &kPause) < 0) {
     if (idle_bytes() > kMostIdleBytes) malloc_trim(0);
   }

@@ -10,9 +10,9 @@ namespace {
 size_t kept_objects(Gateway& gateway) {
   gateway.catalog.sync();
   size_t count = 0;
-  for (const auto& [id, volume] : cluster::all_volumes(gateway.catalog.view())) {
+  cluster::all_volumes(gateway.catalog.view())([&](uint64_t, const cluster::VolumePtr& volume) {
     count += cluster::numbers_in(cluster::live_objects(*volume)).size();
-  }
+  });
   return count;
 }
 
