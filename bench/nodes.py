@@ -8,6 +8,7 @@ import time
 from argparse import ArgumentParser, Namespace
 from dataclasses import replace
 from random import Random
+from typing import Any
 
 import corrow
 from corrow.config import Config
@@ -57,12 +58,8 @@ def run(options: Namespace) -> None:
             report.latencies("First searches, opening connections", times[:10])
             report.latencies(f"Standard search with vetoes, {result.table.num_rows:,} pairs", times[10:])
             report.latencies("A search that matches nothing", [_count_nothing(snapshot) for _ in range(20)])
-            beyond = [
-                report.timed(lambda: snapshot.count(prompt="energy > 0", times=[(0, 1)]))[0]
-                for _ in range(20)
-            ]
-            report.latencies("A search with no segment in scope", beyond)
-            report.latencies("Nothing, on a snapshot just appended", _search_live(db, detector, runs.stop))
+            report.latencies("  on a snapshot just appended", _search_live(db, detector, runs.stop))
+            report.latencies("  in one run", [_count_nothing(snapshot, runs=[1]) for _ in range(20)])
 
             time.sleep(SETTLE_SECONDS)
             processes.report_idle(cluster, IDLE_SECONDS)
@@ -71,8 +68,8 @@ def run(options: Namespace) -> None:
             report.at_most("Restart of a gateway", times, 10, "s")
 
 
-def _count_nothing(snapshot: corrow.Snapshot) -> float:
-    seconds, count = report.timed(lambda: snapshot.count(prompt="energy < -1"))
+def _count_nothing(snapshot: corrow.Snapshot, **scope: Any) -> float:
+    seconds, count = report.timed(lambda: snapshot.count(prompt="energy < -1", **scope))
     answers.require(count == 0, "no energy is negative")
     return seconds
 

@@ -16,8 +16,6 @@ ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
   follow(kVolumePrefix, [this](const std::string& key) {
     const uint64_t id = volume_id(key);
     note_volume(id, volume(id).get());
-    std::lock_guard lock(holders_mutex_);
-    holders_.erase(id);
   });
 
   const CatalogView view = catalog_.view();
@@ -44,6 +42,12 @@ void ClusterMap::note_volume(uint64_t id, const Volume* volume) {
   } else {
     holdings_.erase(id);
   }
+  holders_.erase(id);
+  if (!volume || tier_of(id) != kIndex) return;
+  Holders& holders = holders_[id];
+  for (const Slot& slot : volume->slots()) {
+    if (is_empty(missing_objects(*volume, slot))) holders.push_back(slot.node());
+  }
 }
 
 std::shared_ptr<const Roster> ClusterMap::roster() {
@@ -63,20 +67,20 @@ std::shared_ptr<const Roster> ClusterMap::roster() {
   return roster_ = std::move(fresh);
 }
 
+// What is remembered does not depend on which nodes are up, so a failure costs the next search nothing.
 std::vector<Holders> ClusterMap::holders(std::span<const uint64_t> volumes) {
-  std::vector<Holders> all;
-  all.reserve(volumes.size());
-  std::lock_guard lock(holders_mutex_);
-  if (auto now = roster(); std::exchange(holders_roster_, now) != now) holders_.clear();
-  for (const uint64_t id : volumes) {
-    auto [known, added] = holders_.try_emplace(id);
-    if (const VolumePtr found = added ? volume(id) : nullptr) {
-      for (const Slot& slot : found->slots()) {
-        if (holders_roster_->is_whole(*found, slot)) known->second.push_back(slot.node());
-      }
+  const auto now = roster();
+  std::vector<Holders> all(volumes.size());
+  {
+    std::lock_guard lock(holdings_mutex_);
+    for (auto [id, nodes] : std::views::zip(volumes, all)) {
+      const auto known = holders_.find(id);
+      if (known != holders_.end()) nodes = known->second;
     }
-    all.push_back(known->second);
   }
+  for (auto [id, nodes] : std::views::zip(volumes, all))
+    nodes.erase(std::ranges::remove_if(nodes, [&](NodeId node) { return !(*now)[node].up; }).begin(),
+                nodes.end());
   return all;
 }
 

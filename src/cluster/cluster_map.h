@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <set>
-#include <unordered_map>
 
 #include "cluster/objects.h"
 #include "cluster/roster.h"
@@ -17,12 +16,12 @@ class ClusterMap {
   ClusterMap(NodeId self, Catalog& catalog, Directory& directory);
 
   // Null if the catalog, which may lag, has none.
-  VolumePtr volume(uint64_t id) const { return catalog_.view().get<Volume>(volume_key(id)); }
+  VolumePtr volume(uint64_t id) const { return catalog_.view().read<Volume>(volume_key(id)); }
   // The same object until a node changes.
   std::shared_ptr<const Roster> roster();
   // The volumes where this node holds or inherits a slot.
   std::set<uint64_t> holdings() const;
-  // As ObjectReader::holders. It remembers them, since a search of the whole history asks for all.
+  // As ObjectReader::holders. They are kept at hand, since a search of the whole history asks for all.
   std::vector<Holders> holders(std::span<const uint64_t> volumes);
   // All of them, to go through without holding up the catalog.
   VolumeWalk volumes() const { return all_volumes(catalog_); }
@@ -37,14 +36,12 @@ class ClusterMap {
 
   mutable std::mutex holdings_mutex_;
   std::set<uint64_t> holdings_;
+  absl::flat_hash_map<uint64_t, Holders>
+      holders_;  // Of index volumes: the nodes that lack nothing, up or not.
 
   std::mutex roster_mutex_;
   std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();
   std::atomic<bool> roster_stale_ = true;
-
-  std::mutex holders_mutex_;
-  std::shared_ptr<const Roster> holders_roster_;  // The one that `holders_` follows from.
-  std::unordered_map<uint64_t, Holders> holders_;
 
   std::vector<std::shared_ptr<void>> subscriptions_;
 };
