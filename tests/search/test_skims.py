@@ -77,3 +77,15 @@ def test_every_floor_of_the_energy_band(check):
     for energy in [*(np.arange(45, 60) / 128).tolist(), *random_events.ENERGIES[:-1]]:
         for cut in [f"energy > {energy}", f"energy >= {energy}", f"not (energy < {energy})"]:
             check({"prompt": cut, "delayed": cut, "window": ["1 ms", "4 ms"]})
+
+
+def test_limits_of_the_core_skim(check):
+    """They are taken from the data, so try many. Events lie exactly on these radii and energies."""
+    served = set()
+    for radius in range(5000, 19000, 500):
+        for cut in [f"r < {radius} mm", f"r <= {radius} mm", f"not (r > {radius} mm)"]:
+            served.add((cut.startswith("not"), check({"prompt": f"energy > 0.7 and {cut}"})["prompt"]))
+    assert served == {(False, "core"), (False, None), (True, None)}
+    for energy in random_events.ENERGIES[:-1]:
+        inside = f"energy >= {energy} and r <= 9 m"
+        check({"prompt": inside, "delayed": f"energy > {energy}", "window": ["2 s", "4 s"]})
