@@ -5,12 +5,12 @@
 
 namespace corrow {
 
-void extend(TimeSet& times, const Interval& interval) {
+void extend(TimeSet& times, Interval interval) {
   if (interval.start >= interval.end) return;
   if (!times.empty() && interval.start <= times.back().end)
     times.back().end = std::max(times.back().end, interval.end);
   else
-    times.push_back(interval);
+    times.emplace_back(interval.start, interval.end);
 }
 
 TimeSet united(std::vector<Interval> intervals) {

@@ -11,7 +11,7 @@ namespace corrow {
 using TimeSet = std::vector<Interval>;
 
 // Adds `interval`, which starts no earlier than the last of `times`.
-void extend(TimeSet& times, const Interval& interval);
+void extend(TimeSet& times, Interval interval);
 // The union of `intervals`, which may come in any order, overlap or be empty.
 TimeSet united(std::vector<Interval> intervals);
 // The arguments of these ascend and don't overlap.

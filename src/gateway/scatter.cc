@@ -136,6 +136,7 @@ void Scatter::send(uint32_t id, size_t least_bytes) {
                     .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
   request.slices.reserve(call.parts.size());
   for (const Part part : call.parts) request.slices.push_back(part->slice);
+  if (query_.request_for) request.query.request = query_.request_for(request.slices);
   peers_.call(call.node, kSliceMethod, encode(request), kCallTimeout, call.cancel.get_token(),
               [inbox = inbox_, id](Reply reply) {
                 std::expected<SliceReply, Error> decoded;

@@ -32,15 +32,27 @@ Cursor parse_cursor(const std::string& text) {
 
 class Searches::Result : public Download {
  public:
-  Result(Searches& owner, Caller caller, Query query, std::shared_ptr<const Timeline> timeline,
-         const Json& request, Cursor from)
+  Result(Searches& owner, Caller caller, Query query, std::shared_ptr<const Timeline> timeline, Json request,
+         Cursor from)
       : owner_(owner),
         caller_(std::move(caller)),
         query_(std::move(query)),
         timeline_(std::move(timeline)),
         from_(from),
         search_(request, timeline_),
-        ticket_(owner.admission_.admit(caller_.user)) {}
+        ticket_(owner.admission_.admit(caller_.user)) {
+    if (!search_.has_long_scope()) {
+      query_.request = request.dump();
+      return;
+    }
+    for (const char* key : {"runs", "times", "events"}) request["search"].erase(key);
+    query_.request_for = [this,
+                          rest = std::make_shared<Json>(std::move(request))](std::span<const Slice> slices) {
+      Json narrowed = *rest;
+      narrowed["search"].update(search_.scope_of(slices));
+      return narrowed.dump();
+    };
+  }
 
   std::optional<Batch> next() override {
     if (done_) return std::nullopt;
@@ -130,8 +142,9 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
     if (snapshot == "latest") fail(Fault::kInput, "cursor: name the snapshot that came with it");
     from = parse_cursor(request["cursor"]);
   }
-  Query query{caller.user, dataset, timeline->snapshot, request.dump()};
-  return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), request, from);
+  Query query{caller.user, dataset, timeline->snapshot};
+  return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
+                                  from);
 }
 
 Bytes Searches::work(const Bytes& request, const std::stop_token& abandoned) {

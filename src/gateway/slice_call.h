@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "search/search.h"
 
 namespace corrow {
@@ -13,6 +15,8 @@ struct Query {
   std::string dataset;
   std::string snapshot;  // An id.
   std::string request;   // The client's, in JSON.
+  // If set, it makes the request of each call instead, for just those slices. It does not travel.
+  std::function<std::string(std::span<const Slice>)> request_for;
 };
 
 struct SliceCall {

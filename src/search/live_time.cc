@@ -136,7 +136,11 @@ class LiveTime : public Output {
 
     Interval earlier{kAllTime.start, owned.start};
     std::vector<Placed> placed = place_probes(run, total_time(common_times({&earlier, 1}, run.times)), times);
-    std::erase_if(placed, [&](const Placed& probe) { return !holds(live, probe.time); });
+    auto stretch = live.begin();
+    std::erase_if(placed, [&](const Placed& probe) {
+      while (stretch != live.end() && stretch->end <= probe.time) ++stretch;
+      return stretch == live.end() || probe.time < stretch->start;
+    });
     tally[run.key(kProbesTried)] += std::ssize(placed);
     for (auto batch : placed | std::views::chunk(kProbesAtOnce))
       tally[run.key(kProbesVetoed)] += count_vetoed(batch, reader);

@@ -85,11 +85,14 @@ std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seed
   std::ranges::iota(missing, 0);
   for (uint64_t attempt = 0; !missing.empty(); ++attempt) {
     std::vector<Point> tried;
+    tried.reserve(missing.size());
     for (uint32_t i : missing) tried.push_back(points[i] = in_box(seeded_random(seeds[i], attempt)));
     std::vector<uint8_t> accepted = inside(tried);
     size_t left = 0;
-    for (size_t k = 0; k < tried.size(); ++k)
-      if (!accepted[k]) missing[left++] = missing[k];
+    for (size_t k = 0; k < tried.size(); ++k) {
+      missing[left] = missing[k];
+      left += !accepted[k];
+    }
     missing.resize(left);
   }
   return points;
@@ -109,7 +112,8 @@ std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
   std::vector<expr::Values> inputs;
   for (const Input& input : cut_.inputs()) {
     size_t axis = input.name[0] - 'x';
-    for (const Point& point : points) columns[axis].push_back(point[axis]);
+    columns[axis].resize(points.size());
+    for (size_t i = 0; i < points.size(); ++i) columns[axis][i] = points[i][axis];
     inputs.push_back({columns[axis].data()});
   }
   std::vector<uint8_t> passed(points.size());

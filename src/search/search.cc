@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/narrowing.h"
 #include "search/output.h"
 #include "search/reach.h"
 
@@ -50,6 +51,10 @@ std::vector<Slice> Search::slices(Cursor from) const {
   }
   return slices;
 }
+
+bool Search::has_long_scope() const { return narrowing_pays(state_->plan); }
+
+Json Search::scope_of(std::span<const Slice> slices) const { return corrow::scope_of(state_->plan, slices); }
 
 Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};

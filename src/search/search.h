@@ -55,6 +55,11 @@ class Search {
   // Disjoint and in order; together they hold every pair of the result from `from` on.
   std::vector<Slice> slices(Cursor from = {}) const;
 
+  // Where the request's scope is a long list, any of slices() can be run from a request that has these keys
+  // in place of its own, which are much shorter.
+  bool has_long_scope() const;
+  Json scope_of(std::span<const Slice> slices) const;
+
   // The same slice gives the same pairs on any node, however the rows are cut into segments.
   Page run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const;
 

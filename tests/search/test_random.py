@@ -67,3 +67,22 @@ def test_later_appends_leave_final_pairs_alone(db):
         result = early[number % len(early)].search(**spec)
         final = pc.field("prompt_time") < result.report["final_until"]
         reference.assert_same(result.table.filter(final), last.search(**spec).table.filter(final), spec)
+
+
+def test_long_scopes_reach_each_node_in_part(make_cluster):
+    rng = np.random.default_rng(2)
+    sample = random_events.dense(rng, 3000)
+    snapshot = make_cluster(segment_rows=70).connect().load(sample.table)
+    times = np.unique(sample.table["time"].to_numpy())
+    runs = sorted(set(sample.table["run"].to_pylist()))
+    found = 0
+    for number in range(40):
+        picked = sample.table.take(rng.integers(3000, size=2000)).select(["run", "event"]).to_pylist()
+        scopes = {
+            "runs": [int(run) for run in rng.choice(runs[1:], 100)],
+            "times": np.sort(rng.choice(times, 200, replace=False)).reshape(-1, 2).tolist(),
+            "events": [[row["run"], row["event"]] for row in picked],
+        }
+        scope = {key: value for bit, (key, value) in enumerate(scopes.items()) if (1 + number % 7) >> bit & 1}
+        found += bool(check_search(snapshot, sample.table, Searches(number, sample).draw() | scope))
+    assert found >= 10
