@@ -199,6 +199,8 @@ class _Translated:
         cause = str(error).split(". gRPC client debug context")[0].split("with message: ")[-1]
         if isinstance(error, flight.FlightUnauthenticatedError | flight.FlightUnauthorizedError):
             raise DeniedError(cause) from None
+        if "Received message larger than max" in cause:  # gRPC refuses it before the node's own code can.
+            raise InputError("a request may have 32 MiB, and an uploaded batch 512 MiB") from None
         if "certificate verify failed" in cause.lower().replace("_", " "):
             raise UntrustedNodeError(f"{self._address} has no certificate from the authority in client.toml")
         raise TransportError(f"{self._address}: {cause}") from None

@@ -72,3 +72,9 @@ def test_a_live_batch_beyond_the_limit_is_refused_and_the_run_goes_on(db):
 def test_a_request_beyond_the_limits_is_refused(db, value, cause):
     with pytest.raises(corrow.InputError, match=cause):
         db.action("snapshot", snapshot=value)
+
+
+def test_a_batch_that_grpc_refuses_is_an_input_error_and_not_retried(db):
+    events = make_run(1, 1, raw=False).append_column("raw", pa.array([bytes(513 * MIB)]))
+    with pytest.raises(corrow.InputError, match="512 MiB"):
+        db.load(events)

@@ -53,6 +53,19 @@ TEST(Repair, WithTooFewNodesItRestoresAllThatItCan) {
   EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
+TEST(Repair, WaitsForACrowdOfNodesButNotForOneThatIsDrained) {
+  StorageOptions options = TestCluster::quiet();
+  options.repair_delay = 1min;
+  TestCluster cluster(9, options);
+  cluster.fill(0, 18);
+  for (const NodeId node : {6, 7, 8}) cluster.crash(node);
+  ASSERT_TRUE(eventually([&] { return cluster[0].counters["repair_nodes_awaited"] == 3; }));
+  act(cluster, "drain", {{"node", 8}});
+  EXPECT_TRUE(eventually([&] { return cluster.total("repair_bytes_written") > 0; }));
+  for (const NodeId node : {6, 7}) cluster.start(node);
+  EXPECT_TRUE(eventually([&] { return cluster.healed() && cluster.total("repair_nodes_awaited") == 0; }));
+}
+
 TEST(Repair, ANodeOnAnOldDiskDoesNotCountUntilItHasCaughtUp) {
   TestCluster cluster(5);
   cluster.fill(0, 5);
