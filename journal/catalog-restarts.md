@@ -99,3 +99,21 @@ and rot under a running member goes unseen by the comparison for up to ten minut
 A restore uses etcd's own snapshot, because that keeps revisions, and so snapshot ids and guards. The replaced
 catalog's logs have higher terms than the restored one's and would win the next cold start. So each node records a
 generation beside its log, and generations rank first.
+
+## A start that never ended
+
+Three clusters started on one busy core had no catalog after 125 s. Alone on the core, three clusters of five start in
+4.5 s, and beside 8 spinning processes in 8 to 11 s. With more, the logs showed the first founder ordered to start, and
+stopped again, every 3 s for ever.
+
+That founder gets a head start. The other nodes saw one member running without a quorum, took it for a start that had been
+given up, and after 1.5 s began their own. Patience did double, but only once a quorum was running, and only on the node that
+had tried. Now each member reports how often it has been started since it last had a leader, and every node doubles its
+patience by that. The head start ends after 0.75 s.
+
+| Three clusters of seven, and 14 spinning processes, on one core | Ready after |
+|---|---|
+| Before | 0 of 9 within 127 s |
+| After | 8 of 9, in 56 to 73 s. The ninth had a leader, but not all its nodes were ready |
+
+Beside 30 spinning processes all three now get a leader, and none gets ready: calls to the members keep timing out.

@@ -41,8 +41,8 @@ each of those was more commits: 83,000 in seven minutes. Every hiccup also resta
 
 We changed five things at once, so can't say what each gave: a load sits out 20 s of failed writes; a node is down after
 10 s, not 5; rebalancing waits while the cluster fills; batches were 40 MB, not 8; and the catalog's members got two cores and
-generated no data. The same load then ran in six minutes, at 80 commits a second, with no node down. The feedback itself is
-still there: nothing stops repair when a third of the nodes seem to fail at once.
+generated no data. The same load then ran in six minutes, at 80 commits a second, with no node down. The feedback itself was
+cut later, by [a brake on repair](repair-brake.md).
 
 ## 5. Repair took the whole network (40 machines)
 

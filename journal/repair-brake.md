@@ -1,0 +1,47 @@
+# When repair should wait, and what it may leave behind
+
+## The brake
+
+A starved catalog let the leases of 33 of 40 nodes lapse, and their repair starved it further ([scale.md](scale.md), 4).
+
+| Option | |
+|---|---|
+| A longer delay for all | It slows every real repair. |
+| Ping a node that is down, and wait if it answers | A starved node may not answer, and a broken switch looks the same as death. |
+| Hurry only the volumes with nothing to spare | With most nodes down, that is all of them. They already had a quarter of the delay, which fed the storm. |
+| Stop while many are down | After a real large loss it would never start. |
+| Await a crowd for 15 delays | Chosen. |
+
+A crowd is over two nodes and over a tenth of all, so a rack of a large cluster is still repaired at once. Only nodes that
+hold data count, or machines that died last week and were never removed would hold up today's single failure. Nodes in a
+storm come and go, which resets their time, so one that stays down through it is soon the oldest and is repaired.
+
+Fourteen nodes on one machine, default delays, three runs each:
+
+| | Before | After |
+|---|---|---|
+| Five paused for 60 s: bytes copied needlessly | 20.3, 20.8, 14.2 MB | 0, 0, 0 |
+| Two killed: time until all is repaired | 30.1, 29.9, 30.2 s | 30.1, 29.8, 30.1 s |
+
+The price: a real loss of a crowd waits five minutes, unless an operator drains the dead nodes. The starved bulk load itself
+was not run again.
+
+## One object out of reach
+
+A slot changed hands only with every object, because the absent holder might have the last copy of one, and would delete it
+on finding itself replaced. So one rotten object and two dead machines left thousands of sound objects at one copy, and a
+node with a lost object could never be drained.
+
+More slots for the same volume would do for copies, but a coded slot is its fragment's number. An operator's command to give
+the object up would leave the default unsafe. So the heir takes the slot with the stranded objects as missing, and records
+the old holder, which readers then ask for just those.
+
+Looking at the sweeper showed a worse fault. It deleted whatever the catalog did not assign to its node, however few copies
+were left. After a restore from a backup that is every slot that had moved since. It now keeps such files while their volume
+is degraded, and offers them by the same field.
+
+## The status
+
+`tolerates` went by leases, which last ten seconds. The status already asks every node for its counters, so one that does not
+answer now counts as lost. The metrics still go by leases: 300 nodes that each asked all others at every scrape would keep
+90,000 connections busy to gain ten seconds.
