@@ -31,6 +31,20 @@ def test_a_shuffled_run_larger_than_the_sort_buffer_is_merged(db):
     assert_holds(db.load(shuffled(run)), run)
 
 
+def test_large_runs_that_take_turns_in_one_buffer_keep_their_own_rows(make_cluster):
+    """Each segment has over 32 MiB of rows, and leaves its memory to the next."""
+    db = make_cluster(segment_rows=650_000, sort_rows=650_000).connect()
+
+    def tight(run, rows, **options):
+        events = make_run(run, rows, **options)
+        return events.set_column(0, "time", pa.array(EPOCH + run * SECOND + np.arange(rows) * 100))
+
+    first, second = tight(1, 1_400_000), tight(2, 700_000)
+    assert_holds(db.load([first, shuffled(second)]), first, second)
+    bare = tight(1, 1_400_000, calibration=2, raw=False)
+    assert_holds(db.reprocess(bare), bare.append_column("raw", first["raw"]), second)
+
+
 def test_a_swap_keeps_raw_records_and_old_snapshots_and_can_be_reverted(db):
     old = db.load([make_run(1, 400), make_run(2, 10)])
     old.tag("before")
