@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 
 from tests.catalog import probes
+from tests.waiting import eventually
 
 
 def events(run):
@@ -70,3 +71,21 @@ def test_a_node_refuses_another_clusters_backup(make_cluster):
     backup.unlink()
     cluster.start()
     assert probes.committed(cluster) == {"kept"}
+
+
+def test_data_that_moved_after_the_backup_is_fetched_back(make_cluster, tmp_path):
+    cluster = make_cluster(8, sweep_grace_seconds=2)
+    with cluster.connect() as db:
+        db.load(events(1).drop_columns("raw"))
+        holders = [node["id"] for node in db.status()["nodes"] if node["volumes"]]
+        assert len(holders) == 3
+        probes.command(cluster, "backup", tmp_path / "catalog.db")
+        for node in holders:
+            db.action("drain", node=node)
+        eventually(lambda: not any(any(cluster.nodes[k].data.glob("objects/*/*/*")) for k in holders))
+    cluster.down()
+
+    probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
+    with cluster.connect() as db:
+        assert db.snapshot().search().table["prompt_time"].to_pylist() == [1000]
+        eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
