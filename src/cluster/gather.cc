@@ -12,14 +12,25 @@ namespace {
 
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTick = 2ms;
+constexpr size_t kBulkBytes = 4 << 20;
 constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
 uint32_t bit(int slot) { return uint32_t{1} << slot; }
 
+bool is_bulk(std::span<const Want> wants) {
+  size_t bytes = 0;
+  for (const Want& want : wants) bytes += want.out.size();
+  return bytes >= kBulkBytes;
+}
+
 }  // namespace
 
 Gather::Gather(ReadState& state, std::span<Want> wants)
-    : state_(state), wants_(wants), roster_(state.context.map.roster()), progress_(wants.size()) {}
+    : state_(state),
+      wants_(wants),
+      hedging_(is_bulk(wants) ? state.bulk_reads : state.small_reads),
+      roster_(state.context.map.roster()),
+      progress_(wants.size()) {}
 
 bool Gather::run() {
   for (size_t want = 0; want < wants_.size(); ++want) {
@@ -153,7 +164,7 @@ void Gather::receive(const Calls::Answer& answer) {
   if (answer.reply && answer.reply->size() == payload + room.size()) {
     bytes = *answer.reply;
     bytes.copy(room.data(), room.size(), payload);
-    state_.hedging.learn(call.bytes, answer.arrived - call.sent);
+    hedging_.learn(call.bytes, answer.arrived - call.sent);
   }
   for (const auto& [ask, sent_outcome] : std::views::zip(call.asks, outcomes)) {
     const Range range = range_for(ask);
@@ -175,7 +186,8 @@ void Gather::hedge() {
         const Want& want = wants_[ask.want];
         cost += want.out.size() * (is_direct(ask) ? want.volume->data_fragments() : 1);
       }
-      if (!state_.hedging.grant(call.bytes, waited, cost)) continue;
+      if (!hedging_.grant(call.bytes, waited, cost)) continue;
+      state_.context.peers.doubt(call.node);
       // Going around a holder of copies is free. Going around a coded one is not, unless it is really stuck.
       if (cost < call.bytes || waited > kCallTimeout / 8) state_.shunned.add(call.node, 4 * waited);
     }

@@ -20,7 +20,9 @@ struct Want {
 struct ReadState {
   Context context;
   Holder& holder;
-  Hedging hedging;
+  // Apart, since bulk reads queue behind each other and would use up the budget of those that someone awaits.
+  Hedging small_reads;
+  Hedging bulk_reads;
   Shunned shunned;
   Counter& hedged_bytes = context.counters["hedged_bytes"];
   Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
@@ -78,6 +80,7 @@ class Gather {
 
   ReadState& state_;
   const std::span<Want> wants_;
+  Hedging& hedging_;
   const std::shared_ptr<const Roster> roster_;
   std::vector<Progress> progress_;
   size_t unfilled_ = 0;

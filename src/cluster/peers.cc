@@ -24,6 +24,7 @@ struct Peer {
   Clock::time_point next_ping;              // No sooner.
   std::optional<Clock::time_point> pinged;  // Set while a ping is under way.
   bool stalled = false;
+  bool doubted = false;
   bool missed_ping = false;  // The last one timed out.
 };
 
@@ -78,13 +79,16 @@ struct Peers::State {
     std::vector<NodeId> due;
     round_trip -= round_trip / 1024;  // Only trouble brings pings, so good times must lower it by themselves.
     std::erase_if(watched, [](const auto& entry) {
-      return entry.second.calls == 0 && !entry.second.stalled && !entry.second.pinged;
+      return entry.second.calls == 0 && !entry.second.stalled && !entry.second.doubted &&
+             !entry.second.pinged;
     });
     for (auto& [node, peer] : watched) {
       if (peer.pinged) {
         if (now - std::max(*peer.pinged, peer.quiet_since) > patience()) peer.stalled = true;
-      } else if (now >= peer.next_ping && (peer.stalled || now - peer.quiet_since > usual_silence())) {
+      } else if (now >= peer.next_ping &&
+                 (peer.stalled || peer.doubted || now - peer.quiet_since > usual_silence())) {
         peer.pinged = now;
+        peer.doubted = false;
         due.push_back(node);
       }
     }
@@ -102,7 +106,10 @@ struct Peers::State {
       }
       lock.lock();
       auto calling = [this] {
-        return std::ranges::any_of(watched, [](const auto& entry) { return entry.second.calls > 0; });
+        return std::ranges::any_of(watched, [](const auto& entry) {
+          return entry.second.calls > 0 || entry.second.doubted ||
+                 (entry.second.pinged && !entry.second.stalled);
+        });
       };
       asleep = true;
       wake.wait_for(lock, stop, watched.empty() ? 1h : kStalledGap, calling);
@@ -136,6 +143,12 @@ bool Peers::stalled(NodeId node) const {
   std::lock_guard lock(state_->mutex);
   auto found = state_->watched.find(node);
   return found != state_->watched.end() && found->second.stalled;
+}
+
+void Peers::doubt(NodeId node) {
+  std::lock_guard lock(state_->mutex);
+  Peer& peer = state_->watched[node];
+  peer.doubted = !peer.pinged;
 }
 
 void Peers::serve(std::string method, Handler handler) {

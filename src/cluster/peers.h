@@ -18,6 +18,9 @@ class Peers : public Transport {
   // The node has failed a call or left a ping unanswered, and has not answered since. Only a hint: prefer
   // other nodes, and move waiting work to them, but still try this one when there is no other.
   bool stalled(NodeId node) const;
+  // Pings the node now. For a caller that gives up on a late call, whose silence would otherwise go
+  // unnoticed.
+  void doubt(NodeId node);
 
   void serve(std::string method, Handler handler) override;
   void call(NodeId to, std::string_view method, Bytes request, Duration timeout, std::stop_token cancel,

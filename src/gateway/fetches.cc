@@ -29,6 +29,13 @@ std::vector<Address> parse_addresses(const Json& request, const Seal& seal) {
   return addresses;
 }
 
+// A small last batch of a large fetch would pass for a small read, which is hedged sooner.
+size_t even_batch_bytes(std::span<const Address> addresses) {
+  size_t bytes = 0;
+  for (const Address& address : addresses) bytes += address.length;
+  return std::max(kBatchBytes, bytes / std::max<size_t>(1, bytes / kBatchBytes) + 1);
+}
+
 Batch empty_batch() { return {.table = Table::zeros({{"address", Type::kAddress}}), .raw = RawColumn()}; }
 
 Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes) {
@@ -53,7 +60,11 @@ Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t by
 class Fetch : public Download {
  public:
   Fetch(std::vector<Address> addresses, ObjectReader& reader, ThreadPool& threads, Admission::Ticket ticket)
-      : addresses_(std::move(addresses)), reader_(reader), threads_(threads), ticket_(std::move(ticket)) {}
+      : addresses_(std::move(addresses)),
+        batch_bytes_(even_batch_bytes(addresses_)),
+        reader_(reader),
+        threads_(threads),
+        ticket_(std::move(ticket)) {}
 
   std::optional<Batch> next() override {
     // The first batch goes out before any work, to show the client that this node is alive.
@@ -70,7 +81,7 @@ class Fetch : public Download {
   void read_ahead() {
     std::vector<Address> addresses;
     size_t bytes = 0;
-    while (asked_ < addresses_.size() && bytes < kBatchBytes) {
+    while (asked_ < addresses_.size() && bytes < batch_bytes_) {
       bytes += addresses.emplace_back(addresses_[asked_++]).length;
     }
     ahead_.push_back(threads_.submit([&reader = reader_, addresses = std::move(addresses), bytes]() mutable {
@@ -79,6 +90,7 @@ class Fetch : public Download {
   }
 
   const std::vector<Address> addresses_;
+  const size_t batch_bytes_;
   ObjectReader& reader_;
   ThreadPool& threads_;
   Admission::Ticket ticket_;

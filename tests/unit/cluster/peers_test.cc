@@ -59,5 +59,17 @@ TEST(Peers, EarlierPausesDoNotDelayNoticingTheNext) {
   EXPECT_LT(std::ranges::min(std::span(noticed).last(3)), 200ms);
 }
 
+TEST(Peers, ADoubtedNodeIsPingedThoughItsCallWasWithdrawn) {
+  constexpr NodeId kPaused = 1;
+  HeldCalls network;
+  Peers peers(0, network);
+  std::stop_source withdrawn;
+  peers.call(kPaused, "read", {}, 1h, withdrawn.get_token(), [](const Reply&) {});
+  peers.doubt(kPaused);
+  withdrawn.request_stop();
+  network.end("read", std::unexpected(Error(Fault::kRetry, "cancelled")));
+  EXPECT_TRUE(eventually([&] { return peers.stalled(kPaused); }));
+}
+
 }  // namespace
 }  // namespace corrow
