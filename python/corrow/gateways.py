@@ -97,7 +97,8 @@ class Gateways:
 
         Pings are raced in place of requests that it would be costly to make twice.
         """
-        return self.once(Call.ping, self.patience("ping"), self.pick([], lane))
+        patience = self.patience("ping behind streams" if lane else "ping")
+        return self.once(Call.ping, patience, self.pick([], lane))
 
     def once(self, ask: Callable[[Call], T], patience: Patience, first: Node | None = None) -> T:
         def work(call: Call) -> Generator[T, None, None]:
@@ -184,6 +185,7 @@ class _Race(Generic[T]):
         self._inbox: SimpleQueue[tuple[_Try, Any]] = SimpleQueue()
         self._tries: list[_Try] = []
         self._failures: list[RetryableError] = []  # Since the last progress.
+        self._silence = 0.0  # Allowed between messages, if more than usual.
         self._untrusted: set[Node] = set()
         self._next_try = self._last_message = self._last_progress = time.monotonic()
 
@@ -199,12 +201,15 @@ class _Race(Generic[T]):
                     self._tries.clear()
                     return
                 progress = is_progress(message)
+                if progress:
+                    self._silence = max(3 * (time.monotonic() - self._last_message), 0.9 * self._silence)
                 yield message
                 self._last_message = time.monotonic()  # After the yield: a slow reader is no silent node.
-                self._next_try = self._last_message + self._patience.later()
                 if progress:
                     self._last_progress = self._last_message
                     self._failures.clear()
+                at_stake = self._last_message - self._last_progress  # Another node would do that work again.
+                self._next_try = self._last_message + max(self._patience.later(), self._silence, at_stake / 4)
         finally:
             for attempt in self._tries:
                 attempt.cancel()
@@ -244,6 +249,8 @@ class _Race(Generic[T]):
         for loser in self._tries:
             if loser is not winner:
                 loser.cancel()
+                if loser.answered:  # On a slow link no batch would ever arrive in the same time.
+                    self._silence = 2 * max(self._patience.later(), self._silence)
                 if loser.started < winner.started:
                     self._gateways.demote(loser.call.node, silent_since=winner.started)
         self._tries = [winner]

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from corrow.database import Database
 
 DEFAULT_MAX_ROWS = 100_000_000
-_MISSED_SIGN_OF_LIFE_SECONDS = 2.0  # A gateway sends a batch at least every second.
+_MISSED_SIGN_OF_LIFE_SECONDS = 0.75  # A gateway sends a batch every 0.25 s.
 _COMPRESSION = "zstd"
 
 _Message = tuple[pa.RecordBatch, Json]

@@ -58,6 +58,12 @@ class Gateway(flight.FlightServerBase):
         for row in rows:
             if row == at and fault == "silence":
                 self.script.over.wait()
+            if row == at and fault == "slow link":
+                yield (
+                    pa.record_batch([[]], schema=schema),
+                    json.dumps({"snapshot": "s", "cursor": str(row)}).encode(),
+                )
+                self.script.over.wait(2.2)
             if row == at and fault in ("retry", "input"):
                 raise refusal(fault, f"scripted {fault}")
             if row == at and fault == "truncate":
@@ -81,7 +87,7 @@ def scripted():
         gateways.extend(Gateway(issue(authority, node, "127.0.0.1"), script) for node in range(4))
         config = Config([f"127.0.0.1:{gateway.port}" for gateway in gateways], "token", authority.certificate)
         db = Database(config, "main", timeout)
-        if not any(fault == "silence" for fault, _ in faults):
+        if not any(fault in ("silence", "slow link") for fault, _ in faults):
             # Otherwise a hedge on a busy machine would use up the script's faults.
             for kind in ("search", "fetch"):
                 db.gateways.patience(kind, least=60)
@@ -149,6 +155,11 @@ def test_a_slow_reader_does_not_time_out(scripted):
     first = next(stream)
     script.over.wait(2.2)
     assert pa.Table.from_batches([first, *stream])["row"].to_pylist() == list(range(ROWS))
+
+
+def test_a_batch_that_takes_longer_than_any_sign_of_life_still_arrives(scripted):
+    snapshot, _ = scripted([("slow link", 4)] * 1000, timeout=15)
+    assert snapshot.search().table["row"].to_pylist() == list(range(ROWS))
 
 
 def test_bad_input_is_not_retried(scripted):
