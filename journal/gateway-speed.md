@@ -54,9 +54,9 @@ The client's check copies each batch, to put a trailer after each record. Timed 
 | None | 1.93, 2.10 |
 
 The third row suggested computing the batch's CRC from those in the addresses, with no copy
-(`experiments/gateway/combine-checksums.patch`). It was right and no faster: 1.01 GB/s in the benchmark, and 1.09 to
+(now `python/corrow/crc.py`). It was right and no faster: 1.01 GB/s in the benchmark, and 1.09 to
 1.22 against 0.89 to 1.28 when timed in turn on a busy machine. Its thirty NumPy calls a batch probably cost as much
-of the interpreter's lock as the copy did. It was taken out again.
+of the interpreter's lock as the copy did. It was taken out again, and [came back](client-speed.md#a-large-fetch).
 
 ## Many nodes
 
