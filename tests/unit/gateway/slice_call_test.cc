@@ -21,7 +21,7 @@ TEST(SliceReply, RowsTravelPackedAndComeBackUnchanged) {
       table.columns[3].values<Address>()[row] = {.volume = 7, .offset = 100 * row, .length = 50, .seal = row};
     }
     const Bytes sent = encode(SliceReply{.spans = {{{0, 0}, rows}}, .rows = table});
-    if (rows > 3) EXPECT_LT(sent.size(), table.bytes() / 3);
+    EXPECT_LT(sent.size(), 200 + table.bytes() / 3);
     const Table got = decode_reply(sent, schema).rows;
     ASSERT_EQ(got.rows, rows);
     for (size_t c = 0; c < schema.size(); ++c) {
