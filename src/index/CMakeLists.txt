@@ -1,4 +1,4 @@
 corrow_library(index LINKS corrow_base hwy::hwy)
 # At this level the compiler vectorises the codecs' plain loops.
-target_compile_options(corrow_index PRIVATE -O3)
+target_compile_options(corrow_index PRIVATE -O3 -fno-math-errno)
 target_compile_definitions(index_test PRIVATE CORROW_TESTS_FOLDER="${PROJECT_SOURCE_DIR}/tests")

@@ -1,9 +1,9 @@
 #include "index/column_codec.h"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 
+#include "index/unpack.h"
 #include "index/word_codec.h"
 
 namespace corrow {
@@ -63,26 +63,10 @@ void decode_addresses(WireReader& in, std::span<Address> addresses) {
   size_t rows = addresses.size();
   Buffer wide(rows * sizeof(uint64_t));
   decode_words(in, wide.as<uint64_t>());
-  std::array<std::span<uint32_t>, 6> fields;
-  Buffer narrow(fields.size() * rows * sizeof(uint32_t));
-  for (size_t i = 0; i < fields.size(); ++i)
-    decode_words(in, fields[i] = narrow.as<uint32_t>().subspan(i * rows, rows));
-  auto [objects, fragments, gaps, lengths, checksums, seals] = fields;
-  std::span<const uint64_t> volumes = wide.as<uint64_t>();
-  // This is expected_offset() in two passes, of which the first is vectorised and the second has no branch.
-  Buffer marks(rows);
-  const std::span<uint8_t> follows = marks.as<uint8_t>();
-  follows[0] = 0;
-  for (size_t i = 1; i < rows; ++i)
-    follows[i] =
-        (volumes[i] == volumes[i - 1]) & (objects[i] == objects[i - 1]) & (fragments[i] == fragments[i - 1]);
-  uint32_t end = 0;
-  for (size_t i = 0; i < rows; ++i) {
-    gaps[i] += end & -uint32_t{follows[i]};
-    end = gaps[i] + lengths[i];
-  }
-  for (size_t i = 0; i < rows; ++i)
-    addresses[i] = {volumes[i], objects[i], fragments[i], gaps[i], lengths[i], checksums[i], seals[i]};
+  constexpr size_t kNarrowFields = 6;
+  Buffer narrow(kNarrowFields * rows * sizeof(uint32_t));
+  for (size_t i = 0; i < kNarrowFields; ++i) decode_words(in, narrow.as<uint32_t>().subspan(i * rows, rows));
+  join_addresses(wide.as<uint64_t>(), narrow.as<uint32_t>(), addresses);
 }
 
 Buffer decode_packed(Type type, size_t rows, const Buffer& piece) {

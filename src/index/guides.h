@@ -1,12 +1,16 @@
 #pragma once
 
 #include <bit>
+#include <functional>
 
 #include "index/buffer.h"
 #include "index/footer.h"
 
 // Guides are made from a block's columns when it is read, and are never stored. They hold for any search.
 namespace corrow {
+
+// Gives the block's values of a stored column.
+using ColumnReader = std::function<std::shared_ptr<const Buffer>(size_t column)>;
 
 // Every two events of a block of a neighbour skim that are neighbours, in order of the first and then of the
 // second. Its keys are coarse: they only rule pairs out.
@@ -20,19 +24,18 @@ class PairList {
   static uint16_t dt_key(Nanos dt);
   static uint16_t distance_key(double distance);
 
-  // `energy` may be empty. The list is not complete() if the block is too crowded for one to pay.
-  static Buffer make(std::span<const Nanos> times, std::span<const double> energy,
-                     const std::array<std::vector<double>, 3>& position, double distance);
+  // The list is not complete() if the block is too crowded for one to pay, or `energy` is no float.
+  static Buffer make(const Footer& footer, LayerKind kind, const ColumnReader& read);
   explicit PairList(const void* made) : words_(static_cast<const uint16_t*>(made)) {}
 
-  bool complete() const { return words_[0] != kCrowded; }
+  bool complete() const { return words_[0] != kIncomplete; }
   // Keys, or for kFirst and kSecond the events' indices. Buffer::kPadding readable bytes follow.
   std::span<const uint16_t> operator[](Part part) const {
     return {words_ + 1 + size_t{part} * words_[0], words_[0]};
   }
 
  private:
-  static constexpr uint16_t kCrowded = 0xffff;
+  static constexpr uint16_t kIncomplete = 0xffff;
 
   const uint16_t* words_;  // The number of pairs, and then each part.
 };

@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "index/encode_kernels.h"
+#include "index/floats.h"
 
 namespace corrow {
 namespace {
@@ -40,23 +41,6 @@ Rows rows_marked(const Marks& marks, uint8_t mark) {
   rows.resize(count);
   return rows;
 }
-
-// A float column of either width, read as doubles. Empty unless the table has one of that name.
-class Floats {
- public:
-  Floats(const Table& table, std::string_view name) {
-    const Column* column = table.find(name);
-    if (column && column->field.type == Type::kFloat32) narrow_ = column->values<float>();
-    if (column && column->field.type == Type::kFloat64) wide_ = column->values<double>();
-  }
-
-  bool empty() const { return narrow_.empty() && wide_.empty(); }
-  double operator[](size_t row) const { return wide_.empty() ? narrow_[row] : wide_[row]; }
-
- private:
-  std::span<const float> narrow_;
-  std::span<const double> wide_;
-};
 
 // Fills in the summaries of the bands, and that of the rows which the flagged skim leaves out.
 void summarise(const Table& table, const Marks& in_high_band, const Marks& is_flagged,

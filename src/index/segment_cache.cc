@@ -13,6 +13,7 @@ namespace {
 // Nullopt for a piece that is read each time.
 std::optional<CacheShard::Tier> tier_of(const PieceId& piece, SegmentCache::Use use) {
   const auto& [footer, layer, block, column] = piece;
+  if (piece.is_guide()) return CacheShard::kSmallSkim;
   if (layer.kind == LayerKind::kNeighbours || layer.kind == LayerKind::kCore)
     return use == SegmentCache::Use::kResult ? CacheShard::kBand : CacheShard::kLargeSkim;
   if (!is_band(layer.kind)) return CacheShard::kSmallSkim;
@@ -111,7 +112,9 @@ std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece, Use use)
   Address address = piece.address();
   std::optional<CacheShard::Tier> tier = tier_of(piece, use);
   if (auto found = tier ? state_->find<Buffer>(address) : nullptr) return found;
-  auto values = std::make_shared<const Buffer>(read_piece(state_->source, piece));
+  auto beside = [&](size_t column) { return this->piece(piece.beside(column)); };
+  auto values = std::make_shared<const Buffer>(piece.is_guide() ? make_guide(piece, beside)
+                                                                : read_piece(state_->source, piece));
   if (tier) state_->keep(address, values, values->size(), *tier);
   return values;
 }

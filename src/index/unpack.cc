@@ -2,6 +2,7 @@
 #include "index/unpack.h"
 
 #include <cstring>
+#include <vector>
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
 #undef HWY_TARGET_INCLUDE
@@ -45,6 +46,40 @@ void unpack_fields(const char* bytes, unsigned bits, std::span<uint32_t> out) {
   }
 }
 
+// Plain loops, of which the compiler vectorises all but the second.
+void join_addresses(std::span<const uint64_t> volumes, std::span<uint32_t> others, std::span<Address> out) {
+  const size_t rows = out.size();
+  const uint32_t* objects = others.data();
+  const uint32_t* fragments = objects + rows;
+  uint32_t* offsets = others.data() + 2 * rows;
+  const uint32_t* lengths = offsets + rows;
+  const uint32_t* checksums = lengths + rows;
+  const uint32_t* seals = checksums + rows;
+  std::vector<uint32_t> follows(rows);
+  for (size_t i = 1; i < rows; ++i)
+    follows[i] =
+        (volumes[i] == volumes[i - 1]) & (objects[i] == objects[i - 1]) & (fragments[i] == fragments[i - 1])
+            ? ~0U
+            : 0;
+  uint32_t end = 0;
+  for (size_t i = 0; i < rows; ++i) {
+    const uint32_t start = end & follows[i];
+    end = start + (offsets[i] + lengths[i]);
+    offsets[i] += start;
+  }
+  auto* __restrict words = reinterpret_cast<char*>(out.data());
+  for (size_t i = 0; i < rows; ++i) {
+    auto both = [i](const uint32_t* low, const uint32_t* high) { return low[i] | uint64_t{high[i]} << 32; };
+    auto put = [&](size_t word, uint64_t value) {
+      std::memcpy(words + (4 * i + word) * sizeof value, &value, sizeof value);
+    };
+    put(0, volumes[i]);
+    put(1, both(objects, fragments));
+    put(2, both(offsets, lengths));
+    put(3, both(checksums, seals));
+  }
+}
+
 }  // namespace corrow::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -52,6 +87,11 @@ HWY_AFTER_NAMESPACE();
 namespace corrow {
 
 HWY_EXPORT(unpack_fields);
+HWY_EXPORT(join_addresses);
+
+void join_addresses(std::span<const uint64_t> volumes, std::span<uint32_t> others, std::span<Address> out) {
+  HWY_DYNAMIC_DISPATCH(join_addresses)(volumes, others, out);
+}
 
 void unpack_fields(const char* bytes, unsigned bits, std::span<uint32_t> out) {
   HWY_DYNAMIC_DISPATCH(unpack_fields)(bytes, bits, out);
