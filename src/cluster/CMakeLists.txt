@@ -1,1 +1,1 @@
-corrow_library(cluster PROTOS cluster.proto LINKS corrow_catalog corrow_store absl::flat_hash_map)
+corrow_library(cluster PROTOS cluster.proto LINKS corrow_catalog corrow_store)

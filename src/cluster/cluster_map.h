@@ -36,7 +36,7 @@ class ClusterMap {
 
   mutable std::mutex holdings_mutex_;
   std::set<uint64_t> holdings_;
-  absl::flat_hash_map<uint64_t, Holders>
+  std::unordered_map<uint64_t, Holders>
       holders_;  // Of index volumes: the nodes that lack nothing, up or not.
 
   std::mutex roster_mutex_;

@@ -10,7 +10,7 @@ constexpr size_t kFewestNodes = 5;
 
 // What the volumes with live objects add up to.
 struct Census {
-  absl::flat_hash_map<NodeId, int64_t> volumes_of;
+  std::unordered_map<NodeId, int64_t> volumes_of;
   int64_t volumes = 0;
   int64_t degraded_volumes = 0;
   uint64_t degraded_bytes = 0;

@@ -6,7 +6,7 @@ namespace corrow::cluster {
 
 struct Balance {
   // By tier: bytes, for each node that takes data, counting moves under way as made.
-  std::array<absl::flat_hash_map<NodeId, double>, 2> loads;
+  std::array<std::unordered_map<NodeId, double>, 2> loads;
   uint64_t bytes = 0;  // Of one slot of each volume.
   int64_t volumes = 0;
 };

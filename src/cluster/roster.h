@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <unordered_map>
 
 #include "base/directory.h"
 #include "cluster/volume.h"
@@ -30,7 +30,7 @@ NodeState state_of(Transaction& transaction, NodeId node);
 
 // All nodes at one moment.
 struct Roster {
-  absl::flat_hash_map<NodeId, NodeState> nodes;
+  std::unordered_map<NodeId, NodeState> nodes;
 
   // A node that is not listed is down.
   const NodeState& operator[](NodeId node) const;
