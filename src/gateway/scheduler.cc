@@ -18,8 +18,13 @@ constexpr double kBusyShare = 0.1;
 constexpr double kLeastBusyCores = 0.25;
 // By lane. Both come after the network and the catalog, so that a node at full load still answers pings.
 constexpr std::array kNiceness = {3, 16};
+// A user's short work slips back by this many times what it has lately had of the node. Above 1, a burst from
+// one user falls behind the others faster than it ages.
+constexpr double kSlip = 4;
 // Units wait for disks and for borrowed rows, so a few more threads than cores keep the cores at work.
 constexpr unsigned kSpareThreads = 2;
+
+thread_local int own_niceness = 0;
 
 }  // namespace
 
@@ -39,30 +44,30 @@ void Scheduler::post(const std::string& user, bool long_running, Clock::time_poi
   std::unique_lock lock(mutex_);
   Usage& usage = usage_[{user, long_running}];
   const double busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory.count();
-  const Lane lane = long_running || usage.at(Clock::now()) > busy_at ? kLong : kShort;
-  if (lane == kShort) {
-    short_.emplace(arrival, std::pair(&usage, std::move(unit)));
-  } else {
-    long_[&usage].push_back(std::move(unit));
-  }
+  // A thread that the long lane started would inherit its priority, and could not raise it.
+  const bool from_long = own_niceness == kNiceness[kLong];
+  const Lane lane = long_running || from_long || usage.at(Clock::now()) > busy_at ? kLong : kShort;
+  queues_[lane][&usage].emplace(lane == kShort ? arrival : Clock::now(), std::move(unit));
   lock.unlock();
   threads_[lane].post([this, lane] { run_next(lane); });
 }
 
 std::pair<Scheduler::Usage*, Scheduler::Unit> Scheduler::take_next(Lane lane) {
   std::lock_guard lock(mutex_);
-  if (lane == kShort) return std::move(short_.extract(short_.begin()).mapped());
-  auto queue = std::ranges::min_element(
-      long_, {}, [now = Clock::now()](const auto& entry) { return entry.first->at(now); });
-  std::pair next(queue->first, std::move(queue->second.front()));
-  queue->second.pop_front();
-  if (queue->second.empty()) long_.erase(queue);
+  auto place = [&, now = Clock::now()](const auto& entry) {
+    const auto& [usage, queue] = entry;
+    const double waited = lane == kShort ? Seconds(now - queue.begin()->first).count() : 0;
+    return kSlip * usage->at(now) / cores_ - waited;
+  };
+  auto chosen = std::ranges::min_element(queues_[lane], {}, place);
+  auto& [usage, queue] = *chosen;
+  std::pair next(usage, std::move(queue.extract(queue.begin()).mapped()));
+  if (queue.empty()) queues_[lane].erase(chosen);
   return next;
 }
 
 void Scheduler::run_next(Lane lane) {
-  thread_local bool lowered = false;
-  if (!std::exchange(lowered, true)) setpriority(PRIO_PROCESS, gettid(), kNiceness[lane]);
+  if (std::exchange(own_niceness, kNiceness[lane]) == 0) setpriority(PRIO_PROCESS, gettid(), own_niceness);
 
   auto [usage, unit] = take_next(lane);
   const Duration before = thread_time();

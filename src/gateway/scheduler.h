@@ -9,10 +9,10 @@ namespace corrow {
 
 // Shares a node's cores between users, in units of work of a few milliseconds.
 //
-// Short searches run first come, first served. Long ones, and those of users who keep the node busy, run on a
-// second set of threads at a low priority in the kernel, where the user who has had the least lately goes
-// next. They get every idle cycle, yet a short search need not even wait for their units to end. Safe to use
-// from many threads.
+// Short searches run first come, first served, but a user's place slips back with the work that they have
+// just had. Long ones, and those of users who keep the node busy, run on a second set of threads, at a low
+// priority in the kernel. There the user who has had the least lately goes next. So a short search
+// need not even wait for their units to end. Safe to use from many threads.
 class Scheduler {
  public:
   using Unit = std::move_only_function<void()>;
@@ -45,8 +45,8 @@ class Scheduler {
   std::mutex mutex_;
   // A user's short searches and long ones are counted apart, so that a scan does not hold up its own user.
   std::map<std::pair<std::string, bool>, Usage> usage_;
-  std::multimap<Clock::time_point, std::pair<Usage*, Unit>> short_;
-  std::map<Usage*, std::deque<Unit>> long_;
+  using Queue = std::multimap<Clock::time_point, Unit>;
+  std::array<std::map<Usage*, Queue>, 2> queues_;  // By lane, then user.
   std::array<ThreadPool, 2> threads_;
 };
 

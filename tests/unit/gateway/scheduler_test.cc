@@ -18,21 +18,26 @@ TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
   release.count_down();
 }
 
-TEST(Scheduler, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
+class EitherLane : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Scheduler, EitherLane, testing::Bool());
+
+TEST_P(EitherLane, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
   constexpr int kQueued = 200;
   std::counting_semaphore<> turns(0);
   std::atomic<int> finished = 0;
   std::promise<int> finished_before_newcomer;
   Scheduler scheduler(1);
+  const auto arrival = Clock::now();
   for (int i = 0; i < kQueued; ++i) {
-    scheduler.post("flooder", true, Clock::now(), [&] {
+    scheduler.post("flooder", GetParam(), arrival, [&] {
       turns.acquire();
       for (const Duration start = thread_time(); thread_time() - start < 1ms;) {
       }
       ++finished;
     });
   }
-  scheduler.post("newcomer", true, Clock::now(), [&] { finished_before_newcomer.set_value(finished); });
+  scheduler.post("newcomer", GetParam(), arrival + 1ms,
+                 [&] { finished_before_newcomer.set_value(finished); });
   turns.release(10);
   auto answer = finished_before_newcomer.get_future();
   EXPECT_EQ(answer.wait_for(30s), std::future_status::ready);
