@@ -10,18 +10,19 @@ namespace {
 
 constexpr size_t kCacheLine = 64;
 
-// How far into a segment each skim is borrowed: by an on-time pair and its vetoes, by vetoes that look back
+// How far into a segment each layer is borrowed: by an on-time pair and its vetoes, by vetoes that look back
 // for seconds, and by off-time windows.
 struct EdgeReach {
   LayerKind kind;
   Nanos at_start;
   Nanos at_end;
 };
-constexpr std::array<EdgeReach, 5> kEdgeReaches = {{
+constexpr std::array<EdgeReach, 6> kEdgeReaches = {{
     {LayerKind::kCloseNeighbours, 2 * kNeighbourTime, 2 * kNeighbourTime},
     {LayerKind::kHighNeighbours, 2 * kNeighbourTime, 2 * kNeighbourTime},
     {LayerKind::kNeighbours, 2 * kNeighbourTime, 2 * kNeighbourTime},
     {LayerKind::kFlagged, 2 * kNeighbourTime, Resident::kEdgeReach},
+    {LayerKind::kHighBand, 0, Resident::kEdgeReach / 2},
     {LayerKind::kCore, Resident::kEdgeReach, 0},
 }};
 
@@ -76,18 +77,18 @@ void add_skims(ByteSource& source, Footer& footer, Packer& packer) {
   }
 }
 
-// Fills `edge` with the rows of `skim` in `times`, which reach an end of the segment. It stays as it is if
+// Fills `edge` with the rows of `layer` in `times`, which reach an end of the segment. It stays as it is if
 // they do not lie in one block.
-void add_edge(ByteSource& source, const Footer& footer, const Layer& skim, Interval times, Layer& edge,
+void add_edge(ByteSource& source, const Footer& footer, const Layer& layer, Interval times, Layer& edge,
               Packer& packer) {
-  auto first = std::ranges::lower_bound(skim.blocks, times.start, {}, &BlockBounds::last_time);
-  auto end = std::ranges::lower_bound(first, skim.blocks.end(), times.end, {}, &BlockBounds::first_time);
+  auto first = std::ranges::lower_bound(layer.blocks, times.start, {}, &BlockBounds::last_time);
+  auto end = std::ranges::lower_bound(first, layer.blocks.end(), times.end, {}, &BlockBounds::first_time);
   if (end - first > 1) return;
   edge.covers = times;
   if (first == end) return;
 
-  const size_t block = first - skim.blocks.begin();
-  const Buffer all_times = read_piece(source, {footer, skim, block, kTimeColumn});
+  const size_t block = first - layer.blocks.begin();
+  const Buffer all_times = read_piece(source, {footer, layer, block, kTimeColumn});
   std::span<const Nanos> all = all_times.as<Nanos>();
   const size_t from = std::ranges::lower_bound(all, times.start) - all.begin();
   edge.rows = std::ranges::lower_bound(all, times.end) - all.begin() - from;
@@ -99,7 +100,7 @@ void add_edge(ByteSource& source, const Footer& footer, const Layer& skim, Inter
     const size_t size = width(footer.type(column));
     Buffer kept(edge.rows * size);
     std::memcpy(kept.as<char>().data(),
-                read_piece(source, {footer, skim, block, column}).data() + from * size, kept.size());
+                read_piece(source, {footer, layer, block, column}).data() + from * size, kept.size());
     if (column == footer.row_column()) {
       bounds.first_row = kept.as<uint32_t>().front();
       bounds.last_row = kept.as<uint32_t>().back();

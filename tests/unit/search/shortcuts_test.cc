@@ -113,6 +113,8 @@ TEST_F(Shortcuts, ResidentEdgesServeUsualBorrowsAndFallBackOnOthers) {
   EXPECT_EQ(bytes_read(search), 0);
   search["delayed"] = "energy > 1";
   EXPECT_GT(bytes_read(search), 0);
+  search["near"] = Json::parse(R"({"any": {"events": "energy > 1", "window": ["prompt - 2 s", "prompt"]}})");
+  EXPECT_EQ(bytes_read(search), 0);
 }
 
 // The neighbour skim has several blocks here, so that pairs straddle them.
