@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string_view>
 
@@ -30,6 +31,9 @@ class ByteSource {
   virtual ~ByteSource() = default;
   // Fills `out`, of `address.length` bytes, with bytes that match `address.checksum`, or throws kRetry.
   virtual void read(const Address& address, std::span<char> out) = 0;
+  // The same bytes, for one thread that will make many reads of an object in a short time. Null if that would
+  // be no quicker.
+  virtual std::unique_ptr<ByteSource> session() { return nullptr; }
 };
 
 }  // namespace corrow

@@ -8,6 +8,36 @@ namespace {
 constexpr int kTries = 3;
 constexpr Duration kLatestRetry = 5s;
 
+// Keeps this node's copy of the last object open. Any copy will do, since the caller has the checksum.
+class Session : public ByteSource {
+ public:
+  Session(Reader& reader, ReadState& state) : reader_(reader), state_(state) {}
+
+  void read(const Address& address, std::span<char> out) override {
+    const FragmentId id{address.volume, address.object, address.fragment};
+    if (std::exchange(last_, id) != id) file_ = own_copy(id);
+    if (file_ &&
+        state_.holder.read({id, address.offset, address.length, address.checksum}, out, file_) != kUnreadable)
+      return;
+    file_.reset();
+    reader_.read(address, out);
+  }
+
+ private:
+  std::optional<FragmentFile> own_copy(FragmentId id) {
+    try {
+      return state_.context.store.open(id);
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  Reader& reader_;
+  ReadState& state_;
+  FragmentId last_;
+  std::optional<FragmentFile> file_;
+};
+
 }  // namespace
 
 const Want* Reader::find_volumes(std::span<Want> wants) {
@@ -60,6 +90,8 @@ void Reader::read_many(std::span<const Address> addresses, std::span<const std::
        "object {} of volume {:016x} is out of reach: too many of its holders are down or lack it",
        lost.object, lost.volume);
 }
+
+std::unique_ptr<ByteSource> Reader::session() { return std::make_unique<Session>(*this, state_); }
 
 void Reader::read(const Address& address, std::span<char> out) {
   try {

@@ -9,6 +9,7 @@ class Reader : public ObjectReader {
   Reader(Context context, Holder& holder) : state_{context, holder} {}
 
   void read(const Address& address, std::span<char> out) override;
+  std::unique_ptr<ByteSource> session() override;
   void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) override;
   std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
     return state_.context.map.holders(volumes);

@@ -46,7 +46,8 @@ class CountedSource : public ByteSource {
 }  // namespace
 
 struct SegmentCache::State {
-  CountedSource source;
+  ByteSource& source;
+  Counter& bytes_read;
   size_t capacity;
   Counter& bytes_held;
   Counter& band_rows;
@@ -87,7 +88,7 @@ struct SegmentCache::State {
 };
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters)
-    : state_(std::make_unique<State>(CountedSource(source, counters["index_bytes_searched"]), capacity,
+    : state_(std::make_unique<State>(source, counters["index_bytes_searched"], capacity,
                                      counters["index_cache_bytes"], counters["band_rows_searched"],
                                      counters["skim_rows_searched"])) {}
 
@@ -96,6 +97,7 @@ SegmentCache::~SegmentCache() = default;
 std::shared_ptr<const Footer> SegmentCache::footer(const SegmentInfo& segment) {
   if (auto found = state_->find<Footer>(segment.footer)) return found;
   auto footer = std::make_shared<const Footer>(read_footer(state_->source, segment));
+  state_->bytes_read += segment.footer.length;
   state_->keep(segment.footer, footer, footer->bytes(), CacheShard::kSmallSkim);
   return footer;
 }
@@ -108,16 +110,19 @@ std::shared_ptr<const Footer> SegmentCache::edge(const SegmentInfo& segment, Int
   return nullptr;
 }
 
-std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece, Use use) {
+std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece, Use use, ByteSource* session) {
   Address address = piece.address();
   std::optional<CacheShard::Tier> tier = tier_of(piece, use);
   if (auto found = tier ? state_->find<Buffer>(address) : nullptr) return found;
-  auto beside = [&](size_t column) { return this->piece(piece.beside(column)); };
+  CountedSource source(session ? *session : state_->source, state_->bytes_read);
+  auto beside = [&](size_t column) { return this->piece(piece.beside(column), use, session); };
   auto values = std::make_shared<const Buffer>(piece.is_guide() ? make_guide(piece, beside)
-                                                                : read_piece(state_->source, piece));
+                                                                : read_piece(source, piece));
   if (tier) state_->keep(address, values, values->size(), *tier);
   return values;
 }
+
+std::unique_ptr<ByteSource> SegmentCache::session() { return state_->source.session(); }
 
 void SegmentCache::keep_resident(std::span<const Resident> wanted, const std::stop_token& stop) {
   State& state = *state_;
@@ -129,11 +134,12 @@ void SegmentCache::keep_resident(std::span<const Resident> wanted, const std::st
     if (!still_wanted.contains(key)) state.unpin(key);
 
   const size_t room = state.capacity / 4 * 3;
+  CountedSource source(state.source, state.bytes_read);
   std::exception_ptr failure;
   for (size_t next = 0, end = wanted.size(); next < end && room > 0 && !stop.stop_requested(); ++next) {
     if (state.resident.contains(keys[next])) continue;
     try {
-      Footer footer = read_resident(state.source, wanted[next]);
+      Footer footer = read_resident(source, wanted[next]);
       while (end > next && state.resident_bytes + footer.bytes() > room) state.unpin(keys[--end]);
       if (end > next) state.pin(keys[next], std::move(footer));
     } catch (const Error&) {

@@ -27,7 +27,10 @@ class SegmentCache {
   // Does not look among the resident pieces, to which the layer points. A piece of a large skim that is
   // wanted only for a result's rows is kept no better than the high band.
   enum class Use : uint8_t { kSearch, kResult };
-  std::shared_ptr<const Buffer> piece(const PieceId& piece, Use use = Use::kSearch);
+  std::shared_ptr<const Buffer> piece(const PieceId& piece, Use use = Use::kSearch,
+                                      ByteSource* session = nullptr);
+  // For piece(): see ByteSource::session().
+  std::unique_ptr<ByteSource> session();
 
   // Makes `wanted` resident, from the first for as long as they fit in three quarters of the room, and lets
   // go of all others. If some can't be read it does the rest, and then throws.

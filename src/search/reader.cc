@@ -83,8 +83,10 @@ const void* Reader::load(uint32_t block, size_t column) {
 
 const void* Reader::stored_values(Block& block, size_t stored_column) {
   if (block.resident && block.resident[stored_column]) return block.resident[stored_column];
+  if (!session_) session_ = cache_.session();
   return block.pieces
-      .emplace_back(cache_.piece({*block.footer, *block.layer, block.index, stored_column}, use_))
+      .emplace_back(
+          cache_.piece({*block.footer, *block.layer, block.index, stored_column}, use_, session_.get()))
       ->data();
 }
 

@@ -80,6 +80,7 @@ class Reader {
     const void* data = data_[block * stride_ + column];
     return static_cast<const T*>(data ? data : load(block, column));
   }
+  bool has_read(uint32_t block, size_t column) const { return data_[block * stride_ + column] != nullptr; }
   bool has_column(uint32_t block, size_t column) const;
   // The inputs of `cut`, which reads one event's columns, for the block's `rows`, or else those from `first`.
   std::vector<expr::Values> bind(uint32_t block, const expr::Program& cut, uint32_t first,
@@ -121,6 +122,7 @@ class Reader {
   SegmentCache::Use use_ = SegmentCache::Use::kSearch;
   const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.
   std::shared_ptr<const Footer> footer_;        // Its footer, once asked for.
+  std::unique_ptr<ByteSource> session_;
   std::vector<Block> blocks_;
   std::vector<const void*> data_;  // By block, then column; null until it is read.
 };

@@ -140,16 +140,31 @@ void Scan::read_stretch(std::vector<Place>& out) {
 // Merges two blocks' events, which meet at `middle`, by row.
 void Scan::interleave(std::span<Place> places, size_t middle) {
   const std::vector<Place> apart(std::from_range, places);
-  const uint32_t* first_rows = reader_.local_rows(apart.front() / kBlockRows);
-  const uint32_t* second_rows = reader_.local_rows(apart.back() / kBlockRows);
-  size_t first = 0;
-  auto out = places.begin();
-  for (Place second : std::span(apart).subspan(middle)) {
-    uint32_t row = second_rows[second % kBlockRows];
-    while (first < middle && first_rows[apart[first] % kBlockRows] < row) *out++ = apart[first++];
-    *out++ = second;
+  const uint32_t first_block = apart.front() / kBlockRows;
+  const uint32_t second_block = apart.back() / kBlockRows;
+  auto merge = [&](auto precedes) {
+    size_t first = 0;
+    auto out = places.begin();
+    for (Place second : std::span(apart).subspan(middle)) {
+      while (first < middle && precedes(apart[first], second)) *out++ = apart[first++];
+      *out++ = second;
+    }
+    std::copy(apart.begin() + first, apart.begin() + middle, out);
+  };
+  // Times that are at hand spare reading the rows' numbers, but for ties.
+  if (reader_.has_read(first_block, kTimeColumn)) {
+    const auto* first_times = reader_.values<Nanos>(first_block, kTimeColumn);
+    const auto* second_times = reader_.values<Nanos>(second_block, kTimeColumn);
+    return merge([&](Place first, Place second) {
+      const Nanos time = first_times[first % kBlockRows], other = second_times[second % kBlockRows];
+      return time == other ? reader_.row(first) < reader_.row(second) : time < other;
+    });
   }
-  std::copy(apart.begin() + first, apart.begin() + middle, out);
+  const uint32_t* first_rows = reader_.local_rows(first_block);
+  const uint32_t* second_rows = reader_.local_rows(second_block);
+  merge([&](Place first, Place second) {
+    return first_rows[first % kBlockRows] < second_rows[second % kBlockRows];
+  });
 }
 
 void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, std::vector<Place>& out) {

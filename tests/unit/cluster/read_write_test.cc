@@ -104,6 +104,22 @@ TEST(ReadWrite, ARebuildPassesOverARottenFragment) {
   EXPECT_TRUE(cluster.read_back(nodes[6]));
 }
 
+TEST(ReadWrite, ASessionGoesElsewhereForWhatIsRottenOrNotItsOwn) {
+  TestCluster cluster(5);
+  cluster.fill(0, 3);
+  const ObjectId segment = cluster.saved[0].object();
+  const NodeId rotten = cluster.nodes_of(segment.volume)[0];
+  cluster.disks[rotten].damage(*cluster.file_of(rotten, segment), [](Bytes& file) { file[500] ^= 1; });
+  for (const NodeId node : cluster.running()) {
+    const auto session = cluster[node].storage.reader().session();
+    for (const Saved& one : cluster.saved) {
+      Bytes got(one.bytes.size(), '?');
+      session->read(one.address, got);
+      EXPECT_TRUE(got == one.bytes);
+    }
+  }
+}
+
 TEST(ReadWrite, AnAddressMustNameCommittedBytes) {
   TestCluster cluster(5);
   Saved record = cluster.write_segment(0, 100);
