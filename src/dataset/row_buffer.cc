@@ -12,6 +12,7 @@ namespace {
 // a moment, double it. Room that is never written takes no memory.
 constexpr size_t kLargeBytes = 4 << 20;
 constexpr size_t kBytesWorthSharing = 2 << 20;
+constexpr size_t kFetchAheadBytes = kHugePage;
 
 }  // namespace
 
@@ -35,6 +36,8 @@ void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers, Spares<
                      column.data.swap(used.assign(column.data));
                    if (large && column.data.size() + added.size() > column.data.capacity())
                      reserve_large(column.data, full + 2 * added.size());
+                   const size_t ahead = column.data.size() + kFetchAheadBytes;
+                   if (large) fetch_pages(helpers, column.data, ahead, ahead + added.size());
                    column.data += added;
                  });
   held_.rows += events.rows;

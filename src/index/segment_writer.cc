@@ -114,7 +114,10 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room
   EncodedSegment segment{std::move(room)};
   segment.bytes.clear();
   // Enough for most. Asking for a little more than `room` has would throw it away.
-  if (segment.bytes.capacity() < rows.bytes() / 2) reserve_large(segment.bytes, rows.bytes());
+  if (segment.bytes.capacity() < rows.bytes() / 2) {
+    reserve_large(segment.bytes, rows.bytes());
+    fetch_pages(helpers, segment.bytes, 0, rows.bytes() / 3);
+  }
   Footer footer{.schema = rows.schema()};
   for (LayerRows& chosen : choose_layers(rows, helpers)) {
     if (chosen.kind == LayerKind::kCore) footer.core = chosen.core;
