@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/crypto.h>
 
 #include <fstream>
 
@@ -9,6 +10,10 @@ namespace corrow::etcd {
 namespace {
 
 using testing::ElementsAre;
+
+// gRPC's threads outlive main(). OpenSSL's exit handler would free its tables under them, and leak their
+// state.
+const int kNoExitHandler = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 // Follows a watch in the background.
 class Follower {
