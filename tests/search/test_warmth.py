@@ -8,14 +8,16 @@ import pyarrow as pa
 from tests.waiting import eventually
 
 from . import random_events
-from .harness import check_search
+from .harness import check_search, seeds
+from .random_searches import Searches
 
 SEGMENT_ROWS = 70_000
 LONGER_THAN_A_ROUND = 11
 
 
 def test_the_first_search_reads_no_disk_and_borrows_from_no_node(make_cluster):
-    table = random_events.sparse(np.random.default_rng(1), 8 * SEGMENT_ROWS).table
+    sample = random_events.sparse(np.random.default_rng(1), 8 * SEGMENT_ROWS)
+    table = sample.table
     runs = pa.array(np.arange(len(table)) // SEGMENT_ROWS + 1, table["run"].type)
     events = pa.array(np.arange(len(table)), table["event"].type)
     for name, values in [("run", runs), ("event", events)]:
@@ -42,3 +44,6 @@ def test_the_first_search_reads_no_disk_and_borrows_from_no_node(make_cluster):
         assert len(snapshot.search(**spec)) > 0
         assert bytes_read() == warmed
         check_search(snapshot, table, spec)
+        sample.table = table
+        for seed in seeds(10):
+            check_search(snapshot, table, Searches(seed, sample).draw(), f"seed {seed}")
