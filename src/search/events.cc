@@ -7,7 +7,7 @@
 namespace corrow {
 namespace {
 
-constexpr size_t kFewEvents = 16;
+constexpr size_t kFewEvents = 48;
 constexpr size_t kManyEvents = 400;
 
 }  // namespace

@@ -14,6 +14,7 @@ using expr::Subject;
 struct Candidates {
   Indices prompts;
   Indices delayed;
+  bool surely_close = true;  // The keys show that all lie within the sphere.
 
   size_t size() const { return prompts.size(); }
   // `kept` ascend.
@@ -54,11 +55,13 @@ Candidates candidates(const Plan& plan, const PairList& list, uint32_t first, ui
     found = {found.begin(),
              std::ranges::lower_bound(found, end, {}, [&](uint16_t pair) { return firsts[pair]; })};
   }
+  const kernels::KeyTest& distances = tests[PairList::kDistance];
   Candidates listed{Indices(found.size()), Indices(found.size())};
   std::span<const uint16_t> seconds = list[PairList::kSecond];
   for (size_t i = 0; i < found.size(); ++i) {
     listed.prompts[i] = firsts[found[i]];
     listed.delayed[i] = seconds[found[i]];
+    listed.surely_close &= distances.keys[found[i]] < distances.high;
   }
   return listed;
 }
@@ -98,7 +101,9 @@ Tuples confirmed(Reader& reader, uint32_t block, Candidates listed) {
   }
   Tuples pairs(Subject::kPrompt, events_at(reader, block, std::move(listed.prompts)));
   pairs.add(Subject::kDelayed, events_at(reader, block, std::move(listed.delayed)));
-  kept = pairs.select(*plan.pair_condition.program);
+  const auto& left = listed.surely_close ? plan.pair_condition.sphere->rest : plan.pair_condition.program;
+  if (!left) return pairs;
+  kept = pairs.select(*left);
   return kept.size() == pairs.size() ? std::move(pairs) : pairs.take(kept);
 }
 

@@ -78,7 +78,14 @@ void for_each_match(const Tuples& anchors, const Events& events, const Spans& sp
 // One match settles an anchor, so its span is tried in rounds of growing length.
 void mark_matched(const Tuples& anchors, const Events& events, Spans left, const Look& look,
                   std::vector<uint8_t>& matched) {
-  for (uint32_t length = look.condition.program ? 16 : 3;; length *= 4) {
+  if (!look.condition.program) {
+    const OwnEvents own(anchors, events);
+    for (size_t anchor = 0; anchor < anchors.size(); ++anchor)
+      for (size_t event = left.first[anchor]; event < left.end[anchor] && !matched[anchor]; ++event)
+        matched[anchor] = !own.include(anchor, event);
+    return;
+  }
+  for (uint32_t length = 16;; length *= 4) {
     Spans round = left;
     for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
       left.first[anchor] += matched[anchor] ? 0 : std::min<size_t>(length, left.length(anchor));
