@@ -28,21 +28,29 @@ cores that are all busy.
 
 ## A large fetch
 
-It costs 3.1 processor-seconds a GB: 1.25 in the client, of which zlib's CRC is 0.3, and 1.85 in the nodes. No
+It cost 3.1 processor-seconds a GB: 1.25 in the client, of which zlib's CRC is 0.3, and 1.85 in the nodes. No
 function has over 7% of that.
 
 | Tried | Effect |
 |---|---|
 | A gateway that loses a race of pings is used again as soon as it answers | Requests for each gateway went from 7, 23, 55, 56, 88, 109, 115 to 64 each |
 | The batch's CRC from those in the addresses, with no copy | The client's user time fell from 0.96-1.07 to 0.88-0.94 s a GB, in two turns of three |
-| No check at all, as a bound | 0.5 s a GB, and 2.3 GB/s against 1.9 |
+| That sum in plain Python instead of NumPy | 2.33-2.46 GB/s against 2.06-2.33, in five turns |
+| No check at all, as a bound | 2.7-2.9 GB/s |
+| ISA-L's CRC | 2.2 GB/s against 2.05: not worth a dependency |
+| Shrinking the batch before zlib, by XOR with a trinomial multiple of the polynomial | Four times as quick alone, and 1.1 to 1.8 GB/s against 2.05 in a fetch |
+| 16 or 24 requests at once, or requests of 32 MB | Nothing |
 | Larger HTTP/2 frames, larger reads, a fixed window | Nothing |
 | gRPC without its event engine | About 10% for fetches and 0.1 ms a call. Not taken: it is set for the whole process, by switches that gRPC may drop |
 | Requests of 8 or 4 MB instead of 16 | The client's peak memory falls from 1.5 to 1.0 and 0.7 GB; more processor time |
 | Two arenas for malloc | 0.65 GB. Not taken: it must be set before gRPC starts, for the whole of the user's program |
 
+The surprise is the interpreter's lock. Each NumPy look-up or large operation gives it up, and among two dozen threads
+getting it back costs tens of microseconds, with cores idle meanwhile. Six look-ups a batch, 50 µs in all, cost a tenth of
+the speed. That is presumably why the same sum [gained nothing before](gateway-speed.md#a-large-fetch).
+
 Not built: sending each address to a node that holds it. That would save a hop, but with 300 nodes it needs a
-connection to each, and there the client's own link is the limit. A faster CRC needs a new dependency, for 8%.
+connection to each, and there the client's own link is the limit.
 
 ## Rows
 

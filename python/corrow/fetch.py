@@ -83,7 +83,7 @@ def intact(addresses: pa.Array, records: pa.Array) -> bool:
     offsets, data = record_bytes(records)
     if not np.array_equal(np.diff(offsets), expected["length"]) or records.null_count:
         return False
-    return zlib.crc32(data) == crc.combined(expected["checksum"], offsets[-1] - offsets[1:])
+    return zlib.crc32(data) == crc.combined(expected["checksum"].tolist(), expected["length"].tolist())
 
 
 def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
