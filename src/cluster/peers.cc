@@ -54,8 +54,6 @@ struct Peers::State {
     if (answered) {
       peer.quiet_since = Clock::now();
       usual_call += took > usual_call ? usual_call * 3 / 256 : -usual_call / 256;
-      // Pings are rare, and those to a node that was paused must not set the pace for good.
-      if (took < round_trip) round_trip -= (round_trip - took) / 64;
       usual_call = std::clamp(usual_call, kTick, kLongestUsualCall);
     }
     if (answered || !cancelled) peer.stalled = !answered;

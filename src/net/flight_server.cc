@@ -263,7 +263,8 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
                            Service service)
     : server_(std::make_unique<Server>()) {
   offer(std::move(service));
-  arrow::SetCpuThreadPoolCapacity(std::min(core_count(), kMostCompressingThreads)).Warn();
+  ARROW_WARN_NOT_OK(arrow::SetCpuThreadPoolCapacity(std::min(core_count(), kMostCompressingThreads)),
+                    "sizing threads");
   flight::FlightServerOptions options(
       flight::Location::Parse("grpc+tls://" + host_and_port(listen, port)).ValueOrDie());
   options.tls_certificates = {{credentials.certificate, credentials.key}};
@@ -284,7 +285,7 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
 
 FlightServer::~FlightServer() {
   const auto now = std::chrono::system_clock::now();
-  server_->Shutdown(&now).Warn();
+  ARROW_WARN_NOT_OK(server_->Shutdown(&now), "stopping the server");
 }
 
 void FlightServer::offer(Service service) {
