@@ -102,7 +102,8 @@ class Call:
     def ping(self) -> Node:
         """Returns the node, once it has shown that it is running."""
         with _Translated(self.node), suppress(NotImplementedError):
-            self.node.client.list_actions(self.node.options)
+            # Not list_actions: if a stopping node cancels that, pyarrow interrupts the main thread.
+            self.node.client.get_schema(flight.FlightDescriptor.for_command(b"ping"), self.node.options)
         return self.node
 
     def action(self, name: str, request: bytes) -> Json:
