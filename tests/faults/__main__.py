@@ -4,6 +4,7 @@ import argparse
 import re
 import sys
 import time
+import warnings
 from collections import Counter
 from pathlib import Path
 
@@ -14,12 +15,13 @@ from .workload import Workload
 def local(arguments):
     """Run seeded faults on a new local cluster, and check the record."""
     plan = [arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes]
-    return judge(arguments, schedule.run(arguments.folder, *plan))
+    return judge(arguments, schedule.run(arguments.folder, *plan, large=arguments.large))
 
 
 def workload(arguments):
     """Keep any cluster busy while faults come from outside, and check the record."""
-    clients = Workload(arguments.config, arguments.folder / "record", arguments.seed, arguments.raw_bytes)
+    record = arguments.folder / "record"
+    clients = Workload(arguments.config, record, arguments.seed, arguments.raw_bytes, large=True)
 
     def wait():
         deadline = time.monotonic() + arguments.seconds
@@ -68,6 +70,7 @@ def parse():
     option("--seed", type=int, default=1)
     option("--episodes", type=int, default=60)
     option("--nodes", type=int, default=7)
+    option("--large", action="store_true", help="large runs and segments too, instead of many small segments")
     option("--kinds", nargs="+", choices=schedule.KINDS, default=schedule.KINDS)
     option = command(workload)
     option("--config", type=Path, required=True, help="the cluster's client.toml")
@@ -80,5 +83,6 @@ def parse():
 
 
 if __name__ == "__main__":
+    warnings.filterwarnings("ignore", "no event is in scope")
     parsed = parse()
     sys.exit(parsed.run(parsed))

@@ -1,6 +1,7 @@
 """Holds a record against the five promises. It needs neither the cluster nor the client."""
 
 from bisect import bisect_left
+from collections import defaultdict
 from dataclasses import dataclass
 from itertools import accumulate
 
@@ -10,10 +11,9 @@ from tests import reference
 
 from .model import Model, UnknownVersion
 from .record import Record
-from .traffic import REACH
 
 DURABLE, EXACT, RAW, ATOMIC, HONEST = range(1, 6)
-MUST_CONFLICT = {"fenced_append", "altered_resend"}
+MUST_CONFLICT = {"fenced_append", "altered_resend", "spoiled_append"}
 MAY_BE_REFUSED = {"snapshot", "search", "count", "fetch", "status", "abandoned_swap"}
 
 
@@ -36,6 +36,11 @@ def rows_of(table, *names):
     return zip(*(table[name].to_numpy().tolist() for name in names), strict=True)
 
 
+def completed(table, expected):
+    """A result of chosen columns, with the others as they should be. So its addresses have their events."""
+    return pa.table({name: each[name] for each in [expected, table] for name in each.column_names})
+
+
 class Checker:
     def __init__(self, record):
         self.record = record
@@ -45,7 +50,7 @@ class Checker:
         self.addresses = {}  # By (run, version, event).
 
     def violations(self):
-        writes = [self.watermarks, self.answers, self.versions]
+        writes = [self.watermarks, self.resumptions, self.answers, self.versions]
         for part in [self.errors, *writes, self.names, self.searches, self.fetches]:
             yield from part()
 
@@ -56,32 +61,55 @@ class Checker:
             if call["op"] in MUST_CONFLICT:
                 if error.get("kind") != "ConflictError":
                     yield Violation(DURABLE, call, f"no conflict, but {error or 'an acknowledgement'}")
+            elif call["op"] == "stranded_append":
+                if not error:
+                    yield Violation(DURABLE, call, "acknowledged, though an earlier batch failed")
+            elif error and call["op"] == "append" and self.was_stopped(call):
+                continue
             elif error and (error["kind"] != "RetryableError" or call["op"] not in MAY_BE_REFUSED):
                 yield Violation(DURABLE if call["op"] == "audit" else HONEST, call, str(error))
         if not self.record.sent("audit"):
             yield Violation(DURABLE, self.record.calls[-1], "the record ends without an audit")
 
+    def was_stopped(self, append):
+        """The batch was fenced on its way, or given up because one that travelled ahead of it failed."""
+        kind, run = append["error"]["kind"], append["request"]["run"]
+        others = [call for call in self.record.sent("open_run", "append") if call["request"]["run"] == run]
+        if kind == "ConflictError":
+            return any(
+                call["op"] == "open_run" and append["start"] < call["start"] < append["end"]
+                for call in others
+            )
+        return kind == "Error" and any(
+            "error" in call and call["start"] < append["start"] < call["end"] for call in others
+        )
+
     def watermarks(self):
         """A watermark covers every one seen before the call began, and lies where a batch sent ended."""
         calls = [*self.latest, *self.record.answered("append", "load", "reprocess", "revert")]
-        seen = sorted((call["end"], call["answer"]["watermark"]) for call in calls)
+        seen = [(call["end"], call["answer"]["watermark"]) for call in calls]
+        seen += [(call["end"], call["request"]["watermark"]) for call in self.record.sent("progress")]
+        seen.sort()
         highest = [0, *accumulate((watermark for _, watermark in seen), max)]
-        sent = {call["request"]["until"]: call["start"] for call in self.record.sent("append")}
+        sent = {call["request"]["until"]: call["start"] for call in self.model.batches}
         for call in calls:
             watermark, floor = call["answer"]["watermark"], highest[bisect_left(seen, (call["start"],))]
             if watermark < max(floor, call["request"].get("until", 0)):
                 yield Violation(DURABLE, call, f"the watermark went back from {floor} to {watermark}")
             if sent.get(watermark, float("inf")) > call["end"]:
                 yield Violation(DURABLE, call, f"no batch sent so far ends at the watermark {watermark}")
-        saved = {}
-        for call in self.record.answered("append", "open_run"):
+
+    def resumptions(self):
+        """A writer resumes at its last acknowledged batch, or at a later one that failed on its way."""
+        allowed = defaultdict(lambda: [None])
+        for call in self.record.sent("append", "open_run"):
             run = call["request"]["run"]
             if call["op"] == "append":
-                saved[run] = call["request"]["until"]
-            elif call["answer"]["watermark"] != saved.get(run):
-                yield Violation(
-                    DURABLE, call, f"resumed at {call['answer']['watermark']}, not {saved.get(run)}"
-                )
+                allowed[run] = [*([] if "answer" in call else allowed[run]), call["request"]["until"]]
+            elif "answer" in call:
+                if (watermark := call["answer"]["watermark"]) not in allowed[run]:
+                    yield Violation(DURABLE, call, f"resumed at {watermark}, not one of {allowed[run]}")
+                allowed[run] = [watermark]
 
     def answers(self):
         """A write's snapshot reaches past its batch, and has the watermark that readers see in it."""
@@ -131,8 +159,9 @@ class Checker:
         for call in self.record.answered("search", "count"):
             snapshot, spec = call["request"]["snapshot"], call["request"]["search"]
             ((start, end),) = spec.get("times", [[0, 2**62]])
+            reach = call["request"]["reach"]
             try:
-                events = self.model.events(snapshot, start - REACH, end + REACH)
+                events = self.model.events(snapshot, start - reach, end + reach)
             except UnknownVersion as error:
                 yield Violation(ATOMIC, call, str(error))
                 continue
@@ -141,8 +170,13 @@ class Checker:
                 if call["answer"]["count"] != len(expected):
                     yield Violation(EXACT, call, f"counted {call['answer']['count']}, not {len(expected)}")
                 continue
-            table = self.record.table(call["answer"]["table"])
-            if problem := reference.difference(table, expected.table()):
+            table, expected = self.record.table(call["answer"]["table"]), expected.table()
+            if "columns" in spec:
+                if (got := (table.column_names, len(table))) != (spec["columns"], len(expected)):
+                    yield Violation(EXACT, call, f"got {got}, not {spec['columns'], len(expected)}")
+                    continue
+                table = completed(table, expected)
+            if problem := reference.difference(table, expected):
                 yield Violation(ATOMIC if self.is_torn(table, events) else EXACT, call, problem)
             else:
                 yield from self.learn_addresses(call, table, events, self.model.snapshots[snapshot]["runs"])
@@ -154,6 +188,10 @@ class Checker:
 
     def learn_addresses(self, call, table, events, versions):
         members = ["prompt", "delayed"] if "dt" in table.column_names else ["prompt"]
+        if chosen := call["request"]["search"].get("columns"):
+            members = [each for each in members if f"{each}_address" in chosen]
+            if not members:
+                return
         columns = ["run", "event", "address"]
         found = [
             table.select([f"{each}_{name}" for name in columns]).rename_columns(columns) for each in members

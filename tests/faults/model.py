@@ -11,7 +11,7 @@ class UnknownVersion(Exception):
 
 
 class Model:
-    """A run has one writer, which waits for each answer, so its writes are in the order sent."""
+    """A run has one writer, whose writes take effect in the order sent."""
 
     def __init__(self, record):
         self.snapshots = {}  # By id: the first description.
@@ -23,8 +23,9 @@ class Model:
         self.swaps = defaultdict(list)  # By run: each write of the whole run, and the version that it made.
         self.contradictions = []  # Acknowledged writes whose snapshot does not hold them.
 
+        self.batches = self._kept_batches(record)
         batches = defaultdict(list)
-        for call in record.sent("append"):
+        for call in self.batches:
             batches[call["request"]["run"]].append(record.table(call["request"]["table"]))
         for run, tables in batches.items():
             self.versions[run, 1] = pa.concat_tables(tables).combine_chunks()
@@ -32,6 +33,19 @@ class Model:
         for call in record.sent("load", "reprocess", "revert"):
             self._add_swap(record, call)
         self.spans = {key: pc.min_max(table["time"]).as_py() for key, table in self.versions.items()}
+
+    @staticmethod
+    def _kept_batches(record):
+        """The appends, but for those that failed and lie beyond the watermark at which their run resumed."""
+        kept, resumed = [], {}
+        for call in reversed(record.sent("append", "open_run")):
+            run = call["request"]["run"]
+            if call["op"] == "open_run":
+                if "answer" in call:
+                    resumed[run] = call["answer"]["watermark"] or 0
+            elif "answer" in call or call["request"]["until"] <= resumed.get(run, float("inf")):
+                kept.append(call)
+        return kept[::-1]
 
     def _add_swap(self, record, call):
         request, run = call["request"], call["request"]["run"]

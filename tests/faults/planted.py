@@ -66,6 +66,14 @@ BUGS = {
         ATOMIC,
         ["clock_jump"],
     ),
+    "saves_batches_out_of_turn": Bug(
+        "src/dataset/appends.cc",
+        "wait_for_predecessor(batch);",
+        "",
+        DURABLE,
+        ["pause"],
+        replaces=True,
+    ),
     "lets_a_stale_member_vote": Bug(
         "src/etcd/member.cc",
         "if (!fs::exists(backup_)) return;",

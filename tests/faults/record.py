@@ -8,7 +8,8 @@ import hashlib
 import json
 import threading
 import time
-from contextlib import contextmanager
+from concurrent.futures import Future
+from contextlib import ExitStack, contextmanager
 from functools import cache
 from pathlib import Path
 
@@ -56,6 +57,27 @@ class Recorder:
             line["end"] = time.monotonic()
             with self.lock, (self.directory / "history.jsonl").open("a") as history:
                 print(json.dumps(line), file=history)
+
+    def call_ahead(self, op, begin, describe, **request):
+        """For a call whose `begin` returns a future. Returns one that is done once the line is written."""
+        line, recorded = ExitStack(), Future()
+        answer = line.enter_context(self.call(op, **request))
+
+        def finish(result):
+            try:
+                with line:
+                    answer.update(describe(result()))
+                recorded.set_result(answer)
+            except Exception as error:
+                recorded.set_exception(error)
+
+        try:
+            begin().add_done_callback(lambda future: finish(future.result))
+        except Exception as error:
+            failed = Future()
+            failed.set_exception(error)
+            finish(failed.result)
+        return recorded
 
 
 class Record:

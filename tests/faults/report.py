@@ -10,7 +10,7 @@ WRITES = ["append", "resend", "open_run", "close_run"]
 
 def ingest_stalls(record):
     """The times between two answers to the live writer, longest first, each with its start as Unix time."""
-    calls = record.answered(*WRITES)
+    calls = sorted(record.answered(*WRITES), key=lambda call: call["end"])
     stalls = [(b["end"] - a["end"], a["clock"] + a["end"] - a["start"]) for a, b in pairwise(calls)]
     return sorted(stalls, reverse=True)
 
@@ -31,7 +31,7 @@ def degraded_spells(record):
 
 def summary(directory):
     record = Record(directory)
-    calls = [call for call in record.calls if call["op"] not in ("fault", "mend")]
+    calls = [call for call in record.calls if call["op"] not in ("fault", "mend", "progress")]
     faults = Counter(call["request"]["kind"] for call in record.sent("fault"))
     stalls = ", ".join(f"{length:.1f} s at {start:.0f}" for length, start in ingest_stalls(record)[:5])
     spells, still_degraded = degraded_spells(record)

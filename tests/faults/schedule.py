@@ -9,7 +9,7 @@ import random
 import time
 from contextlib import ExitStack
 
-from . import checker
+from . import checker, large_runs
 from .faults import CLUSTER_FAULTS, FAULTS
 from .machines import NoRecovery, faulty_cluster
 from .workload import Workload
@@ -57,11 +57,15 @@ def run_episode(machines, workload, kinds, seed, hold):
     time.sleep(0.5)
 
 
-def run(folder, seed, count, kinds=KINDS, nodes=7, hold=(0.3, 2, 6, 9), patience=180, **settings):
+def run(
+    folder, seed, count, kinds=KINDS, nodes=7, hold=(0.3, 2, 6, 9), patience=180, large=False, **settings
+):
     """Runs `count` episodes on a new cluster, and returns the problems. Records in folder/record."""
     problems = []
+    if large:
+        settings["segment_rows"] = large_runs.SEGMENT_ROWS
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
-        workload = Workload(machines.cluster.config, folder / "record", seed, patience=patience)
+        workload = Workload(machines.cluster.config, folder / "record", seed, patience=patience, large=large)
 
         def strike():
             rng = random.Random(seed)

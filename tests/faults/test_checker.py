@@ -42,12 +42,46 @@ def refuse_for_good(record):
     call["error"] = {"kind": "InputError", "message": "no such snapshot"}
 
 
+def resume_too_late(record):
+    call = next(call for call in record.answered("open_run") if call["answer"]["watermark"])
+    call["answer"]["watermark"] += 1
+
+
+def save_after_a_failure(record):
+    call = record.sent("stranded_append")[0]
+    call["answer"] = call.pop("error")
+
+
+def claim_a_batch_too_soon(record):
+    record.sent("progress")[0]["request"]["watermark"] = record.sent("append")[-1]["request"]["until"] + 1
+
+
+def conflict_unfenced(record):
+    call = record.answered("append")[0]
+    del call["answer"]
+    call["error"] = {"kind": "ConflictError", "message": "fenced"}
+
+
+def add_a_column(record):
+    call = next(call for call in record.answered("search") if "columns" in call["request"]["search"])
+    alter_table(record, call, lambda table: table.append_column("unasked", table[0]))
+
+
+FALSIFICATIONS = {
+    DURABLE: [lose_a_batch, resume_too_late, save_after_a_failure, claim_a_batch_too_soon],
+    EXACT: [double_a_row, add_a_column],
+    RAW: [swap_records],
+    ATOMIC: [mix_versions],
+    HONEST: [refuse_for_good, conflict_unfenced],
+}
+
+
 def test_each_promise_is_checked(cluster, tmp_path):
     workload = Workload(cluster.config, tmp_path, seed=0)
-    workload.run(lambda: workload.await_batches(30))
+    workload.run(lambda: workload.await_batches(60))
     assert not list(Checker(Record(tmp_path)).violations())
-    falsifications = [lose_a_batch, double_a_row, swap_records, mix_versions, refuse_for_good]
-    for falsify, promise in zip(falsifications, [DURABLE, EXACT, RAW, ATOMIC, HONEST], strict=True):
-        record = Record(tmp_path)
-        falsify(record)
-        assert {violation.promise for violation in Checker(record).violations()} == {promise}, falsify
+    for promise, falsifications in FALSIFICATIONS.items():
+        for falsify in falsifications:
+            record = Record(tmp_path)
+            falsify(record)
+            assert {violation.promise for violation in Checker(record).violations()} == {promise}, falsify

@@ -1,8 +1,9 @@
 """A short run of every kind of fault. `python -m tests.faults local` is the long one."""
 
+import numpy as np
 import pytest
 
-from . import schedule
+from . import large_runs, schedule
 from .faults import CLUSTER_FAULTS, FAULTS
 from .record import Record
 
@@ -17,3 +18,17 @@ def test_promises_hold(tmp_path, seed):
     assert {call["request"]["kind"] for call in record.sent("fault")} == set(GROUPS[seed])
     for op in ["append", "reprocess", "search", "fetch", "abandoned_swap"]:
         assert record.answered(op), f"the workload never got to {op}"
+
+
+def test_promises_hold_for_large_runs(tmp_path):
+    kinds = ["kill", "pause", "flip_bytes", "wipe"]
+    problems = schedule.run(tmp_path, seed=0, count=2, kinds=kinds, hold=(5,), large=True)
+    assert not problems, "\n".join(map(str, problems[:20]))
+    searches = Record(tmp_path / "record").answered("search", "count")
+    assert any(call["request"]["reach"] == large_runs.REACH for call in searches)
+
+
+def test_the_large_runs_are_searched_through_every_skim(db):
+    snapshot = db.load(large_runs.events(np.random.default_rng(0), large_runs.RUNS[0], 1, with_records=False))
+    skims = {role["skim"] for spec in large_runs.SEARCHES for role in snapshot.explain(**spec)["roles"]}
+    assert skims == {None, "neighbours", "high-band neighbours", "close neighbours", "flagged", "core"}

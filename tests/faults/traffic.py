@@ -7,6 +7,10 @@ MS = 10**6
 ORIGIN = 1_700_000_000_000_000_001  # Live runs go forward from here, and loaded ones backward.
 SPACING = 400_000  # The mean time between events.
 REACH = 100 * MS  # No search looks further from its prompt.
+BATCH_SPAN, RUN_SPAN = 20 * MS, 150 * MS
+FIRST_LIVE_RUN = 1_000_000
+READER_TIMEOUT = 8
+NEVER_SAVED = 2**32 - 1  # The edition of rows that no snapshot may hold.
 
 
 def events(rng, run, numbers, start, end, edition, raw_bytes):
@@ -24,8 +28,32 @@ def events(rng, run, numbers, start, end, edition, raw_bytes):
     }
     if raw_bytes:
         lengths = 1 + rng.exponential(raw_bytes, size).astype(int)
-        columns["raw"] = pa.array([rng.bytes(length) for length in lengths], pa.binary())
+        if (kind := rng.random()) < 0.25:  # So tiny that they are stored with their segment.
+            lengths = 1 + lengths % 32
+        elif kind < 0.27:
+            lengths[:1] = rng.integers(1 << 16, 1 << 19)
+        columns["raw"] = records(rng, lengths)
     return pa.table(columns)
+
+
+def records(rng, lengths):
+    offsets = np.concatenate([[0], np.cumsum(lengths)]).astype(np.int32)
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(rng.bytes(offsets[-1]))]
+    return pa.Array.from_buffers(pa.binary(), len(lengths), buffers)
+
+
+def some_columns(rng, spec):
+    """A few of the columns of the search's result, in any order."""
+    members, measures = (["prompt", "delayed"], ["dt", "distance"]) if "window" in spec else (["prompt"], [])
+    stored = ["time", "run", "event", "energy", "x", "flags", "edition", "address"]
+    names = [f"{member}_{name}" for member in members for name in stored] + measures
+    names += [f"{name}_count" for name in spec.get("near", {})]
+    return rng.choice(names, rng.integers(1, 7), replace=False).tolist()
+
+
+def written(snapshot):
+    """What the record keeps of a write's answer."""
+    return {"id": snapshot.id, "watermark": snapshot.watermark}
 
 
 MUON = "(flags & 1) != 0"

@@ -6,27 +6,23 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from functools import partial
 
 import corrow
 import numpy as np
 import pyarrow as pa
 from corrow.wire import encode
 
-from . import traffic
+from . import large_runs, traffic
+from .live_writer import write_live_runs
 from .record import Recorder
-from .traffic import MS, ORIGIN, SPACING
-
-BATCH_SPAN = 20 * MS
-RUN_SPAN = 150 * MS
-FIRST_LIVE_RUN = 1_000_000
-READER_TIMEOUT = 8
-NEVER_SAVED = 2**32 - 1  # The edition of rows that no snapshot may hold.
+from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
 
 
 class Workload:
-    def __init__(self, config, directory, seed, raw_bytes=300, readers=3, patience=300):
+    def __init__(self, config, directory, seed, raw_bytes=300, readers=3, patience=300, large=False):
         """Writers wait `patience` seconds, which should outlast every fault. One that gives up stops."""
-        self.patience, self.batches_saved = patience, 0
+        self.patience, self.large, self.batches_saved = patience, large, 0
         self.config, self.seed, self.raw_bytes, self.readers = config, seed, raw_bytes, readers
         self.dataset = f"faults-{uuid.uuid4().hex[:8]}"
         self.record = Recorder(directory)
@@ -40,6 +36,8 @@ class Workload:
         """Keeps the cluster busy until `during` returns, then reads everything back."""
         clients = [self.write_live, self.write_whole_runs, self.watch, *[self.read] * self.readers]
         clients.append(self.abandon_swaps)
+        if self.large:
+            clients += [partial(large_runs.write, self), partial(large_runs.read, self)]
         with ThreadPoolExecutor(len(clients)) as pool:
             running = [pool.submit(self.client, each, number) for number, each in enumerate(clients)]
             try:
@@ -87,61 +85,14 @@ class Workload:
             request["table"] = self.record.table(table)
         with self.record.call(op, **request) as answer:
             snapshot = send()
-            answer |= {"id": snapshot.id, "watermark": snapshot.watermark}
+            answer |= traffic.written(snapshot)
         return snapshot
 
-    def open_run(self, run):
-        with self.record.call("open_run", run=run) as answer:
-            writer = self.connect(self.patience).open_run(run)
-            answer["watermark"] = writer.watermark
-        return writer
+    def upload(self, db, op, run, table):
+        return self.write(op, lambda: getattr(db, op)(table), table, run=run)
 
     def write_live(self, rng):
-        until = ORIGIN
-        for run in itertools.count(FIRST_LIVE_RUN):
-            writer, start, count, batches = self.open_run(run), until, 0, []
-            for _ in range(rng.integers(10, 120)):
-                size = int(rng.choice([0, 1, 1, 1, 1, 1, 2] if batches else [1])) * BATCH_SPAN // SPACING
-                since, until, count = until, until + BATCH_SPAN, count + size
-                table = traffic.events(rng, run, range(count - size, count), since, until, 0, self.raw_bytes)
-                batches.append((table, until))
-                self.append("append", writer, run, table, until)
-                self.batches_saved += 1
-                self.started.set()
-                writer = self.misbehave(rng, writer, run, batches)
-                if self.stopping.wait(0.05):
-                    return
-            with self.record.call("close_run", run=run):
-                writer.close()
-            self.whole_runs[run] = (start, until, count)
-
-    def append(self, op, writer, run, table, until):
-        self.write(op, lambda: writer.append(table, until=until), table, run=run, until=until)
-
-    def misbehave(self, rng, writer, run, batches):
-        """Now and then does what a writer does after its own crash. Returns the writer to go on with."""
-        table, until = batches[-1]
-        match rng.integers(30):
-            case 0 | 1:
-                self.append("resend", writer, run, table, until)
-            case 2:
-                old, writer = writer, self.open_run(run)
-                stray = traffic.events(rng, run, [2**40], until, until + MS, 0, self.raw_bytes)
-                with suppress(corrow.ConflictError):
-                    self.append("fenced_append", old, run, stray, until + MS)
-                for table, until in batches[-3:]:
-                    self.append("resend", writer, run, table, until)
-            case 3 if len(table):
-                writer = self.open_run(run)
-                column = str(rng.choice(["x", "raw"] if self.raw_bytes else ["x"]))
-                values = [b"other" if column == "raw" else 1.0, *table[column].to_pylist()[1:]]
-                altered = table.drop_columns(column).append_column(
-                    column, pa.array(values, table[column].type)
-                )
-                with suppress(corrow.ConflictError):
-                    self.append("altered_resend", writer, run, altered.select(table.column_names), until)
-                writer = self.open_run(run)
-        return writer
+        write_live_runs(self, rng)
 
     def write_whole_runs(self, rng):
         db, loaded, versions = self.connect(self.patience), 0, {}
@@ -170,7 +121,7 @@ class Workload:
         numbers = np.flatnonzero(rng.random(count) < 0.95)
         raw_bytes = self.raw_bytes if op == "load" or rng.random() < 0.4 else 0
         table = traffic.events(rng, run, numbers, start, end, next(self.editions), raw_bytes)
-        return self.write(op, lambda: getattr(db, op)(table), table, run=run)
+        return self.upload(db, op, run, table)
 
     def abandon_swaps(self, rng):
         """Sends all of a run's next version but its end marker, as a client does that dies just then."""
@@ -197,16 +148,27 @@ class Workload:
         db = self.connect(READER_TIMEOUT)
         while not self.stopping.wait(0.1):
             with suppress(corrow.Error):
-                old = self.names and rng.random() < 0.4
-                snapshot = self.describe(db, self.names[rng.integers(len(self.names))] if old else None)
+                snapshot = self.some_snapshot(rng, db)
                 spec = traffic.SEARCHES[rng.integers(len(traffic.SEARCHES))] | self.scope(rng, snapshot)
-                if rng.random() < 0.2:
-                    with self.record.call("count", snapshot=snapshot.id, search=spec) as answer:
-                        answer["count"] = snapshot.count(**spec)
-                    continue
-                addresses = self.search(snapshot, spec)["prompt_address"].drop_null()
-                if len(addresses) and rng.random() < 0.5:
-                    self.fetch(db, addresses.take(rng.integers(len(addresses), size=rng.integers(1, 300))))
+                self.ask(rng, db, snapshot, spec, REACH, most_records=300)
+
+    def some_snapshot(self, rng, db):
+        old = self.names and rng.random() < 0.4
+        return self.describe(db, self.names[rng.integers(len(self.names))] if old else None)
+
+    def ask(self, rng, db, snapshot, spec, reach, most_records):
+        """Counts, or searches and perhaps fetches. The search looks at most `reach` from its prompts."""
+        if rng.random() < 0.2:
+            with self.record.call("count", snapshot=snapshot.id, search=spec, reach=reach) as answer:
+                answer["count"] = snapshot.count(**spec)
+            return
+        if rng.random() < 0.25:
+            spec = spec | {"columns": traffic.some_columns(rng, spec)}
+        table = self.search(snapshot, spec, reach)
+        addresses = table["prompt_address"].drop_null() if "prompt_address" in table.column_names else []
+        if len(addresses) and rng.random() < 0.5:
+            size = rng.integers(1, min(most_records, max(300, 2 * len(addresses))))
+            self.fetch(db, addresses.take(rng.integers(len(addresses), size=size)))
 
     def scope(self, rng, snapshot):
         """A stretch of history, often the latest. Its length is bounded, so that checking it stays quick."""
@@ -214,8 +176,8 @@ class Workload:
         end = snapshot.watermark if rng.random() < 0.4 else int(rng.integers(first, snapshot.watermark))
         return {"times": [[end - int(rng.choice([100, 400, 2000])) * MS, end + MS]]}
 
-    def search(self, snapshot, spec):
-        with self.record.call("search", snapshot=snapshot.id, search=spec) as answer:
+    def search(self, snapshot, spec, reach=0):
+        with self.record.call("search", snapshot=snapshot.id, search=spec, reach=reach) as answer:
             table = snapshot.search(**spec).table
             answer["table"] = self.record.table(table)
         return table
@@ -243,6 +205,6 @@ class Workload:
                     fetched.update(fresh)
 
     def note(self, op, **details):
-        """Puts a fault in the record, beside the calls that it may disturb."""
+        """Puts a fault, or something that a client knows, in the record."""
         with self.record.call(op, **details):
             pass
