@@ -25,7 +25,18 @@ run, each group of runs had a fresh machine, and a p99 of 300 searches can vary 
   flood's first 200 searches are all admitted before any backlog shows. That backlog then counted against everybody,
   so other users could be refused and had to retry. Now a user counts only up to a quarter of the limit.
 
-The target of 2x is still missed. Not tried: leaving cores free only while several users are at work.
+### On real machines
+
+Forty machines, most with one core, 30 standard searches a second. Others' p99 went from 44 to 194 ms, though their median
+only from 22 to 37. A list of the slow searches showed that all twelve ended at the same instant, half a second into the
+flood. The flooder's first units had all been queued as short work, first come, first served, before it counted as busy.
+
+Serving the user with the least recent work first [had failed before](scatter.md#wrong-guesses). Now a user's place in the
+queue slips by four times the work that they have just had: a few milliseconds for an analyst, and faster than it ages for
+a flood. The p99 then went from 41 to 60 ms.
+
+That run also had `SCHED_IDLE` for the long lane, and a median of 32 ms. It was taken out again: a thread of that weight
+which holds the allocator's or the catalog's lock can wait a second for its next turn during a bulk load.
 
 ## Rows to one client
 
@@ -63,8 +74,3 @@ of the interpreter's lock as the copy did. It was taken out again, and [came bac
 Loading 2,000 runs into 300 nodes, one to an upload, had not ended after 100 s, with some 20 cores busy: each commit
 goes to every node. A hundred runs to an upload took 33 s. A node's own memory was 37 MB with 40 nodes and 5,000
 segments, and 64 MB with 300 and 20,000; if the segments explain all of it, 70,000 would take about 150 MB.
-
-## Not measured
-
-Searches were not timed with hedging off or after a fixed delay. [Reads were](storage-hedging.md), and searches use the
-same unanswered pings.

@@ -28,6 +28,44 @@ A delay can't tell a paused node from a busy one, and hedging busy nodes doubles
 silent node is pinged, and only an unanswered ping starts a hedge. On 300 machines with one paused throughout, the standard
 search had a median of 94 ms.
 
+## Stragglers
+
+Pings find a paused node, but not one that is merely slow, and among hundreds there always is one. Gateways had learnt
+weights for slow nodes, with no proven gain. Those moved slices for later searches, and did nothing for the one under way.
+
+A search carries its own yardstick: the other nodes. Once three quarters of its calls are answered, one that has taken twice
+the median and 5 ms is hedged, for up to an eighth of the search's rows. Load that slows all nodes sets nothing off.
+
+Forty machines, 7.7 billion entries, 40 standard searches a second, every answer held against the truth. The gateways
+changed policy every 5 s (`experiments/gateway/search-hedging.patch`), so each figure pools two or three turns and 300 to
+540 searches. Median and p99 in milliseconds, then hedged calls for each search of 40 calls.
+
+| | Healthy | One machine shared with four busy loops | One paused for 1 s in every 2.5 s |
+|---|---|---|---|
+| None | 20, 46; 0 | 29, 311; 0 | 21, 969; 0 |
+| After a fixed 30 ms | 20, 48; 0.07 | 32, 65; 0.34 | 42, 60; 0.59 |
+| Unanswered pings only | 20, 163; 0 | 37, 302; 0 | 21, 681; 0.29 |
+| Pings and stragglers (chosen) | 20, 45; 0.18 | 25, 42; 0.65 | 26, 40; 0.71 |
+
+- A hedged call repeats a fortieth of the search, so the chosen policy reads 0.5% more when healthy, and 1.8% in trouble.
+- The fixed delay does nearly as well because it was picked for this search on this cluster. It would hedge every call
+  of an off-time search.
+- The 681 ms is unfair to pings: it is [a fault](transport.md#a-mistake), since fixed, and that row was not run again.
+- The healthy run had two stalls of about 0.3 s, one under pings and one under the chosen policy (its worst search took
+  344 ms). Their cause was not found. A later watch for stopped processors and TCP timeouts saw neither, and no stall.
+
+The weights were removed.
+
+## Planning
+
+A search built three ordered maps over its 22,700 slices, and looked each volume up in the catalog by a formatted key. Now
+the ledger is one list in result order, the parts that were never sent are simply its tail, and the holders of volumes are
+remembered until they change. In a profile at 20,500 segments the holders still cost about 1.3 ms a search, and the
+ledger's own functions about 3 ms.
+
+A table of first choices, so that each segment is always searched by the same holder, was considered and dropped: every
+holder keeps the skims resident, so it would help only scans.
+
 ## Wrong guesses
 
 - Handing every call back after a fixed 250 ms looked like a free way to stop abandoned searches. It collapsed under overload;
