@@ -44,3 +44,23 @@ tiers were not used, because one burst among small batches breaks up a tier's st
 uneven batches, and holds the count to 32 beyond two for each full segment, and the rewriting to 10 times.
 
 A closed run's job has no writer to follow. Other nodes claim it once it has stood for `abandon_after_seconds`.
+
+## Several batches at once
+
+On a slow network a writer fell 37 s behind in a minute. The protocol had `after`, but Python had no way to use it. And
+a gateway waited for the batch before *first*, and stored its packs and segment afterwards, so even a client that did
+use it overlapped only its own hop. Now a batch that has to wait is stored meanwhile, and only its commit waits.
+
+`LiveRun.submit` keeps up to 8 in flight. It takes the first free one of the client's nodes, so a writer that keeps up
+stays with one node and one compactor, and one that falls behind spreads its bytes over several links.
+
+Two traps turned up in the design. A batch whose `until` is too early fails without holding back the next, whose
+`after` is already reached: that would have left a hole marked as recorded. So such a batch is waited for. And Arrow
+shares a NumPy array's memory, which a DAQ fills again at once, so `submit` copies.
+
+`ingest --seconds 10 --megabytes 63 --cores 8`, with each `fsync` made to take 40 ms, at load 210 to 260, two runs each:
+
+| | Median delay | p99 | Caught up after the burst |
+|---|---|---|---|
+| `append` | 5,126 and 5,008 ms, still growing | 10,392 and 9,375 ms | 18 and 16 s |
+| `submit` | 195 and 192 ms | 907 and 643 ms | never behind |

@@ -107,3 +107,48 @@ In `Scale.AHundredNodesLoadIntoOneDatasetAtOnce`, a hundred nodes in one process
 loads whose versions were recorded earlier made that 10 to 13, and 1.9 to 2.1 s. The order comes from revisions that
 every node already sees, so it needs no record and no leader. Under ThreadSanitizer, turns took longer than the 50 ms that a load
 first waited for each, and 533 were refused, so it now waits 200 ms, which left 105. It has not been timed on real machines.
+
+## Where a load's time went
+
+Eight cores of a shared virtual machine, seven nodes. In a load of 8 million events from Parquet, a quarter of all
+samples were in the encoder, and an eighth in clearing pages; on a one-core gateway, a third were in clearing pages.
+
+**The encoder** gathered each column three times for its summaries, packed floats only to throw the result away, and
+tested neighbours with a branch for each. As vector loops it gives the same bytes: a segment of 4 million rows went from
+493-773 ms to 175-241 ms on one core, and its digest from 69-101 ms to 30-34 ms. Taking the summaries in separate
+vector passes was dropped on paper, since three passes over memory cost nearly what the gathers did.
+
+**Fresh pages** cost more than that. Touching 400 MB took 0.2 s in small pages. In huge pages it took 0.03 s, or 1.0 s
+if the host had taken that memory back, and a load's buffer went from the one to the other at random. That, and not the
+other work on the machine, was most of the spread in these timings.
+
+| | One-core gateway, two loads of 14 million with 4-byte records: its CPU, its peak |
+|---|---|
+| Before | 8.2 to 10.3 s; 1,811, 1,925 and 2,656 MiB |
+| Vector encoder; tiny records held | 8.1 s; 1,951 MiB |
+| The load encodes a large buffer itself and fills it again; one arena for each core | 7.5 s; 1,435 MiB |
+| Row and segment buffers pass from load to load for 5 s (chosen) | 6.0 to 6.6 s; 1,480, 1,484 and 1,553 MiB |
+
+The excess over `load_bytes` was traced by logging `mallinfo2` ten times a second. Eight arenas on one core kept 300 to
+750 MiB of free blocks, and each load filled a new buffer beside the one being stored. With batches of 32 MB the peak
+was 2,542 MiB, and 2,089 at the third row: each batch is held four times over between the socket and the buffer.
+
+Memory stayed after a load because the trim went by the allocator's count of free bytes, which does not change when
+trimmed pages are used and freed again. It now goes by resident memory. After 64 million entries the fullest node kept
+609 MiB, and now 209 to 243. What is left is probably the tops of the arenas, which `malloc_trim` does not reach.
+
+Having idle cores fetch a buffer's next pages took a CSV load's median from 2.0 to 1.6 s, over eight loads each. For
+Parquet it showed nothing (0.90 and 0.89 s), since its larger batches were already copied by several threads.
+
+## Why Parquet, Arrow and CSV miss half their library's speed
+
+Warm, `read_table` reads 8 million events in 0.09 s on all eight cores. A load of them costs 2.5 CPU seconds: 0.7 in the
+client, 1.3 in the gateway and 0.5 in the holders. So even perfect overlap gives 0.31 s, where the target is 0.18. The
+sum for CSV is 6.5 CPU seconds, or 0.8 s, against a target of 0.76.
+
+Several streams for one upload were therefore not built. As a bound on what they could give, the file's two runs were
+loaded at once through two gateways: 0.62 to 1.17 s, against 0.74 to 1.71 s for one upload.
+
+The guess that a faster encoder would speed up one upload as much was wrong. It is bound by its stream, at about
+1 GB/s, which now also waits while a segment is encoded, once 64 MB have queued. 80 million events took 5.2, 5.7 and
+7.7 s, against 5.8, 6.9 and 11.1 s before, while the gateway's CPU fell from 19-21 s to 12-14 s.

@@ -56,3 +56,20 @@ choosing the types, and the file is read on one thread. Reading into a prepared 
 PyTables unpickles any attribute that looks pickled as it opens a node, which runs code from the file, and it has no
 option against that. During a load its `pickle` is stood in for by one that leaves the bytes alone. A context
 variable limits that to the load, so the user's own PyTables is unchanged.
+
+## ROOT on threads
+
+Four fifths of reading an RNTuple was `zlib.decompress`, on one thread. Clusters are now read four at a time, each
+through a reader of its own, since uproot does not say that one may be shared. Eight million events went from 1.8-1.9 s
+to 0.6-0.9 s. A cluster is held whole, so those with lists, or of over 256 MiB together, still go one by one. A TTree's
+baskets go to uproot's own executor.
+
+## A second round of saved forms
+
+Of 182 ways to save two CSV files, a search in TOML and JSON, and a good-run list, one was misread: `flags` written as
+`1.0` became a float, which `&` refuses, in a run that can't be deleted. It now follows `run` and `event`. Other columns
+keep the float, which may be meant. The typographic minus is accepted, and a row of units is named as one.
+
+Saving tables the way physicists do found more than rewriting did. `numpy.savetxt`'s default was refused, or worse, a
+comment of as many words was taken for the header. Aligned columns were refused. pandas' `to_hdf` gave columns called
+`values_block_0_0`; their names are pickled, and stay unread, so the load now says how to save the file.
