@@ -23,7 +23,11 @@ were read from the code and removed together, which gave 72 ms:
 - A hedged call is withdrawn before its silence sets off a ping, so each fetch met the paused node afresh, and paid
   seven times the bytes. Now a hedge pings the node.
 
-A large coded fetch still takes about 1.3 times as long there. A twelfth of its records are read seven times over, on
+The quicker pings had a price, which only a coded cluster on overloaded cores showed: healthy nodes seemed stalled for
+moments, and a large fetch read 1.04 to 1.27 times its bytes, against 1.02 to 1.06 before. Sparing bulk reads the early
+ping did not help. Now they rebuild around a node only after 250 ms of silence, and read 1.01 to 1.03 times.
+
+A large coded fetch still takes about 1.3 times as long with a node paused. A twelfth of its records are read seven times over, on
 cores that are all busy.
 
 ## A large fetch

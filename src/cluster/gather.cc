@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTick = 2ms;
 constexpr size_t kBulkBytes = 4 << 20;
+// A node that is short of processor time seems stalled for moments, and rebuilding reads k times the bytes.
+constexpr Duration kSilenceWorthRebuilding = 250ms;
 constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
 uint32_t bit(int slot) { return uint32_t{1} << slot; }
@@ -29,6 +31,8 @@ Gather::Gather(ReadState& state, std::span<Want> wants)
     : state_(state),
       wants_(wants),
       hedging_(is_bulk(wants) ? state.bulk_reads : state.small_reads),
+      least_silence_(is_bulk(wants) && wants.front().volume->data_fragments() > 1 ? kSilenceWorthRebuilding
+                                                                                  : Duration()),
       roster_(state.context.map.roster()),
       progress_(wants.size()) {}
 
@@ -74,7 +78,9 @@ Gather::Standing Gather::standing(const Ask& ask) {
   if (slot.node() == state_.context.self) return Standing::kLocal;
   if (!(*roster_)[slot.node()].up) return Standing::kUnlikely;
   auto [slow, fresh] = slow_.try_emplace(slot.node());
-  if (fresh) slow->second = state_.context.peers.stalled(slot.node()) || state_.shunned.contains(slot.node());
+  if (fresh)
+    slow->second =
+        state_.context.peers.stalled(slot.node(), least_silence_) || state_.shunned.contains(slot.node());
   return slow->second ? Standing::kSlow : Standing::kSound;
 }
 
@@ -180,7 +186,7 @@ void Gather::hedge() {
   for (Call& call : sent_) {
     if (!call.on_time) continue;
     const Duration waited = Clock::now() - call.sent;
-    if (!state_.context.peers.stalled(call.node)) {
+    if (!state_.context.peers.stalled(call.node, least_silence_)) {
       size_t cost = 0;
       for (const Ask& ask : call.asks) {
         const Want& want = wants_[ask.want];

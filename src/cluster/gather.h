@@ -81,6 +81,7 @@ class Gather {
   ReadState& state_;
   const std::span<Want> wants_;
   Hedging& hedging_;
+  const Duration least_silence_;  // Of a stalled node, before it is passed over.
   const std::shared_ptr<const Roster> roster_;
   std::vector<Progress> progress_;
   size_t unfilled_ = 0;

@@ -43,7 +43,7 @@ struct Peers::State {
   void call_started(NodeId node) {
     std::lock_guard lock(mutex);
     Peer& peer = watched[node];
-    if (peer.calls++ == 0 && !peer.pinged) peer.quiet_since = Clock::now();
+    if (peer.calls++ == 0 && !peer.pinged && !peer.stalled) peer.quiet_since = Clock::now();
     if (asleep) wake.notify_one();
   }
 
@@ -139,10 +139,11 @@ Peers::~Peers() { Peers::close(); }
 
 NodeId Peers::self() const { return state_->self; }
 
-bool Peers::stalled(NodeId node) const {
+bool Peers::stalled(NodeId node, Duration least_silence) const {
   std::lock_guard lock(state_->mutex);
   auto found = state_->watched.find(node);
-  return found != state_->watched.end() && found->second.stalled;
+  return found != state_->watched.end() && found->second.stalled &&
+         Clock::now() - found->second.quiet_since >= least_silence;
 }
 
 void Peers::doubt(NodeId node) {

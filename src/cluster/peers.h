@@ -17,7 +17,8 @@ class Peers : public Transport {
 
   // The node has failed a call or left a ping unanswered, and has not answered since. Only a hint: prefer
   // other nodes, and move waiting work to them, but still try this one when there is no other.
-  bool stalled(NodeId node) const;
+  // A caller for whom that is costly may ask that the node has also been silent for `least_silence`.
+  bool stalled(NodeId node, Duration least_silence = {}) const;
   // Pings the node now. For a caller that gives up on a late call, whose silence would otherwise go
   // unnoticed.
   void doubt(NodeId node);

@@ -69,6 +69,8 @@ TEST(Peers, ADoubtedNodeIsPingedThoughItsCallWasWithdrawn) {
   withdrawn.request_stop();
   network.end("read", std::unexpected(Error(Fault::kRetry, "cancelled")));
   EXPECT_TRUE(eventually([&] { return peers.stalled(kPaused); }));
+  EXPECT_FALSE(peers.stalled(kPaused, 1h));
+  EXPECT_TRUE(eventually([&] { return peers.stalled(kPaused, 100ms); }));
 }
 
 }  // namespace
