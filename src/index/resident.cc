@@ -4,6 +4,7 @@
 
 #include "index/layers.h"
 #include "index/segment_reader.h"
+#include "index/wire.h"
 
 namespace corrow {
 namespace {
@@ -91,7 +92,8 @@ void add_edge(ByteSource& source, const Footer& footer, const Layer& layer, Inte
   const Buffer all_times = read_piece(source, {footer, layer, block, kTimeColumn});
   std::span<const Nanos> all = all_times.as<Nanos>();
   const size_t from = std::ranges::lower_bound(all, times.start) - all.begin();
-  edge.rows = std::ranges::lower_bound(all, times.end) - all.begin() - from;
+  edge.rows = std::ranges::lower_bound(all.subspan(from), times.end) - all.subspan(from).begin();
+  require_well_formed(edge.rows > 0, "a block's times ascend");
   BlockBounds& bounds = edge.blocks.emplace_back(*first);
   bounds.first_time = all[from];
   bounds.last_time = all[from + edge.rows - 1];

@@ -171,6 +171,43 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
   EXPECT_GT(refused, 1000);
 }
 
+TEST(Segment, SkimsGuidesAndEdgesSurviveMalformedBytes) {
+  MemorySegments store;
+  store.verify = false;
+  const SegmentInfo info = store.add(detector_rows(12'000, 1));
+  const Bytes sound = store.objects[0];
+  const Footer whole = read_footer(store, info);
+  const PiecePlace& last_piece = whole.layers.back().value().pieces.back();  // The core's.
+  const size_t annex = last_piece.offset + last_piece.length;
+  const size_t skims = whole.layer(LayerKind::kNeighbours)->pieces.front().offset;
+  const std::array<std::pair<size_t, size_t>, 3> targets = {
+      {{annex, info.footer.offset + whole.tail.size()}, {annex, sound.size()}, {skims, annex}}};
+
+  std::mt19937_64 random(1);
+  size_t refused = 0;
+  constexpr size_t kTrials = 1500;
+  for (size_t trial = 0; trial < kTrials; ++trial) {
+    Bytes& bytes = store.objects[0] = sound;
+    const auto [start, end] = targets[trial % targets.size()];
+    for (size_t hits = 1 + random() % 4; hits > 0; --hits)
+      bytes[start + random() % (end - start)] = static_cast<char>(random());
+    try {
+      for (auto part : {Resident::Part::kSkims, Resident::Part::kStart, Resident::Part::kEnd})
+        read_resident(store, {info, part});
+      const Footer footer = read_footer(store, info);
+      for (const auto& layer : footer.layers) {
+        if (!layer || is_band(layer->kind) || layer->rows == 0) continue;
+        for (size_t column = 0; column < footer.block_columns(); ++column)
+          read_piece(store, {footer, *layer, 0, column});
+      }
+    } catch (const Error&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, kTrials / 10);
+  EXPECT_LT(refused, kTrials);
+}
+
 TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
   MemorySegments store;
   std::vector<Table> tables;
