@@ -7,6 +7,9 @@
 namespace corrow {
 namespace {
 
+// Far above any call's budget. Packed rows may take no bytes at all, so a reply's length is no bound.
+constexpr size_t kMostRowsBytes = 1 << 30;
+
 Bytes unpacked(Bytes piece, Type type, size_t rows) {
   if (piece.size() == rows * width(type)) return piece;
   Buffer padded(piece.size());
@@ -62,9 +65,13 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   proto::SliceReply message;
   check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0, "a slice reply parses");
   SliceReply reply{.tally = {message.tally().begin(), message.tally().end()}, .rows = Table::zeros(schema)};
+  size_t row_bytes = 0;
+  for (const Field& field : schema) row_bytes += width(field.type);
+  const size_t most_rows = kMostRowsBytes / std::max<size_t>(row_bytes, 1);
   for (int i = 0; i < message.spans_size(); i += 3) {
     Span& span = reply.spans.emplace_back(Cursor{message.spans(i), message.spans(i + 1)});
     if (message.spans(i + 2) > 0) span.rows = message.spans(i + 2) - 1;
+    check(span.rows.value_or(0) <= most_rows - reply.rows.rows, "a slice reply is of bounded size");
     reply.rows.rows += span.rows.value_or(0);
   }
   if (reply.rows.rows == 0) return reply;
@@ -74,6 +81,7 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
     column.data =
         unpacked(std::move(*message.mutable_columns(c)->mutable_data()), column.field.type, reply.rows.rows);
     column.valid = std::move(*message.mutable_columns(c)->mutable_valid());
+    check(column.valid.empty() || column.valid.size() == reply.rows.rows, "a column's nulls match its rows");
   }
   return reply;
 }

@@ -4,31 +4,64 @@
 
 #include <random>
 
+#include "base/error.h"
+
 namespace corrow {
 namespace {
 
-TEST(SliceReply, RowsTravelPackedAndComeBackUnchanged) {
-  const Schema schema = {
-      {"time", Type::kInt64}, {"noise", Type::kUInt64}, {"good", Type::kBool}, {"address", Type::kAddress}};
+const Schema kSchema = {
+    {"time", Type::kInt64}, {"noise", Type::kUInt64}, {"good", Type::kBool}, {"address", Type::kAddress}};
+
+Table result_rows(uint32_t rows) {
   std::mt19937_64 random(1);
+  Table table = Table::zeros(kSchema, rows);
+  for (uint32_t row = 0; row < rows; ++row) {
+    table.columns[0].values<int64_t>()[row] = 1'767'225'600'000'000'000 + row * 1000LL + random() % 1000;
+    table.columns[1].values<uint64_t>()[row] = random();
+    table.columns[2].data[row] = static_cast<char>(random() % 2);
+    table.columns[2].valid += static_cast<char>(row % 2);
+    table.columns[3].values<Address>()[row] = {.volume = 7, .offset = 100 * row, .length = 50, .seal = row};
+  }
+  return table;
+}
+
+TEST(SliceReply, RowsTravelPackedAndComeBackUnchanged) {
   for (const uint32_t rows : {1, 3, 20'000}) {
-    Table table = Table::zeros(schema, rows);
-    for (uint32_t row = 0; row < rows; ++row) {
-      table.columns[0].values<int64_t>()[row] = 1'767'225'600'000'000'000 + row * 1000LL + random() % 1000;
-      table.columns[1].values<uint64_t>()[row] = random();
-      table.columns[2].data[row] = static_cast<char>(random() % 2);
-      table.columns[2].valid += static_cast<char>(row % 2);
-      table.columns[3].values<Address>()[row] = {.volume = 7, .offset = 100 * row, .length = 50, .seal = row};
-    }
+    const Table table = result_rows(rows);
     const Bytes sent = encode(SliceReply{.spans = {{{0, 0}, rows}}, .rows = table});
     EXPECT_LT(sent.size(), 200 + table.bytes() / 3);
-    const Table got = decode_reply(sent, schema).rows;
+    const Table got = decode_reply(sent, kSchema).rows;
     ASSERT_EQ(got.rows, rows);
-    for (size_t c = 0; c < schema.size(); ++c) {
+    for (size_t c = 0; c < kSchema.size(); ++c) {
       EXPECT_EQ(got.columns[c].data, table.columns[c].data);
       EXPECT_EQ(got.columns[c].valid, table.columns[c].valid);
     }
   }
+}
+
+TEST(SliceReply, DecoderSurvivesMalformedBytes) {
+  constexpr uint32_t kRows = 40;
+  const Table table = result_rows(kRows);
+  std::mt19937_64 random(2);
+  size_t refused = 0;
+  for (int trial = 0; trial < 5000; ++trial) {
+    SliceReply reply{.spans = {{{0, 0}, kRows}}, .rows = table};
+    if (trial % 10 == 0) reply.spans.push_back({{1, 0}, random() >> random() % 64});
+    if (trial % 10 == 1) reply.rows.columns[2].valid.resize(random() % kRows);
+    Bytes bytes = encode(std::move(reply));
+    for (size_t hits = random() % 4; hits > 0; --hits)
+      bytes[random() % bytes.size()] = static_cast<char>(random());
+    try {
+      const Table got = decode_reply(bytes, kSchema).rows;
+      for (const Column& column : got.columns) {
+        ASSERT_EQ(column.data.size(), got.rows * width(column.field.type));
+        ASSERT_TRUE(column.valid.empty() || column.valid.size() == got.rows);
+      }
+    } catch (const Error&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 1000);
 }
 
 }  // namespace
