@@ -1,9 +1,13 @@
 #include <gmock/gmock.h>
 
+#include <asio/read.hpp>
+#include <asio/write.hpp>
 #include <atomic>
-#include <semaphore>
+#include <random>
 
+#include "base/plain.h"
 #include "base/threads.h"
+#include "net/connection.h"
 #include "net/tls_transport.h"
 #include "support/eventually.h"
 #include "support/loopback.h"
@@ -128,6 +132,36 @@ TEST_P(TlsTransportToAnother, ACallReachesOnlyTheNodeAndHostThatItNames) {
   other.host = "localhost";
   directory.add(other);
   EXPECT_THAT(ask("echo").get().error().what(), HasSubstr("certificate verify failed"));
+}
+
+TEST_P(TlsTransportToAnother, MalformedFramesEndOnlyTheirOwnConnection) {
+  struct Frame {
+    Message::Head head;
+    uint32_t total, offset, length, version;
+  };
+  const Message::Head head{.call = 1, .to = 1, .method = {"echo"}};
+  const std::array<Frame, 3> frames = {{{head, 8, 0, 0, 1}, {head, 8, 0, 4, 1}, {head, 8, 4, 4, 1}}};
+  asio::io_context context;
+  asio::ssl::context tls(asio::ssl::context::tlsv13);
+  tls.use_certificate_chain_file(loopback.tls.certificate);
+  tls.use_private_key_file(loopback.tls.key, asio::ssl::context::pem);
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    Bytes bytes;
+    for (const Frame& frame : frames) (bytes += bytes_of(std::span(&frame, 1))).append(frame.length, 'x');
+    for (int hits = trial == 0 ? 0 : 2; hits > 0; --hits)
+      bytes[random() % bytes.size()] = static_cast<char>(random());
+    asio::ssl::stream<asio::ip::tcp::socket> stream(context, tls);
+    stream.next_layer().connect({asio::ip::address_v4::loopback(), directory.find(1)->peer_port});
+    stream.handshake(asio::ssl::stream_base::client);
+    asio::write(stream, asio::buffer(bytes));
+    if (trial > 0) stream.next_layer().shutdown(asio::socket_base::shutdown_send);
+    std::error_code ended;
+    Bytes reply(sizeof(Frame) + 8, 0);
+    asio::read(stream, asio::buffer(reply), ended);
+    ASSERT_TRUE(trial > 0 || reply.ends_with("xxxxxxxx"));
+    ASSERT_EQ(ask("echo", "still").get(), "still");
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(To, TlsTransportToAnother, testing::Values(1));
