@@ -243,10 +243,12 @@ def test_a_result_has_just_the_columns_asked_for(db, snapshot, tmp_path, suffix)
         result = snapshot.search(**SEARCH, near=NEAR, columns=names)
         assert result.table.equals(whole.select(names))
         assert "10 pairs" in repr(result)
-    snapshot.save(tmp_path / f"pairs{suffix}", **SEARCH, columns=columns[1:])
-    saved = corrow.read_result(tmp_path / f"pairs{suffix}", db)
-    assert saved.table.equals(whole.select(columns[1:]))
-    assert saved.snapshot.search(**saved.search).table.equals(saved.table)
+    for names in [columns, columns[1:]]:
+        path = tmp_path / f"{len(names)}{suffix}"
+        snapshot.save(path, **SEARCH, near=NEAR, columns=names)
+        saved = corrow.read_result(path, db)
+        assert saved.table.equals(whole.select(names))
+        assert saved.snapshot.search(**saved.search).table.equals(saved.table)
 
 
 def test_what_needs_a_column_says_which(snapshot, cli):

@@ -44,8 +44,8 @@ def read_table(path: Path) -> pa.Table:
         branches = file["pairs"].arrays(library="np")
         nears = Origin.from_json(str(file[ORIGIN_KEY])).search.get("near") or {}
     for name, near in nears.items():
-        for column in (f"{name}_{key}" for key in near.get("columns") or ()):
-            branches[column] = np.ma.array(branches[column], mask=branches[f"{name}_count"] == 0)
+        for column in branches.keys() & {f"{name}_{key}" for key in near.get("columns") or ()}:
+            branches[column] = _with_nulls(branches[column], branches.get(f"{name}_count"))
     return pa.table(
         {name: _addresses(values) if values.ndim == 2 else values for name, values in branches.items()}
     )
@@ -73,6 +73,13 @@ def _branch(column: pa.Array) -> Any:
             False if column.type == pa.bool_() else np.iinfo(_branch_type(column.type)).max
         )
     return column.to_numpy(zero_copy_only=False)
+
+
+def _with_nulls(near: Any, count: Any) -> Any:
+    """If the search's `columns` left out the count, only an integer's nulls can be told from its values."""
+    if count is not None:
+        return np.ma.array(near, mask=count == 0)
+    return np.ma.masked_equal(near, np.iinfo(near.dtype).max) if near.dtype.kind in "iu" else near
 
 
 def _addresses(rows: Any) -> pa.Array:
