@@ -17,6 +17,7 @@ import shutil
 import sys
 import tarfile
 import tempfile
+from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
 
@@ -89,7 +90,8 @@ def total(db, counter):
 
 def write_datasets(cluster, folder):
     main, types = (History(cluster.connect(name), folder) for name in ("main", "types"))
-    main.load(detector_run(1, 10_500), "first")  # Two segments; the first's low band has two blocks.
+    # Two segments, each with a pack of its tiny records. The first's low band has two blocks.
+    main.load(detector_run(1, 11_000), "first")
     start = start_of(2)
     main.load(detector_run(2, 600), live=[[start, start + 10**8], [start + 10**9, start + RUN_LENGTH]])
 
@@ -109,6 +111,40 @@ def write_datasets(cluster, folder):
     for suffix in ("parquet", "arrow", "root", "csv"):
         main.db.snapshot().save(folder / "results" / f"pairs.{suffix}", **SEARCH)
     return {"main": main.contents, "types": types.contents}
+
+
+def strand_a_segment(cluster, folder):
+    """Leaves the last copy of a segment with a node that is off, and that its slot names as former holder."""
+    stranded = History(cluster.connect("stranded"), folder)
+    runs = [detector_run(run, 3) for run in range(1, 31)]
+
+    def copies():
+        return {(node, path) for node in cluster.nodes for path in node.data.glob("objects/*/*/*")}
+
+    before = copies()
+    for run in runs:
+        stranded.keep(run)
+    stranded.note(stranded.db.load(pa.concat_tables(runs)))
+    volumes = defaultdict(list)
+    for node, path in sorted(copies() - before, key=lambda copy: (copy[1].name, copy[0].id)):
+        if int(path.parent.name, 16) % 2 == 0:  # Of segments.
+            volumes[path.parent.name].append((node, path))
+    *lost, (former, _) = max(volumes.values(), key=len)[:3]
+
+    def volumes_held():
+        return stranded.db.status()["nodes"][former.id]["volumes"]
+
+    held = volumes_held()
+    former.stop()
+    for _, path in lost:
+        path.unlink()
+    for node, _ in lost:
+        node.stop()
+        node.start()
+        cluster.wait_ready([node])
+    eventually(lambda: volumes_held() < held)
+    assert not any(path.exists() for _, path in lost)
+    return {"stranded": stranded.contents}
 
 
 def add_users(db):
@@ -152,7 +188,7 @@ def make(archive):
         with LocalCluster.up(Path(scratch, "cluster"), 7, SETTINGS) as cluster:
             contents = {
                 "cluster": read_toml(cluster.nodes[0].folder / "node.toml")["cluster"],
-                "datasets": write_datasets(cluster, folder),
+                "datasets": write_datasets(cluster, folder) | strand_a_segment(cluster, folder),
                 "users": add_users(cluster.connect()),
             }
             copy_state_during_a_load(cluster, folder)

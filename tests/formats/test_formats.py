@@ -33,7 +33,9 @@ SEARCH_BY_SKIM = {
     "high-band neighbours": ON_TIME | ENERGETIC | {"where": "distance < 3 m"},
     "close neighbours": ON_TIME | ENERGETIC | {"where": "distance < 1.5 m"},
     "flagged": {"prompt": "(flags & 1) != 0"},
+    "core": {"prompt": "energy > 1 and r < 8 m"},
 }
+FIRST_FORMAT_OF_SKIM = {"core": 2}
 
 
 class Stored:
@@ -43,6 +45,7 @@ class Stored:
         with tarfile.open(archive) as packed:
             packed.extractall(folder, filter="data")
         self.folder = folder
+        self.format = int(archive.name.removeprefix("format-").removesuffix(".tar.xz"))
         self.contents = json.loads((folder / "contents.json").read_text())
 
     @contextmanager
@@ -97,26 +100,27 @@ def stored(request, tmp_path_factory):
         yield opened
 
 
-def test_there_is_a_fixture_for_format_1():
-    assert ARCHIVES[0].name == "format-1.tar.xz"
+def test_there_is_a_fixture_for_each_format():
+    assert [archive.name for archive in ARCHIVES] == ["format-1.tar.xz", "format-2.tar.xz"]
 
 
-@pytest.mark.parametrize("dataset", ["main", "types"])
-def test_every_snapshot_has_its_runs_rows_and_records(stored, dataset):
-    for snapshot, described, events in stored.snapshots(dataset):
-        assert snapshot.watermark == described["watermark"]
-        for found, run in zip(snapshot.describe_runs(), described["runs"], strict=True):
-            # `versions` counts those written since, too.
-            assert all(found[key] == run[key] for key in run.keys() - {"versions"})
-        check_rows_and_records(snapshot, events)
-    assert stored.cluster.connect(dataset).snapshot() == snapshot
+def test_every_snapshot_has_its_runs_rows_and_records(stored):
+    for dataset in stored.contents["datasets"]:
+        for snapshot, described, events in stored.snapshots(dataset):
+            assert snapshot.watermark == described["watermark"]
+            for found, run in zip(snapshot.describe_runs(), described["runs"], strict=True):
+                # `versions` counts those written since, too.
+                assert all(found[key] == run[key] for key in run.keys() - {"versions"})
+            check_rows_and_records(snapshot, events)
+        assert stored.cluster.connect(dataset).snapshot() == snapshot
 
 
 @pytest.mark.parametrize("skim", SEARCH_BY_SKIM)
 def test_every_skim_serves_and_is_right(stored, skim):
     search = SEARCH_BY_SKIM[skim]
     for snapshot, _, events in stored.snapshots("main"):
-        assert snapshot.explain(**search, runs=[1])["roles"][0]["skim"] == skim
+        used = snapshot.explain(**search, runs=[1])["roles"][0]["skim"]
+        assert used == (skim if stored.format >= FIRST_FORMAT_OF_SKIM.get(skim, 1) else None)
         expected = reference.search(events.drop_columns("raw"), search)
         assert len(expected) > 5
         reference.assert_same(snapshot.search(**search).table, expected)
@@ -149,6 +153,8 @@ def test_a_saved_result_is_found_again_with_the_same_addresses(stored, suffix):
 
 def test_scrubbing_finds_every_fragment_sound(stored):
     db = stored.cluster.connect()
+    if "stranded" in stored.contents["datasets"]:  # Its former holder is back, and gives up the last copy.
+        eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
 
     def has_reread_its_disk(node):
         if not (counters := node["counters"]):
