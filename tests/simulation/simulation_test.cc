@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "simulation/client.h"
 #include "simulation/model.h"
 
@@ -37,10 +39,25 @@ class Simulation : public testing::TestWithParam<uint64_t> {
     saved_version_ = version;
   }
 
-  void append(SimulatedClient& client, int batch) {
-    client.upload("append", {{"run", model::kLiveRun}, {"writer", "daq"}, {"until", model::until(batch)}},
-                  model::to_batch(model::live_batch(seed_, batch), true));
-    saved_until_ = model::until(batch);
+  void send(SimulatedClient& client, int batch, Json request) const {
+    request.update({{"run", model::kLiveRun}, {"writer", "daq"}, {"until", model::until(batch)}});
+    client.upload("append", request, model::to_batch(model::live_batch(seed_, batch), true));
+  }
+
+  // Sends `count` batches at once, the last one first. Each must wait for the one before.
+  void append(SimulatedClient& client, int first, int count = 1) {
+    std::vector<std::future<void>> ahead;
+    for (int batch = first + count - 1; batch > first; --batch) {
+      ahead.push_back(std::async(std::launch::async, [this, batch] {
+        SimulatedClient lane(machines_, seed_ + batch);
+        send(lane, batch, {{"after", model::until(batch - 1)}});
+        EXPECT_GE(latest(lane)["watermark"], model::until(batch)) << "acknowledged before its turn";
+      }));
+    }
+    send(client, first, Json::object());
+    saved_until_ = model::until(first);
+    for (std::future<void>& each : ahead) each.get();
+    saved_until_ = model::until(first + count - 1);
   }
 
   Json latest(SimulatedClient& client) {
@@ -138,7 +155,12 @@ TEST_P(Simulation, KeepsThePromises) {
   machines_.set_noisy(true);
   {
     std::array clients = {
-        repeat(1, [&, batch = 0](SimulatedClient& daq) mutable { append(daq, ++batch); }),
+        repeat(1,
+               [&, batch = 1](SimulatedClient& daq) mutable {
+                 const int count = batch % 7 < 4 ? 1 : 3;
+                 append(daq, batch, count);
+                 batch += count;
+               }),
         repeat(2, [&, version = 1U](SimulatedClient& reprocessor) mutable { swap(reprocessor, ++version); }),
         repeat(3,
                [&](SimulatedClient& analyst) {
