@@ -71,14 +71,14 @@ def test_the_peer_port_answers_only_this_clusters_nodes(cluster, make_cluster):
         ) as peer:
             try:
                 peer.sendall(struct.pack("<QIBB26sIIII", 0, 0, 0, 0, b"no such method", 0, 0, 0, 1))
-                return str(peer.recv(4096))
-            except (ssl.SSLError, ConnectionError) as error:
-                return str(error)
+                return peer.recv(4096)
+            except (ssl.SSLError, ConnectionError):
+                return b""
 
     # Only a caller that got through the handshake hears from the node itself.
-    assert "the node is not ready" in refusal(cluster.nodes[1])
-    assert "the node is not ready" not in refusal(None)
-    assert "the node is not ready" not in refusal(make_cluster().nodes[1])
+    assert b"the node is not ready" in refusal(cluster.nodes[1])
+    assert refusal(None) == b""
+    assert refusal(make_cluster().nodes[1]) == b""
 
 
 def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster):

@@ -221,7 +221,7 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
     threads.emplace_back([&, thread] {
       for (size_t turn = 0; turn < 300; ++turn) {
         size_t which = turn * (thread + 1) % segments.size();
-        if (turn % 8 == 0) cache.keep_resident(std::array{Resident{segments[which]}});
+        cache.keep_resident(std::array{Resident{segments[which]}});
         EXPECT_EQ(rows_before(cache, segments[which], tables[which].columns[0].values<Nanos>()[turn]), turn);
       }
     });
