@@ -56,7 +56,7 @@ def events(rng, run, edition, with_records):
         table = table.set_column(place, name, pa.array(values.astype(table[name].to_numpy().dtype)))
     if not with_records:
         return table
-    lengths = rng.integers(1, 33, size)
+    lengths = rng.integers(1, 33, size)  # So many tiny records are stored with their segment.
     if rng.random() < 0.5:
         lengths *= 4
         lengths[rng.integers(size, size=3)] = rng.integers(1 << 20, 9 << 20, 3)

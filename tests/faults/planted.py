@@ -37,7 +37,7 @@ BUGS = {
     ),
     "drops_edge_pairs": Bug(
         "src/search/scan.cc",
-        "if (segment_) rest = ",
+        "const auto rest =",
         "if (segment_ && role_ == Plan::kDelayedRole) return false;",
         EXACT,
         ["clock_jump"],

@@ -28,7 +28,7 @@ def events(rng, run, numbers, start, end, edition, raw_bytes):
     }
     if raw_bytes:
         lengths = 1 + rng.exponential(raw_bytes, size).astype(int)
-        if (kind := rng.random()) < 0.25:  # So tiny that they are stored with their segment.
+        if (kind := rng.random()) < 0.25:
             lengths = 1 + lengths % 32
         elif kind < 0.27:
             lengths[:1] = rng.integers(1 << 16, 1 << 19)
