@@ -70,7 +70,7 @@ BUGS = {
         "src/dataset/appends.cc",
         "wait_for_predecessor(batch);",
         "",
-        DURABLE,
+        EXACT,
         ["pause"],
         replaces=True,
     ),
