@@ -103,6 +103,39 @@ TEST_P(TlsTransport, ATimeoutACancellationAndACloseEachAbandonTheHandler) {
   EXPECT_EQ(ask("echo").get().error().fault(), Fault::kRetry);
 }
 
+TEST_P(TlsTransport, EveryCallEndsOnceWhileANodeCloses) {
+  constexpr int kThreads = 4;
+  constexpr int kCalls = 60;
+  for (int round = 0; round < 10; ++round) {
+    std::atomic<int> ended = 0;
+    const auto make_calls = [&](int thread) {
+      std::mt19937 random(round * kThreads + thread);
+      for (int i = 0; i < kCalls; ++i) {
+        std::stop_source cancel;
+        const bool echoes = random() % 6 > 0;
+        const size_t size = echoes ? random() % (2 << random() % 20) : 0;
+        nodes[thread % 2]->call(
+            random() % 2, echoes ? "echo" : "hang", patterned(size), random() % 2 ? 60s : random() % 20 * 1ms,
+            cancel.get_token(), [&ended, size](const Reply& reply) {
+              EXPECT_TRUE(reply ? reply == patterned(size) : reply.error().fault() == Fault::kRetry);
+              ++ended;
+            });
+        if (random() % 3 == 0) std::this_thread::sleep_for(random() % 2000 * 1us);
+        if (random() % 3 == 0) cancel.request_stop();
+      }
+    };
+    std::vector<std::jthread> threads;
+    for (int thread = 0; thread < kThreads; ++thread) threads.emplace_back(make_calls, thread);
+    std::this_thread::sleep_for(round * 3ms);
+    nodes[GetParam()]->close();
+    threads.clear();
+    nodes = {};
+    ASSERT_EQ(ended, kThreads * kCalls);
+    ASSERT_EQ(hanging, 0);
+    for (NodeId node : {0, 1}) start(node);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(To, TlsTransport, testing::Values(0, 1));
 
 class TlsTransportToAnother : public TlsTransport {};
