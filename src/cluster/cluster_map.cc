@@ -78,7 +78,7 @@ std::vector<Holders> ClusterMap::holders(std::span<const uint64_t> volumes) {
       if (known != holders_.end()) nodes = known->second;
     }
   }
-  for (auto [id, nodes] : std::views::zip(volumes, all))
+  for (Holders& nodes : all)
     nodes.erase(std::ranges::remove_if(nodes, [&](NodeId node) { return !(*now)[node].up; }).begin(),
                 nodes.end());
   return all;

@@ -36,8 +36,8 @@ class ClusterMap {
 
   mutable std::mutex holdings_mutex_;
   std::set<uint64_t> holdings_;
-  std::unordered_map<uint64_t, Holders>
-      holders_;  // Of index volumes: the nodes that lack nothing, up or not.
+  // Of index volumes: the nodes that lack nothing, up or not.
+  std::unordered_map<uint64_t, Holders> holders_;
 
   std::mutex roster_mutex_;
   std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();

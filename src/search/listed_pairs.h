@@ -6,8 +6,8 @@ namespace corrow {
 
 // The pairs whose prompts lie from the start of some rows to before `end`.
 struct ListedPairs {
-  std::optional<Tuples>
-      pairs;  // Those that meet Plan::pair_condition, in order. Nullopt if no list has them.
+  // Those that meet Plan::pair_condition, in order. Nullopt if no list has them.
+  std::optional<Tuples> pairs;
   uint64_t end;
 };
 
