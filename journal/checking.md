@@ -115,8 +115,47 @@ Where reading left a doubt, the limit was tried on five local nodes:
 | The manual's 1,000,000 `times` and 2,000,000 `events` | Neither fitted a request's 32 MiB; 600,000 `times` did. The error is clear, and the manual now names both limits. |
 | A holder that restarts between two parts of a fragment would finish a file with a hole | Such a write can't be committed; `tests/unit/cluster` has the case. |
 
+## After the work on speed
+
+A new transport, hedging, pair lists, resident edges, packed rows and pipelined appends all came after the runs above.
+The workload reached few of them. It had one batch in flight, and events so dense that a skim would hold most of a
+segment. So it was extended before anything was run.
+
+- **Pipelines.** The writer submits up to 11 batches at once. At times it opens the run again while they travel, or
+  spoils one in the middle. After a fence it goes on with *other* rows for the same times. With the same rows, a fenced
+  batch that landed would have looked like a resend. The checker takes a failed batch as saved only if the next
+  writer's watermark covers it, and allows a conflict only if an `open_run` began while the batch was under way.
+- **Large runs** have their own clients and lie apart in time. Making every run large would have lost the many edges of
+  200-row segments, and slowed every short test. A test asks `explain` whether each of the five skims serves a search.
+- **Tiny records.** We first made a quarter of the small writes tiny, and took the new path for covered. It needs 4,096
+  rows of a run in one batch, so only the large runs reach it.
+- **`columns`.** The columns left out are filled in from the reference, so that an address is still held against its
+  event when the result names none.
+
+`python -m tests.faults local`, on four builds up to commit `a8bfa50`, at load averages of 35 to 220:
+
+| Seeds | Nodes | With `--large` | Kinds | Faults | Longest stall after one or two failed | Longest time back to full redundancy |
+|---|---|---|---|---|---|---|
+| 201, 213, 233 | 7 | no | all | 82 | 3.1 s | 24.6 s |
+| 204, 223 | 12 | no | all | 56 | 3.1 s | 17.3 s |
+| 202, 205, 211, 232 | 7 | yes | all | 104 | 3.4 s | 20.0 s |
+| 203, 212, 231 | 12 | yes | all | 82 | 4.3 s | 21.3 s |
+| 214 | 12 | yes | partitions, `kill`, `crash`, `pause` | 60 | 2.1 s | 9.6 s |
+| 222, 234 | 7, 12 | yes | mostly disks and power | 56 | 3.1 s | 10.2 s |
+| 221 | 12 | yes | `storm` | 12 storms | | 25.4 s |
+
+There was **no violation** in 158,849 calls. Faults of the whole cluster stalled ingest for up to 19 s, the outage
+included. The simulation passed 600 new seeds, and 105 more under ThreadSanitizer; 300 and 60 of them had
+pipelined appends. All six planted bugs were caught. The new one, batches saved out of turn, first counted as missed:
+we expected promise 1, and the checker reported rows lost from searches, which is promise 2.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| A program got `KeyboardInterrupt` during a rolling restart, twice | A ping was Flight's `list_actions`. pyarrow takes any cancellation of that call for Ctrl-C, and interrupts the main thread. A node that stops cancels its calls | Fixed: a ping is `get_schema`. `test_ping.py` shows the interrupt with a gateway that cancels; no real node was caught in the act |
+
+Our first guesses for that one were a signal to the wrong process group, and pytest's workers interrupting themselves.
+
 ## Not covered
 
 - etcd's own syncs and clock are never disturbed by the local harness, and no directory entry is ever lost.
-- The workload has one writer for each run, and doesn't pipeline appends.
-- Records are small, so fragments of many parts are not under faults.
+- No run under faults has segments of millions of rows, a full cache, or enough nodes for many stragglers.
