@@ -21,18 +21,21 @@ constexpr Duration kPauseGrowth = 10ms;  // With each round of all voters.
 constexpr Duration kLocalProbation = 2s;
 constexpr Duration kAskStrangersAfter = 2s;
 constexpr size_t kStrangersPerDiscovery = 8;
+constexpr Duration kStrangersPause = 200ms;
+constexpr size_t kNodesInSmallCluster = 10;
 constexpr std::string_view kNoSpace = "database space exceeded";  // Its status code has other uses too.
 
 std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
-                                       const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+                                       const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                       int crowd) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200 * std::min(crowd, 10));
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);  // Despite its name, the time to connect in.
-  // Without this, gRPC would dial every node that was ever asked, for ever.
-  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, 1000);
+  // Without this, gRPC would dial every former voter for ever.
+  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, 1000 * crowd);
   // After a partition, a fresh connection is quicker than TCP's next retransmission.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
@@ -61,6 +64,7 @@ void expect_ok(const grpc::Status& status) {
 Client::Client(const EtcdOptions& options, const Directory& directory)
     : options_(options),
       directory_(directory),
+      crowd_(static_cast<int>(std::max<size_t>(directory.all().size() / kNodesInSmallCluster, 1))),
       credentials_(
           grpc::SslCredentials({.pem_root_certs = read_file(options.tls.authority, Fault::kInput),
                                 .pem_private_key = read_file(options.tls.key, Fault::kInput),
@@ -110,7 +114,7 @@ Link& Client::link(NodeId node) {
   if (auto found = links_.find(node); found != links_.end()) return found->second;
   auto address = directory_.find(node);
   if (!address) fail(Fault::kInput, "node {} is not in the list of nodes", node);
-  return links_.try_emplace(node, node, connect(*address, credentials_)).first->second;
+  return links_.try_emplace(node, node, connect(*address, credentials_, crowd_)).first->second;
 }
 
 void Client::identify(Link& link, Duration timeout) {
@@ -175,20 +179,30 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
 }
 
 std::vector<Seat> Client::discover() {
-  const bool voters_seem_gone = Clock::now() - discovered_at_ > kAskStrangersAfter;
-  const std::vector<NodeAddress> strangers = voters_seem_gone ? directory_.all() : std::vector<NodeAddress>();
-  for (size_t tries = 0; tries <= std::min(strangers.size(), kStrangersPerDiscovery); ++tries) {
-    Link& member = tries == 0 ? best() : link(strangers[next_stranger_++ % strangers.size()].id);
+  const auto ask = [this](Link& member) -> std::vector<Seat> {
     try {
       std::vector<Seat> seats = read_seats(member, 2 * kShortestTry);
-      discovered_at_ = Clock::now();
+      ask_strangers_at_.reset();
       next_stranger_ = 0;  // Seats go to the lowest ids first.
       return seats;
     } catch (const Error&) {
       blame(member);
+      return {};
     }
+  };
+  std::vector<Seat> seats = ask(best());
+  if (!seats.empty()) return seats;
+  if (!ask_strangers_at_) ask_strangers_at_ = Clock::now() + kAskStrangersAfter;
+  if (Clock::now() < *ask_strangers_at_) return seats;
+  ask_strangers_at_ = Clock::now() + crowd_ * kStrangersPause;
+  const std::vector<NodeAddress> nodes = directory_.all();
+  for (size_t tries = 0; tries < std::min(nodes.size(), kStrangersPerDiscovery) && seats.empty(); ++tries) {
+    // Not kept, so that gRPC stops dialling it.
+    const NodeAddress& node = nodes[next_stranger_++ % nodes.size()];
+    Link stranger(node.id, connect(node, credentials_, crowd_));
+    seats = ask(stranger);
   }
-  return {};
+  return seats;
 }
 
 std::vector<Seat> Client::seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const {

@@ -81,11 +81,14 @@ class Client {
  private:
   const EtcdOptions& options_;
   const Directory& directory_;
+  // How many times rarer a node dials than in a small cluster. All nodes lose the catalog together, and their
+  // handshakes must not keep it from coming back.
+  const int crowd_;
   const std::shared_ptr<grpc::ChannelCredentials> credentials_;
   std::atomic<uint64_t> etcd_cluster_ = 0;
   std::atomic<Duration> usual_latency_{};
   std::atomic<Clock::time_point> reads_stuck_until_{};
-  Clock::time_point discovered_at_ = Clock::now();
+  std::optional<Clock::time_point> ask_strangers_at_;  // Set while the known voters fail.
   size_t next_stranger_ = 0;
 
   std::mutex mutex_;
