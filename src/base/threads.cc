@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace corrow {
 
 unsigned core_count() {
@@ -44,8 +46,8 @@ std::jthread run_periodically(std::string name, Duration period,
 ThreadPool::~ThreadPool() {
   std::unique_lock lock(mutex_);
   closing_ = true;
-  wake_.notify_all();
-  wake_.wait(lock, [this] { return threads_.empty(); });
+  for (std::condition_variable* wake : idle_) wake->notify_one();
+  emptied_.wait(lock, [this] { return threads_.empty(); });
 }
 
 void ThreadPool::post(std::move_only_function<void()> task) {
@@ -53,30 +55,46 @@ void ThreadPool::post(std::move_only_function<void()> task) {
   std::lock_guard lock(mutex_);
   ended.swap(ended_);
   tasks_.push_back(std::move(task));
-  if (tasks_.size() > idle_ && threads_.size() < most_) {
+  find_thread();
+}
+
+// The thread that worked last goes first, so that spare ones stay idle and end. New ones start one after
+// another: a burst of short tasks is then mostly done before it has set off many.
+void ThreadPool::find_thread() {
+  if (tasks_.size() <= woken_) return;
+  if (!idle_.empty()) {
+    idle_.back()->notify_one();
+    idle_.pop_back();
+    ++woken_;
+  } else if (!starting_ && threads_.size() < most_) {
     auto self = threads_.emplace(threads_.end());
     *self = std::jthread([this, self] { work(self); });
-  } else {
-    wake_.notify_one();
+    starting_ = true;
   }
 }
 
 void ThreadPool::work(std::list<std::jthread>::iterator self) {
+  constexpr Duration kLongestIdle = 5s;
+  std::condition_variable wake;
   std::unique_lock lock(mutex_);
-  while (true) {
-    ++idle_;
-    wake_.wait_for(lock, 30s, [this] { return closing_ || !tasks_.empty(); });
-    --idle_;
-    if (tasks_.empty()) break;
-    auto task = std::move(tasks_.front());
-    tasks_.pop_front();
-    lock.unlock();
-    task();
-    task = nullptr;
-    lock.lock();
+  starting_ = false;
+  for (bool wanted = true; wanted || !tasks_.empty();) {
+    while (!tasks_.empty()) {
+      auto task = std::move(tasks_.front());
+      tasks_.pop_front();
+      find_thread();
+      lock.unlock();
+      task();
+      task = nullptr;
+      lock.lock();
+    }
+    idle_.push_back(&wake);
+    wake.wait_for(lock, kLongestIdle, [&] { return closing_ || !std::ranges::contains(idle_, &wake); });
+    wanted = std::erase(idle_, &wake) == 0;
+    if (wanted) --woken_;
   }
   ended_.splice(ended_.end(), threads_, self);
-  if (closing_) wake_.notify_all();
+  if (closing_) emptied_.notify_one();
 }
 
 }  // namespace corrow

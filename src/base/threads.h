@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "base/types.h"
 
@@ -44,15 +45,18 @@ class ThreadPool {
   }
 
  private:
+  void find_thread();
   void work(std::list<std::jthread>::iterator self);
 
   const unsigned most_;
   std::mutex mutex_;
-  std::condition_variable wake_;
+  std::condition_variable emptied_;
   std::deque<std::move_only_function<void()>> tasks_;
   std::list<std::jthread> threads_;
   std::list<std::jthread> ended_;
-  size_t idle_ = 0;
+  std::vector<std::condition_variable*> idle_;  // One for each idle thread, the longest idle first.
+  size_t woken_ = 0;                            // Threads that were taken from `idle_`, and have not run yet.
+  bool starting_ = false;                       // A new thread has not run yet.
   bool closing_ = false;
 };
 
