@@ -39,38 +39,37 @@ def run(options: Namespace) -> None:
     detector = setup.detector(options, run_seconds=SEGMENTS_PER_RUN, reactor_per_day=86_400 * 3)
     runs = range(1, 1 + options.segments // SEGMENTS_PER_RUN)
     settings = {"cores": 1, "segment_rows": SEGMENT_ROWS} | setup.settings(options)
-    with setup.machine(options) as folder:
-        with LocalCluster(folder) as cluster:
-            cluster.configure(options.nodes, settings)
-            seconds, _ = report.timed(lambda: _start(cluster, options.member_cores))
-            report.note(f"Start of {options.nodes} nodes", f"{seconds:.1f} s")
-            config = folder / "gateways.toml"
-            gateways = [node.address for node in cluster.nodes[-GATEWAYS:]]
-            replace(Config.read(cluster.config), nodes=gateways).write(config)
-            seconds, _ = report.timed(lambda: detector.load(config, runs, per_upload=RUNS_PER_UPLOAD))
-            db = corrow.connect(config)
-            status = db.status(counters=False)
-            report.note(f"Load of {status['datasets'][0]['segments']:,} segments", f"{seconds:.1f} s")
-            report.note("Catalog", f"{status['catalog']['bytes'] / 1e6:.0f} MB")
+    with setup.machine(options) as folder, LocalCluster(folder) as cluster:
+        cluster.configure(options.nodes, settings)
+        seconds, _ = report.timed(lambda: _start(cluster, options.member_cores))
+        report.note(f"Start of {options.nodes} nodes", f"{seconds:.1f} s")
+        config = folder / "gateways.toml"
+        gateways = [node.address for node in cluster.nodes[-GATEWAYS:]]
+        replace(Config.read(cluster.config), nodes=gateways).write(config)
+        seconds, _ = report.timed(lambda: detector.load(config, runs, per_upload=RUNS_PER_UPLOAD))
+        db = corrow.connect(config)
+        status = db.status(counters=False)
+        report.note(f"Load of {status['datasets'][0]['segments']:,} segments", f"{seconds:.1f} s")
+        report.note("Catalog", f"{status['catalog']['bytes'] / 1e6:.0f} MB")
 
-            snapshot, truth, random = db.snapshot(), detector.truth(runs), Random(options.seed)
-            times = []
-            for _ in range(40):
-                cuts = searches.VETOED.varied(random)
-                seconds, result = report.timed(lambda: snapshot.search(**cuts.search()))  # noqa: B023
-                answers.check_against_truth(answers.times_of(result.table), truth, cuts)
-                times.append(seconds)
-            report.latencies("First searches, opening connections", times[:10])
-            report.latencies(f"Standard search with vetoes, {result.table.num_rows:,} pairs", times[10:])
-            report.latencies("A search that matches nothing", [_count_nothing(snapshot) for _ in range(20)])
-            report.latencies("  on a snapshot just appended", _search_live(db, detector, runs.stop))
-            report.latencies("  in one run", [_count_nothing(snapshot, runs=[1]) for _ in range(20)])
+        snapshot, truth, random = db.snapshot(), detector.truth(runs), Random(options.seed)
+        times = []
+        for _ in range(40):
+            cuts = searches.VETOED.varied(random)
+            seconds, result = report.timed(lambda: snapshot.search(**cuts.search()))  # noqa: B023
+            answers.check_against_truth(answers.times_of(result.table), truth, cuts)
+            times.append(seconds)
+        report.latencies("First searches, opening connections", times[:10])
+        report.latencies(f"Standard search with vetoes, {result.table.num_rows:,} pairs", times[10:])
+        report.latencies("A search that matches nothing", [_count_nothing(snapshot) for _ in range(20)])
+        report.latencies("  on a snapshot just appended", _search_live(db, detector, runs.stop))
+        report.latencies("  in one run", [_count_nothing(snapshot, runs=[1]) for _ in range(20)])
 
-            time.sleep(SETTLE_SECONDS)
-            processes.report_idle(cluster, IDLE_SECONDS)
-            processes.report_sizes(cluster.nodes)
-            times = [processes.restart(cluster, cluster.nodes[-1]) for _ in range(3)]
-            report.at_most("Restart of a gateway", times, 10, "s")
+        time.sleep(SETTLE_SECONDS)
+        processes.report_idle(cluster, IDLE_SECONDS)
+        processes.report_sizes(cluster.nodes)
+        times = [processes.restart(cluster, cluster.nodes[-1]) for _ in range(3)]
+        report.at_most("Restart of a gateway", times, 10, "s")
 
 
 def _start(cluster: LocalCluster, member_cores: int) -> None:

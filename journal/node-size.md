@@ -37,6 +37,19 @@ on 32 cores shared with other work.
   transactions ran out of their 10 s. Six cores kept for the catalog's members did not cure it. Most commits of such a load make a
   volume or correct its size. The next thing to try is for nodes to poll a few relays, which batches revisions when there are many.
 
+With 2,000 segments 1,000 nodes did run, with every answer checked (`./dev bench nodes`, one run each, on 32 otherwise idle cores):
+
+| Nodes; segments | 100; 7,000 | 300; 20,000 | 1,000; 2,000 |
+|---|---|---|---|
+| Start; load | 1.6 s; 4.3 s | 4.2 s; 37 s | 46 s; 34 s |
+| A search that matches nothing: median (worst) | 12 ms (13) | 29 ms (37) | 66 ms (199) |
+| The same on a snapshot just appended | 12 ms (13) | 33 ms (41) | 132 ms (485) |
+| The first search, which opens the connections | 1.2 s | 4.4 s | 5.6 s |
+| An idle node | 0.41% of a core | 0.34% | 0.31% |
+| The machine's threads and memory at their peak | 3,900; 5 GB | 9,900; 16 GB | 27,500; 21 GB |
+
+The six cores for the members are a loss at 300 nodes, where the load took 24 s without them, on slightly older code.
+
 ## `latest` without a leader
 
 It waits for the election. Reading the revision from a majority of members would not wait, but is right only if a write is
