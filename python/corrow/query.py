@@ -73,7 +73,7 @@ class Query:
             self.report["count"] = rows  # The cluster counts from the last cursor only.
         for warning in self.report.get("warnings", ()):
             warnings.warn(warning, stacklevel=3)
-        if self.report.get("entries") == 0 and self.search.get("times"):
+        if self.search.get("times") and _nothing_in_scope(self.report):
             warnings.warn("no event is in scope; a number in `times` is nanoseconds since 1970", stacklevel=3)
 
     def finish(self) -> Json:
@@ -98,3 +98,9 @@ class Query:
             raise RetryableError(f"{call.node.address} ended the search before it was done")
 
         return work
+
+
+def _nothing_in_scope(report: Json) -> bool:
+    if "live_time" in report:  # It counts no entries.
+        return not any(run["recorded"] for run in report["live_time"])
+    return report.get("entries") == 0

@@ -227,6 +227,13 @@ def test_display_and_plot(snapshot, tmp_path):
 def test_times_in_seconds_are_pointed_out(snapshot):
     with pytest.warns(UserWarning, match="nanoseconds since 1970"):
         assert snapshot.count(times=[[T0 // 10**9, T0 // 10**9 + 60]]) == 0
+    with pytest.warns(UserWarning, match="nanoseconds since 1970"):
+        snapshot.live_time(times=[[T0 // 10**9, T0 // 10**9 + 60]])
+
+
+@pytest.mark.filterwarnings("error:no event is in scope")
+def test_live_time_within_good_times_draws_no_warning(snapshot):
+    assert snapshot.live_time(times=[[T0, T0 + 60 * 10**9]])["recorded"][0].as_py() > 0
 
 
 def test_saving_records_points_out_events_without_one(db, tmp_path):

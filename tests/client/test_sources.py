@@ -189,6 +189,17 @@ def test_csv_as_people_save_it(tmp_path, variant):
 
 
 @pytest.mark.parametrize(
+    ("flags", "kind"),
+    [(10**15 - 1, pa.int64()), (0.5, pa.float64()), (1.5, pa.float64()), (2**60, pa.float64())],
+)
+def test_savetxt_gives_integers_only_where_they_are_exact(tmp_path, flags, kind):
+    np.savetxt(tmp_path / "a.txt", [[7, 0, 0], [7, 123456, flags]], header="run event flags")
+    found = read(tmp_path / "a.txt")
+    assert found.schema.types == [pa.int64(), pa.int64(), kind]
+    assert found.to_pydict() == {"run": [7, 7], "event": [0, 123456], "flags": [0, flags]}
+
+
+@pytest.mark.parametrize(
     ("content", "cause"),
     [
         (CLEAN.replace("4.5", "4.5x"), "energy holds '4.5x'"),

@@ -27,6 +27,8 @@ _HEAD_BYTES = 1 << 16
 _BLOCK_BYTES = 2 << 20
 _BLOCKS_AT_ONCE = 16
 _LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
+# numpy.savetxt's default form, of a number too small to have lost digits as a float.
+_EXACT_FROM_SAVETXT = r"^-?[0-9]\.[0-9]{18}e\+(0[0-9]|1[0-4])$"
 _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
 
 
@@ -142,9 +144,12 @@ def _decimal_mark(sample: pa.RecordBatch) -> str:
 
 def _whole(name: str, texts: pa.Array) -> pa.Array:
     """Run 7.0 is run 7. Not so a time, where a point means seconds."""
-    return (
-        pc.replace_substring_regex(texts, r"[.,]00?\s*$", "") if name in ("run", "event", "flags") else texts
-    )
+    if name not in ("run", "event", "flags"):
+        return texts
+    if pc.all(pc.match_substring_regex(texts, _EXACT_FROM_SAVETXT)).as_py():
+        with suppress(pa.ArrowInvalid):  # Some have a fraction.
+            return texts.cast(pa.float64()).cast(pa.int64()).cast(pa.string())
+    return pc.replace_substring_regex(texts, r"[.,]00?\s*$", "")
 
 
 class _Cells:
