@@ -1,7 +1,8 @@
 """From a search to the reactor rate per live day and the neutron's capture time.
 
-corrow-sim --config cluster/client.toml --runs 216 --low-energy-hz 0    # ten days
-python examples/reactor_rate.py cluster/client.toml
+corrow up days
+corrow-sim --config days/client.toml --runs 216 --low-energy-hz 0    # ten days
+python examples/reactor_rate.py days/client.toml
 """
 
 import math
