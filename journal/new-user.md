@@ -29,3 +29,16 @@ No form of a CSV or search file was misread silently.
 One load with times in the year 2200 raises the watermark for good, and so blocks live runs in that dataset.
 Refusing future times would make answers depend on a wall clock, and refuse simulated data. Lowering the watermark
 would break the rule that it never goes back. It is listed among the known gaps.
+
+## Again, for 0.2.0
+
+The same, with the runbook on nodes from the bundle, and an upgrade from 0.1.0. By then the load in the year 2200 was
+[refused](future-times.md).
+
+| Step | What happened | Now |
+|---|---|---|
+| Live time with a good-run list or `times` | The warning above about seconds came every time, since live time counts no entries | It goes by the recorded time |
+| A file from `numpy.savetxt` with its default format | `run` and `event` were refused as floats, and `flags` stayed one. The test had its layout, but not its numbers | Read as integers if they have its 18 decimals and are under 10^15. A spreadsheet's `1.23E+10` has lost digits, and stays a float |
+| The tutorial's search, after its live run | Refused for good, since that run had no `x` | The run has its own dataset |
+| The examples, after the README | Their runs 1 to 3 conflicted | They have their own cluster |
+| A restore, after retiring a founder | It waited for the retired machine | Naming other founders works, and is now in the runbook |

@@ -11,7 +11,10 @@ import pytest
 from corrow.local import LocalCluster
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "README.md", ROOT / "examples/README.md", *sorted(ROOT.glob("docs/**/*.md"))]
+PAGES = [
+    *(ROOT / name for name in ("README.md", "CHANGELOG.md", "examples/README.md")),
+    *sorted(ROOT.glob("docs/**/*.md")),
+]
 
 
 def in_sources(pattern):
