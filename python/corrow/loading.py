@@ -85,7 +85,7 @@ def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
                 yield batch
 
         reading = workers.read_ahead(fit(batch, schema) for source in sources for batch in source.batches())
-        with closing(reading), closing(call.upload(command, schema, batches(reading))) as upload:
+        with closing(reading), closing(call.upload(command, schema, batches(reading), lanes=True)) as upload:
             for answer in upload:
                 yield sent if answer is None else answer
 

@@ -3,10 +3,12 @@
 import json
 import os
 import threading
+import time
 from collections.abc import Generator, Iterable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 from datetime import timedelta
-from functools import cache
+from functools import cache, partial
+from itertools import cycle
 from typing import Any
 
 import pyarrow as pa
@@ -15,6 +17,7 @@ from pyarrow import flight
 from corrow import memory, sockets
 from corrow.config import Config
 from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
+from corrow.lanes import Lane
 
 Json = dict[str, Any]
 
@@ -29,6 +32,9 @@ _CHANNEL_OPTIONS = [
     ("grpc.min_reconnect_backoff_ms", 4000),  # Despite its name, the time to connect in.
     ("grpc.enable_http_proxy", 0),
 ]
+# An upload takes lanes once it has sent this much this fast. On a slower link they would only queue.
+_LANES_AFTER_BYTES = 8 << 20
+_LANES_FROM_BYTES_A_SECOND = 200e6
 
 
 class TransportError(RetryableError):
@@ -77,6 +83,10 @@ class Node:
                     raise InputError(f"client.toml: {self.address!r} is not HOST:PORT") from None
             return self._client
 
+    def twin(self) -> "Node":
+        """The same node, over a connection of its own."""
+        return Node(self.address, self._config)
+
     def disconnect(self) -> None:
         """The connection closes once the calls that still use it have ended."""
         self._client = None
@@ -123,24 +133,25 @@ class Call:
                 yield batch, _decode(metadata) if metadata else {}
 
     def upload(
-        self, request: bytes, schema: pa.Schema, batches: Iterable[pa.RecordBatch]
+        self, request: bytes, schema: pa.Schema, batches: Iterable[pa.RecordBatch], lanes: bool = False
     ) -> Generator[Json | None, None, None]:
         """Yields None for each batch sent and each sign of life, and then the answer.
 
-        Abandoned earlier, it saves nothing.
+        Abandoned earlier, it saves nothing. With `lanes`, a large one may open more connections.
         """
         with _Translated(self.node):
             descriptor = flight.FlightDescriptor.for_command(request)
             writer, answers = self.node.client.do_put(descriptor, schema, self.node.options)
             try:
-                for batch in batches:
-                    memory.expect_upload(batch.get_total_buffer_size())
-                    writer.write_batch(batch)
+                batches = iter(batches)
+                for fast in _send(writer, batches):
                     yield None
+                    if lanes and fast:
+                        lanes = False
+                        yield from self._send_in_lanes(writer, answers, schema, batches)
                 writer.write_metadata(pa.py_buffer(b'{"end": true}'))
                 writer.done_writing()
-                while (answer := answers.read()) is not None and "working" in _decode(answer):
-                    yield None
+                answer = yield from _next_answer(answers)
             except BaseException:
                 with suppress(pa.ArrowException, flight.FlightError, OSError):
                     writer.close()
@@ -148,7 +159,64 @@ class Call:
             writer.close()
         if answer is None:
             raise RetryableError(f"{self.node.address} ended the upload without an answer")
-        yield _decode(answer)
+        yield answer
+
+    def _send_in_lanes(
+        self,
+        writer: flight.FlightStreamWriter,
+        answers: flight.FlightMetadataReader,
+        schema: pa.Schema,
+        batches: Iterator[pa.RecordBatch],
+    ) -> Iterator[None]:
+        """Sends the rest, unless the node offers no lanes. Only the own stream tells why they failed."""
+
+        def connect(number: int) -> flight.FlightStreamWriter:
+            node, request = self.node.twin(), encode({"op": "lane", "key": offer["key"], "lane": number})
+            lane, greeting = node.client.do_put(
+                flight.FlightDescriptor.for_command(request), schema, node.options
+            )
+            if greeting.read() is None:
+                lane.close()
+            return lane
+
+        writer.write_metadata(pa.py_buffer(b'{"lanes": true}'))
+        offer = (yield from _next_answer(answers)) or {"lanes": 0}
+        if not offer["lanes"]:
+            return
+        try:
+            with ExitStack() as stack:
+                lanes = [
+                    stack.enter_context(closing(Lane(partial(connect, n)))) for n in range(offer["lanes"])
+                ]
+                for (number, lane), batch in zip(cycle(enumerate(lanes)), batches):
+                    lane.settle()
+                    writer.write_metadata(pa.py_buffer(encode({"lane": number})))
+                    lane.write(batch)
+                    yield None
+        except (pa.ArrowException, flight.FlightError, OSError):
+            writer.close()
+            raise
+
+
+def _send(writer: flight.FlightStreamWriter, batches: Iterator[pa.RecordBatch]) -> Iterator[bool]:
+    """Yields after each batch whether the rest is worth lanes."""
+    sent, seconds = 0, 0.0
+    for batch in batches:
+        memory.expect_upload(batch.get_total_buffer_size())
+        start = time.monotonic()
+        writer.write_batch(batch)
+        sent += batch.nbytes
+        seconds += time.monotonic() - start
+        yield sent >= max(_LANES_AFTER_BYTES, seconds * _LANES_FROM_BYTES_A_SECOND)
+
+
+def _next_answer(answers: flight.FlightMetadataReader) -> Generator[None, None, Json | None]:
+    """Yields for each sign of life that comes before it."""
+    while (message := answers.read()) is not None:
+        if "working" not in (answer := _decode(message)):
+            return answer
+        yield None
+    return None
 
 
 def encode(request: Json) -> bytes:

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "base/threads.h"
 #include "net/arrow_batch.h"
+#include "net/lanes.h"
 #include "net/signs_of_life.h"
 
 namespace corrow {
@@ -25,6 +26,8 @@ constexpr int kMaxRequestDepth = 32;
 constexpr int kMaxBatchBytes = 512 << 20;
 constexpr size_t kLongestErrorText = 1500;  // It travels in headers, three times over.
 constexpr unsigned kMostCompressingThreads = 4;
+constexpr unsigned kMostLanes = 4;
+constexpr unsigned kLeastCoresForLanes = 4;
 
 std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
@@ -83,6 +86,7 @@ class Session {
   }
 
   const Api& api() const { return service_->api; }
+  const Caller& caller() const { return caller_; }
   void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
   void renew() const { service_->authenticate(token_); }
 
@@ -184,41 +188,72 @@ class DownloadStream : public flight::FlightDataStream {
   std::future<Message> next_;  // Last, since its thread uses the rest.
 };
 
+// An upload's batches, in the order in which its own stream carries or announces them.
 class UploadStream {
  public:
-  UploadStream(const Session& session, flight::FlightMessageReader& reader, SignsOfLife& signs)
-      : session_(session), reader_(reader), signs_(signs) {}
+  UploadStream(const Session& session, flight::FlightMessageReader& reader, SignsOfLife& signs,
+               OpenLanes& open_lanes)
+      : session_(session), reader_(reader), signs_(signs), open_lanes_(open_lanes) {}
 
   std::optional<Batch> operator()() {
-    if (ended_) return std::nullopt;
-    arrow::Result<flight::FlightStreamChunk> chunk = reader_.Next();
-    session_.renew();
-    if (chunk.ok() && chunk->data) {
-      Batch batch = from_arrow(chunk->data, rows_);
-      rows_ += batch.table.rows;
-      return batch;
+    while (!ended_) {
+      arrow::Result<flight::FlightStreamChunk> chunk = reader_.Next();
+      session_.renew();
+      if (!chunk.ok() || (!chunk->data && !chunk->app_metadata))
+        fail(Fault::kRetry, "the upload was cut off before its end marker");
+      const Lanes::Rows rows =
+          chunk->data ? chunk->data : obey(parse_request(std::string_view(*chunk->app_metadata)));
+      if (rows) return from_arrow(rows, std::exchange(rows_, rows_ + rows->num_rows()));
     }
-    if (!chunk.ok() || !chunk->app_metadata)
-      fail(Fault::kRetry, "the upload was cut off before its end marker");
-    ended_ = parse_request(std::string_view(*chunk->app_metadata)).value("end", false);
-    if (!ended_) fail(Fault::kInput, R"(an upload's only message without rows is {{"end": true}})");
-    signs_.upload_ended();
     return std::nullopt;
   }
 
  private:
+  // Returns the batch that the message stands for, if any.
+  Lanes::Rows obey(const Json& message) {
+    if (message.value("end", false)) {
+      ended_ = true;
+      claim_.reset();
+      signs_.upload_ended();
+    } else if (claim_ && message.contains("lane")) {
+      return claim_->lanes().take(message["lane"].get<size_t>(), session_.caller().gone);
+    } else if (!claim_ && message.value("lanes", false)) {
+      const unsigned count = core_count() >= kLeastCoresForLanes ? kMostLanes : 0;
+      claim_.emplace(open_lanes_, session_.caller().user, count);
+      signs_.say(to_text({{"lanes", count}, {"key", claim_->key()}}));
+    } else {
+      fail(Fault::kInput,
+           R"(an upload's messages without rows are {{"end": true}}, and those for its lanes)");
+    }
+    return nullptr;
+  }
+
   const Session& session_;
   flight::FlightMessageReader& reader_;
   SignsOfLife& signs_;
+  OpenLanes& open_lanes_;
+  std::optional<OpenLanes::Claim> claim_;
   uint64_t rows_ = 0;
   bool ended_ = false;
 };
+
+// Only an upload that its user was allowed to make has a key. It also reports a lane that was cut off.
+void serve_lane(const Session& session, const Json& request, OpenLanes& open_lanes,
+                flight::FlightMessageReader& reader, SignsOfLife& signs) {
+  const auto lanes = open_lanes.find(session.caller().user, request.at("key").get<std::string>());
+  const auto next = [&, greeted = false]() mutable {
+    if (!std::exchange(greeted, true)) signs.say(R"({"open": true})");
+    return reader.Next().ValueOr(flight::FlightStreamChunk()).data;
+  };
+  lanes->carry(request.at("lane").get<size_t>(), next, session.caller().gone);
+}
 
 }  // namespace
 
 class FlightServer::Server : public flight::FlightServerBase {
  public:
   std::atomic<std::shared_ptr<const Service>> service;
+  OpenLanes lanes;
 
   arrow::Status DoAction(const flight::ServerCallContext& context, const flight::Action& action,
                          std::unique_ptr<flight::ResultStream>* results) override {
@@ -239,9 +274,14 @@ class FlightServer::Server : public flight::FlightServerBase {
       Session session(service, context);
       const Json request = parse_request(reader->descriptor().cmd);
       SignsOfLife signs(*writer);
+      const auto operation = request.at("op").get<std::string>();
+      if (operation == "lane") {
+        serve_lane(session, request, lanes, *reader, signs);
+        return arrow::Status::OK();
+      }
       if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
-      Json answer = session.run(session.api().uploads, request.at("op").get<std::string>(), request,
-                                Upload(UploadStream(session, *reader, signs)));
+      UploadStream stream(session, *reader, signs, lanes);
+      Json answer = session.run(session.api().uploads, operation, request, Upload(std::ref(stream)));
       return writer->WriteMetadata(*arrow::Buffer::FromString(to_text(answer)));
     });
   }

@@ -23,6 +23,12 @@ class SignsOfLife {
     std::ignore = writer_.WriteMetadata(*arrow::Buffer::FromString(R"({"working": true})"));
   }
 
+  // A message that the client waits for.
+  void say(std::string text) {
+    std::lock_guard lock(mutex_);
+    std::ignore = writer_.WriteMetadata(*arrow::Buffer::FromString(std::move(text)));
+  }
+
   // The client has sent its last batch.
   void upload_ended() {
     std::lock_guard lock(mutex_);

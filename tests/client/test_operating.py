@@ -118,8 +118,8 @@ def test_a_load_outlives_its_gateway(make_cluster, monkeypatch):
     db = cluster.connect()
     faults, upload = [LocalNode.pause, LocalNode.kill], Call.upload
 
-    def failing_half_way(call, *arguments):
-        for sent, message in enumerate(upload(call, *arguments)):
+    def failing_half_way(call, *arguments, **options):
+        for sent, message in enumerate(upload(call, *arguments, **options)):
             if sent == 2 and faults:
                 faults.pop()(next(node for node in cluster.nodes if node.address == call.node.address))
             yield message
