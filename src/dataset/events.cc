@@ -22,6 +22,8 @@ bool is_measurement(std::string_view name) {
 // long double holds every value of every column type exactly.
 template <class To, class From>
 bool fits(From value) {
+  if constexpr (std::integral<From> && std::integral<To> && !std::same_as<To, bool>)
+    return std::in_range<To>(+value);
   const auto wide = static_cast<long double>(value);
   if (!std::isfinite(wide)) return std::floating_point<To>;
   return wide >= static_cast<long double>(std::numeric_limits<To>::lowest()) &&
