@@ -290,3 +290,12 @@ def test_an_hdf5_files_attributes_are_not_unpickled(tmp_path):
     assert len(read(path)) == 3 and not folder.exists()
     with tables.open_file(path) as file:  # The user's own PyTables works as before.
         assert file.root.events.attrs.runs == [1, 2] and folder.exists()
+
+
+@pytest.mark.parametrize("span_bytes", [1, 20_000, 1 << 30])
+@pytest.mark.parametrize("rows", [0, 1, 1003])
+def test_parquet_row_groups_that_are_read_side_by_side_stay_in_order(tmp_path, monkeypatch, span_bytes, rows):
+    monkeypatch.setattr("corrow.sources.arrow._SPAN_BYTES", span_bytes)
+    table = pa.table({"time": T0 + np.arange(rows), "unwanted": np.ones(rows), "event": np.arange(rows)})
+    pq.write_table(table, tmp_path / "a.parquet", row_group_size=100)
+    assert read(tmp_path / "a.parquet", skip="unwanted") == table.drop_columns("unwanted")

@@ -1,15 +1,21 @@
 """Parquet files, and Arrow's own files and streams."""
 
 from collections.abc import Iterator
+from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from corrow import workers
 from corrow.sources.source import ReadOptions, Source, rows_per_batch
 
 _READ_BUFFER_BYTES = 1 << 20  # Without one, a whole column of a row group is read at once.
 _MOST_RECORDS = 4096  # Sizes in the footer are after encoding, so they understate records that repeat.
+_SPAN_BYTES = 32 << 20  # Small row groups are read this much at a time.
+_MOST_BYTES_AHEAD = 288 << 20
+_MOST_SPANS_AHEAD = 3
 
 
 def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
@@ -21,19 +27,32 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
         metadata = pq.read_metadata(file)
     whole = metadata.schema.to_arrow_schema()
     names = options.choose(whole.names)
-    size = sum(metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups))
-    step = rows_per_batch(size, metadata.num_rows)
+    schema = pa.schema(field for field in whole if field.name in names)
+    groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
+    step = rows_per_batch(sum(group.total_byte_size for group in groups), metadata.num_rows)
+
+    def read(span: range) -> Iterator[pa.RecordBatch]:
+        with pa.OSFile(str(path)) as file:
+            reader = pq.ParquetFile(
+                file, metadata=metadata, buffer_size=_READ_BUFFER_BYTES, page_checksum_verification=True
+            )
+            yield from reader.iter_batches(min(step, _MOST_RECORDS) if "raw" in names else step, span, names)
+
+    def read_whole(span: range) -> list[pa.RecordBatch]:
+        return list(read(span))
 
     def batches() -> Iterator[pa.RecordBatch]:
-        with pa.OSFile(str(path)) as file:
-            reader = pq.ParquetFile(file, buffer_size=_READ_BUFFER_BYTES, page_checksum_verification=True)
-            yield from reader.iter_batches(
-                min(step, _MOST_RECORDS) if "raw" in names else step, columns=names
-            )
+        """Row groups go side by side if their size is known, and several fit in memory."""
+        every = range(len(groups))
+        largest = max(1, max((group.num_rows for group in groups), default=0) * 8 * len(schema))
+        at_once = min(_MOST_SPANS_AHEAD, _MOST_BYTES_AHEAD // largest)
+        if at_once < 2 or not all(pa.types.is_primitive(kind) for kind in schema.types):
+            return read(every)
+        count = max(1, _SPAN_BYTES // largest)
+        spans = (partial(read_whole, every[first : first + count]) for first in every[::count])
+        return chain.from_iterable(workers.in_order(spans, at_once))
 
-    return Source(
-        str(path), pa.schema(field for field in whole if field.name in names), metadata.num_rows, batches
-    )
+    return Source(str(path), schema, metadata.num_rows, batches)
 
 
 def _ipc(path: Path, options: ReadOptions) -> Source:

@@ -24,6 +24,7 @@ _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
 _FLOATS = ("energy", "x", "y", "z")
 _MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
 _HEAD_BYTES = 1 << 16
+_FIRST_CELLS = 16
 _BLOCK_BYTES = 2 << 20
 _BLOCKS_AT_ONCE = 16
 _LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
@@ -125,9 +126,17 @@ def _refuse_units(sample: pa.RecordBatch) -> None:
         )
 
 
+def _may_hold(texts: pa.Array, characters: bytes) -> bool:
+    """Spares most columns a regular expression."""
+    joined = bytes(texts.buffers()[2] or b"")
+    return any(character in joined for character in characters)
+
+
 def _decimal_mark(sample: pa.RecordBatch) -> str:
     doubtful = None
     for name, column in zip(sample.column_names, sample.columns, strict=True):
+        if not _may_hold(column, b","):
+            continue
         commas = column.filter(
             pc.match_substring_regex(column, r"^\s*[-+]?[0-9]*,[0-9]+([eE][-+]?[0-9]+)?\s*$")
         )
@@ -144,7 +153,7 @@ def _decimal_mark(sample: pa.RecordBatch) -> str:
 
 def _whole(name: str, texts: pa.Array) -> pa.Array:
     """Run 7.0 is run 7. Not so a time, where a point means seconds."""
-    if name not in ("run", "event", "flags"):
+    if name not in ("run", "event", "flags") or not _may_hold(texts, b".,"):
         return texts
     if pc.all(pc.match_substring_regex(texts, _EXACT_FROM_SAVETXT)).as_py():
         with suppress(pa.ArrowInvalid):  # Some have a fraction.
@@ -166,7 +175,7 @@ class _Cells:
             return known
         if name in _FLOATS or (len(texts) and texts.null_count == len(texts)):
             return pa.float64()
-        if pc.any(pc.match_substring_regex(texts, r"(?i)^\s*0x")).as_py():
+        if _may_hold(texts, b"xX") and pc.any(pc.match_substring_regex(texts, r"(?i)^\s*0x")).as_py():
             return pa.uint64()
         if kind := self._type_for(_whole(name, texts), _TYPES):
             return kind
@@ -194,7 +203,11 @@ class _Cells:
         return InputError(f"{field.name} holds {texts[0].as_py()!r}, which is not a number{mark}")
 
     def _type_for(self, texts: pa.Array, kinds: tuple[pa.DataType, ...]) -> pa.DataType | None:
-        return next((kind for kind in kinds if self._cast(texts, kind) is not None), None)
+        """Arrow casts every cell before it fails, and slowly, so the first few go ahead."""
+        tries = (texts[:_FIRST_CELLS], texts)
+        return next(
+            (kind for kind in kinds if all(self._cast(part, kind) is not None for part in tries)), None
+        )
 
     def _cast(self, texts: pa.Array, kind: pa.DataType) -> pa.Array | None:
         if self.decimal == "," and kind == pa.float64():
