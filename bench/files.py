@@ -1,11 +1,15 @@
 """Loading and exporting each file format, against the library alone reading or writing the same file.
 
-A load includes sending, indexing and syncing three copies. An export starts from a result in memory.
+A load includes sending, indexing and syncing three copies. It is timed with the nodes on the client's cores,
+and with the nodes on cores of their own, as when an analyst loads into a cluster. An export starts from a
+result in memory.
 """
 
 import os
+import tempfile
 from argparse import ArgumentParser, Namespace
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +19,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import tables
 import uproot
-from corrow import Result
+from corrow import Database, Result
 from corrow.local import LocalCluster
 from corrow.sources import ReadOptions, open_events
 
@@ -28,38 +32,74 @@ Read = Callable[[Path], object]
 def add_arguments(parser: ArgumentParser) -> None:
     setup.add_arguments(parser, cores=8, entries=1.2e7)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--node-cores", type=int, default=16, help="that the nodes have when they are apart")
+    parser.add_argument("--runs", type=int, help="in the file; by default each has 4 million events")
+    parser.add_argument("--formats", nargs="+", choices=FORMATS, default=list(FORMATS))
 
 
 def run(options: Namespace) -> None:
-    detector = setup.detector(options)
-    events = pa.Table.from_batches(detector.batches(detector.runs_for(options.entries))).combine_chunks()
-    with setup.cluster(options) as cluster:
-        for name, (write, read) in FORMATS.items():
-            path = cluster.folder / f"events.{name}"
-            write(events, path)
-            _time_load(cluster, path, read, len(events), options.repeats)
+    lengths = {"run_seconds": round(options.entries / 1000 / options.runs)} if options.runs else {}
+    detector = setup.detector(options, **lengths)
+    events = detector.events(detector.runs_for(options.entries)).combine_chunks()
+    available = sorted(os.sched_getaffinity(0))
+    places = {"sharing its cores": available[-options.cores :]}
+    if len(others := available[: -options.cores]) >= options.node_cores:
+        places[f"on {options.node_cores} other cores"] = others[-options.node_cores :]
+    else:
+        report.note("nodes apart", f"not measured: that takes {options.cores + options.node_cores} cores")
+    with setup.machine(options) as folder:
+        for name in options.formats:
+            path = folder / f"events.{name}"
+            FORMATS[name][0](events, path)
+            for place, cores in places.items():
+                times = [
+                    _time_load(options, cores, path, FORMATS[name][1], len(events))
+                    for _ in range(options.repeats)
+                ]
+                _report_load(f"{path.name}, nodes {place}", times, len(events))
             path.unlink()
-        db = cluster.connect()
-        result = db.load(events.slice(0, len(events) // 6)).search(window=["0 ns", "1 ms"])
-        for name in ("parquet", "arrow", "csv", "root"):
-            _time_export(result, cluster.folder / f"pairs.{name}", FORMATS[name][0], options.repeats)
+        with _new_cluster(options, available[-options.cores :]) as db:
+            result = db.load(events.slice(0, len(events) // 6)).search(window=["0 ns", "1 ms"])
+            for name in options.formats:
+                if name in ("parquet", "arrow", "csv", "root"):
+                    _time_export(result, folder / f"pairs.{name}", FORMATS[name][0], options.repeats)
 
 
-def _time_load(cluster: LocalCluster, path: Path, read: Read, rows: int, repeats: int) -> None:
+@contextmanager
+def _new_cluster(options: Namespace, cores: list[int]) -> Iterator[Database]:
+    """Each load has its own, so that large ones don't fill the disk."""
+    own = sorted(os.sched_getaffinity(0))
+    setup.confine(cores)
+    with (
+        tempfile.TemporaryDirectory(prefix="corrow-bench-") as folder,
+        LocalCluster.up(folder, options.nodes, setup.settings(options)) as cluster,
+    ):
+        setup.confine(own)
+        with cluster.connect() as db:
+            yield db
+
+
+def _time_load(options: Namespace, cores: list[int], path: Path, read: Read, rows: int) -> list[float]:
+    """Seconds for the library at the better of two tries, for Corrow's reader, and for the load."""
+
     def prepare() -> int:
         return sum(len(batch) for batch in open_events(path, ReadOptions.of(()))[0].batches())
 
-    alone, client, whole = [], [], []
-    for repeat in range(repeats):
-        alone.append(report.timed(lambda: read(path))[0])
-        client.append(report.timed(prepare)[0])
-        db = cluster.connect(f"{path.name}-{repeat}")
-        seconds, snapshot = report.timed(lambda: db.load(path))  # noqa: B023
+    alone = min(report.timed(lambda: read(path))[0] for _ in range(2))
+    client = report.timed(prepare)[0]
+    with _new_cluster(options, cores) as db:
+        whole, snapshot = report.timed(lambda: db.load(path))
         assert snapshot.count() == rows
-        whole.append(seconds)
-    rates = (report.number(rows / 1e6 / float(np.median(seconds))) for seconds in (alone, client, whole))
-    report.note(path.name, "million events/s: library {}, Corrow's reader {}, whole load {}".format(*rates))
-    report.at_least("  load, against the library", list(np.divide(alone, whole)), 0.5, "x")
+    return [alone, client, whole]
+
+
+def _report_load(label: str, times: list[list[float]], rows: int) -> None:
+    alone, client, whole = rows / 1e6 / np.transpose(times)
+    rates = (report.number(float(rate)) for rate in (*np.median([alone, client, whole], axis=1), whole.min()))
+    report.note(
+        label, "million events/s: library {}, Corrow's reader {}, whole load {} (worst {})".format(*rates)
+    )
+    report.at_least("  load, against the library", list(whole / alone), 0.5, "x")
 
 
 def _time_export(result: Result, path: Path, write: Write, repeats: int) -> None:

@@ -5,7 +5,7 @@ import random
 import tempfile
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -34,12 +34,18 @@ def settings(options: Namespace) -> dict[str, float]:
     return {name: int(value) if value.isdigit() else float(value) for name, value in pairs}
 
 
+def confine(cores: list[int]) -> None:
+    """This process, and the children that it starts from now on."""
+    for thread in os.listdir("/proc/self/task"):
+        with suppress(ProcessLookupError):  # It has ended.
+            os.sched_setaffinity(int(thread), cores)
+
+
 @contextmanager
 def machine(options: Namespace) -> Iterator[Path]:
     """Confines this process and its children to `--cores` cores, and gives a folder under $TMPDIR."""
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
-    for thread in os.listdir("/proc/self/task"):
-        os.sched_setaffinity(int(thread), cores)
+    confine(cores)
     print(f"{len(cores)} cores, load average {os.getloadavg()[0]:.1f}, seed {options.seed}", flush=True)
     with tempfile.TemporaryDirectory(prefix="corrow-bench-") as folder:
         yield Path(folder)
