@@ -59,7 +59,9 @@ def run(options: Namespace) -> None:
                 _report_load(f"{path.name}, nodes {place}", times, len(events))
             path.unlink()
         with _new_cluster(options, available[-options.cores :]) as db:
-            result = db.load(events.slice(0, len(events) // 6)).search(window=["0 ns", "1 ms"])
+            result = db.load(events.slice(0, min(len(events) // 6, 2_000_000))).search(
+                window=["0 ns", "1 ms"]
+            )
             for name in options.formats:
                 if name in ("parquet", "arrow", "csv", "root"):
                     _time_export(result, folder / f"pairs.{name}", FORMATS[name][0], options.repeats)

@@ -4,7 +4,6 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
-#include <utility>
 
 namespace corrow::dataset {
 
@@ -23,14 +22,6 @@ class MemoryBudget {
   using Lease = std::unique_ptr<MemoryBudget, GiveBack>;
 
   explicit MemoryBudget(size_t bytes) : total_(bytes) {}
-
-  size_t total() const { return total_; }
-
-  // Gives back all of the lease but `bytes`.
-  static void shrink(Lease& lease, size_t bytes) {
-    size_t& held = lease.get_deleter().bytes;
-    if (held > bytes) GiveBack{std::exchange(held, bytes) - bytes}(lease.get());
-  }
 
   // Waits for other leases to end, so none of them may depend on the caller. One that is larger than the
   // budget waits for all of it.
