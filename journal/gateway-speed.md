@@ -38,6 +38,27 @@ a flood. The p99 then went from 41 to 60 ms.
 That run also had `SCHED_IDLE` for the long lane, and a median of 32 ms. It was taken out again: a thread of that weight
 which holds the allocator's or the catalog's lock can wait a second for its next turn during a bulk load.
 
+### Half the cores, and the idle class again
+
+With the faster engine the forty machines gave 2.23x (median from 24 to 48 ms). With `SCHED_IDLE` they gave 1.48x (22 to
+32 ms), but that run's live records were a tenth the size, so the two can't be compared. Two changes were then timed on
+one machine, with `flood --seconds 15`. [One](../experiments/gateway/half-the-cores.patch) gives a user's long work half
+of a node's cores while others search. [The other](../experiments/gateway/idle-class.patch) adds `SCHED_IDLE` to that.
+
+| In the order run | Quiet: median, p99 | Flooded: median, p99 | Ratio of p99s | Live batches, flooded: median | Flooder's searches done | Quiet off-time: median |
+|---|---|---|---|---|---|---|
+| Unchanged | 7.8, 22 | 20, 73 | 3.3 | 69 | 16 | 17 |
+| Half the cores | 9.6, 36 | 22, 182 | 5.1 | 75 | 17 | 20 |
+| That, and idle | 8.6, 27 | 18, 109 | 4.1 | 63 | 18 | 19 |
+| That, and idle | 9.1, 36 | 24, 100 | 2.8 | 73 | 10 | 16 |
+| Half the cores | 9.3, 27 | 19, 99 | 3.7 | 66 | 14 | 19 |
+| Unchanged | 9.2, 34 | 29, 110 | 3.3 | 97 | 10 | 18 |
+
+Neither was taken: neither lowered the p99, and the idle class keeps its risk of holding a lock. The evidence is thin.
+There was time for two turns each, not three, and in all but the first run the machine's cores waited 4 to 9% of the time
+for their host. Among those five the cap may have taken a quarter off the median, at no visible cost to the flooder.
+It can do little on a machine with one core, where it leaves two of three threads.
+
 ## Rows to one client
 
 A profile by thread showed the gateway's one sending thread at 0.25 µs a pair, over three times any other. About a
