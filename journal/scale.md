@@ -1,4 +1,4 @@
-# From 7 nodes to 471: the bottlenecks in the order met
+# From 7 nodes to 1,000: the bottlenecks in the order met
 
 The current figures are in docs/scale.md. All machines were virtual, most with one core.
 
@@ -71,13 +71,65 @@ This does not prove the guess. Links between these machines are slow to wake aft
 just have been warmer; there was no second run with equal shares to tell. The weights stay because they change nothing while
 no node lags.
 
-## 7. Not fixed
+## 7. Left over from the first run at full size
 
 - **The result's size.** 66,000 pairs of 184 bytes cross two hops, 0.1 s of the 0.27. An off-time search returns up to 300 MB.
   Letting a search name its columns would be the cheapest cure.
 - **Planning** builds three maps over 22,700 slices for every search, on one thread, before the first call goes out.
 - **Writes moved** 3,647 times in the full load, and left 1 TB of 8.2 for the sweeper. A write gives a silent node only 300 ms.
 - **Tiny raw records** made one pack and one commit for every batch, nearly half of all commits.
+
+## 8. The second climb
+
+The first run at full size missed four targets of six. Its leftovers were taken in turn, and each step was run on real
+machines before the next: 40, then 300, then 10 and 40 side by side, then 471 again. These machines were about twice as quick
+as the earlier ones (the old build took 24 ms on 40, against 47), so the comparison below flatters the changes by up to that.
+
+| Bottleneck | Cure | Evidence |
+|---|---|---|
+| 0.2 ms of the gateway for each call, and several pings for each | [Asio, and fewer pings](transport.md) | An empty search of 300 machines: about 100 to 17 ms, with the next row |
+| Planning | [One list; remembered holders](scatter.md#planning) | |
+| The slowest machine | [Hedging against the search's own median](scatter.md#stragglers); the weights of section 6 were removed | p99 311 to 42 ms beside a slow machine |
+| A node's work | [Pair lists, resident skims and edges](pair-lists.md) | 4.5 to 1.6 ms |
+| A new snapshot copied on every node | [Shared timelines](snapshots.md) | 1 ms to 10 µs |
+| The result's size | [Packing and compression](client-speed.md#rows) | 226 to 95 bytes a pair over both hops |
+| Off-time searches | [The core skim](core-skim.md) | 198 to 30 ms a node |
+| Writes that moved | Patience that follows the write's size | 3,647 to 106 in the full load |
+
+| 95 billion entries | First run | Second |
+|---|---|---|
+| Cores in the cluster | 568 | 516 |
+| A count; with rows | 0.15-0.19 s; 0.27 s | 0.03-0.07 s; 0.19 s |
+| p99 at about 50 a second | 1.1-1.9 s, and 5 s twice | 0.52 s |
+| Worst in mixed traffic | 0.99 s | 0.60 s |
+| Worst with two machines destroyed | 5.0 s | 0.53 s |
+| Off-time | 4.4-6.5 s | 0.9-1.6 s |
+
+We believe that the 5 s after a failure was slices moving to holders which had yet to borrow their edges, over connections
+not yet open. Edges are now resident on all three holders and the stall is gone, but nothing was run without that change.
+
+## 9. The link to the client
+
+One script timed the standard search at 69 ms, and the benchmark, a minute later from the same client, at 188. The benchmark
+rests between searches, so the guess was TCP's slow start. Wrong: a rest of 0.3 s changed nothing. The gateway did.
+
+| Gateway | Count | Two address columns | All columns |
+|---|---|---|---|
+| A | 41 | 61 | 89 |
+| B | 60 | 102 | 223 |
+| C | 48 | 131 | 250 |
+| D | 46 | 127 | 249 |
+
+The second guess was HTTP/2's window. A fixed one of 16 MiB gave 243 ms against 262. Then plain TCP from C took 125 ms for
+4 MiB, with a round trip of 1.3 ms: that pair of machines simply has 33 MB/s. The manual gives the benchmark's 188 ms.
+
+Not built: taking one result through several gateways at once, or choosing the gateway by measured speed. On this network
+either might halve the time; on an ordinary one there would be little to gain.
+
+## 10. A thousand nodes
+
+On one machine the load of 70,000 segments [failed three times](node-size.md). Spread over 34 machines it took 36 s, with two
+retries for a busy catalog. So the watch that carries each commit to every node is a cost, but not yet a wall.
 
 ## A wrong answer that was not one
 

@@ -49,3 +49,4 @@ directory vote, and lost acknowledged writes in 16 of 16 tries.
 | A volume has an epoch, raised by sweep and repair | A volume has one writer ever, and is open or sealed | Sealing is the only fence needed, and object names then never repeat |
 | Search works on Arrow arrays | The core has its own small `Table` | The core builds without Arrow and gRPC, so ThreadSanitizer sees all of it |
 | Each part reads etcd | Each node keeps the whole catalog in memory, fed by one watch | Planning costs no round trip, and a named snapshot needs no quorum |
+| gRPC between nodes | Asio and TLS, behind the same interface | [A call to each of 471 nodes](transport.md) was about half of a count's time |
