@@ -31,8 +31,10 @@ def degraded_spells(record):
 
 def summary(directory):
     record = Record(directory)
-    calls = [call for call in record.calls if call["op"] not in ("fault", "mend", "progress")]
+    calls = [call for call in record.calls if call["op"] not in ("fault", "mend", "progress", "lanes")]
     faults = Counter(call["request"]["kind"] for call in record.sent("fault"))
+    tries = [call["request"] for call in record.sent("lanes")]
+    lanes = Counter("whole" if each["whole"] else "cut short" for each in tries if each["batches"])
     stalls = ", ".join(f"{length:.1f} s at {start:.0f}" for length, start in ingest_stalls(record)[:5])
     spells, still_degraded = degraded_spells(record)
     repairs = ", ".join(f"{length:.1f} s" for length in spells[:5]) or "never seen degraded"
@@ -41,6 +43,7 @@ def summary(directory):
             f"answered: {dict(Counter(call['op'] for call in calls if 'answer' in call))}",
             f"refused: {dict(Counter(call['op'] for call in calls if 'error' in call))}",
             f"faults injected here: {faults.total()} {dict(faults)}",
+            f"uploads through lanes: {dict(lanes)}",
             f"longest ingest stalls: {stalls}",
             f"longest times back to full redundancy, of {len(spells)}: {repairs}"
             + ("; degraded at the end" if still_degraded else ""),

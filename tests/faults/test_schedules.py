@@ -1,5 +1,7 @@
 """A short run of every kind of fault. `python -m tests.faults local` is the long one."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -24,7 +26,10 @@ def test_promises_hold_for_large_runs(tmp_path):
     kinds = ["kill", "pause", "flip_bytes", "wipe"]
     problems = schedule.run(tmp_path, seed=0, count=2, kinds=kinds, hold=(5,), large=True)
     assert not problems, "\n".join(map(str, problems[:20]))
-    searches = Record(tmp_path / "record").answered("search", "count")
+    record = Record(tmp_path / "record")
+    if len(os.sched_getaffinity(0)) >= 4:
+        assert any(call["request"]["batches"] for call in record.sent("lanes"))
+    searches = record.answered("search", "count")
     assert any(call["request"]["reach"] == large_runs.REACH for call in searches)
 
 

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from corrow.wire import encode
 
-from . import large_runs, traffic
+from . import lane_loads, large_runs, traffic
 from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
@@ -37,7 +37,7 @@ class Workload:
         clients = [self.write_live, self.write_whole_runs, self.watch, *[self.read] * self.readers]
         clients.append(self.abandon_swaps)
         if self.large:
-            clients += [partial(large_runs.write, self), partial(large_runs.read, self)]
+            clients += [partial(each, self) for each in [large_runs.write, large_runs.read, lane_loads.write]]
         with ThreadPoolExecutor(len(clients)) as pool:
             running = [pool.submit(self.client, each, number) for number, each in enumerate(clients)]
             try:
@@ -137,10 +137,12 @@ class Workload:
 
     def abandon(self, db, table):
         request = encode({"op": "reprocess", "dataset": self.dataset, "request": uuid.uuid4().hex})
+        batches = table.to_batches()
 
         def send(call):
-            with closing(call.upload(request, table.schema, table.to_batches())) as upload:
-                next(upload)
+            with closing(call.upload(request, table.schema, batches, lanes=True)) as upload:
+                for _ in batches:
+                    next(upload)
 
         db.gateways.once(send, db.gateways.patience("append", least=1.0))
 
