@@ -21,6 +21,7 @@ class Bug:
     promise: int  # The one that the checker must find broken.
     kinds: list[str]  # The faults that bring it out.
     replaces: bool = False
+    large: bool = False
 
 
 BUGS = {
@@ -74,6 +75,18 @@ BUGS = {
         ["pause"],
         replaces=True,
     ),
+    "drops_a_batch_of_a_lane": Bug(
+        "src/net/flight_server.cc",
+        "return claim_->lanes().take(",
+        """if (rows_ == 1000) {
+             ++rows_;
+             claim_->lanes().take(message["lane"].get<size_t>(), session_.caller().gone);
+             return nullptr;
+           }""",
+        EXACT,
+        ["pause"],
+        large=True,
+    ),
     "lets_a_stale_member_vote": Bug(
         "src/etcd/member.cc",
         "if (!fs::exists(backup_)) return;",
@@ -112,5 +125,7 @@ def catch(folder, name):
     programs = build(folder / "scratch", bug)
     shutil.rmtree(folder / name, ignore_errors=True)
     with mock.patch.dict(os.environ, PATH=f"{programs}{os.pathsep}{os.environ['PATH']}"):
-        problems = schedule.run(folder / name, seed=1, count=3, kinds=bug.kinds, hold=(3,), patience=30)
+        problems = schedule.run(
+            folder / name, seed=1, count=3, kinds=bug.kinds, hold=(3,), patience=30, large=bug.large
+        )
     return [each for each in problems if isinstance(each, Violation) and each.promise == bug.promise]
