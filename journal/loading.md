@@ -146,9 +146,53 @@ Warm, `read_table` reads 8 million events in 0.09 s on all eight cores. A load o
 client, 1.3 in the gateway and 0.5 in the holders. So even perfect overlap gives 0.31 s, where the target is 0.18. The
 sum for CSV is 6.5 CPU seconds, or 0.8 s, against a target of 0.76.
 
-Several streams for one upload were therefore not built. As a bound on what they could give, the file's two runs were
+Several streams for one upload were therefore not built at first. As a bound on what they could give, the file's two runs were
 loaded at once through two gateways: 0.62 to 1.17 s, against 0.74 to 1.71 s for one upload.
 
 The guess that a faster encoder would speed up one upload as much was wrong. It is bound by its stream, at about
 1 GB/s, which now also waits while a segment is encoded, once 64 MB have queued. 80 million events took 5.2, 5.7 and
 7.7 s, against 5.8, 6.9 and 11.1 s before, while the gateway's CPU fell from 19-21 s to 12-14 s.
+
+## Lanes, and what still limits a load
+
+Those sums assume that the client's cores also host the cluster. `./dev bench files` now also puts the nodes on 16 others.
+It takes the library's better of two tries, and gives each load a new cluster. On a calmer machine the library read
+Parquet at 90 million events a second instead of 19, so the ratios fell although loads are faster.
+
+A trace of 6 million events in two runs took 740 ms: 260 receiving, 220 encoding two segments, 245 writing and syncing
+the last one, and under 15 in commits. So the commits, one of the suspects, do not matter.
+
+**Lanes** are further connections to the same gateway. The upload's own stream announces each batch, so the order,
+the end marker, the receipt and the publication are untouched, and a lane holds one batch. Several gateways were rejected
+on paper: they gain nothing for a file of one run, and need a publication across nodes. The node makes the key, because a
+key from the client could arrive in a lane before its upload or after it, and the lane could not tell which. A link under
+200 MB/s gets no lanes, nor does a node with under 4 cores; neither limit was tuned.
+
+Seconds to load Parquet into a new cluster on 16 other cores, taken in turns: median (worst) of three to five.
+
+| Nodes and streams, all with the new reader | 8 million, disk | 30 million, disk | 8 million, memory | 30 million, memory |
+|---|---|---|---|---|
+| Before | 0.85 (1.01) | 1.79 (1.98) | | 1.46 (1.50) |
+| Encoding while the next buffer fills | 0.85 (0.97) | 1.64 (1.74) | | |
+| That, and four lanes | 0.76 (0.96) | 1.31 (1.34) | 0.75 (0.79) | 1.21 (1.31) |
+| That, without huge pages | 0.57 (0.71) | 1.29 (1.38) | 0.46 (0.51) | 0.98 (1.02) |
+| Four lanes alone (chosen) | 0.65 (0.94) | 1.28 (1.29) | 0.48 (0.54) | 1.13 (1.26) |
+
+The guess that the wait for the encoder had to go was wrong. A second buffer's fresh pages cost more than the overlap gave,
+so that is experiments/loading/encode-while-receiving.patch. Fetching pages 8 MB ahead instead of 2 gained nothing.
+Lanes alone without huge pages took 0.59 s against 0.59 on disk, and 1.08 against 1.34 for 30 million in memory. This host takes
+free huge pages back after two seconds, which a physical machine does not, so they stay.
+
+In the benchmark, 60 million events from Parquet went from 20.5 (worst 19.5) to 25.8 (24.6) million a second with the nodes
+apart, and from 15.5 (14.1) to 17.4 (13.9) on shared cores. Those were not taken in turns, and the machine was busier
+for the old code. At 8 million, CSV did not change (5.5 and 5.4), and Arrow on shared cores measured worse (12.1 and 9.0);
+loads of that size vary by a factor of two between clusters.
+
+What is left:
+
+- **The end of a load.** The last segment's skims need all its rows, so its 50 to 110 ms of encoding and 200 to 250 ms of
+  writing follow the last batch. For 8 million events the target is 0.17 s in all for Parquet, and 0.08 s for Arrow.
+- **One gateway.** A table in memory loaded at 40 million events a second, or 2 GB/s, into warm nodes with their data in memory.
+  The target needs 54 million for Parquet and 106 for Arrow. With new nodes and no disk, 60 million from Parquet reached
+  27.6 (26.9), or 0.30x. Clearing fresh pages led the profile of a load to disk, with a quarter of all samples.
+- **One disk for three copies.** It synced 1.5 to 2.5 GB/s from nine writers, which at 61 bytes an event is 24 to 41 million a second.

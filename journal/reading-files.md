@@ -73,3 +73,13 @@ keep the float, which may be meant. The typographic minus is accepted, and a row
 Saving tables the way physicists do found more than rewriting did. `numpy.savetxt`'s default was refused, or worse, a
 comment of as many words was taken for the header. Aligned columns were refused. pandas' `to_hdf` gave columns called
 `values_block_0_0`; their names are pickled, and stay unread, so the load now says how to save the file.
+
+## Parquet's row groups side by side
+
+`iter_batches` shares only one batch's columns among threads, and kept three of eight cores busy. Three row groups are now
+read at once, if their columns are plain numbers and they fit in 288 MiB; the footer's sizes can't be trusted for others.
+For 8 million events the reader went from 51-59 to 79-114 million a second, which is the library's speed. For 60 million it
+went from 37-49 to 55-62, and once 110; why the large file is mostly slower was not found.
+
+Opening a CSV file took 64 ms, much of it in regular expressions over cells without the character that they look for. It now takes
+34. Blocks of 4 and 8 MB were no faster than those of 2 (0.24 to 0.28 s for 6 million events, where the library takes 0.20).
