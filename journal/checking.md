@@ -76,8 +76,8 @@ stalled it for up to 22 s, the outage included.
 ## On real machines
 
 One run, on commit `5893c44`: twelve one-core machines, 101 faults, then two machines destroyed and, after repair, two
-more. There was **no violation** in 45,497 calls. [docs/testing.md](../docs/testing.md#on-real-machines) has the
-faults by kind and the figures. Here etcd too lost its unsynced writes, which the local harness can't arrange.
+more. There was **no violation** in 45,497 calls.
+Here etcd too lost its unsynced writes, which the local harness can't arrange.
 
 The first 85 faults were drawn at random, about 5 s apart, so many met a catalog that was still replacing members.
 The draw never gave a power loss of the whole cluster, so the last 16 were listed: five such losses, one of them
@@ -155,7 +155,37 @@ we expected promise 1, and the checker reported rows lost from searches, which i
 
 Our first guesses for that one were a signal to the wrong process group, and pytest's workers interrupting themselves.
 
+## The final code
+
+Since `a8bfa50` came lanes, a new thread pool, and rarer dialling of the catalog. The workload would have opened no
+lane: they need over 8 MiB sent at 200 MB/s, and a gateway with four cores. Uploads that large, all the time, would
+fill the disks, and would be over before a fault came. So `lane_loads.py` lowers the client's two thresholds, and
+stretches a 4 MB load to 2 s. The gateway numbers its events, so that a batch out of turn changes the answer, and every
+version is read back. The checker needed no change. It caught a planted bug that drops one batch of a lane; the
+other six planted bugs were not run again.
+
+**Real machines,** on commit `0d224ac`: 55 faults, then two and two machines destroyed. There was **no violation** in
+61,825 calls. [docs/testing.md](../docs/testing.md#on-real-machines) has the figures. We had planned twelve one-core
+machines, which offer no lanes, and gave four of them four cores. So the stalls can't be compared with the earlier run's.
+The first 39 faults were drawn at random, and the last 16 listed. Four of those held two machines away for 15 s, beyond
+the time after which a node counts as down. To hit the leader often, a script called etcd's `move-leader` whenever all
+nodes answered.
+
+**Local schedules** on the same server and client: seeds 301 to 308, on 5, 7 and 12 nodes, all but one with `--large`.
+They had 207 faults, of every kind, and no violation. Faults of the whole cluster stalled ingest for up to 17 s, the
+outage included.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| We took 18 uploads "cut short" for lanes that faults had broken. 17 were the swaps that the client abandons | The report counted both alike | It now tells them apart. A fault broke off one load on real machines, and one in seeds 307 and 308; the earlier seeds were not counted so |
+| etcd panicked twice: `failed to find local ID in cluster members` | Both times in a call to a member whose node had been cut off. It seems to have lost its seat meanwhile | `corrowd` started a new member within a second, and no client's call failed. Left as it is |
+| `tolerates` read -4 for a second after a power loss of the whole cluster | Seven nodes were still listed as down | The manual now says that it can be negative |
+
 ## Not covered
 
+- Faults seldom break a load in its lanes, since they are not aimed at its gateway. `test_lanes.py` does aim them.
+  No run under faults has lanes at full speed.
+- From 20 nodes on, nodes dial a lost catalog less often. None of the runs here had so many; [the one on 300
+  machines](../docs/scale.md) never lost its quorum on purpose.
 - etcd's own syncs and clock are never disturbed by the local harness, and no directory entry is ever lost.
 - No run under faults has segments of millions of rows, a full cache, or enough nodes for many stragglers.

@@ -3,6 +3,7 @@
 from collections import Counter
 from itertools import pairwise
 
+from . import lane_loads
 from .record import Record
 
 WRITES = ["append", "resend", "open_run", "close_run"]
@@ -29,12 +30,22 @@ def degraded_spells(record):
     return sorted(spells, reverse=True), since is not None
 
 
+def lane_outcomes(record):
+    """Counts the tries that sent batches through lanes, by how they ended."""
+    swaps = [call for call in record.sent("abandoned_swap") if call["request"]["run"] in lane_loads.RUNS]
+
+    def outcome(sent):
+        if any(swap["start"] < sent["since"] < swap["end"] for swap in swaps):
+            return "abandoned"
+        return "whole" if sent["whole"] else "broken off"
+
+    return Counter(outcome(call["request"]) for call in record.sent("lanes") if call["request"]["batches"])
+
+
 def summary(directory):
     record = Record(directory)
     calls = [call for call in record.calls if call["op"] not in ("fault", "mend", "progress", "lanes")]
     faults = Counter(call["request"]["kind"] for call in record.sent("fault"))
-    tries = [call["request"] for call in record.sent("lanes")]
-    lanes = Counter("whole" if each["whole"] else "cut short" for each in tries if each["batches"])
     stalls = ", ".join(f"{length:.1f} s at {start:.0f}" for length, start in ingest_stalls(record)[:5])
     spells, still_degraded = degraded_spells(record)
     repairs = ", ".join(f"{length:.1f} s" for length in spells[:5]) or "never seen degraded"
@@ -43,7 +54,7 @@ def summary(directory):
             f"answered: {dict(Counter(call['op'] for call in calls if 'answer' in call))}",
             f"refused: {dict(Counter(call['op'] for call in calls if 'error' in call))}",
             f"faults injected here: {faults.total()} {dict(faults)}",
-            f"uploads through lanes: {dict(lanes)}",
+            f"uploads through lanes: {dict(lane_outcomes(record))}",
             f"longest ingest stalls: {stalls}",
             f"longest times back to full redundancy, of {len(spells)}: {repairs}"
             + ("; degraded at the end" if still_degraded else ""),
