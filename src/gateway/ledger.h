@@ -19,7 +19,7 @@ class Ledger {
 
     // While it is open.
     absl::InlinedVector<uint32_t, 3> calls;  // Those that work on it now.
-    absl::InlinedVector<NodeId, 3> tried;    // The nodes that have failed it or been slow with it.
+    absl::InlinedVector<NodeId, 3> tried;    // The nodes that have failed it.
     std::optional<NodeId> last;              // The node that handed it back unfinished.
 
     // Once it is finished, with at least one row.

@@ -110,16 +110,18 @@ Scatter::Worker& Scatter::worker(NodeId node) {
   return entry->second;
 }
 
-// Of the holders that have not failed the part, the least busy. A part that was handed back stays with its
-// node unless another has run out of work, which keeps the number of calls near the number of nodes.
+// Of the holders that have not failed the part and are not at work on it, the least busy. A part that was
+// handed back stays with its node unless another has run out of work, which keeps the number of calls near
+// the number of nodes.
 std::optional<NodeId> Scatter::choose(Part part, bool whole) {
   std::optional<NodeId> best;
-  std::tuple<bool, bool, bool, uint64_t> least;
+  std::tuple<bool, bool, bool, bool, uint64_t> least;
   for (NodeId node : holders_[part->origin]) {
-    if (std::ranges::contains(part->tried, node)) continue;
+    auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
+    if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
     const bool moves = whole && part->last && node != part->last;
-    const std::tuple cost(holder.stalled, holder.rows > 0, moves, holder.rows);
+    const std::tuple cost(holder.stalled, holder.slow, holder.rows > 0, moves, holder.rows);
     if (!best || cost < least) std::tie(best, least) = std::tie(node, cost);
   }
   if (!part->calls.empty()) return best;
@@ -185,8 +187,8 @@ void Scatter::give_up(uint32_t id, const Error& error) {
   std::set<uint32_t> lost_runs;
   for (const Part part : call.parts) {
     part->tried.push_back(call.node);
+    if (wants_call(part)) wait_again(part);
     if (!part->calls.empty()) continue;
-    wait_again(part);
     auto tried = [&](NodeId holder) { return std::ranges::contains(part->tried, holder); };
     if (call.node == peers_.self() && std::ranges::all_of(holders_[part->origin], tried)) {
       const size_t segment = timeline_->segment_of(part->slice.from.prompt);
@@ -206,11 +208,16 @@ Scatter::Call Scatter::end_call(uint32_t id) {
   return call;
 }
 
+// A call that has been hedged may never be answered.
+bool Scatter::wants_call(Part part) const {
+  return std::ranges::all_of(part->calls, [this](uint32_t call) { return calls_.at(call).hedged; });
+}
+
 void Scatter::withdraw(uint32_t id) {
   Call call = end_call(id);
   call.cancel.request_stop();
   for (const Part part : call.parts) {
-    if (part->calls.empty()) wait_again(part);
+    if (wants_call(part)) wait_again(part);
   }
 }
 
@@ -228,10 +235,8 @@ void Scatter::hedge() {
                   (!long_running_ && stragglers_.grant(waited, call.rows));
     if (!call.hedged) continue;
     ++hedged_;
-    for (const Part part : call.parts) {
-      part->tried.push_back(call.node);
-      wait_again(part);
-    }
+    worker(call.node).slow = true;
+    for (const Part part : call.parts) wait_again(part);
   }
 }
 

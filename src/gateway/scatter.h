@@ -53,6 +53,7 @@ class Scatter {
   struct Worker {
     uint64_t rows = 0;  // Of this search, in calls to it now.
     bool stalled = false;
+    bool slow = false;        // One of its calls has been hedged.
     Call* forming = nullptr;  // The call to it that dispatch() is putting together.
     uint32_t forming_id = 0;
   };
@@ -65,6 +66,7 @@ class Scatter {
   void accept(uint32_t id, SliceReply reply);
   void give_up(uint32_t id, const Error& error);
   Call end_call(uint32_t id);
+  bool wants_call(Part part) const;
   void withdraw(uint32_t id);
   void wait_again(Part part) { waiting_.emplace(part->slice.from, part); }
   void hedge();

@@ -86,5 +86,19 @@ TEST_F(ScatterTest, RacingHedgesAndFailuresCountNothingTwice) {
   for (int search = 0; search < 50; ++search) expect_each_pair_once();
 }
 
+TEST_F(ScatterTest, TheOneHolderLeftIsAskedAgainAfterItWasSlow) {
+  // Call timeouts would end the wait at last, and the clock shows that none was needed.
+  network.isolate(5, true);
+  network.isolate(6, true);
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    if (node == 4 || node == 7) sleep_for(60ms, abandoned);
+  };
+  for (int search = 0; search < 5; ++search) {
+    const auto start = Clock::now();
+    expect_each_pair_once();
+    ASSERT_LT(Clock::now() - start, 14s);
+  }
+}
+
 }  // namespace
 }  // namespace corrow
