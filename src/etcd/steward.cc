@@ -179,6 +179,7 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat) {
     const grpc::Status status = cluster.MemberPromote(&context, naming(seat.member()), &response);
     if (status.error_code() == grpc::FAILED_PRECONDITION) return;  // It has not caught up yet.
     expect_ok(status);
+    ++voters_following_;  // The node now calls itself ready, and the status must not lag behind that.
     spdlog::info("catalog: node {} votes", seat.node());
     return;
   }
