@@ -34,7 +34,9 @@ std::optional<Number> radix_number(std::string_view digits) {
   return error == std::errc{} && end == digits.end() ? std::optional(Number::of(value)) : std::nullopt;
 }
 
-std::string with_unit_examples(std::string_view number, const Kind& kind) {
+std::string with_unit_examples(std::string_view written, const Kind& kind) {
+  const bool is_sum = written.find_first_of("+-", 1) != std::string_view::npos;
+  const std::string number = is_sum ? std::format("({}) * 1", written) : std::string(written);
   if (kind == kLength) return std::format("as in `{0} m` or `{0} mm`", number);
   if (kind == kTime) return std::format("as in `{0} ns`, `{0} us`, `{0} ms` or `{0} s`", number);
   if (kind == power(kLength, 2)) return "as in `(17.2 m)**2`";
@@ -44,6 +46,8 @@ std::string with_unit_examples(std::string_view number, const Kind& kind) {
 [[noreturn]] void refuse_mismatch(const Node& measured, const Node& other) {
   std::string facts = std::format("{} is {}, but {} is {}.", quote(measured.span.text()),
                                   describe(measured.kind), quote(other.span.text()), describe(other.kind));
+  if (is_bare_constant(other) && measured.kind == kTime && std::ranges::count(other.span.text(), '-') == 2)
+    other.span.refuse("a cut has no dates. Select them with the search's `times`.");
   if (is_bare_constant(other) && other.span.text().size() < 40)
     other.span.refuse(
         std::format("{} Give it a unit, {}.", facts, with_unit_examples(other.span.text(), measured.kind)));

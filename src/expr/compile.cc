@@ -128,6 +128,7 @@ class Compiler {
       use.span.refuse(std::format("{}, which {} needs.", lacks, quote(use.span.text())));
     if (input.name == "dt" || input.name == "distance")
       use.span.refuse(lacks + ". That of a pair is seen only by `where`: move the comparison there.");
+    if (find_unit(input.name)) lacks += std::format(", and the unit is written `1 {}`", input.name);
     if (use.class_names) known.append_range(*use.class_names);
     use.span.refuse(std::format("{}. {}", lacks, suggest(input.name, known, "names")));
   }

@@ -166,6 +166,9 @@ std::vector<std::string> Derivation::notes() const {
                                            : std::format("{:.2g}", step.coarsest)));
     else if (step.rounded)
       notes.push_back(std::format("`{}` was rounded to whole nanoseconds.", step.name));
+    if (step.rounded && step.value.root().kind == kPlain)
+      notes.back() +=
+          " It has no unit, and so counts as nanoseconds: if it is in seconds, multiply it by `1 s`.";
   }
   if (ignored_row_column_)
     notes.emplace_back(

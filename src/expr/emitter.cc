@@ -27,7 +27,7 @@ Operand Emitter::input(const Input& input, Type type) {
   uint32_t index = std::ranges::lower_bound(code_.inputs, input) - code_.inputs.begin();
   input_types_[index] = type;
   Operand value{.rep = Rep::kReal, .input = index};
-  if (type != Type::kFloat32 && type != Type::kFloat64) {
+  if (!is_float(type)) {
     value.bounds = Bounds::of(type);
     value.rep = type == Type::kBool ? Rep::kBool : value.bounds.rep();
   }

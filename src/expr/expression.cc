@@ -4,15 +4,16 @@
 #include <set>
 
 #include "base/error.h"
+#include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
 
 constexpr size_t kShownAround = 60;  // Bytes of a long text that a message shows on each side of a fault.
 
-bool starts_character(char byte) { return (byte & 0xC0) != 0x80; }
-
-size_t characters(std::string_view text) { return std::ranges::count_if(text, starts_character); }
+size_t characters(std::string_view text) {
+  return text.size() - std::ranges::count_if(text, continues_character);
+}
 
 void add_conjuncts(const NodePtr& node, std::vector<Expression>& conjuncts) {
   if (node->op != Op::kAnd) return conjuncts.push_back(Expression(node));
@@ -63,8 +64,8 @@ void Span::refuse(std::string_view message) const {
   std::ranges::replace_if(text, [](unsigned char byte) { return byte < ' '; }, ' ');
   size_t first = begin > kShownAround ? begin - kShownAround : 0;
   size_t last = std::min(text.size(), begin + 2 * kShownAround);
-  while (first > 0 && !starts_character(text[first])) --first;
-  while (last < text.size() && !starts_character(text[last])) ++last;
+  while (first > 0 && continues_character(text[first])) --first;
+  while (last < text.size() && continues_character(text[last])) ++last;
 
   std::string_view all = text;
   std::string_view cut_before = first > 0 ? "..." : "";

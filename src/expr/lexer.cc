@@ -30,9 +30,16 @@ constexpr auto kMistakes = std::to_array<Spelling>({
     {"=>", "`=>` is no comparison. Write `>=`."},
     {"=<", "`=<` is no comparison. Write `<=`."},
     {"=", "`=` is no comparison. Write `==`."},
+    {"::", kNoPrefix},
+    {"[", "a cut has no lists. Write `1 <= energy <= 2` for a range, or `dir_0` for an element of an array."},
+    {"#", "a cut has no comments. Put this one outside the quotes."},
     {"'", "a cut has no text values. Write a column's name bare, or in `backticks`."},
     {"\"", "a cut has no text values. Write a column's name bare, or in `backticks`."},
 });
+
+// With those that text copied from a paper has between a number and its unit.
+constexpr auto kSpaces =
+    std::to_array<std::string_view>({" ", "\t", "\r", "\n", "\u00a0", "\u2009", "\u202f"});
 
 bool is_digit(char c) { return c >= '0' && c <= '9'; }
 bool is_letter(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_'; }
@@ -41,6 +48,13 @@ bool is_digit_part(char c) { return is_digit(c) || c == '_'; }
 
 size_t skip(std::string_view text, size_t at, bool (*belongs)(char)) {
   while (at < text.size() && belongs(text[at])) ++at;
+  return at;
+}
+
+size_t skip_spaces(std::string_view text, size_t at) {
+  const auto is_next = [&](std::string_view space) { return text.substr(at).starts_with(space); };
+  for (const std::string_view* space; (space = std::ranges::find_if(kSpaces, is_next)) != kSpaces.end();)
+    at += space->size();
   return at;
 }
 
@@ -86,7 +100,7 @@ Token read_token(const std::shared_ptr<const Text>& source, uint32_t at) {
     if (rest.starts_with(symbol)) return token(kSymbol, symbol.size());
   for (auto [written, advice] : kMistakes)
     if (rest.starts_with(written)) span(written.size()).refuse(advice);
-  Span character = span(skip(rest, 1, [](char byte) { return (byte & 0xC0) == 0x80; }));
+  Span character = span(skip(rest, 1, continues_character));
   if (static_cast<unsigned char>(rest[0]) < ' ') character.refuse("remove this control character.");
   character.refuse(std::format("{} has no meaning in an expression.", quote(character.text())));
 }
@@ -99,7 +113,7 @@ std::vector<Token> tokenize(const std::shared_ptr<const Text>& source) {
     Span{source}.refuse(std::format("this has {} bytes, and the limit is {}.", text.size(), kMaxTextBytes));
   std::vector<Token> tokens;
   uint32_t end = 0;
-  for (size_t at = 0; (at = text.find_first_not_of(" \t\r\n", end)) != std::string::npos;) {
+  for (size_t at = 0; (at = skip_spaces(text, end)) < text.size();) {
     tokens.push_back(read_token(source, at));
     end = tokens.back().span.end;
   }

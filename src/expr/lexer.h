@@ -14,6 +14,9 @@ struct Token {
   bool is_name() const { return sort == Sort::kName || sort == Sort::kQuotedName; }
 };
 
+// For `np.abs(z)` and `TMath::Abs(z)`.
+inline constexpr std::string_view kNoPrefix = "a function takes no prefix. Write it as in `abs(z)`.";
+
 // The last token is kEnd. Throws kInput for what is no part of the language.
 std::vector<Token> tokenize(const std::shared_ptr<const Text>& source);
 

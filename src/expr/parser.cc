@@ -39,6 +39,11 @@ constexpr auto kComparisons = std::to_array<Infix>({
     {"!=", Op::kNotEqual},
 });
 
+bool is_logic_in_capitals(const Token& token) {
+  constexpr auto kWords = std::to_array<std::string_view>({"AND", "And", "OR", "Or", "NOT", "Not"});
+  return token.sort == Token::Sort::kName && std::ranges::contains(kWords, token.text);
+}
+
 class Parser {
  public:
   Parser(Text text, const Scope& scope)
@@ -53,7 +58,7 @@ class Parser {
   NodePtr value() {
     NodePtr node = either();
     if (peek().is(")")) peek().span.refuse("this `)` closes nothing.");
-    if (peek().sort != Token::Sort::kEnd) refuse_next("an operator, such as `and`,");
+    if (peek().sort != Token::Sort::kEnd) refuse_after_value("an operator, such as `and`,");
     return node;
   }
 
@@ -71,6 +76,17 @@ class Parser {
     bool end = peek().sort == Token::Sort::kEnd;
     peek().span.refuse(
         std::format("{} is missing {}.", wanted, end ? "at the end" : "before " + quote(peek().span.text())));
+  }
+
+  [[noreturn]] void refuse_after_value(std::string_view wanted) const {
+    const Token& last = tokens_[next_ - 1];
+    for (const Token* token : {&peek(), &last})
+      if (is_logic_in_capitals(*token)) token->span.refuse("write `and`, `or` and `not` in lower case.");
+    if (peek().is(",") && last.sort == Token::Sort::kNumber)
+      peek().span.refuse("the decimal mark is a point.");
+    if (peek().sort == Token::Sort::kName && find_unit(peek().text))
+      peek().span.refuse(std::format("a unit follows a number. Write `* 1 {}`.", peek().text));
+    refuse_next(wanted);
   }
 
   NodePtr nested(NodePtr (Parser::*rule)()) {
@@ -168,17 +184,20 @@ class Parser {
     const Token& token = peek();
     if (accept("(")) {
       NodePtr inner = nested(&Parser::either);
-      if (!accept(")")) refuse_next("a `)`");
+      if (!accept(")")) refuse_after_value("a `)`");
       return inner;
     }
     if (token.sort == Token::Sort::kNumber) {
       ++next_;
-      return builder_.number(token, peek().sort == Token::Sort::kName ? &tokens_[next_++] : nullptr);
+      const bool has_unit = peek().sort == Token::Sort::kName && !is_logic_in_capitals(peek());
+      return builder_.number(token, has_unit ? &tokens_[next_++] : nullptr);
     }
     if (token.is("not")) token.span.refuse("put this negation in parentheses, as in `(not muon)`.");
     name("a value");
-    if (accept(".")) return names_.qualified(token, name("a column"));
-    return peek().is("(") ? call(token) : names_.bare(token);
+    if (!accept(".")) return peek().is("(") ? call(token) : names_.bare(token);
+    const Token& column = name("a column");
+    if (peek().is("(")) token.span.refuse(kNoPrefix);
+    return names_.qualified(token, column);
   }
 
   const Token& name(std::string_view wanted) {
@@ -192,7 +211,7 @@ class Parser {
     std::vector<NodePtr> arguments;
     if (!member) arguments.push_back(nested(&Parser::either));
     while (accept(",")) arguments.push_back(nested(&Parser::either));
-    if (!accept(")")) refuse_next("a `)`");
+    if (!accept(")")) refuse_after_value("a `)`");
     return member ? names_.member_call(function, *member, std::move(arguments), since(first))
                   : names_.call(function, std::move(arguments), since(first));
   }

@@ -50,7 +50,7 @@ std::string suggest(std::string_view word, const std::vector<std::string>& known
 std::string quote(std::string_view text) {
   if (text.size() <= kLongestQuote) return std::format("`{}`", text);
   size_t end = kLongestQuote;
-  while (end > 0 && (text[end] & 0xC0) == 0x80) --end;
+  while (end > 0 && continues_character(text[end])) --end;
   return std::format("`{}...`", text.substr(0, end));
 }
 

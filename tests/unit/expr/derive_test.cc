@@ -55,6 +55,17 @@ TEST(Derivation, FloatSecondsStateTheirPrecision) {
   EXPECT_THAT(notes, ElementsAre(HasSubstr("238 ns")));
 }
 
+TEST(Derivation, ARoundedTimeWithoutAUnitIsPointedOut) {
+  for (auto [step, pointed_out] : {std::pair{"time = sec + nsec * 1e-9", true},
+                                   {"time = t", true},
+                                   {"time = t * 1 s", false},
+                                   {"time = ticks * 2.5 ns", false}}) {
+    std::vector<std::string> notes;
+    derived<int64_t>(step, Type::kInt64, &notes);
+    EXPECT_EQ(notes.at(0).contains("multiply it by `1 s`"), pointed_out) << step;
+  }
+}
+
 TEST(Derivation, OtherColumnsGetTheirTypes) {
   EXPECT_THAT(derived<double>("energy = e * 1 keV", Type::kFloat64), ElementsAre(0.7, testing::IsNan()));
   EXPECT_THAT(derived<float>("energy = e", Type::kFloat32), ElementsAre(700, testing::IsNan()));
@@ -86,6 +97,8 @@ TEST(Derivation, AColumnCalledRowIsMeantExceptInTheIdiom) {
 TEST(Derivation, RefusesWhatWouldBeWrong) {
   for (auto [step, cause] : {std::pair{"time", "NAME = EXPRESSION"},
                              {"time = secs * 1 s", "Did you mean `sec`?"},
+                             {"time = sec * s", "the unit is written `1 s`"},
+                             {"energy = e keV", "`* 1 keV`"},
                              {"time = ticks * 1 s", "row 0, which doesn't fit"},
                              {"time = ticks * ticks * ticks", "overflows"},
                              {"time = e * 1 s", "nan in row 1"},

@@ -70,8 +70,24 @@ TEST(Parser, RefusalsGiveThePlaceAndTheFix) {
                            {"energy", "Compare it"},
                            {"prompt.energy > 1", "just `energy`"},
                            {"(energy > 1", "`)` is missing"},
+                           {"r < 17.7 - 0.5", "`(17.7 - 0.5) * 1 m`"},
+                           {"time > 2026-01-01", "`times`"},
+                           {"energy > 1 AND r < 1 m", "lower case"},
+                           {"(a Or b)", "lower case"},
+                           {"NOT a", "lower case"},
+                           {"energy > 0,7", "decimal mark"},
+                           {"a cm < 1 m", "`* 1 cm`"},
+                           {"np.abs(z) < 1 m", "no prefix"},
+                           {"TMath::Abs(z) < 1 m", "no prefix"},
+                           {"dir[2] > 0", "`dir_0`"},
+                           {"a # good", "no comments"},
                            {"energy > 1e999", "out of range"}})
     EXPECT_THAT(refused(text), HasSubstr(fix)) << text;
+}
+
+TEST(Parser, TakesTheSpacesOfPrintedText) {
+  EXPECT_EQ(refused("r\u00a0< 17.2\u2009m and energy > 1\u202f MeV\u00a0"), "(accepted)");
+  EXPECT_EQ(refused("AND > 1 and NOT"), "(accepted)");
 }
 
 TEST(Parser, NamesDependOnTheContext) {
