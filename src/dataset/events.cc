@@ -1,6 +1,7 @@
 #include "dataset/events.h"
 
 #include <hwy/contrib/sort/vqsort.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <cmath>
@@ -114,6 +115,11 @@ Column take_identity(Table& batch, const Field& field, std::string_view example,
   const auto found =
       std::ranges::find(batch.columns, field.name, [](auto& column) { return column.field.name; });
   if (found == batch.columns.end()) {
+    for (const Column& other : batch.columns) {
+      if (strcasecmp(other.field.name.c_str(), field.name.c_str()) == 0)
+        fail(Fault::kInput, "the events have no column '{0}', but '{1}': use it with --set '{0} = {1}'",
+             field.name, other.field.name);
+    }
     fail(Fault::kInput, "the events have no column '{}'; make one with, for example, --set '{}'", field.name,
          example);
   }

@@ -211,6 +211,7 @@ def test_savetxt_gives_integers_only_where_they_are_exact(tmp_path, flags, kind)
         (CLEAN.encode("utf-16"), "UTF-8"),
         (CLEAN.replace("flags\n", "flags\nns,-,-,keV,-\n"), "keV, -. If those are units"),
         ("", "no header"),
+        ("time;samples\n1;5;6;7\n2;5;6;7\n", "a name for every column"),
     ],
 )
 def test_a_doubtful_csv_names_the_cause(tmp_path, content, cause):

@@ -29,7 +29,7 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
         layouts.append(replace(aligned, aligned=True))
     if not layouts:
         raise InputError(
-            "found no header: a row of column names must stand above the numbers, "
+            "found no header: a row with a name for every column must stand above the numbers, "
             "both separated by commas, semicolons, tabs, bars or spaces"
         )
     layout = layouts[0]

@@ -156,6 +156,7 @@ TEST(Load, BadColumnsAreRefusedByName) {
     EXPECT_THAT([&] { site[0].send("load", upload_of({batch})); }, Fails(Fault::kInput, text));
   };
   refuses([](Table& t) { t.find("time")->field.name = "t"; }, "no column 'time'");
+  refuses([](Table& t) { t.find("time")->field.name = "Time"; }, "--set 'time = Time'");
   refuses([](Table& t) { t.find("time")->field.type = Type::kFloat64; }, "column 'time' is float64");
   refuses([](Table& t) { t.find("time")->values<Nanos>()[1] = INT64_MAX; }, "row 1");
   refuses([](Table& t) { t.find("event")->valid = Bytes("\1\0", 2); }, "column 'event', row 1: a null");
