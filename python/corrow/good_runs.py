@@ -1,5 +1,6 @@
 """Good-run lists, which become a search's `runs` and `times`."""
 
+import os
 import re
 from collections.abc import Callable, Iterable
 from numbers import Number
@@ -19,8 +20,10 @@ _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/
 def restrict(search: Json, describe_runs: Callable[[], list[Json]]) -> Json:
     """`search` without its key `good_runs`, and within both that list and its own scope."""
     path, search = search["good_runs"], {key: value for key, value in search.items() if key != "good_runs"}
+    if not isinstance(path, str | os.PathLike):
+        raise InputError("good_runs must be the path of a list; to name the runs themselves, use `runs`")
     text = read_text(path)
-    content = read_json(path) if text.lstrip().startswith(("{", "[")) else _entries(text)
+    content = read_json(path) if text.lstrip().startswith(("{", "[")) else _entries(text, path)
     if not content:
         raise InputError(f"{path} lists no runs")
     runs = _run_spans(content, str(path))
@@ -35,8 +38,15 @@ def restrict(search: Json, describe_runs: Callable[[], list[Json]]) -> Json:
     return search
 
 
-def _entries(text: str) -> list[str]:
-    entries = re.findall(r'[^\s,;"]+', re.sub(r"[ \t]*-[ \t]*", "-", _COMMENT.sub("", text)))
+def _entries(text: str, path: PathLike) -> list[str]:
+    text = re.sub(r"[ \t]*[-\N{EN DASH}][ \t]*", "-", _COMMENT.sub("", text))
+    rows = [cells for line in text.splitlines() if (cells := re.findall(r'[^\s,;"]+', line))]
+    if len(rows) > 1 and all(len(row) == 2 and "".join(row).isdecimal() for row in rows):
+        raise InputError(
+            f"{path} has two columns, which may not both be runs: "
+            f"give one run a line, or write a range as {rows[0][0]}-{rows[0][1]}"
+        )
+    entries = [cell for row in rows for cell in row]
     return entries[1:] if entries and entries[0].lower() in ("run", "runs") else entries
 
 

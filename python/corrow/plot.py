@@ -15,6 +15,7 @@ from corrow.extras import require
 if TYPE_CHECKING:
     from corrow.result import Result
 
+_FAR = 20  # Times the 90th percentile. A few muons beyond it would leave one bin for all the rest.
 _TIME_UNITS = {"ns": 1.0, "µs": 1e3, "ms": 1e6, "s": 1e9}
 # Each column's label and units, with the size of each in the column's own.
 _PANELS = {
@@ -56,16 +57,23 @@ def plot(result: "Result", path: PathLike | None) -> Any:
 
 def _draw(axes: Any, values: NDArray[np.float64], label: str, units: dict[str, float]) -> None:
     finite = values[np.isfinite(values)]
-    largest = np.abs(finite).max(initial=0)
+    bulk = np.quantile(finite, 0.9, method="higher") if len(finite) else 0
+    shown = finite[finite <= _FAR * bulk] if bulk > 0 else finite
+    largest = np.abs(shown).max(initial=0)
     unit = max(
         (unit for unit in units if units[unit] <= largest), key=units.__getitem__, default=next(iter(units))
     )
-    bins = int(np.clip(1.5 * math.sqrt(len(finite)), 10, 100))
-    counts, edges = np.histogram(finite / units[unit], bins)
+    bins = int(np.clip(1.5 * math.sqrt(len(shown)), 10, 100))
+    counts, edges = np.histogram(shown / units[unit], bins)
     axes.stairs(counts, edges, fill=True, facecolor="#cfe0f1", edgecolor="#1f5fa0", linewidth=1.2)
     axes.set_xlabel(f"{label} [{unit}]")
     axes.set_ylim(0, 1.1 * max(counts.max(), 1))
+    axes.locator_params(axis="x", nbins=6)
     axes.locator_params(axis="y", integer=True)
     axes.spines[["top", "right"]].set_visible(False)
-    if missing := len(values) - len(finite):
-        axes.set_title(f"{missing:,} NaN not shown", loc="right", fontsize="small")
+    hidden = {
+        f"above {_FAR * bulk / units[unit]:.3g} {unit}": len(finite) - len(shown),
+        "NaN": len(values) - len(finite),
+    }
+    if counted := [f"{count:,} {what}" for what, count in hidden.items() if count]:
+        axes.set_title(f"{' and '.join(counted)} not shown", loc="right", fontsize="small")

@@ -19,6 +19,10 @@ if TYPE_CHECKING:
 DEFAULT_MAX_ROWS = 100_000_000
 _MISSED_SIGN_OF_LIFE_SECONDS = 0.75  # A gateway sends a batch every 0.25 s.
 _COMPRESSION = "zstd"
+_SCOPE_HINTS = {
+    "runs": "a range in `runs` skips the runs that the snapshot lacks",
+    "times": "a number in `times` is nanoseconds since 1970",
+}
 
 _Message = tuple[pa.RecordBatch, Json]
 
@@ -64,7 +68,7 @@ class Query:
                 if limited and rows > self._max_rows:
                     raise InputError(
                         f"the search finds more than max_rows = {self._max_rows:,} rows: "
-                        "tighten it, raise max_rows, or use stream() or count()"
+                        "tighten it, count them, or raise max_rows (--max-rows). stream() has no limit"
                     )
                 progress.add(batch.num_rows)
                 if batch.num_rows:
@@ -73,8 +77,9 @@ class Query:
             self.report["count"] = rows  # The cluster counts from the last cursor only.
         for warning in self.report.get("warnings", ()):
             warnings.warn(warning, stacklevel=3)
-        if self.search.get("times") and _nothing_in_scope(self.report):
-            warnings.warn("no event is in scope; a number in `times` is nanoseconds since 1970", stacklevel=3)
+        hints = [hint for key, hint in _SCOPE_HINTS.items() if key in self.search]
+        if hints and _nothing_in_scope(self.report):
+            warnings.warn("; ".join(["no event is in scope", *hints]), stacklevel=3)
 
     def finish(self) -> Json:
         """Runs a search whose answer is all in its report."""

@@ -14,12 +14,16 @@ from corrow.errors import InputError
 
 # Tables whose keys the user chose, and so keep their case.
 _NAMED = ("classes", "near", "columns")
+# The search's own keys whose value is text, and so would pass for a class.
+_TEXT_KEYS = ("prompt", "delayed", "where", "runs", "gap_margin", "good_runs")
 
 
 def read_search(path: PathLike) -> dict[str, Any]:
     """The arguments in a TOML or JSON search file: `snapshot.search(**read_search(path))`."""
-    content = _read_json(path) if Path(path).suffix.lower() == ".json" else _read_toml(path)
-    search: dict[str, Any] = _tidied(content, path)
+    is_json = Path(path).suffix.lower() == ".json"
+    search: dict[str, Any] = _tidied(_read_json(path) if is_json else _read_toml(path), path)
+    if not is_json:
+        _check_headings(search, path)
     if not search:
         raise InputError(f'{path} holds no search; to list every event, write prompt = "true"')
     if isinstance(good_runs := search.get("good_runs"), str):
@@ -37,6 +41,19 @@ def _read_toml(path: PathLike) -> dict[str, Any]:
         odd = sorted({unicodedata.name(sign, repr(sign)).lower() for sign in line if not sign.isascii()})
         hint = f"\nIt has a {' and a '.join(odd)}: use straight quotes and plain spaces." if odd else ""
         raise InputError(f"{error}:\n    {line}{hint}") from None
+
+
+def _check_headings(search: dict[str, Any], path: PathLike) -> None:
+    """A key below `[classes]` makes a class that nothing uses, and the search would run without that cut."""
+    if isinstance(search.get("vetoes"), dict):
+        raise InputError(f"{path}: head each veto with [[vetoes]], in two pairs of brackets")
+    classes = search.get("classes")
+    for name, value in classes.items() if isinstance(classes, dict) else ():
+        if name.lower() not in search and (name.lower() in _TEXT_KEYS or isinstance(value, list)):
+            raise InputError(
+                f"{path}: `{name}` stands below [classes], which makes it a class: "
+                "move it above the first [heading]. If it is a class, rename it"
+            )
 
 
 def _read_json(path: PathLike) -> dict[str, Any]:

@@ -12,7 +12,8 @@ import pyarrow as pa
 from corrow.errors import InputError
 
 SECOND = 10**9
-_UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND, "min": 60 * SECOND, "h": 3600 * SECOND}
+_UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND}
+_UNITS |= {"min": 60 * SECOND, "h": 3600 * SECOND, "d": 86_400 * SECOND}
 _DURATION = re.compile(r"\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)\s*(\S*)\s*")
 
 
@@ -22,8 +23,11 @@ def instant(value: Any, what: str) -> int:
         if isinstance(value, str) or hasattr(value, "isoformat"):
             text = value if isinstance(value, str) else value.isoformat()
             return int(parse_iso(pa.array([text]))[0].value)
-        if getattr(getattr(value, "dtype", None), "kind", "") == "M":
-            return int(value.astype("datetime64[ns]").astype("int64"))
+        if _numpy_kind(value) == "M":
+            import numpy as np
+
+            # By way of text, because a cast lets NaT through and wraps round in the year 2262.
+            return instant(np.datetime_as_string(value, "ns"), what)
         return operator.index(value.as_py() if isinstance(value, pa.Scalar) else value)
     except (TypeError, pa.ArrowInvalid):
         raise InputError(f"{what} must be integer nanoseconds or an ISO 8601 time, not {value!r}") from None
@@ -36,9 +40,11 @@ def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
         raise InputError(f"{what} must be a list of [start, end]") from None
 
 
-def duration(value: str | int | timedelta, what: str) -> int:
+def duration(value: Any, what: str) -> int:
     """From text with a unit, a timedelta or integer nanoseconds."""
-    if isinstance(value, Integral):
+    if _numpy_kind(value) == "m":
+        nanos = Fraction(int(value.astype("timedelta64[ns]").astype("int64")))
+    elif isinstance(value, Integral):
         nanos = Fraction(int(value))
     elif isinstance(value, timedelta):
         nanos = Fraction(pa.scalar(value, pa.duration("ns")).value)
@@ -67,3 +73,7 @@ def parse_iso(texts: pa.Array) -> pa.Array:
 def iso(nanos: int) -> str:
     seconds, fraction = divmod(nanos, SECOND)
     return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%dT%H:%M:%S}.{fraction:09}Z"
+
+
+def _numpy_kind(value: Any) -> str:
+    return str(getattr(getattr(value, "dtype", None), "kind", ""))

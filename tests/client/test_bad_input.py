@@ -117,6 +117,8 @@ def test_the_commands_exit_status(cluster, cli, tmp_path):
         (2, "pairs.xls", "search", "search.toml", "-o", "pairs.xls"),
         (2, "can't write", "search", "search.toml", "-o", "absent/pairs.csv"),
         (2, "not a result", "fetch", "other.parquet", "-o", "raw.parquet"),
+        (2, "save its result first", "fetch", "search.toml", "-o", "raw.parquet"),
+        (2, "only with --live-time", "search", "search.toml", "--volume", "r < 1 m"),
         (2, "not a client.toml", "status", "--config", "empty.toml"),
     ]:
         done = cli(*arguments, status=status)
@@ -128,6 +130,10 @@ def test_the_commands_exit_status(cluster, cli, tmp_path):
     [
         ('runs = [1]\nprompt =\u00a0"true"', "no-break space"),
         ("prompt = \u201ctrue\u201d", "straight quotes"),
+        ('[classes]\nmuon = "flags != 0"\nwhere = "distance < 1 m"', "`where` stands below"),
+        ('prompt = "muon"\n[classes]\nmuon = "flags != 0"\n\nDelayed = "not muon"', "`Delayed` stands below"),
+        ('[classes]\nmuon = "flags != 0"\nwindow = ["0 ns", "1 ms"]', "`window` stands below"),
+        ('[vetoes]\nevents = "flags != 0"', "two pairs of brackets"),
         ("times = [[2026-01-01T00:00:00.000001999, 2027-01-01]]", "in quotes"),
     ],
 )

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import uproot
-from corrow import fetch, progress
+from corrow import fetch, progress, times
 
 from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, expected_pairs, pairs_of, record
 
@@ -196,9 +196,13 @@ def test_good_run_lists(db, tmp_path):
         ("1\n#N/A\n", "#N/A"),
         ('{"1": null, "1": []}', "twice"),
         ("# none", "no runs"),
+        ("# first last\n1 2\n3 3\n", "two columns.* 1-2"),
     ]:
         with pytest.raises(corrow.InputError, match=cause):
             count(text)
+    assert count("1 \N{EN DASH} 2") == count("1-2")
+    with pytest.raises(corrow.InputError, match="use `runs`"):
+        db.snapshot().count(**SEARCH, good_runs=[1])
 
 
 def test_long_work_shows_a_bar_only_to_a_terminal(snapshot, monkeypatch, capsys):
@@ -213,6 +217,14 @@ def test_long_work_shows_a_bar_only_to_a_terminal(snapshot, monkeypatch, capsys)
 def test_numpy_and_datetime_values_are_exact(snapshot):
     scope = {"runs": np.array([1]), "times": [[date(2026, 1, 1), np.datetime64(T0 + 10 * MS + 1, "ns")]]}
     assert snapshot.count(**SEARCH | {"window": [np.int64(0), timedelta(microseconds=200)]}, **scope) == 2
+    assert snapshot.count(**SEARCH, times=np.array([[T0, T0 + 10 * MS + 1]], "datetime64[ns]")) == 2
+    result = snapshot.search(**SEARCH)
+    assert list(result.fetch(np.timedelta64(2, "ms"))) == list(result.fetch("2 ms"))
+    assert times.duration("1 d", "around") == 86_400 * 10**9
+    assert times.instant(np.datetime64("2026-01"), "until") == 1_767_225_600 * 10**9
+    for wrong in ["NaT", "3000-01-01"]:
+        with pytest.raises(corrow.InputError, match=wrong):
+            times.instant(np.datetime64(wrong), "until")
 
 
 def test_display_and_plot(snapshot, tmp_path):
@@ -222,6 +234,20 @@ def test_display_and_plot(snapshot, tmp_path):
     labels = [axes.get_xlabel() for axes in result.plot(tmp_path / "a.svg").axes]
     assert [label.split()[-1] for label in labels] == ["[MeV]", "[MeV]", "[µs]", "[mm]"]
     assert len(snapshot.search(prompt="energy < 0").plot(tmp_path / "none.pdf").axes) == 1
+
+
+def test_a_few_muons_do_not_squeeze_the_spectrum_into_one_bin(db, tmp_path):
+    energy = np.r_[np.linspace(1, 2, 200), 4.95, 7000, 9000, np.nan]
+    rows = np.arange(len(energy))
+    result = db.load({"time": rows, "event": rows, "energy": energy}, set="run = 1").search()
+    (axes,) = result.plot(tmp_path / "a.png").axes
+    assert 4.95 < axes.get_xlim()[1] < 6
+    assert axes.get_title(loc="right") == "2 above 38.3 MeV and 1 NaN not shown"
+
+
+def test_a_range_without_any_run_is_pointed_out(snapshot):
+    with pytest.warns(UserWarning, match="no event is in scope; a range in `runs`"):
+        assert snapshot.count(**SEARCH, runs="100-200") == 0
 
 
 def test_times_in_seconds_are_pointed_out(snapshot):

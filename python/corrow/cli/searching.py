@@ -54,6 +54,8 @@ def search(options: Options) -> None:
     """Find the pairs that a search file describes, or repeat a saved result's search."""
     if options.output and (options.cut_flow or options.live_time or options.explain):
         raise InputError("-o saves pairs, so it does not go with --cut-flow, --live-time or --explain")
+    if options.volume is not None and not options.live_time:
+        raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
     if not options.output:
         import_arrow_without_numpy()
     arguments, own_snapshot = _read_search(options)
@@ -85,6 +87,7 @@ def fetch(options: Options) -> None:
     from corrow.result import read_result
     from corrow.saved import read_origin
 
+    _refuse_a_search(options.result)
     _refuse_to_overwrite(options.result, options.output)
     options.dataset = options.dataset or read_origin(options.result).dataset
     records = read_result(options.result, connect(options)).save_records(options.output, options.around)
@@ -95,6 +98,7 @@ def plot(options: Options) -> None:
     """Draw a saved result's energies, dt and distance."""
     from corrow.result import read_result
 
+    _refuse_a_search(options.result)
     output = options.output or Path(options.result).with_suffix(".png")
     read_result(options.result).plot(output)
     print(f"the plot is in {output}", file=sys.stderr)
@@ -132,6 +136,11 @@ def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
     origin = read_origin(options.file)
     options.dataset = options.dataset or origin.dataset
     return origin.search | given, origin.snapshot
+
+
+def _refuse_a_search(path: str) -> None:
+    if Path(path).suffix.lower() == ".toml":
+        raise InputError(f"{path} is a search: save its result first, by `corrow search {path} -o FILE`")
 
 
 def _refuse_to_overwrite(source: str, output: str) -> None:
