@@ -25,3 +25,16 @@ NumPy's random numbers, and reading them back would bless a bug in the writer.
   band, which would leave the low band one block. It has 10,000.
 - A healthy fetch never reads parity, or block checksums. So one test deletes three data fragments of every coded pack,
   and another waits for each node to scrub its disk.
+
+## Format 2
+
+Release 0.2.0 stores three new things: the [core skim](core-skim.md) in an annex, a slot's former holder, and one pack
+for all the tiny records of a segment. Release 0.1.0 reads such segments, so no version number inside a file changed.
+But a later release could still drop any of the three, and the first fixture would not notice. So there is a second,
+of 511 kB, and the first stays as it was. The same tests run on both.
+
+A former holder exists only while an object is stranded, so the fixture has to catch a cluster in that state. Its maker
+stops one holder of a segment, deletes the two other copies, and waits until an heir has taken the slot. The test starts
+all nodes, and must find that segment's rows.
+
+The tests also hold that the core serves no search in format 1, where the answer must be right without it.
