@@ -17,12 +17,15 @@ PAGES = [
 ]
 
 
-def in_sources(pattern):
+def follow(page, folder):
+    subprocess.run(
+        [sys.executable, Path(__file__).with_name("snippets.py"), ROOT / page], cwd=folder, check=True
+    )
+
+
+def in_sources(pattern, folder=ROOT / "src"):
     found = {
-        name
-        for path in ROOT.glob("src/**/*")
-        if path.is_file()
-        for name in re.findall(pattern, path.read_text())
+        name for path in folder.rglob("*") if path.is_file() for name in re.findall(pattern, path.read_text())
     }
     assert found
     return found
@@ -37,9 +40,7 @@ def missing_from(page, names):
 def test_the_snippets_run_as_written(page, tmp_path):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     try:
-        subprocess.run(
-            [sys.executable, Path(__file__).with_name("snippets.py"), ROOT / page], cwd=tmp_path, check=True
-        )
+        follow(page, tmp_path)
     finally:
         LocalCluster(tmp_path / "cluster").down()
         shutil.rmtree(tmp_path / "cluster", ignore_errors=True)
@@ -55,6 +56,30 @@ def test_links_lead_somewhere(page):
         if anchor:
             headings = re.findall(r"^#+ (.*)", target.read_text().lower(), re.M)
             assert anchor in [re.sub(r"[^\w -]", "", each).replace(" ", "-") for each in headings], path
+
+
+def test_the_generators_commands_work_beside_the_tutorials_runs(tmp_path):
+    with LocalCluster.up(tmp_path / "cluster", nodes=5) as cluster:
+        subprocess.run(["corrow-sim", "--run-seconds", "100", "--config", cluster.config], check=True)
+        follow("docs/detector.md", tmp_path)
+        assert cluster.connect("sim").snapshot().runs == {1: 1, 2: 1, 3: 2, 4: 1, 5: 1, 6: 1}
+    shutil.rmtree(tmp_path)
+
+
+def test_each_folder_includes_only_what_the_architecture_puts_above_it():
+    allowed = {}
+    table = re.findall(r"^\| (`.*?) \|.*\|(.*)\|$", (ROOT / "docs/architecture.md").read_text(), re.M)
+    for folders, uses in table:
+        reached = {"base"}.union(*(allowed[used] for used in re.findall(r"\w+", uses)))
+        allowed |= {folder: reached | {folder} for folder in re.findall(r"\w+", folders)}
+    for folder in (ROOT / "src").iterdir():
+        assert in_sources(r'#include "(\w+)/', folder) <= allowed[folder.name], folder.name
+
+
+def test_every_benchmark_is_listed():
+    usage = subprocess.check_output([sys.executable, "-m", "bench", "--help"], cwd=ROOT, text=True)
+    names = re.findall(r"^    ([a-z-]+)", usage, re.M)
+    assert names and not missing_from("docs/benchmarks.md", names)
 
 
 def test_every_counter_is_listed():
