@@ -42,3 +42,21 @@ The same, with the runbook on nodes from the bundle, and an upgrade from 0.1.0. 
 | The tutorial's search, after its live run | Refused for good, since that run had no `x` | The run has its own dataset |
 | The examples, after the README | Their runs 1 to 3 conflicted | They have their own cluster |
 | A restore, after retiring a founder | It waited for the retired machine | Naming other founders works, and is now in the runbook |
+
+## A third time, with a physicist's slips
+
+A fresh clone again, without root: the README, the tutorial, the examples, six benchmarks at small sizes, and the
+runbook on loopback nodes from the bundle. Then some 150 commands and calls as a physicist might first type them, and
+137 forms of CSV files, a search file and a run list. The two earlier walks had varied how a file is saved, and so had
+missed what is wrong in what it says.
+
+| Slip | What happened | Now |
+|---|---|---|
+| `where` or `delayed` written below `[classes]` | TOML made it a class, which nothing used. The search ran without that cut, and said nothing | Refused |
+| A good-run list with a first and a last run on each line | Only those runs were searched | Refused if every line has two numbers |
+| `time = sec + nsec * 1e-9` | Loaded as nanoseconds, with a note only that it was rounded | The note names the unit. It can't be refused, since `time = t * 1e9` is right and looks the same |
+| `--volume` without `--live-time`; a range of runs that has none | Ignored; 0 pairs | Refused; a warning |
+| NumPy's `datetime64` | An array of them as `times` raised `ValueError` after the search. As `until`, NaT and the year 3000 became other times | Works; refused |
+| `time > 2026-01-01`, `r < 17.7 - 0.5`, `AND`, `np.abs(z)`, `edep keV` | Refused, but with advice that was wrong or beside the point | Each has its fix |
+| A plot of events with a few muons among them | One bin held all the rest | Far values are counted, not drawn. A cut at a percentile would have hidden the 1% of captures on carbon |
+| The generator's commands, after the tutorial | By the code, they would conflict with its runs and overwrite its files | They have their own dataset and folder, and a test |
