@@ -65,6 +65,11 @@ std::optional<Type> fixed_type(std::string_view name, Type source) {
   return std::nullopt;
 }
 
+std::string_view example_of(const Kind& kind) {
+  if (kind == kTime) return "`ticks * 16 ns`, or divide it by its clock's rate, as in `ticks / 62.5 MHz`";
+  return kind == kEnergy ? "`edep * 1 keV`" : "`x_cm * 1 cm`";
+}
+
 template <class T>
 Bytes narrowed(const std::vector<Wide>& values, Type type, const Span& span, uint64_t first_row) {
   Column column{{"", type}, Bytes(values.size() * sizeof(T), 0)};
@@ -98,8 +103,8 @@ Derivation::Derivation(const std::vector<std::string>& steps) {
     if (!wanted.unknown && !kind.unknown && kind != kPlain && kind != wanted)
       value.root().span.refuse(
           std::format("this is {}, but `{}` is {}. Multiply the file's column by the unit that it is in, as "
-                      "in `x_cm * 1 cm`.",
-                      describe(kind), name, describe(wanted)));
+                      "in {}.",
+                      describe(kind), name, describe(wanted), example_of(wanted)));
     steps_.push_back({name, value});
   }
 }

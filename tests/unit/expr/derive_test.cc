@@ -103,6 +103,8 @@ TEST(Derivation, RefusesWhatWouldBeWrong) {
                              {"time = ticks * ticks * ticks", "overflows"},
                              {"time = e * 1 s", "nan in row 1"},
                              {"time = sec * 1 m", "is a length"},
+                             {"time = ticks * 62.5 MHz", "`ticks / 62.5 MHz`"},
+                             {"energy = e * 1 cm", "`edep * 1 keV`"},
                              {"time = sec / 0", "divides by 0"},
                              {"run = -1", "doesn't fit"},
                              {"event = nsec / 3", "not a whole number in row 0"}})
