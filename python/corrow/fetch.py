@@ -1,8 +1,9 @@
 """Raw records by address: verified, in order, and through several nodes at once."""
 
-import zlib
-from collections.abc import Generator, Iterator
+import time
+from collections.abc import Callable, Generator, Iterator
 from contextlib import closing
+from dataclasses import dataclass
 from functools import partial
 from threading import Event
 from typing import TYPE_CHECKING, Any
@@ -13,9 +14,9 @@ from numpy.typing import NDArray
 
 from corrow import crc, memory, workers
 from corrow.errors import InputError, RetryableError
-from corrow.gateways import Work
+from corrow.gateways import LANES, Work
 from corrow.progress import Progress
-from corrow.wire import Call, encode
+from corrow.wire import Call, Node, encode
 
 if TYPE_CHECKING:
     from corrow.database import Database
@@ -23,9 +24,10 @@ if TYPE_CHECKING:
 ADDRESS = pa.binary(32)
 SCHEMA = pa.schema({"address": ADDRESS, "raw": pa.binary()})
 _LAYOUT = np.dtype([("place", "V20"), ("length", "<u4"), ("checksum", "<u4"), ("seal", "V4")])
-_CHUNK_BYTES = 16 << 20
+_CHUNK_BYTES = 8 << 20
+_FIRST_CHUNK_BYTES = 512 << 10
 _CHUNK_RECORDS = 16384
-_CHUNKS_AT_ONCE = 12
+_CHUNKS_AT_ONCE = 16
 _LEAST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
 
 
@@ -56,11 +58,18 @@ def lengths(addresses: pa.Array) -> NDArray[np.int64]:
 
 
 def chunks(addresses: pa.Array) -> Iterator[pa.Array]:
-    """Cuts the addresses into requests of bounded size."""
+    """Cuts the addresses into requests of bounded size.
+
+    If it takes several, they start small, so as not to flood a slow link. Starting with few instead would
+    have the gateways discover a paused node one after another.
+    """
     ends = np.cumsum(lengths(addresses))
+    least = _FIRST_CHUNK_BYTES if len(ends) and ends[-1] > _CHUNK_BYTES else _CHUNK_BYTES
     start = 0
     while start < len(addresses):
-        fitting = int(np.searchsorted(ends, (ends[start - 1] if start else 0) + _CHUNK_BYTES, "right"))
+        before = int(ends[start - 1]) if start else 0
+        size = min(max(least, before // _CHUNKS_AT_ONCE), _CHUNK_BYTES)
+        fitting = int(np.searchsorted(ends, before + size, "right"))
         end = min(max(fitting, start + 1), start + _CHUNK_RECORDS)
         yield addresses[start:end]
         start = end
@@ -73,17 +82,35 @@ def record_bytes(records: pa.Array) -> tuple[NDArray[np.int32], memoryview]:
     return offsets - offsets[0], memoryview(data or b"")[offsets[0] : offsets[-1]]
 
 
-def intact(addresses: pa.Array, records: pa.Array) -> bool:
-    """Whether each record has the length and checksum that its address gives.
+@dataclass(frozen=True)
+class Wanted:
+    """Addresses, none of them null, ready to check records against."""
 
-    A call to zlib for each record would hand the interpreter lock round 30,000 times a second. So one call
-    checks them all.
-    """
-    expected = fields(addresses)
-    offsets, data = record_bytes(records)
-    if not np.array_equal(np.diff(offsets), expected["length"]) or records.null_count:
-        return False
-    return zlib.crc32(data) == crc.combined(expected["checksum"].tolist(), expected["length"].tolist())
+    addresses: pa.Array
+    carried: NDArray[np.void]
+
+    @staticmethod
+    def of(addresses: pa.Array) -> "Wanted":
+        present = addresses.drop_null() if addresses.null_count else addresses
+        expected = fields(present)
+        return Wanted(present, crc.carried(expected["checksum"], expected["length"]))
+
+    def __len__(self) -> int:
+        return len(self.carried)
+
+    def split(self, count: int) -> tuple["Wanted", "Wanted"]:
+        first, rest = (Wanted(self.addresses[part], self.carried[part]) for part in np.s_[:count, count:])
+        return first, rest
+
+    def met_by(self, records: pa.Array) -> bool:
+        """Whether each record has the length and checksum that its address gives.
+
+        A call to zlib for each record would hand the interpreter lock round 60,000 times a second.
+        """
+        offsets, data = record_bytes(records)
+        if not np.array_equal(np.diff(offsets), fields(self.addresses)["length"]) or records.null_count:
+            return False
+        return not len(self) or crc.matches(data, self.carried)
 
 
 def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
@@ -96,13 +123,18 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
 
 def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatch]:
     memory.expect_download(int(lengths(addresses).sum()))
-    abandoned = Event()
-    tasks = (
-        partial(_fetch_chunk, db, chunk, index, abandoned) for index, chunk in enumerate(chunks(addresses))
-    )
+    abandoned, started = Event(), time.monotonic()
+
+    def tasks() -> Iterator[Callable[[], list[pa.RecordBatch]]]:
+        rest = Wanted.of(addresses)
+        for lane, chunk in enumerate(chunks(addresses)):
+            wanted, rest = rest.split(len(chunk) - chunk.null_count)
+            gateway = partial(db.gateways.responsive, lane, since=started)
+            yield partial(_fetch_chunk, db, chunk, wanted, gateway, abandoned)
+
     try:
         with Progress("fetching", " records", len(addresses)) as progress:
-            for batches in workers.in_order(tasks, _CHUNKS_AT_ONCE):
+            for batches in workers.in_order(tasks(), _CHUNKS_AT_ONCE, at_first=LANES):
                 for batch in batches:
                     progress.add(batch.num_rows)
                     yield batch
@@ -110,16 +142,17 @@ def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatc
         abandoned.set()
 
 
-def _fetch_chunk(db: "Database", addresses: pa.Array, lane: int, abandoned: Event) -> list[pa.RecordBatch]:
-    wanted = addresses.drop_null() if addresses.null_count else addresses
+def _fetch_chunk(
+    db: "Database", addresses: pa.Array, wanted: Wanted, gateway: Callable[[], Node], abandoned: Event
+) -> list[pa.RecordBatch]:
     batches: list[pa.RecordBatch] = []
     if len(wanted):
         patience = db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS)
 
         def resume() -> Work[pa.RecordBatch]:
-            return partial(_download, db.dataset, wanted[sum(batch.num_rows for batch in batches) :])
+            return partial(_download, db.dataset, wanted.split(sum(batch.num_rows for batch in batches))[1])
 
-        with closing(db.gateways.stream(resume, patience, first=db.gateways.responsive(lane))) as stream:
+        with closing(db.gateways.stream(resume, patience, first=gateway())) as stream:
             for batch in stream:
                 if abandoned.is_set():
                     return []
@@ -129,16 +162,18 @@ def _fetch_chunk(db: "Database", addresses: pa.Array, lane: int, abandoned: Even
     return batches
 
 
-def _download(dataset: str, wanted: pa.Array, call: Call) -> Generator[pa.RecordBatch, None, None]:
+def _download(dataset: str, wanted: Wanted, call: Call) -> Generator[pa.RecordBatch, None, None]:
     if not len(wanted):
         return
-    request = encode({"op": "fetch", "dataset": dataset, "addresses": fields(wanted).tobytes().hex()})
+    request = encode(
+        {"op": "fetch", "dataset": dataset, "addresses": fields(wanted.addresses).tobytes().hex()}
+    )
     for batch, _ in call.download(request):
-        asked, wanted = wanted[: batch.num_rows], wanted[batch.num_rows :]
         if not batch.num_rows:
             continue
-        if not intact(asked, batch["raw"]):
+        asked, wanted = wanted.split(batch.num_rows)
+        if not asked.met_by(batch["raw"]):
             raise RetryableError(f"a record from {call.node.address} does not match its address's checksum")
-        yield spread(asked, batch["raw"])
+        yield spread(asked.addresses, batch["raw"])
     if len(wanted):
         raise RetryableError(f"{call.node.address} ended the fetch with {len(wanted)} records missing")

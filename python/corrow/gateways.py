@@ -24,6 +24,7 @@ Work = Callable[[Call], Generator[T, None, None]]
 
 LANES = 8  # The most nodes that one client spreads its streams over.
 _AVOID_SECONDS = 10.0
+_JUST_NOW_SECONDS = 0.05
 _MESSAGES_AHEAD = 4
 _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
 _END = object()
@@ -92,13 +93,17 @@ class Gateways:
         body = encode(request)
         return self.once(lambda call: call.action(action, body), Patience(least_patience), self.responsive())
 
-    def responsive(self, lane: int = 0) -> Node:
+    def responsive(self, lane: int = 0, since: float = math.inf) -> Node:
         """A node that has just answered a ping; different lanes get different nodes.
 
-        Pings are raced in place of requests that it would be costly to make twice.
+        Pings are raced in place of requests that it would be costly to make twice. A node needs none if it
+        has just spoken, and that was after `since`.
         """
+        node = self.pick([], lane)
+        if node is not None and node.last_heard > max(since, time.monotonic() - _JUST_NOW_SECONDS):
+            return node
         patience = self.patience("ping behind streams" if lane else "ping")
-        return self.once(Call.ping, patience, self.pick([], lane))
+        return self.once(Call.ping, patience, node)
 
     def once(self, ask: Callable[[Call], T], patience: Patience, first: Node | None = None) -> T:
         def work(call: Call) -> Generator[T, None, None]:

@@ -2,8 +2,7 @@
 
 import warnings
 from collections.abc import Iterator
-from pathlib import Path
-from typing import TYPE_CHECKING, BinaryIO
+from typing import TYPE_CHECKING
 
 import numpy as np
 import pyarrow as pa
@@ -19,7 +18,6 @@ if TYPE_CHECKING:
 _EVENTS = pa.schema({"run": pa.uint32(), "event": pa.uint64(), "time": pa.int64(), "address": fetch.ADDRESS})
 SCHEMA = _EVENTS.set(3, pa.field("raw", pa.binary()))
 _WINDOWS_PER_SEARCH = 20_000
-_RESUMABLE_BYTES = 32 << 20  # A smaller fetch is quicker to repeat.
 
 
 def events_of(result: Result, around: str | int | None) -> pa.RecordBatch:
@@ -42,48 +40,26 @@ def fetch_records(db: "Database", events: pa.RecordBatch) -> Iterator[pa.RecordB
 
 
 def save_records(result: Result, path: PathLike, around: str | int | None) -> int:
-    """Neither Parquet nor ROOT can be reopened half written, so a big fetch also keeps a spool."""
     from corrow.saved import save_records_file
 
-    spool_path = Path(path).with_name(f".{Path(path).name}.resume")
     events = events_of(result, around)
     db, addresses = result.snapshot.db, events["address"]
 
-    def batches() -> Iterator[pa.RecordBatch]:
-        yield Result.no_rows(SCHEMA)
-        if fetch.lengths(addresses).sum() < _RESUMABLE_BYTES:
-            yield from fetch_records(db, events)
-            return
-        with spool_path.open("a+b") as spool:
-            yield from _labelled(events, _spooled(db, addresses, spool))
+    def records(salvaged: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        done = 0
+        for batch in salvaged:
+            done += batch.num_rows
+            yield batch
+        yield from fetch.fetch_batches(db, addresses[done:])
 
-    save_records_file(path, batches(), lambda: result.origin)
-    spool_path.unlink(missing_ok=True)
+    def batches(salvaged: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        yield Result.no_rows(SCHEMA)
+        yield from _labelled(events, records(salvaged))
+
+    save_records_file(path, addresses, batches, lambda: result.origin)
     if addresses.null_count:
         warnings.warn(f"{addresses.null_count:,} of the events have no raw record", stacklevel=3)
     return int(events.num_rows)
-
-
-def _spooled(db: "Database", addresses: pa.Array, spool: BinaryIO) -> Iterator[pa.RecordBatch]:
-    """Reads from the spool as far as it matches the addresses' checksums, and fetches the rest into it."""
-    done = kept_bytes = 0
-    spool.seek(0)
-    for chunk in fetch.chunks(addresses):
-        wanted = chunk.drop_null()
-        offsets = np.concatenate([[0], np.cumsum(fetch.lengths(wanted))])
-        data = spool.read(offsets[-1])
-        if len(data) < offsets[-1]:
-            break
-        buffers = [None, pa.py_buffer(offsets.astype(np.int32)), pa.py_buffer(data)]
-        records = pa.Array.from_buffers(pa.binary(), len(wanted), buffers)
-        if len(wanted) and not fetch.intact(wanted, records):
-            break
-        yield fetch.spread(chunk, records)
-        done, kept_bytes = done + len(chunk), kept_bytes + len(data)
-    spool.truncate(kept_bytes)
-    for batch in fetch.fetch_batches(db, addresses[done:]):
-        spool.write(fetch.record_bytes(batch["raw"])[1])
-        yield batch
 
 
 def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

@@ -57,16 +57,16 @@ def submit(task: Callable[[], T]) -> Future[T]:
     return future
 
 
-def in_order(tasks: Iterable[Callable[[], T]], at_once: int) -> Iterator[T]:
+def in_order(tasks: Iterable[Callable[[], T]], at_once: int, at_first: int = 2) -> Iterator[T]:
     """Yields each task's result, running up to `at_once` ahead of the reader.
 
-    It starts with two and doubles, so that a slow link is not flooded before its speed is known.
+    It starts with `at_first` and doubles, so that a slow link is not flooded before its speed is known.
     """
     running: deque[Future[T]] = deque()
     finished = 0
     for task in tasks:
         running.append(submit(task))
-        if len(running) >= min(at_once, 2 + finished):
+        if len(running) >= min(at_once, at_first + finished):
             yield running.popleft().result()
             finished += 1
     while running:

@@ -126,13 +126,23 @@ def test_a_record_that_never_matches_its_checksum_is_never_returned(scripted):
 
 
 def test_any_changed_byte_or_boundary_fails_the_check():
-    addresses = fetch.as_addresses(ADDRESSES[:3])
-    assert fetch.intact(addresses, pa.array([b"", *RECORDS[:3]])[1:])
+    intact = fetch.Wanted.of(fetch.as_addresses(ADDRESSES[:3])).met_by
+    assert intact(pa.array([b"", *RECORDS[:3]])[1:])
     whole = b"".join(RECORDS[:3])
     damaged = [whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :] for at in range(len(whole))]
-    assert not any(fetch.intact(addresses, pa.array([raw[:100], raw[100:201], raw[201:]])) for raw in damaged)
-    assert not fetch.intact(addresses, pa.array([whole[:99], whole[99:201], whole[201:]]))
-    assert not fetch.intact(addresses, pa.array(RECORDS[:4]))
+    assert not any(intact(pa.array([raw[:100], raw[100:201], raw[201:]])) for raw in damaged)
+    assert not intact(pa.array([whole[:99], whole[99:201], whole[201:]]))
+    assert not intact(pa.array(RECORDS[:4]))
+
+
+def test_a_large_fetch_starts_with_small_requests_and_a_small_one_is_one():
+    def sizes(records):
+        addresses = fetch.as_addresses([bytes(20) + (1 << 16).to_bytes(4, "little") + bytes(8)] * records)
+        return [len(chunk) << 16 for chunk in fetch.chunks(addresses)]
+
+    assert sizes(128) == [8 << 20]
+    large = sizes(20_000)
+    assert (sum(large), sum(large[:LANES]), max(large)) == (20_000 << 16, 4 << 20, 8 << 20)
 
 
 def test_a_silent_gateway_is_not_asked_next_time(scripted):

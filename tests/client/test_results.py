@@ -1,7 +1,6 @@
 """What an analyst does with a search and its result."""
 
 import json
-import struct
 import sys
 from datetime import date, timedelta
 
@@ -107,7 +106,7 @@ def test_a_fetch_through_many_gateways_asks_for_each_record_once(db, monkeypatch
     asked, download = [], fetch._download
 
     def counted(dataset, wanted, call):
-        asked.extend(wanted.to_pylist())
+        asked.extend(wanted.addresses.to_pylist())
         return download(dataset, wanted, call)
 
     monkeypatch.setattr(fetch, "_download", counted)
@@ -122,30 +121,6 @@ def test_records_go_to_a_ttree(snapshot, cli, tmp_path):
         tree = file["records"]
         assert [bytes(raw) for raw in tree["raw"].array(library="np")] == events()["raw"].to_pylist()
         assert tree["time"].array().tolist() == events()["time"].to_pylist()
-
-
-def test_a_big_fetch_resumes(db, tmp_path, monkeypatch):
-    table = events(pairs=20, raw_bytes=1 << 20)
-    result = db.load(table).search()
-    asked, fetch_batches = [], fetch.fetch_batches
-
-    def interrupted(db, addresses):
-        asked.append(len(addresses))
-        yield from fetch_batches(db, addresses[:40])
-        if len(asked) == 1:
-            raise KeyboardInterrupt
-
-    monkeypatch.setattr(fetch, "fetch_batches", interrupted)
-    with pytest.raises(KeyboardInterrupt):
-        result.save_records(tmp_path / "raw.parquet")
-    (spool,) = tmp_path.iterdir()
-    with spool.open("r+b") as file:
-        file.seek(35 << 20)
-        file.write(struct.pack("<q", -1))  # What a crash may leave.
-    result.save_records(tmp_path / "raw.parquet")
-    assert asked[0] == 60 and 25 <= asked[1] <= 40
-    assert pq.read_table(tmp_path / "raw.parquet")["raw"].equals(table["raw"])
-    assert not spool.exists()
 
 
 def test_max_rows_is_an_error_and_stream_has_no_limit(snapshot, cli, tmp_path):

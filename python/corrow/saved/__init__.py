@@ -1,5 +1,6 @@
 """Results and raw records as files, each with the search and snapshot that it came from."""
 
+import os
 from collections.abc import Callable, Iterator
 from importlib import import_module
 from pathlib import Path
@@ -13,6 +14,7 @@ from corrow.result import Origin
 
 # Each module has `write(draft, path, tables, origin)`, `read_origin(path)` and `read_table(path)`.
 # `write` gets at least one table, and calls `origin` for the last time when it has read them all.
+# All but CSV have `read_draft(draft, addresses)`, which yields an unfinished file's records, unchecked.
 _MODULES = {".parquet": "parquet", ".arrow": "arrow", ".root": "root", ".csv": "csv"}
 _GROUP_BYTES = 32 << 20
 
@@ -29,11 +31,22 @@ def save_result(path: PathLike, batches: Iterator[pa.RecordBatch], origin: Calla
 
 
 def save_records_file(
-    path: PathLike, batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]
+    path: PathLike,
+    addresses: pa.Array,
+    batches: Callable[[Iterator[pa.RecordBatch]], Iterator[pa.RecordBatch]],
+    origin: Callable[[], Origin],
 ) -> None:
+    """`batches` is given the first of the records, as far as an interrupted call had written them."""
+    from corrow.saved.resume import Leftover
+
     if Path(path).suffix.lower() == ".csv":
         raise InputError(f"{path}: CSV can't hold raw records; use .parquet, .root or .arrow")
-    save_result(path, batches, origin)
+    module = _module(path)
+    with replacing(path) as draft, Leftover(Path(path), draft) as leftover:
+        salvaged = leftover.records(module.read_draft, addresses)
+        module.write(draft, Path(path), _groups(batches(salvaged)), lambda: origin().to_json())
+        with draft.open("rb") as file:
+            os.fsync(file.fileno())  # It can take minutes, and here an interruption keeps the draft.
 
 
 def read_origin(path: PathLike) -> Origin:

@@ -8,12 +8,22 @@ import pyarrow as pa
 
 from corrow.result import ORIGIN_KEY
 
+_MAGIC_BYTES = 8  # What follows them is a stream, which needs no footer.
+
 
 def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
     first = next(tables)
     with pa.ipc.new_file(str(draft), first.schema.with_metadata({ORIGIN_KEY: origin()})) as writer:
         for table in chain([first], tables):
             writer.write_table(table)
+
+
+def read_draft(draft: Path, _addresses: pa.Array) -> Iterator[pa.Array]:
+    with pa.OSFile(str(draft)) as file:
+        file.seek(_MAGIC_BYTES)
+        for batch in pa.ipc.open_stream(file):
+            batch.validate(full=True)
+            yield batch["raw"]
 
 
 def read_origin(path: Path) -> bytes | None:

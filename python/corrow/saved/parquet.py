@@ -1,5 +1,7 @@
 """Parquet, with the origin in the file's metadata."""
 
+import mmap
+import zlib
 from collections.abc import Callable, Iterator
 from itertools import chain
 from pathlib import Path
@@ -7,7 +9,10 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from corrow import fetch
 from corrow.result import ORIGIN_KEY
+
+_LONGEST_GAP_BYTES = 64 << 20  # Between two records: the other columns of a row group.
 
 
 def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
@@ -29,6 +34,26 @@ def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable
         for table in chain([first], tables):
             writer.write_table(table)
         writer.add_key_value_metadata({ORIGIN_KEY: origin()})
+
+
+def read_draft(draft: Path, addresses: pa.Array) -> Iterator[pa.Array]:
+    """Nothing opens a file without its footer. But each record lies there plain, after its length."""
+    with draft.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+        at = 0
+
+        def find(length: int, checksum: int) -> bytes:
+            nonlocal at
+            prefix, limit = length.to_bytes(4, "little"), at + _LONGEST_GAP_BYTES
+            while (at := data.find(prefix, at, limit) + 1) > 0:
+                record = data[at + 3 : at + 3 + length]
+                if zlib.crc32(record) == checksum:
+                    at += 3 + length
+                    return record
+            raise EOFError
+
+        for chunk in fetch.chunks(addresses):
+            wanted = fetch.fields(chunk.fill_null(bytes(fetch.ADDRESS.byte_width)))[["length", "checksum"]]
+            yield pa.array([find(*fields) if fields[0] else b"" for fields in wanted.tolist()], pa.binary())
 
 
 def read_origin(path: Path) -> bytes | None:

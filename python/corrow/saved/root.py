@@ -29,9 +29,22 @@ def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable
         types = {field.name: _branch_type(field.type) for field in first.schema}
         tree = file.mktree("records" if has_records else "pairs", types)
         for table in chain([first], tables):
-            if table.num_rows:
-                tree.extend({name: _branch(table[name].combine_chunks()) for name in table.column_names})
+            # uproot copies a basket several times, which is slow once malloc takes fresh pages for each.
+            for batch in (table if has_records else table.combine_chunks()).to_batches():
+                if batch.num_rows:
+                    tree.extend({name: _branch(batch[name]) for name in batch.schema.names})
         file[ORIGIN_KEY] = origin()
+
+
+def read_draft(draft: Path, _addresses: pa.Array) -> Iterator[pa.Array]:
+    with open_root(draft) as file:
+        branch = file["records"]["raw"]
+        for basket in map(branch.basket, range(branch.num_baskets)):
+            offsets = basket.byte_offsets.astype(np.int32)
+            buffers = [None, pa.py_buffer(offsets), pa.py_buffer(basket.data)]
+            records = pa.Array.from_buffers(pa.binary(), len(offsets) - 1, buffers)
+            records.validate(full=True)
+            yield records
 
 
 def read_origin(path: Path) -> str | None:
