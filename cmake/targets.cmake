@@ -1,11 +1,12 @@
-# corrow_library(NAME [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...])
+# corrow_library(NAME [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...] [WITHOUT stem...])
 #
-# Makes the library corrow_NAME from the calling folder's sources (all but main.cc) and the named files of
-# proto/, and the test program NAME_test from tests/unit/NAME/.
+# Makes the library corrow_NAME from the calling folder's sources and the named files of proto/, and the test
+# program NAME_test from tests/unit/NAME/. It leaves out main.cc, and STEM.cc and STEM_test.cc.
 function(corrow_library name)
-  cmake_parse_arguments(arg "" "" "PROTOS;LINKS;TEST_LINKS" ${ARGN})
+  cmake_parse_arguments(arg "" "" "PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
+  string(JOIN "|" stems main ${arg_WITHOUT})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "/(${stems})\\.cc$")
   add_library(corrow_${name} STATIC ${sources})
   target_include_directories(corrow_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(corrow_${name} PUBLIC ${arg_LINKS})
@@ -18,6 +19,7 @@ function(corrow_library name)
     target_link_libraries(corrow_${name} PUBLIC protobuf::libprotobuf)
   endif()
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
+  list(FILTER tests EXCLUDE REGEX "/(${stems})_test\\.cc$")
   if(tests)
     corrow_test(${name}_test SOURCES ${tests} LINKS corrow_${name} ${arg_TEST_LINKS})
   endif()
