@@ -5,6 +5,7 @@
 #include <asio/co_spawn.hpp>
 #include <asio/connect.hpp>
 #include <asio/read.hpp>
+#include <asio/thread_pool.hpp>
 #include <asio/write.hpp>
 
 #include "base/plain.h"
@@ -39,6 +40,15 @@ void tune(asio::ip::tcp::socket& socket) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 20);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+}
+
+// On a thread of its own. Asio's would look up one name at a time, and can't give up on a slow one.
+asio::awaitable<asio::ip::tcp::resolver::results_type> look_up(std::string host, uint16_t port) {
+  asio::ip::tcp::resolver resolver(co_await asio::this_coro::executor);
+  asio::thread_pool thread(1);
+  co_return co_await asio::co_spawn(thread, [&]() -> asio::awaitable<asio::ip::tcp::resolver::results_type> {
+    co_return resolver.resolve(asio::ip::tcp::v4(), host, std::to_string(port));
+  });
 }
 
 }  // namespace
@@ -82,10 +92,10 @@ void Connection::allow(Duration time) {
 }
 
 asio::awaitable<void> Connection::connect(std::string host, uint16_t port) {
-  allow(kConnectTime);
-  asio::ip::tcp::resolver resolver(stream_.get_executor());
-  const auto endpoints = co_await resolver.async_resolve(asio::ip::tcp::v4(), host, std::to_string(port));
+  // The C library sets its own limit, and takes 5 s to pass over a dead name server.
+  const auto endpoints = co_await look_up(host, port);
   if (closed_) co_return;
+  allow(kConnectTime);
   co_await asio::async_connect(stream_.next_layer(), endpoints);
   stream_.set_verify_callback(asio::ssl::host_name_verification(host));
   co_await converse(asio::ssl::stream_base::client);

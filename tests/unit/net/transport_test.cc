@@ -1,4 +1,6 @@
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 
 #include <asio/read.hpp>
 #include <asio/write.hpp>
@@ -11,6 +13,20 @@
 #include "net/tls_transport.h"
 #include "support/eventually.h"
 #include "support/loopback.h"
+
+namespace {
+
+std::atomic<bool> next_lookup_is_slow = false;
+
+}  // namespace
+
+// With its first name server dead, the C library answers after 5 s.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** found) {
+  if (next_lookup_is_slow.exchange(false)) sleep(5);
+  return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints,
+                                                                                   found);
+}
 
 namespace corrow {
 namespace {
@@ -165,6 +181,18 @@ TEST_P(TlsTransportToAnother, ACallReachesOnlyTheNodeAndHostThatItNames) {
   other.host = "localhost";
   directory.add(other);
   EXPECT_THAT(ask("echo").get().error().what(), HasSubstr("certificate verify failed"));
+}
+
+TEST_P(TlsTransportToAnother, ASlowNameIsReachedInTheEndAndHoldsUpNoOther) {
+  NodeAddress other = *directory.find(1);
+  other.id = 3;  // Its calls share a thread with those to node 1.
+  directory.add(other);
+  next_lookup_is_slow = true;
+  auto slow = ask("echo", "late");
+  ASSERT_TRUE(eventually([] { return !next_lookup_is_slow; }));
+  EXPECT_THAT(nodes[0]->start_call(3, "echo", {}, 60s).get().error().what(), HasSubstr("not ready"));
+  EXPECT_EQ(slow.wait_for(0s), std::future_status::timeout);
+  EXPECT_EQ(slow.get(), "late");
 }
 
 TEST_P(TlsTransportToAnother, MalformedFramesEndOnlyTheirOwnConnection) {
