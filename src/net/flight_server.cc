@@ -82,7 +82,11 @@ class Session {
  public:
   Session(std::shared_ptr<const Service> service, const flight::ServerCallContext& context)
       : service_(std::move(service)), token_(bearer_token(context)), caller_(service_->authenticate(token_)) {
-    caller_.gone = [&context] { return context.is_cancelled(); };
+    // One at a time. Asking waits on the call's queue in gRPC, which fails a seventh waiter, even a read.
+    caller_.gone = [&context, mutex = std::make_shared<std::mutex>()] {
+      const std::lock_guard lock(*mutex);
+      return context.is_cancelled();
+    };
   }
 
   const Api& api() const { return service_->api; }
