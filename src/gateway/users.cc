@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "base/threads.h"
 #include "gateway.pb.h"
 #include "gateway/broadcast.h"
 #include "gateway/hex.h"
@@ -28,6 +29,11 @@ Role parse_role(std::string_view name) {
   fail(Fault::kInput, "role: '{}' is none of read, write and admin", name);
 }
 
+// A paused gateway may carry out a request to add the user long after another has, and after the removal.
+std::string removal_key(const proto::User& user) {
+  return std::format("removed/{}/{}/{}", user.name(), user.role(), user.token_sha256());
+}
+
 }  // namespace
 
 std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256) {
@@ -35,24 +41,32 @@ std::optional<Caller> find_admin(std::string_view token, std::string_view admin_
   return Caller{std::string(kAdmin), Role::kAdmin};
 }
 
-Users::Users(std::string admin_token_sha256, Catalog& catalog, Transport& transport,
+Users::Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, Transport& transport,
              const Directory& directory)
     : admin_token_sha256_(std::move(admin_token_sha256)),
+      trust_(trust),
       catalog_(catalog),
       transport_(transport),
       directory_(directory) {
-  transport.serve(std::string(kRefresh), [&catalog](const Bytes&, const std::stop_token&) {
-    catalog.sync();
+  transport.serve(std::string(kRefresh), [this](const Bytes&, const std::stop_token&) {
+    refresh();
     return Bytes();
   });
+  refresher_ = run_periodically("users", trust / 10, [this](const std::stop_token&) { refresh(); });
+}
+
+void Users::refresh() {
+  const auto start = Clock::now();
+  catalog_.sync();
+  refreshed_at_ = start;
 }
 
 Caller Users::authenticate(std::string_view token) {
   if (auto admin = find_admin(token, admin_token_sha256_)) return *admin;
   const std::string key = "token/" + sha256(token);
   auto user = catalog_.view().get<proto::User>(key);
-  if (!user) {
-    catalog_.sync();
+  if (!user || Clock::now() - refreshed_at_.load() > trust_) {
+    refresh();
     user = catalog_.view().get<proto::User>(key);
   }
   if (!user) fail(Fault::kDenied, "the credential is wrong, or its user has been removed");
@@ -76,6 +90,8 @@ void Users::add(const std::string& name, const std::string& role, const std::str
     if (old || name == kAdmin) fail(Fault::kConflict, "user '{}' exists already", name);
     if (transaction.get<proto::User>("token/" + user.token_sha256()))
       fail(Fault::kConflict, "the token is in use");
+    if (transaction.get<proto::User>(removal_key(user)))
+      fail(Fault::kConflict, "user '{}' was removed with this token; add them with a new one", name);
     transaction.put("user/" + name, user);
     transaction.put("token/" + user.token_sha256(), user);
   });
@@ -92,6 +108,7 @@ void Users::remove(const std::string& name) {
     if (!user) return;
     transaction.erase("user/" + name);
     transaction.erase("token/" + user->token_sha256());
+    transaction.put(removal_key(*user), proto::User());
   });
   broadcast(transport_, directory_, kRefresh, {});
 }

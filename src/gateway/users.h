@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <thread>
+
 #include "base/api.h"
 #include "base/directory.h"
 #include "base/transport.h"
@@ -13,9 +16,11 @@ std::optional<Caller> find_admin(std::string_view token, std::string_view admin_
 // Accounts. The catalog holds only a hash of each token. Close `transport` before destroying it.
 class Users {
  public:
-  Users(std::string admin_token_sha256, Catalog& catalog, Transport& transport, const Directory& directory);
+  // Cut off from the catalog, a node hears of no removal. It goes by its old copy for at most `trust`.
+  Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, Transport& transport,
+        const Directory& directory);
 
-  // Throws kDenied.
+  // Throws kDenied, or kRetry if it can't tell.
   Caller authenticate(std::string_view token);
 
   void add_operations(Api& api);
@@ -24,11 +29,15 @@ class Users {
   void add(const std::string& name, const std::string& role, const std::string& token);
   void remove(const std::string& name);
   Json list();
+  void refresh();
 
   const std::string admin_token_sha256_;
+  const Duration trust_;
   Catalog& catalog_;
   Transport& transport_;
   const Directory& directory_;
+  std::atomic<Clock::time_point> refreshed_at_ = Clock::now();
+  std::jthread refresher_;
 };
 
 }  // namespace corrow

@@ -5,6 +5,8 @@
 namespace corrow {
 namespace {
 
+constexpr Duration kTrustInOldAccounts = 5min;
+
 DatasetOptions with_clock(DatasetOptions options, std::function<Nanos()> clock) {
   options.cluster_clock = std::move(clock);
   return options;
@@ -23,7 +25,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       searches_(datasets_, storage_.reader(), cache_, peers, Seal(options.storage.cluster_id), options.cores,
                 counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
-      users_(options.admin_token_sha256, catalog_, peers, directory),
+      users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
       monitor_(peers.self(), searches_.running(), counters, peers, directory),
       warmer_(keep_skims_warm(peers.self(), catalog_, datasets_, storage_.reader(), cache_)) {}
 
