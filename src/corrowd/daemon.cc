@@ -28,7 +28,7 @@ void Daemon::join() {
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
   if (!config_.metrics.empty()) {
-    metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status(node_.get(), false); });
+    metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status(node_.get(), true); });
   }
   server_->offer(service());
 }

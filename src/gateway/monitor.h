@@ -8,6 +8,9 @@
 
 namespace corrow {
 
+// For a node of a status with activity: it did not answer, but is not down yet.
+inline bool is_silent(const Json& node) { return node["counters"].is_null() && node["state"] != "down"; }
+
 // Shows what every node is doing, and cancels searches wherever they run. Close `transport` before destroying
 // it.
 class Monitor {

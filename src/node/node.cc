@@ -49,7 +49,7 @@ Json Node::status(bool activity) {
   monitor_.add_activity(status);
   std::set<NodeId> silent;
   for (const Json& node : status["nodes"]) {
-    if (node["counters"].is_null() && node["state"] != "down") silent.insert(node["id"].get<NodeId>());
+    if (is_silent(node)) silent.insert(node["id"].get<NodeId>());
   }
   if (!silent.empty()) status["redundancy"] = storage_.status(silent)["redundancy"];
   return status;

@@ -81,17 +81,39 @@ def test_the_peer_port_answers_only_this_clusters_nodes(cluster, make_cluster):
     assert refusal(make_cluster().nodes[1]) == b""
 
 
-def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster):
-    cluster = make_cluster()
+def serve_metrics(cluster):
+    """Returns a function that reads node 0's."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
     node = cluster.nodes[0]
     node.stop()
     edit_config(node.folder, metrics=address)
     cluster.start()
+    return lambda: urllib.request.urlopen(f"http://{address}/metrics", timeout=30).read().decode()
+
+
+def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster):
+    cluster = make_cluster(8, down_after_seconds=600)
+    scrape = serve_metrics(cluster)
+    with cluster.connect() as db:
+        for run in range(1, 12):
+            db.load(pa.table({"time": [run], "run": [run], "event": [0]}))
+        status = db.status()
+    # The node without a vote, so that the catalog's own count does not hide the data's.
+    (spare,) = set(range(8)) - set(status["catalog"]["voters"])
+    assert status["nodes"][spare]["volumes"] > 0
+    cluster.nodes[spare].pause()
+    text = scrape()
+    assert 'corrow_nodes{state="up"} 7' in text and 'corrow_nodes{state="silent"} 1' in text
+    assert "corrow_redundancy_tolerates 1" in text
+
+
+def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster):
+    cluster = make_cluster()
+    scrape = serve_metrics(cluster)
     cluster.connect().load(pa.table({"time": [1, 2], "run": [1, 1], "event": [0, 1]}))
 
-    text = urllib.request.urlopen(f"http://{address}/metrics", timeout=30).read().decode()
+    text = scrape()
     assert 'corrow_nodes{state="up"} 5' in text
     assert "corrow_catalog_quorum 1" in text
     assert "corrow_redundancy_tolerates 2" in text
