@@ -15,13 +15,13 @@ ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
   });
   follow(kVolumePrefix, [this](const std::string& key) {
     const uint64_t id = volume_id(key);
-    note_volume(id, volume(id).get());
+    note_volume(id, volume(id));
   });
 
   const CatalogView view = catalog_.view();
   view.scan<Member>(kMemberPrefix,
                     [this](std::string_view key, const auto& member) { note_member(key, *member); });
-  all_volumes(view)([this](uint64_t id, const VolumePtr& volume) { note_volume(id, volume.get()); });
+  all_volumes(view)([this](uint64_t id, const VolumePtr& volume) { note_volume(id, volume); });
 }
 
 void ClusterMap::note_member(std::string_view key, const Member& member) {
@@ -35,7 +35,8 @@ void ClusterMap::note_member(std::string_view key, const Member& member) {
   roster_stale_ = true;
 }
 
-void ClusterMap::note_volume(uint64_t id, const Volume* volume) {
+void ClusterMap::note_volume(uint64_t id, const VolumePtr& stored) {
+  const VolumePtr volume = without_written_off(stored);
   std::lock_guard lock(holdings_mutex_);
   if (volume && (slot_of(*volume, self_) || slot_inherited_by(*volume, self_))) {
     holdings_.insert(id);

@@ -28,7 +28,7 @@ class ClusterMap {
 
  private:
   void note_member(std::string_view key, const Member& member);
-  void note_volume(uint64_t id, const Volume* volume);
+  void note_volume(uint64_t id, const VolumePtr& stored);
 
   const NodeId self_;
   Catalog& catalog_;

@@ -53,6 +53,9 @@ Commit commit_object(Transaction& transaction, ObjectId object);
 // The object's bytes are deleted after a grace period. Does nothing if it is not committed.
 void release_object(Transaction& transaction, ObjectId object);
 
+// Whether the record was made before an operator last wrote objects off, and so may name one that is lost.
+bool predates_write_off(const CatalogView& view, const Record& record);
+
 using Holders = absl::InlinedVector<NodeId, 3>;
 
 // Reads committed objects from wherever they can be had: this node's disk, another holder, or rebuilt from

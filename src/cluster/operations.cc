@@ -1,6 +1,7 @@
 #include "cluster/operations.h"
 
 #include "base/text.h"
+#include "cluster/write_off.h"
 
 namespace corrow::cluster {
 namespace {
@@ -14,13 +15,17 @@ struct Census {
   int64_t volumes = 0;
   int64_t degraded_volumes = 0;
   uint64_t degraded_bytes = 0;
+  size_t written_off_objects = 0;
   std::optional<int> tolerates;
   size_t widest = 0;
 };
 
 Census take_census(const VolumeWalk& volumes, const Roster& roster) {
   Census census;
-  volumes([&](uint64_t, const VolumePtr& volume) {
+  volumes([&](uint64_t, const VolumePtr& stored) {
+    if (stored->has_written_off())
+      census.written_off_objects += numbers_in(stored->written_off() - stored->released()).size();
+    const VolumePtr volume = without_written_off(stored);
     if (!has_live_objects(*volume)) return;
     const int tolerance = roster.tolerance(*volume);
     ++census.volumes;
@@ -115,7 +120,8 @@ Json storage_status(Context context, const Directory& directory, const std::set<
            {{"tolerates", census.tolerates.value_or(2)},
             {"volumes", census.volumes},
             {"degraded_volumes", census.degraded_volumes},
-            {"degraded_bytes", census.degraded_bytes}}}};
+            {"degraded_bytes", census.degraded_bytes},
+            {"written_off_objects", census.written_off_objects}}}};
 }
 
 void add_node_operations(Context context, Api& api) {
@@ -125,6 +131,10 @@ void add_node_operations(Context context, Api& api) {
                             context.catalog.transact([&](Transaction& in) { drain(in, node, draining); });
                             return Json::object();
                           }};
+  api.actions["write_off"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
+                                request.value("undo", false) ? undo_write_offs(context) : write_off(context);
+                                return Json::object();
+                              }};
   api.actions["remove_node"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
                                   const NodeId node = node_in(request);
                                   context.catalog.transact([&](Transaction& in) { remove_node(in, node); });

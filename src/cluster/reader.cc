@@ -85,7 +85,15 @@ void Reader::read_many(std::span<const Address> addresses, std::span<const std::
          "an address names nothing that this cluster stores; take addresses from its searches");
   }
   if (gather(wants)) return;
-  const FragmentId& lost = std::ranges::find(wants, kUnreadable, &Want::outcome)->range.id;
+  const Want& unread = *std::ranges::find(wants, kUnreadable, &Want::outcome);
+  const FragmentId& lost = unread.range.id;
+  if (contains(unread.volume->written_off(), lost.object)) {
+    fail(
+        Fault::kConflict,
+        "object {} of volume {:016x} was lost with its disks, and is written off; leave its run out, or have "
+        "that run reprocessed",
+        lost.object, lost.volume);
+  }
   fail(Fault::kRetry,
        "object {} of volume {:016x} is out of reach: too many of its holders are down or lack it",
        lost.object, lost.volume);

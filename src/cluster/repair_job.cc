@@ -69,7 +69,7 @@ class JobRun {
     after.set_node(context_.self);
     if (is_empty(lacking)) return after;
     const bool second_time = needs_former(volume, before);
-    if (second_time && !is_empty(lacking - before.missing()))
+    if (second_time && !is_empty(lacking - before.missing() - volume.written_off()))
       fail(Fault::kRetry, "two absent nodes may each have a last fragment");
     *after.mutable_missing() = lacking;
     after.set_former(second_time ? before.former() : before.node());

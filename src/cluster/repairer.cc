@@ -26,7 +26,8 @@ Repairer::Repairer(Context context, Reader& reader, VolumeLocks& locks)
 // Looks at every volume only after a node has changed.
 VolumeList Repairer::find_unsettled(const std::shared_ptr<const Roster>& roster) {
   VolumeList unsettled;
-  const auto consider = [&](uint64_t id, const VolumePtr& volume) {
+  const auto consider = [&](uint64_t id, const VolumePtr& stored) {
+    const VolumePtr volume = without_written_off(stored);
     if (volume && is_unsettled(*roster, *volume)) unsettled.emplace_back(id, volume);
   };
   std::unique_lock lock(mutex_);

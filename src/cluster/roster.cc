@@ -42,7 +42,7 @@ int Roster::tolerance(const Volume& volume) const {
   return static_cast<int>(whole) - static_cast<int>(volume.data_fragments());
 }
 
-NumberSet Roster::stranded(const Volume& volume, const Slot& slot) const {
+NumberSet Roster::stranded(const Volume& volume) const {
   // At i: the objects that at least i of the slots so far have in reach.
   std::vector<NumberSet> held(volume.data_fragments() + 1);
   held[0] = live_objects(volume);
@@ -50,8 +50,11 @@ NumberSet Roster::stranded(const Volume& volume, const Slot& slot) const {
     if (!(*this)[each.node()].up) continue;
     for (size_t i = held.size() - 1; i > 0; --i) held[i] = held[i] | (held[i - 1] - each.missing());
   }
-  const NumberSet short_of_fragments = held.front() - held.back();
-  return (*this)[slot.node()].up ? short_of_fragments & slot.missing() : short_of_fragments;
+  return held.front() - held.back();
+}
+
+NumberSet Roster::stranded(const Volume& volume, const Slot& slot) const {
+  return (*this)[slot.node()].up ? stranded(volume) & slot.missing() : stranded(volume);
 }
 
 int Roster::rack_mates(const Volume& volume, int slot, NodeId node) const {

@@ -43,6 +43,8 @@ struct Roster {
   bool is_whole(const Volume& volume) const;
   // How many more machines the volume can lose. Negative if some of it may be out of reach.
   int tolerance(const Volume& volume) const;
+  // The live objects of which the nodes that are up have too few fragments.
+  NumberSet stranded(const Volume& volume) const;
   // The live objects of which the nodes that are up can neither copy nor rebuild the fragment in `slot`.
   NumberSet stranded(const Volume& volume, const Slot& slot) const;
   // How many of the volume's slots, other than `slot`, lie in the rack of `node`.

@@ -42,6 +42,13 @@ bool has_live_objects(const Volume& volume) {
   return !std::ranges::equal(volume.committed().bounds(), volume.released().bounds());
 }
 
+VolumePtr without_written_off(const VolumePtr& volume) {
+  if (!volume || is_empty(volume->written_off())) return volume;
+  auto rest = std::make_shared<Volume>(*volume);
+  *rest->mutable_released() = volume->released() | volume->written_off();
+  return rest;
+}
+
 NumberSet missing_objects(const Volume& volume, const Slot& slot) {
   return is_empty(slot.missing()) ? NumberSet() : slot.missing() - volume.released();
 }

@@ -109,7 +109,10 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
       fail(Fault::kConflict, "run {} is live, so it can't be loaded or reprocessed; close it first", run);
     }
     const RunTable::Entry* saved = table.find(run);
-    if (saved != nullptr && is_current(candidate, *version_of(transaction.unguarded(), saved->id))) {
+    const CatalogView& view = transaction.unguarded();
+    // Reprocessing is how a run that was lost is stored again.
+    if (saved != nullptr && is_current(candidate, *version_of(view, saved->id)) &&
+        !(request_.reprocess && predates_write_off(view, *view.find(key::version(saved->id))))) {
       plan.report.push_back(report_run(candidate.run, saved->version, false));
       continue;
     }

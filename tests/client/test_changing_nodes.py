@@ -5,8 +5,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import corrow
 import numpy as np
 import pyarrow as pa
+import pytest
 from corrow.cli import run
 
 from tests.catalog import probes
@@ -97,6 +99,63 @@ def test_a_node_is_replaced_by_one_added_later(make_cluster, capsys):
         probes.wait_for_voters(cluster, range(1, 6))
         assert set(nodes_of(cluster)) == set(range(1, 6))
         probes.kill(cluster, [1, 2])
+
+
+def test_a_drained_node_has_no_seat_once_the_command_returns(make_cluster):
+    cluster = make_cluster(6)  # With no data to move, only the seat takes time.
+    assert operate(cluster, "drain", 0, "--wait") == 0
+    cluster.nodes[0].kill()
+    assert probes.catalog(cluster)["voters"] == [1, 2, 3, 4, 5]
+
+
+def test_wait_outlasts_a_slow_return_to_the_catalog(cluster, monkeypatch):
+    """A node calls itself ready after 30 s, even if its member is still catching up."""
+    with cluster.connect() as db:
+        healthy = db.status()
+    troubles = [{"learners": [0]}, {"quorum": False}, {}]
+    answers = (healthy | {"catalog": healthy["catalog"] | trouble} for trouble in troubles)
+    monkeypatch.setattr(corrow.Database, "status", lambda *_, **__: next(answers))
+    assert operate(cluster, "wait", 0) == 0
+    assert not list(answers)
+
+
+def test_lost_runs_are_written_off_and_loaded_again(make_cluster, capsys):
+    cluster = make_cluster(5)
+    runs = {run: events(run, (run - 1) * BATCH, BATCH) for run in range(1, 6)}
+    with cluster.connect() as db:
+        files = {}
+        for run, table in runs.items():
+            before = db.load(table)
+            files[run] = set(cluster.folder.glob("*/data/objects/*/*/*")).difference(*files.values())
+        cluster.down()
+        for run, tier in (1, 0), (4, 1):  # The index of one run, and the raw records of another.
+            for path in files[run]:
+                if int(path.parent.name, 16) % 2 == tier:
+                    path.unlink()
+        cluster.start()
+        assert db.status()["redundancy"]["tolerates"] < 0
+
+        assert operate(cluster, "write-off") == 0
+        assert operate(cluster, "wait", 0) == operate(cluster, "status") == 0
+        assert "can lose 2 more machines; objects written off: 2" in capsys.readouterr().out
+
+        def is_lost(snapshot, run):
+            try:
+                pairs = snapshot.search(**NEIGHBOURS, runs=[run])
+                raw = [raw for batch in db.fetch(pairs.table["prompt_address"]) for raw in batch["raw"]]
+            except corrow.ConflictError as error:
+                assert "written off" in str(error)
+                return True
+            assert raw == list(runs[run]["raw"])[: BATCH - (run == len(runs))]
+            return False
+
+        lost = [run for run in runs if is_lost(before, run)]
+        assert lost == [1, 4]
+        for _ in range(2):
+            after = db.reprocess([runs[run] for run in lost])
+        assert after.runs == {run: 1 + (run in lost) for run in runs}
+        assert check_latest(db) == len(runs) * BATCH
+        assert not any(is_lost(after, run) for run in runs) and is_lost(before, lost[0])
 
 
 def test_a_rolling_restart_fails_no_search_and_no_append(make_cluster):

@@ -3,12 +3,18 @@
 import json
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from corrow.atomic import PRIVATE, replacing
 from corrow.cli.commands import Commands, Options, connect
 from corrow.errors import InputError
 from corrow.progress import Progress
+
+if TYPE_CHECKING:
+    from corrow.database import Database
+    from corrow.wire import Json
 
 _POLL_SECONDS = 0.5
 
@@ -23,9 +29,14 @@ def register(commands: Commands) -> None:
     parser = commands.add("drain", drain)
     parser.add_argument("node", type=int, metavar="NODE")
     way = parser.add_mutually_exclusive_group()
-    way.add_argument("--wait", action="store_true", help="return only when the node holds nothing")
+    way.add_argument(
+        "--wait", action="store_true", help="return only when the node holds no data and no seat"
+    )
     way.add_argument("--undo", action="store_true", help="let the node take data again")
     commands.add("remove-node", remove_node).add_argument("node", type=int, metavar="NODE")
+    commands.add("write-off", write_off).add_argument(
+        "--undo", action="store_true", help="repair it after all, from a disk that has turned up"
+    )
 
     users = commands.group("user", "Add, remove and list users.")
     parser = users.add("add", add_user)
@@ -54,8 +65,9 @@ def cancel(options: Options) -> None:
 def wait(options: Options) -> None:
     """Return once a node is ready and nothing is left to repair, so that the next may be restarted."""
     db = connect(options).through(options.node)
-    while not (answer := db.status())["ready"] or answer["redundancy"]["degraded_volumes"]:
-        time.sleep(_POLL_SECONDS)
+    for answer in _current_statuses(db, counters=True):
+        if not answer["redundancy"]["degraded_volumes"] and options.node not in answer["catalog"]["learners"]:
+            return
 
 
 def drain(options: Options) -> None:
@@ -65,17 +77,42 @@ def drain(options: Options) -> None:
     if not options.wait:
         return
 
-    def volumes_left() -> int:
-        return sum(
-            node["volumes"] for node in db.status(counters=False)["nodes"] if node["id"] == options.node
-        )
+    def volumes_in(answer: "Json") -> int:
+        return sum(node["volumes"] for node in answer["nodes"] if node["id"] == options.node)
 
-    left = volumes_left()
+    def is_seated(answer: "Json") -> bool:
+        return options.node in answer["catalog"]["voters"] + answer["catalog"]["learners"]
+
+    answers = _current_statuses(db)
+    left = volumes_in(answer := next(answers))
     with Progress("draining", " volumes", left) as progress:
         while left:
-            time.sleep(_POLL_SECONDS)
-            before, left = left, volumes_left()
+            before, left = left, volumes_in(answer := next(answers))
             progress.add(before - left)
+    if is_seated(answer):
+        print(
+            f"Waiting for node {options.node} to give up its seat in the catalog. For that all voters must run,"
+            " and five must stay, of the nodes in their nodes.toml.",
+            file=sys.stderr,
+        )
+    while is_seated(answer):
+        answer = next(answers)
+
+
+def _current_statuses(db: "Database", *, counters: bool = False) -> Iterator["Json"]:
+    """Passes over those of a node that is starting, or has no quorum."""
+    while True:
+        if (answer := db.status(counters=counters))["ready"] and answer["catalog"]["quorum"]:
+            yield answer
+        time.sleep(_POLL_SECONDS)
+
+
+def write_off(options: Options) -> None:
+    """Declare the unreadable data lost, so that repair and the status no longer wait for it."""
+    db = connect(options)
+    db.action("write_off", undo=options.undo)
+    count = next(_current_statuses(db))["redundancy"]["written_off_objects"]
+    print(f"Objects written off: {count:,}", file=sys.stderr)
 
 
 def remove_node(options: Options) -> None:

@@ -49,6 +49,8 @@ def _redundancy(redundancy: Json) -> str:
         if spare >= 0
         else "Data: SOME IS UNREADABLE"
     )
+    if lost := redundancy.get("written_off_objects"):
+        line += f"; objects written off: {lost:,}"
     if not redundancy["degraded_volumes"]:
         return line
     share = f"{redundancy['degraded_volumes']:,} of {redundancy['volumes']:,} volumes"

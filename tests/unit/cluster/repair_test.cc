@@ -193,6 +193,68 @@ TEST(Repair, AnObjectThatIsLostForGoodDoesNotKeepANodeFromDraining) {
   EXPECT_TRUE(eventually([&] { return cluster.status()["nodes"][nodes[0]]["volumes"] == 0; }));
 }
 
+TEST(WriteOff, SettlesTheStatusAndFreesDeadNodesButKeepsWhatIsLeft) {
+  StorageOptions options = prompt_repair();
+  options.sweep_grace = 1s;
+  TestCluster cluster(8, options);
+  cluster.fill(0, 8);
+  const Saved lost = cluster.saved[0];
+  const auto nodes = cluster.nodes_of(lost.address.volume);
+  for (const NodeId node : nodes) cluster.crash(node);
+  ASSERT_TRUE(eventually([&] {
+    return std::ranges::all_of(
+        nodes, [&](NodeId node) { return cluster.status()["nodes"][node]["state"] == "down"; });
+  }));
+  EXPECT_EQ(fault_of([&] { act(cluster, "write_off", Json::object()); }), Fault::kConflict);
+  EXPECT_LT(cluster.status()["redundancy"]["tolerates"], 0);
+
+  for (const NodeId node : nodes) act(cluster, "drain", {{"node", node}});
+  act(cluster, "write_off", Json::object());
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 2);
+  EXPECT_GT(cluster.status()["redundancy"]["written_off_objects"], 0);
+  for (const NodeId node : nodes) act(cluster, "remove_node", {{"node", node}});
+  for (const Saved& one : cluster.saved) {
+    const bool gone = std::ranges::is_permutation(cluster.nodes_of(one.address.volume), nodes);
+    EXPECT_EQ(fault_of([&] { EXPECT_TRUE(cluster.read_back(cluster.any(), {one})); }),
+              gone ? std::optional(Fault::kConflict) : std::nullopt);
+  }
+
+  // A disk turns up after all, and has time to sweep.
+  cluster.start(nodes[0]);
+  std::this_thread::sleep_for(3s);
+  act(cluster, "write_off", {{"undo", true}});
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_EQ(cluster.status()["redundancy"]["written_off_objects"], 0);
+  cluster.destroy(nodes[0]);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+TEST(WriteOff, TheRestOfTheVolumeIsStillRepaired) {
+  TestCluster cluster(5, prompt_repair());
+  cluster.fill(0, 12);
+  const auto lost = std::ranges::find_if(cluster.saved, [](const Saved& one) {
+    return tier_of(one.address.volume) == kIndex && one.address.object > 0;
+  });
+  ASSERT_NE(lost, cluster.saved.end());
+  const auto nodes = cluster.nodes_of(lost->address.volume);
+  for (const NodeId node : nodes)
+    cluster.disks[node].damage(*cluster.file_of(node, lost->object()), [](Bytes& file) { file.clear(); });
+  EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kRetry);
+  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == 3; }));
+  act(cluster, "write_off", Json::object());
+  EXPECT_TRUE(cluster.healed());
+  EXPECT_EQ(cluster.status()["redundancy"]["written_off_objects"], 1);
+  EXPECT_EQ(fault_of([&] { cluster.read_back(cluster.any()); }), Fault::kConflict);
+
+  cluster.saved.erase(lost);
+  cluster.destroy(nodes[0]);
+  cluster.destroy(nodes[1]);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.destroy(nodes[2]);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
 TEST(Repair, AFullDiskIsLeftOutOfWritesUntilItHasRoom) {
   TestCluster cluster(5);
   cluster.fill(0, 5);
