@@ -56,6 +56,17 @@ four tolerate one failure, as four live of five do. So the floor is four, only t
 
 etcd's strict reconfiguration check is off. It refuses a learner while any voter is down, which is when one is needed.
 
+### A draining node gives up its seat
+
+At first a drain moved only data. A voter that was then switched off counted as failed until it had been dead for 5 s and
+another had caught up, so planned work used up one of the two failures that a cluster of five voters allows. Now its node
+reports that it is leaving, and the leader moves the seat while the old member still votes. With more than five voters it is
+removed first; with five the new one is added first. This happens only while all voters follow, so it never adds to a fault,
+and a leader passes the lead on before it goes. A leaving node takes a seat only if fewer than five voters follow.
+
+`corrow drain --wait` at first looked at the data alone, and on a node with little data returned up to 3 s before the seat had
+moved. It now waits for both.
+
 ## What measuring found
 
 `experiments/catalog/failover.py`, seven nodes, under constant commits. Median, and worst, in seconds.

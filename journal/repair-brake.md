@@ -43,5 +43,20 @@ is degraded, and offers them by the same field.
 ## The status
 
 `tolerates` went by leases, which last ten seconds. The status already asks every node for its counters, so one that does not
-answer now counts as lost. The metrics still go by leases: 300 nodes that each asked all others at every scrape would keep
-90,000 connections busy to gain ten seconds.
+answer now counts as lost. The metrics at first went by leases, for fear of every node calling every other at each scrape.
+On 80 nodes that costs each 12 MB, and 19 ms of processor time for a scrape of all. In proportion, 1,000 nodes would each pay
+150 MB, and 1.5% of a core at a scrape every 15 s; a gateway has half of those connections anyway. So the metrics now ask too.
+One node that asks for all would be cheaper, but needs a cache and a stand-in for itself.
+
+## An object that is lost for good
+
+It kept the status at "unreadable", `corrow wait` from returning, and its dead nodes from being removed.
+
+| A write-off that | |
+|---|---|
+| Releases the object | Least code, but the sweeper would then delete what is left. A coded pack that has lost four of ten fragments still gives most of its records, and a disk may turn up. |
+| Takes the runs out of the dataset | Changes what old snapshots hold, or makes `latest` partial without a word. And no record says which runs a pack serves. |
+| Marks it, so that only repair and the status pass over it (chosen) | Reads fail as before, but now say that trying again is no use. It can be undone. |
+
+The test of the runbook found that the run could not be stored again: reprocessing with the same content changed nothing.
+Since packs don't name their runs, every version that is older than the write-off now counts as different.
