@@ -44,8 +44,8 @@ Asio 1.36, whose source is in its headers, and OpenSSL 3.6.
 | Checked | Against | Found |
 |---|---|---|
 | Looking up names | `resolver_thread_pool.ipp`; Asio's issues 449 and 470 | **Wrong twice.** One thread looks up all of a loop's names in turn, and can't be interrupted, so a slow name held up every other connection. And the lookup counted against our 3 s for connecting, while glibc waits 5 s for a dead name server: no connection was ever made. Each lookup now has a thread, and only glibc's limit. |
-| One read and one write on a TLS stream, on one thread | `ssl/detail/io.hpp` | So it is. A read that has to write can lose its turn to a write under way. With no tickets and no key updates none has to. |
-| Records under one AES-GCM key | RFC 8446, 5.5, from memory | Not changed. After 390 GB one way, a connection leaves the advised margin of 2^-57. A key update would meet the row above. |
+| One read and one write on a TLS stream, on one thread | `ssl/detail/io.hpp` | So it is. A read that has to write can lose its turn to a write under way. None has to: there are no tickets, and no key update asks for an answer. |
+| Bytes under one AES-GCM key | RFC 8446, 5.5; OpenSSL's issues 23566 and 32219 | **Wrong.** The limit is 390 GB, which a lasting connection passes, and OpenSSL does not count. Each end now changes its own key every 128 MiB. Clients' connections are gRPC's, which gives no such control. |
 | The peer's name | `host_name_verification.ipp` | It checks addresses as addresses, and keeps the context's demand for a certificate. |
 | Sockets are inherited by children | `socket_ops.ipp` | etcd is started with all but three descriptors closed. |
 | Our own 256 MiB for a message | The callers | Reads and writes go in parts of 8 MiB or less, or one record, or one piece of a segment. A search's reply has a budget. |

@@ -17,6 +17,8 @@ constexpr Duration kConnectTime = 3s;
 constexpr Duration kHandshakeTime = 5s;
 constexpr size_t kFrameBytes = 128 << 10;
 constexpr size_t kTlsRecordBytes = 16 << 10;
+// AES-GCM allows 390 GB under one key, and OpenSSL does not count.
+constexpr size_t kBytesForEachKey = 128 << 20;
 
 struct Frame {
   Message::Head head;
@@ -167,6 +169,11 @@ asio::awaitable<void> Connection::write() {
     // Each TLS record is a write of its own, and would be a packet of its own.
     if (frames.size() > kTlsRecordBytes && !std::exchange(corked, true))
       set_option(stream_.next_layer(), IPPROTO_TCP, TCP_CORK, 1);
+    // Just before a write, and for this direction alone, so that a read never has anything to send.
+    if ((bytes_under_key_ += frames.size()) > kBytesForEachKey) {
+      check(SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1, "the key changes");
+      bytes_under_key_ = 0;
+    }
     co_await asio::async_write(stream_, asio::buffer(frames));
   }
   if (corked) set_option(stream_.next_layer(), IPPROTO_TCP, TCP_CORK, 0);

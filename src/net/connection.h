@@ -74,6 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Owner owner_;
   std::deque<Partial> outgoing_;
   std::unordered_map<uint64_t, Partial> incoming_;
+  size_t bytes_under_key_ = 0;
   bool ready_ = false;
   bool writing_ = false;
   bool closed_ = false;

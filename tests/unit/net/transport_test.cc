@@ -154,7 +154,15 @@ TEST_P(TlsTransport, EveryCallEndsOnceWhileANodeCloses) {
 
 INSTANTIATE_TEST_SUITE_P(To, TlsTransport, testing::Values(0, 1));
 
-class TlsTransportToAnother : public TlsTransport {};
+class TlsTransportToAnother : public TlsTransport {
+ protected:
+  asio::ssl::context as_a_node() const {
+    asio::ssl::context tls(asio::ssl::context::tlsv13);
+    tls.use_certificate_chain_file(loopback.tls.certificate);
+    tls.use_private_key_file(loopback.tls.key, asio::ssl::context::pem);
+    return tls;
+  }
+};
 
 TEST_P(TlsTransportToAnother, CallsFailWhileTheNodeIsDownAndSucceedOnceItIsBack) {
   auto under_way = ask("hang");
@@ -195,6 +203,32 @@ TEST_P(TlsTransportToAnother, ASlowNameIsReachedInTheEndAndHoldsUpNoOther) {
   EXPECT_EQ(slow.get(), "late");
 }
 
+TEST_P(TlsTransportToAnother, BothEndsChangeTheirKeyAsBytesGoBy) {
+  asio::io_context context;
+  asio::ssl::context tls = as_a_node();
+  std::array<int, 2> updates{};  // Received, and sent.
+  SSL_CTX_set_msg_callback_arg(tls.native_handle(), &updates);
+  SSL_CTX_set_msg_callback(
+      tls.native_handle(), [](int sent, int, int type, const void* bytes, size_t, SSL*, void* counts) {
+        if (type == SSL3_RT_HANDSHAKE && *static_cast<const char*>(bytes) == SSL3_MT_KEY_UPDATE)
+          ++static_cast<std::array<int, 2>*>(counts)->at(sent);
+      });
+  const Bytes request = patterned(20 << 20);
+  int echoed = 0;
+  const auto connection =
+      std::make_shared<Connection>(asio::ip::tcp::socket(context), tls, std::stop_token());
+  const auto on_message = [&](const Message& reply) {
+    EXPECT_TRUE(reply.body == request);
+    if (++echoed == 7) asio::post(context, [&] { connection->close("done"); });
+  };
+  connection->dial("127.0.0.1", directory.find(1)->peer_port, {on_message, [](const std::string&) {}});
+  for (uint64_t call = 0; call < 7; ++call)
+    connection->send({{.call = call, .to = 1, .method = {"echo"}}, request});
+  context.run();
+  EXPECT_EQ(echoed, 7);
+  EXPECT_THAT(updates, testing::ElementsAre(1, 1));
+}
+
 TEST_P(TlsTransportToAnother, MalformedFramesEndOnlyTheirOwnConnection) {
   struct Frame {
     Message::Head head;
@@ -203,9 +237,7 @@ TEST_P(TlsTransportToAnother, MalformedFramesEndOnlyTheirOwnConnection) {
   const Message::Head head{.call = 1, .to = 1, .method = {"echo"}};
   const std::array<Frame, 3> frames = {{{head, 8, 0, 0, 1}, {head, 8, 0, 4, 1}, {head, 8, 4, 4, 1}}};
   asio::io_context context;
-  asio::ssl::context tls(asio::ssl::context::tlsv13);
-  tls.use_certificate_chain_file(loopback.tls.certificate);
-  tls.use_private_key_file(loopback.tls.key, asio::ssl::context::pem);
+  asio::ssl::context tls = as_a_node();
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 200; ++trial) {
     Bytes bytes;
