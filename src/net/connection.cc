@@ -169,8 +169,9 @@ asio::awaitable<void> Connection::write() {
     // Each TLS record is a write of its own, and would be a packet of its own.
     if (frames.size() > kTlsRecordBytes && !std::exchange(corked, true))
       set_option(stream_.next_layer(), IPPROTO_TCP, TCP_CORK, 1);
+    bytes_under_key_ += frames.size();
     // Just before a write, and for this direction alone, so that a read never has anything to send.
-    if ((bytes_under_key_ += frames.size()) > kBytesForEachKey) {
+    if (bytes_under_key_ > kBytesForEachKey) {
       check(SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1, "the key changes");
       bytes_under_key_ = 0;
     }

@@ -8,7 +8,6 @@ from contextlib import contextmanager
 import corrow
 import numpy as np
 import pyarrow as pa
-import pytest
 from corrow.cli import run
 
 from tests.catalog import probes

@@ -91,8 +91,8 @@ def drain(options: Options) -> None:
             progress.add(before - left)
     if is_seated(answer):
         print(
-            f"Waiting for node {options.node} to give up its seat in the catalog. For that all voters must run,"
-            " and five must stay, of the nodes in their nodes.toml.",
+            f"Waiting for node {options.node} to give up its seat in the catalog. For that all voters must"
+            " run, and five must stay, of the nodes in their nodes.toml.",
             file=sys.stderr,
         )
     while is_seated(answer):
