@@ -5,6 +5,7 @@ import os
 import warnings
 from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager
+from itertools import count
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -18,6 +19,9 @@ from corrow.wire import Call, Json, encode
 
 if TYPE_CHECKING:
     from corrow.database import Database
+
+_LANE_TIMEOUT_SECONDS = 5  # A node would take over a minute to notice a lane that drops its packets.
+_TRIES_WITH_LANES = 2  # After those, the lanes may be what fails.
 
 
 def load_runs(
@@ -70,7 +74,10 @@ def _upload_groups(db: "Database", request: Json, sources: list[Source]) -> Json
 
 def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
     schema = common_schema(sources)
-    command = encode(request | {"request": os.urandom(16).hex(), "progress": True})
+    command = encode(
+        request | {"request": os.urandom(16).hex(), "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS}
+    )
+    tries = count()
     counts = [source.rows for source in sources]
     furthest = 0
 
@@ -85,7 +92,8 @@ def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
                 yield batch
 
         reading = workers.read_ahead(fit(batch, schema) for source in sources for batch in source.batches())
-        with closing(reading), closing(call.upload(command, schema, batches(reading), lanes=True)) as upload:
+        lanes = next(tries) < _TRIES_WITH_LANES
+        with closing(reading), closing(call.upload(command, schema, batches(reading), lanes)) as upload:
             for answer in upload:
                 yield sent if answer is None else answer
 

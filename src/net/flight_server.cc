@@ -196,8 +196,12 @@ class DownloadStream : public flight::FlightDataStream {
 class UploadStream {
  public:
   UploadStream(const Session& session, flight::FlightMessageReader& reader, SignsOfLife& signs,
-               OpenLanes& open_lanes)
-      : session_(session), reader_(reader), signs_(signs), open_lanes_(open_lanes) {}
+               OpenLanes& open_lanes, double lane_timeout)
+      : session_(session),
+        reader_(reader),
+        signs_(signs),
+        open_lanes_(open_lanes),
+        lane_timeout_(lane_timeout) {}
 
   std::optional<Batch> operator()() {
     while (!ended_) {
@@ -220,7 +224,7 @@ class UploadStream {
       claim_.reset();
       signs_.upload_ended();
     } else if (claim_ && message.contains("lane")) {
-      return claim_->lanes().take(message["lane"].get<size_t>(), session_.caller().gone);
+      return claim_->lanes().take(message["lane"].get<size_t>(), session_.caller().gone, lane_timeout_);
     } else if (!claim_ && message.value("lanes", false)) {
       const unsigned count = core_count() >= kLeastCoresForLanes ? kMostLanes : 0;
       claim_.emplace(open_lanes_, session_.caller().user, count);
@@ -236,6 +240,7 @@ class UploadStream {
   flight::FlightMessageReader& reader_;
   SignsOfLife& signs_;
   OpenLanes& open_lanes_;
+  const double lane_timeout_;
   std::optional<OpenLanes::Claim> claim_;
   uint64_t rows_ = 0;
   bool ended_ = false;
@@ -284,7 +289,7 @@ class FlightServer::Server : public flight::FlightServerBase {
         return arrow::Status::OK();
       }
       if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
-      UploadStream stream(session, *reader, signs, lanes);
+      UploadStream stream(session, *reader, signs, lanes, request.value("lane_timeout", double{INFINITY}));
       Json answer = session.run(session.api().uploads, operation, request, Upload(std::ref(stream)));
       return writer->WriteMetadata(*arrow::Buffer::FromString(to_text(answer)));
     });

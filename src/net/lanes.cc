@@ -41,11 +41,12 @@ void Lanes::carry(size_t index, const std::function<Rows()>& next, const Gone& g
   }
 }
 
-Lanes::Rows Lanes::take(size_t index, const Gone& gone) {
+Lanes::Rows Lanes::take(size_t index, const Gone& gone, double most_seconds) {
   Lane& lane = lane_at(index);
   std::unique_lock lock(mutex_);
   if (!lane.begun) fail(Fault::kInput, "lane {} is not open", index);
-  wait(lock, gone, [&] { return lane.waiting || lane.ended; });
+  const auto late = [&, start = Clock::now()] { return Clock::now() - start > most_seconds * 1s; };
+  wait(lock, gone, [&] { return lane.waiting || lane.ended || late(); });
   if (!lane.waiting) fail(Fault::kRetry, "lane {} of the upload was cut off", index);
   changed_.notify_all();
   return std::exchange(lane.waiting, nullptr);

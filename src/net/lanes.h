@@ -2,6 +2,7 @@
 
 #include <arrow/record_batch.h>
 
+#include <cmath>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -21,8 +22,9 @@ class Lanes {
   // Passes on what `next` returns until that is null. Throws kRetry if the upload ends first, and kInput if
   // the lane does not exist or was used before.
   void carry(size_t index, const std::function<Rows()>& next, const Gone& gone);
-  // Waits for the lane's next batch. Throws kRetry if it has ended, and kInput if it has not begun.
-  Rows take(size_t index, const Gone& gone);
+  // Waits for the lane's next batch. Throws kRetry if it has ended or takes over `most_seconds`, and kInput
+  // if it has not begun.
+  Rows take(size_t index, const Gone& gone, double most_seconds = INFINITY);
   // The upload takes no more.
   void close();
 

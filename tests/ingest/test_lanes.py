@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from contextlib import closing
 
 import corrow
@@ -9,9 +10,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.lanes import Lane
-from corrow.wire import Call, encode
+from corrow.wire import Call, Node, encode
 from pyarrow import flight
 
+from tests.ingest.black_hole import BlackHole
 from tests.ingest.events import assert_holds, make_run, shuffled
 
 pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="a smaller node offers no lanes")
@@ -63,6 +65,43 @@ def test_a_load_starts_again_when_one_lane_breaks(db, before_write):
     before_write[9] = lambda lane: lane.close()
     run = make_run(1, 50_000)
     assert_holds(db.load(in_batches(run)), run)
+
+
+@pytest.fixture
+def holes(monkeypatch):
+    """Each lane goes through a relay. Holds them in the order of opening."""
+    opened, twin = [], Node.twin
+
+    def relayed(node):
+        other = twin(node)
+        opened.append(hole := BlackHole(node.address))
+        other.address = hole.address
+        return other
+
+    monkeypatch.setattr(Node, "twin", relayed)
+    yield opened
+    for hole in opened:
+        hole.close()
+
+
+@pytest.mark.parametrize(
+    ("batches", "rows"), [([9], 1000), ([45], 1000), ([9], 30_000), ([9, 55], 1000)], ids=str
+)
+def test_a_load_starts_again_when_a_lane_drops_its_packets(
+    cluster, dataset, before_write, holes, batches, rows
+):
+    """In the middle or at the end, with batches that fit the socket's buffer or not, and in two tries."""
+
+    def swallow(_lane):
+        time.sleep(0.3)  # The node then has nothing under way, whose loss it would notice.
+        holes[-2].swallow()
+
+    before_write.update(dict.fromkeys(batches, swallow))
+    run = make_run(1, 50 * rows, raw=rows == 1000)
+    db = cluster.connect(dataset)
+    assert_holds(db.load(in_batches(run, rows)), run)
+    assert len(holes) >= 8
+    assert [(saved["rows"], saved["versions"]) for saved in db.runs()] == [(len(run), 1)]
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

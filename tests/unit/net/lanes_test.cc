@@ -5,6 +5,7 @@
 
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "support/errors.h"
 
@@ -36,6 +37,21 @@ TEST(Lanes, EachKeepsItsOrderAndThenEnds) {
   for (int turn = 0; turn < 1000; ++turn) EXPECT_EQ(lanes.take(turn % 2, kStays)->num_rows(), turn / 2);
   EXPECT_EQ(fault_of([&] { lanes.take(0, kStays); }), Fault::kRetry);
   for (auto& done : carried) EXPECT_EQ(done.get(), std::nullopt);
+}
+
+TEST(Lanes, ABatchIsAwaitedOnlyForTheTimeGiven) {
+  Lanes lanes(1);
+  std::latch begun(1);
+  std::latch given_up(1);
+  const auto silent = [&] {
+    begun.count_down();
+    given_up.wait();
+    return nullptr;
+  };
+  const std::jthread carrier([&] { lanes.carry(0, silent, kStays); });
+  begun.wait();
+  EXPECT_EQ(fault_of([&] { lanes.take(0, kStays, 0.01); }), Fault::kRetry);
+  given_up.count_down();
 }
 
 TEST(Lanes, AWaitingLaneEndsWithItsUploadOrItsClient) {
