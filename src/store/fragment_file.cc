@@ -31,6 +31,13 @@ uint64_t place_of_checksum(uint32_t length, uint32_t block) {
   return sizeof(Header) + length + sizeof(uint32_t) * block;
 }
 
+// A large fragment is a segment, which begins with its low band. Few searches read that, and caching it would
+// cost more than all else that a holder does for a load.
+bool is_seldom_read(uint32_t length, uint64_t end) {
+  constexpr uint32_t kLargeBytes = 32 << 20;
+  return length >= kLargeBytes && end <= length / 6 * 5;
+}
+
 }  // namespace
 
 // Covers the block's name too, so that good bytes in the wrong place fail.
@@ -52,7 +59,11 @@ void FragmentFile::write(uint32_t length, uint32_t offset, std::string_view byte
     const Header header = header_for(id_, length);
     file_->write(0, bytes_of(std::span(&header, 1)));
   }
-  file_->write(sizeof(Header) + offset, bytes);
+  if (is_seldom_read(length, offset + bytes.size())) {
+    file_->write_uncached(sizeof(Header) + offset, bytes);
+  } else {
+    file_->write(sizeof(Header) + offset, bytes);
+  }
   file_->write(place_of_checksum(length, offset / kBlock), bytes_of(std::span(checksums)));
 }
 

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "base/pages.h"
 
 namespace corrow {
 namespace {
@@ -24,6 +25,25 @@ void require(std::error_code code, std::string_view verb, const std::string& pat
 void require(ssize_t result, std::string_view verb, const std::string& path) {
   if (result < 0) require({errno, std::generic_category()}, verb, path);
 }
+
+// A disk takes one huge page twice as fast as its small ones, which lie scattered.
+class HugePage {
+ public:
+  HugePage() : mapped_(mmap(nullptr, kMapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
+    if (mapped_ == MAP_FAILED) throw std::bad_alloc();
+    madvise(data(), kHugePage, MADV_HUGEPAGE);
+  }
+  HugePage(const HugePage&) = delete;
+  ~HugePage() { munmap(mapped_, kMapped); }
+
+  char* data() const {
+    return static_cast<char*>(mapped_) + -reinterpret_cast<uintptr_t>(mapped_) % kHugePage;
+  }
+
+ private:
+  static constexpr size_t kMapped = 2 * kHugePage;
+  void* const mapped_;
+};
 
 class LocalFile : public File {
  public:
@@ -50,6 +70,20 @@ class LocalFile : public File {
       bytes.remove_prefix(count);
       offset += count;
     }
+  }
+
+  // Only whole pages can pass the cache by, so the ends go through it.
+  void write_uncached(uint64_t offset, std::string_view bytes) override {
+    constexpr size_t kLargestPage = 64 << 10;
+    const size_t first = std::min<size_t>(-offset % kLargestPage, bytes.size());
+    const size_t end = bytes.size() - (bytes.size() - first) % kLargestPage;
+    LocalFile direct(path_, O_WRONLY);
+    ::fcntl(direct.descriptor_, F_SETFL, O_DIRECT);  // A file system that refuses this caches the bytes.
+    thread_local const HugePage page;
+    for (size_t at = first; at < end; at += kHugePage)
+      direct.write(offset + at, {page.data(), bytes.copy(page.data(), std::min(kHugePage, end - at), at)});
+    write(offset, bytes.substr(0, first));
+    write(offset + end, bytes.substr(end));
   }
 
   void sync() override { require(::fsync(descriptor_), "sync", path_); }

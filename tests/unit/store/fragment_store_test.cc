@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <thread>
 
 #include "base/address.h"
 #include "store/local_file_system.h"
@@ -51,6 +52,28 @@ TEST(FragmentStore, WritesReadsListsAndRemovesOnARealDisk) {
   store.remove(store.list(kId.volume).at(0));
   EXPECT_EQ(store.size(kId.volume), 0U);
   EXPECT_THROW(store.open(kId), Error);
+  files.remove(directory);
+}
+
+TEST(FragmentStore, ALargeFragmentIsWholeThoughMostOfItPassedTheCacheBy) {
+  LocalFileSystem files;
+  const std::string directory = std::format("{}corrow-store-{:x}", testing::TempDir(), random_id());
+  FragmentStore store = store_on(files, directory);
+  const Bytes bytes = pattern((33 << 20) + 10);
+  // Parts of all sizes, side by side.
+  const std::array<uint32_t, 8> ends = {0,           kBlock,  15 * kBlock, 16 * kBlock,
+                                        49 * kBlock, 8 << 20, 27 << 20,    32 << 20};
+  const auto write = [&](uint32_t from, uint32_t to) {
+    store.write(kId, bytes.size(), from, std::string_view(bytes).substr(from, to - from));
+  };
+  std::vector<std::jthread> writers;
+  for (size_t part = 1; part < ends.size(); ++part) writers.emplace_back(write, ends[part - 1], ends[part]);
+  writers.clear();
+  write(ends.back(), bytes.size());
+
+  Bytes out(bytes.size(), '?');
+  store.open(kId).read_blocks(0, out);
+  EXPECT_TRUE(out == bytes);
   files.remove(directory);
 }
 
