@@ -4,13 +4,15 @@
 #include <mutex>
 
 #include "base/error.h"
-#include "base/pages.h"
+#include "base/fresh_pages.h"
 #include "base/parallel.h"
 #include "index/column_codec.h"
 #include "index/layers.h"
 
 namespace corrow {
 namespace {
+
+constexpr size_t kBlocksInStretch = 32;
 
 std::span<const uint32_t> rows_of_block(const std::vector<uint32_t>& rows, const Layer& layer, size_t block) {
   return std::span(rows).subspan(block * kBlockRows, layer.block_rows(block));
@@ -50,57 +52,74 @@ Buffer stored_values(const Table& table, size_t column, std::span<const uint32_t
   return values;
 }
 
-// Appends one column's pieces to `out`, and notes their places in it.
-void write_column(const Table& table, size_t column, Type type, const std::vector<uint32_t>& rows,
-                  Layer& layer, Bytes& out) {
-  const size_t blocks = layer.blocks.size();
-  const std::span<PiecePlace> places = std::span(layer.pieces).subspan(column * blocks, blocks);
-  const bool all_zero = column < table.columns.size() && table.columns[column].data.empty();
-  for (size_t block = 0; block < blocks; ++block) {
-    const size_t start = out.size();
-    if (all_zero && block > 0 && layer.block_rows(block) == kBlockRows) {
-      out.append(out, places[0].offset, places[0].length);
-    } else {
-      const Buffer values = stored_values(table, column, rows_of_block(rows, layer, block));
-      encode_piece(type, {values.data(), values.size()}, out);
+// Some consecutive blocks of one column of a layer: what one thread encodes at a time.
+struct Stretch {
+  Layer* layer;
+  const std::vector<uint32_t>* rows;  // Of the whole layer.
+  size_t column;
+  size_t first_block;
+  std::span<PiecePlace> places;
+};
+
+// Column after column, so that a scan reads the disk in sequence.
+void add_stretches(Layer& layer, const std::vector<uint32_t>& rows, size_t columns,
+                   std::vector<Stretch>& stretches) {
+  const size_t blocks = (layer.rows + kBlockRows - 1) / kBlockRows;
+  layer.blocks.resize(blocks);
+  layer.pieces.resize(columns * blocks);
+  for (size_t column = 0; column < columns; ++column) {
+    for (size_t first = 0; first < blocks; first += kBlocksInStretch) {
+      const size_t count = std::min(kBlocksInStretch, blocks - first);
+      stretches.push_back(
+          {&layer, &rows, column, first, std::span(layer.pieces).subspan(column * blocks + first, count)});
     }
-    const std::string_view piece = std::string_view(out).substr(start);
-    places[block] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)};
-    if (block == 0) out.reserve(start + piece.size() * blocks * 9 / 8);
   }
 }
 
-// Writes column after column, so that a scan reads the disk in sequence.
-Layer write_layer(const Table& table, const Footer& footer, LayerRows chosen, Bytes& object,
-                  ThreadPool* helpers) {
-  Layer layer{chosen.kind, static_cast<uint32_t>(chosen.rows.size()), std::move(chosen.summary)};
-  const size_t blocks = (layer.rows + kBlockRows - 1) / kBlockRows;
-  std::vector<Bytes> columns(footer.row_column() + 1);
-  layer.blocks.resize(blocks);
-  layer.pieces.resize(columns.size() * blocks);
-  std::mutex mutex;
-  size_t joined = 0;
-  for_each_index(helpers, columns.size(), [&](size_t column) {
-    if (column == kEventColumn) {
-      for (size_t block = 0; block < blocks; ++block)
-        layer.blocks[block] = bounds_of(table, rows_of_block(chosen.rows, layer, block));
+// Appends its pieces to `out`, and notes their places in that.
+void write_stretch(const Table& table, Type type, const Stretch& stretch, Bytes& out) {
+  const auto& [layer, all_rows, column, first_block, places] = stretch;
+  const bool all_zero = column < table.columns.size() && table.columns[column].data.empty();
+  for (size_t index = 0; index < places.size(); ++index) {
+    const std::span<const uint32_t> rows = rows_of_block(*all_rows, *layer, first_block + index);
+    if (column == kEventColumn) layer->blocks[first_block + index] = bounds_of(table, rows);
+    const size_t start = out.size();
+    if (all_zero && index > 0 && rows.size() == kBlockRows) {
+      out.append(out, places[0].offset, places[0].length);
+    } else {
+      const Buffer values = stored_values(table, column, rows);
+      encode_piece(type, {values.data(), values.size()}, out);
     }
-    // A column whose turn has come goes straight into the object. The others join it when theirs does.
+    const std::string_view piece = std::string_view(out).substr(start);
+    places[index] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)};
+    if (index == 0) out.reserve(start + piece.size() * places.size() * 9 / 8);
+  }
+}
+
+// A stretch whose turn has come goes straight into the object. The others join it when theirs does, through
+// the thread that has the turn then.
+void write_stretches(const Table& table, const Footer& footer, std::span<const Stretch> stretches,
+                     Bytes& object, ThreadPool* helpers) {
+  std::vector<Bytes> waiting(stretches.size());
+  std::mutex mutex;
+  size_t turn = 0;
+  for_each_index(helpers, stretches.size(), [&](size_t index) {
     std::unique_lock lock(mutex);
-    const bool in_turn = column == joined;
+    const bool in_turn = index == turn;
     lock.unlock();
     Bytes written;
-    write_column(table, column, footer.type(column), chosen.rows, layer, in_turn ? object : written);
+    write_stretch(table, footer.type(stretches[index].column), stretches[index], in_turn ? object : written);
     lock.lock();
-    joined += in_turn;
-    columns[column] = std::move(written);
-    for (; joined < columns.size() && !columns[joined].empty(); ++joined) {
-      for (PiecePlace& place : std::span(layer.pieces).subspan(joined * blocks, blocks))
-        place.offset += object.size();
-      object += Bytes(std::move(columns[joined]));
+    waiting[index] = std::move(written);
+    if (index != turn) return;
+    for (turn += in_turn; turn < stretches.size() && !waiting[turn].empty(); ++turn) {
+      const size_t joining = turn;
+      lock.unlock();
+      for (PiecePlace& place : stretches[joining].places) place.offset += object.size();
+      object += Bytes(std::move(waiting[joining]));
+      lock.lock();
     }
   });
-  return layer;
 }
 
 }  // namespace
@@ -113,18 +132,33 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room
 
   EncodedSegment segment{std::move(room)};
   segment.bytes.clear();
+  FreshPages fresh;
   // Enough for most. Asking for a little more than `room` has would throw it away.
   if (segment.bytes.capacity() < rows.bytes() / 2) {
     reserve_large(segment.bytes, rows.bytes());
-    fetch_pages(helpers, segment.bytes, 0, rows.bytes() / 3);
+    fresh.add(segment.bytes, 0, rows.bytes() * 2 / 5);
   }
   Footer footer{.schema = rows.schema()};
-  for (LayerRows& chosen : choose_layers(rows, helpers)) {
+  std::vector<LayerRows> layers;
+  const std::array<std::function<void()>, 2> steps = {[&] { layers = choose_layers(rows, helpers); },
+                                                      [&] { fresh.fetch(helpers); }};
+  for_each_index(helpers, steps.size(), [&](size_t index) { steps[index](); });
+  std::vector<Stretch> stretches;
+  for (LayerRows& chosen : layers) {
     if (chosen.kind == LayerKind::kCore) footer.core = chosen.core;
-    Layer layer = write_layer(rows, footer, std::move(chosen), segment.bytes, helpers);
-    footer.layers[std::to_underlying(layer.kind)] = std::move(layer);
+    Layer& layer = footer.layers[std::to_underlying(chosen.kind)].emplace(
+        chosen.kind, static_cast<uint32_t>(chosen.rows.size()), std::move(chosen.summary));
+    add_stretches(layer, chosen.rows, footer.row_column() + 1, stretches);
   }
-  auto [min_event, max_event] = std::ranges::minmax(rows.columns[kEventColumn].values<uint64_t>());
+  write_stretches(rows, footer, stretches, segment.bytes, helpers);
+  uint64_t min_event = ~uint64_t{0};
+  uint64_t max_event = 0;
+  for (const LayerRows& chosen : layers) {
+    for (const BlockBounds& block : footer.layer(chosen.kind)->blocks) {
+      min_event = std::min(min_event, block.min_event);
+      max_event = std::max(max_event, block.max_event);
+    }
+  }
   segment.info = {.rows = static_cast<uint32_t>(rows.rows),
                   .first_time = times.front(),
                   .last_time = times.back(),

@@ -94,6 +94,18 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
 }
 
 // The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.
+TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
+  Table rows = detector_rows(600'000, 1);
+  ThreadPool helpers(8);
+  const Bytes alone = encode_segment(rows).bytes;
+  for (int turn = 0; turn < 3; ++turn) EXPECT_TRUE(encode_segment(rows, &helpers).bytes == alone);
+
+  std::ranges::fill(rows.columns.back().data, 0);
+  const Bytes without_records = encode_segment(rows).bytes;
+  rows.columns.back().data.clear();
+  EXPECT_TRUE(encode_segment(rows, &helpers).bytes == without_records);
+}
+
 TEST(Segment, VersionOneStillOpens) {
   Table rows = hostile_rows(250, 3);
   std::ifstream file(CORROW_TESTS_FOLDER "/data/segment-v1.bin", std::ios::binary);
