@@ -1,7 +1,7 @@
 #include "dataset/row_buffer.h"
 
 #include "base/error.h"
-#include "base/pages.h"
+#include "base/fresh_pages.h"
 #include "base/parallel.h"
 #include "dataset/events.h"
 
@@ -12,7 +12,7 @@ namespace {
 // a moment, double it. Room that is never written takes no memory.
 constexpr size_t kLargeBytes = 4 << 20;
 constexpr size_t kBytesWorthSharing = 2 << 20;
-constexpr size_t kFetchAheadBytes = kHugePage;
+constexpr size_t kFetchAheadBytes = 24 << 20;
 
 }  // namespace
 
@@ -36,16 +36,26 @@ void RowBuffer::add(Table events, size_t full_rows, ThreadPool* helpers, Spares<
                      column.data.swap(used.assign(column.data));
                    if (large && column.data.size() + added.size() > column.data.capacity())
                      reserve_large(column.data, full + 2 * added.size());
-                   const size_t ahead = column.data.size() + kFetchAheadBytes;
-                   if (large) fetch_pages(helpers, column.data, ahead, ahead + added.size());
                    column.data += added;
                  });
   held_.rows += events.rows;
+  if (large && held_.rows + events.rows > fetched_rows_) fetch_ahead(full_rows, helpers);
+}
+
+// Never further ahead than the buffer is long, since its run may end at any row.
+void RowBuffer::fetch_ahead(size_t full_rows, ThreadPool* helpers) {
+  const size_t ahead = std::min(held_.rows, kFetchAheadBytes * held_.rows / held_.bytes());
+  const size_t from = std::exchange(fetched_rows_, std::min(held_.rows + ahead, full_rows));
+  FreshPages pages;
+  for (Column& column : held_.columns)
+    pages.add(column.data, from * width(column.field.type), fetched_rows_ * width(column.field.type));
+  pages.fetch(helpers);
 }
 
 Table RowBuffer::take(size_t count) {
   if (!std::exchange(in_order_, true)) sort_events(held_);
   inherited_bytes_ = 0;
+  fetched_rows_ = 0;
   large_ = false;
   return split_front(held_, count);
 }

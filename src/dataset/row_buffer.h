@@ -26,7 +26,10 @@ class RowBuffer {
   size_t bytes() const { return std::max(held_.bytes(), inherited_bytes_); }
 
  private:
+  void fetch_ahead(size_t full_rows, ThreadPool* helpers);
+
   Table held_;
+  size_t fetched_rows_ = 0;  // Those that the pages are there for.
   size_t inherited_bytes_ = 0;
   bool large_ = false;
   bool in_order_ = true;

@@ -31,9 +31,10 @@ def test_a_shuffled_run_larger_than_the_sort_buffer_is_merged(db):
     assert_holds(db.load(shuffled(run)), run)
 
 
-def test_large_runs_that_take_turns_in_one_buffer_keep_their_own_rows(make_cluster):
+@pytest.mark.parametrize("load_bytes", [1536 << 20, 6144 << 20], ids=["one buffer", "several"])
+def test_large_runs_that_take_turns_in_a_buffer_keep_their_own_rows(make_cluster, load_bytes):
     """Each segment has over 32 MiB of rows, and leaves its memory to the next."""
-    db = make_cluster(segment_rows=650_000, sort_rows=650_000).connect()
+    db = make_cluster(segment_rows=650_000, sort_rows=650_000, load_bytes=load_bytes).connect()
 
     def tight(run, rows, **options):
         events = make_run(run, rows, **options)

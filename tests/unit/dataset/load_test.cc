@@ -40,6 +40,27 @@ TEST(Load, AnyRowOrderAndBatchingGiveTheSameContent) {
   }
 }
 
+TEST(Load, LargeBuffersKeepTheirRowsWhetherOrNotThereIsMemoryForSeveral) {
+  constexpr size_t kRows = 130'000;
+  constexpr size_t kPadding = 100;  // Columns, which give a segment over 32 MiB.
+  const Events events = make_run(1, kRows);
+  for (const uint64_t load_bytes : {uint64_t{1} << 30, uint64_t{6} << 30}) {
+    DatasetOptions options{.segment_rows = 42'000, .sort_rows = 42'000, .upkeep_period = 5ms};
+    options.load_bytes = load_bytes;
+    Site site(options);
+    std::vector<Batch> batches = make_batches(events, 2000);
+    for (Batch& batch : batches) {
+      for (size_t column = 0; column < kPadding; ++column) {
+        batch.table.columns.push_back(
+            {{std::format("pad{}", column), Type::kInt64}, Bytes(batch.table.rows * 8, 0)});
+      }
+    }
+    site[0].send("load", upload_of(std::move(batches)));
+    EXPECT_EQ(site[0].timeline()->segments.size(), 4);
+    EXPECT_EQ(site[1].read(), events);
+  }
+}
+
 TEST(Load, SlightlyLateRowsNeedNoMerge) {
   Site site;
   const Events events = make_run(1, 2000);
