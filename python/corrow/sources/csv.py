@@ -24,9 +24,10 @@ _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
 _FLOATS = ("energy", "x", "y", "z")
 _MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
 _HEAD_BYTES = 1 << 16
+_LAST_BYTES = 1 << 12
 _FIRST_CELLS = 16
-_BLOCK_BYTES = 2 << 20
-_BLOCKS_AT_ONCE = 16
+_BLOCK_BYTES = 4 << 20
+_MOST_BLOCKS_AT_ONCE = 12
 _LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
 # numpy.savetxt's default form, of a number too small to have lost digits as a float.
 _EXACT_FROM_SAVETXT = r"^-?[0-9]\.[0-9]{18}e\+(0[0-9]|1[0-4])$"
@@ -46,42 +47,58 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     start = sum(map(len, lines[: layout.lines_before_data]))
 
     as_text = pa.schema((name, pa.string()) for name in names)
-    sample = _split(b"".join(islice(_blocks(path, start), 2)), layout, as_text)  # A last line may come apart.
+    halves = islice(_blocks(path, start, _BLOCK_BYTES // 2), 2)  # A last line may come apart.
+    sample = _split(b"".join(halves), layout, as_text)
     _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
 
-    def parse(block: bytes) -> pa.RecordBatch:
+    def parse(block: pa.Buffer) -> pa.RecordBatch:
         if cells.decimal == ".":
             with suppress(InputError):  # Most blocks are clean, and need no detour through text.
                 return _split(block, layout, schema)
         return cells.parse(_split(block, layout, as_text), schema)
 
     def batches() -> Iterator[pa.RecordBatch]:
-        return workers.in_order((partial(parse, block) for block in _blocks(path, start)), _BLOCKS_AT_ONCE)
+        tasks = (partial(parse, block) for block in _blocks(path, start, _BLOCK_BYTES))
+        return workers.in_order(tasks, min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE))
 
     return [Source(str(path), schema, None, batches)]
 
 
-def _blocks(path: Path, start: int) -> Iterator[bytes]:
+def _blocks(path: Path, start: int, size: int) -> Iterator[pa.Buffer]:
     """At least one, each of whole lines. Arrow's own streaming reader would split them on a single thread."""
     with pa.input_stream(str(path)) as file:
         file.read(start)
         rest = b""
-        while more := file.read(_BLOCK_BYTES):
-            end = (more.rfind(b"\n") + 1) or (more.rfind(b"\r") + 1)
-            if end:
-                yield rest + memoryview(more)[:end]
-            rest = more[end:] if end else rest + more
+        while True:
+            block = pa.allocate_buffer(len(rest) + size)
+            room = memoryview(block).cast("B")
+            room[: len(rest)] = rest
+            if not (more := file.readinto(room[len(rest) :])):
+                break
+            block = block[: len(rest) + more]
+            if end := _end_of_lines(block):
+                yield block[:end]
+            rest = block[end:].to_pybytes()
             if len(rest) > _BLOCK_BYTES:
                 raise InputError(f"it has a line of over {_BLOCK_BYTES:,} bytes")
-        yield rest + b"\n"
+        yield pa.py_buffer(rest + b"\n")
 
 
-def _split(block: bytes, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
+def _end_of_lines(block: pa.Buffer) -> int:
+    """0 if no line ends in it. The last bytes nearly always tell, which spares a copy of the others."""
+    for first in (max(len(block) - _LAST_BYTES, 0), 0):
+        text: bytes = block[first:].to_pybytes()
+        if end := (text.rfind(b"\n") + 1) or (text.rfind(b"\r") + 1):
+            return first + end
+    return 0
+
+
+def _split(block: pa.Buffer | bytes, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
     """The cells of the schema's columns, without the empty rows."""
     if layout.aligned:
-        block = b"\n".join(b" ".join(line.split()) for line in block.splitlines()) + b"\n"
+        block = b"\n".join(b" ".join(line.split()) for line in bytes(block).splitlines()) + b"\n"
     ragged: list[str] = []
 
     def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
