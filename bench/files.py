@@ -3,13 +3,17 @@
 A load includes sending, indexing and syncing three copies. It is timed with the nodes on the client's cores,
 and with the nodes on cores of their own, as when an analyst loads into a cluster. An export starts from a
 result in memory.
+
+A load's ceiling is the speed of its unavoidable steps alone, on the same cores: sending the events over TLS,
+syncing as many bytes as the load stored, and doing both while the library reads the file.
 """
 
 import os
 import tempfile
-from argparse import ArgumentParser, Namespace
+from argparse import ArgumentParser, BooleanOptionalAction, Namespace
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,10 +27,11 @@ from corrow import Database, Result
 from corrow.local import LocalCluster
 from corrow.sources import ReadOptions, open_events
 
-from bench.harness import report, setup
+from bench.harness import ceiling, report, setup
 
 Write = Callable[[pa.Table, Path], None]
 Read = Callable[[Path], object]
+Turn = tuple[list[float], int]  # The seconds that _time_load describes, and the bytes that the load stored.
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -34,6 +39,7 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--node-cores", type=int, default=16, help="that the nodes have when they are apart")
     parser.add_argument("--runs", type=int, help="in the file; by default each has 4 million events")
+    parser.add_argument("--ceiling", action=BooleanOptionalAction, default=True, help="measure it too")
     parser.add_argument("--formats", nargs="+", choices=FORMATS, default=list(FORMATS))
 
 
@@ -52,11 +58,11 @@ def run(options: Namespace) -> None:
             path = folder / f"events.{name}"
             FORMATS[name][0](events, path)
             for place, cores in places.items():
-                times = [
-                    _time_load(options, cores, path, FORMATS[name][1], len(events))
-                    for _ in range(options.repeats)
-                ]
-                _report_load(f"{path.name}, nodes {place}", times, len(events))
+                read = partial(FORMATS[name][1], path)
+                turns = [_time_load(options, cores, path, read, len(events)) for _ in range(options.repeats)]
+                _report_load(f"{path.name}, nodes {place}", [times for times, _ in turns], len(events))
+                if options.ceiling and name in ("parquet", "arrow", "csv"):
+                    _report_ceiling(cores, read, turns)
             path.unlink()
         with _new_cluster(options, available[-options.cores :]) as db:
             result = db.load(events.slice(0, min(len(events) // 6, 2_000_000))).search(
@@ -81,18 +87,18 @@ def _new_cluster(options: Namespace, cores: list[int]) -> Iterator[Database]:
             yield db
 
 
-def _time_load(options: Namespace, cores: list[int], path: Path, read: Read, rows: int) -> list[float]:
+def _time_load(options: Namespace, cores: list[int], path: Path, read: Callable[[], Any], rows: int) -> Turn:
     """Seconds for the library at the better of two tries, for Corrow's reader, and for the load."""
 
     def prepare() -> int:
         return sum(len(batch) for batch in open_events(path, ReadOptions.of(()))[0].batches())
 
-    alone = min(report.timed(lambda: read(path))[0] for _ in range(2))
+    alone = min(report.timed(read)[0] for _ in range(2))
     client = report.timed(prepare)[0]
     with _new_cluster(options, cores) as db:
         whole, snapshot = report.timed(lambda: db.load(path))
         assert snapshot.count() == rows
-    return [alone, client, whole]
+        return [alone, client, whole], setup.counter(db, "index_bytes_stored")
 
 
 def _report_load(label: str, times: list[list[float]], rows: int) -> None:
@@ -102,6 +108,25 @@ def _report_load(label: str, times: list[list[float]], rows: int) -> None:
         label, "million events/s: library {}, Corrow's reader {}, whole load {} (worst {})".format(*rates)
     )
     report.at_least("  load, against the library", list(whole / alone), 0.5, "x")
+
+
+def _report_ceiling(cores: list[int], read: Callable[[], pa.Table], turns: list[Turn]) -> None:
+    """Each at its best of as many tries as the load had, against the library's median."""
+    library = np.median([times[0] for times, _ in turns])
+    table, stored = read(), turns[0][1]
+    tries = []
+    for _ in turns:
+        with ceiling.sink(cores) as sink:
+            send, store = partial(sink.send, table), partial(sink.store, stored)
+            steps = (send, store, partial(ceiling.at_once, read, send, store))
+            tries.append([report.timed(step)[0] for step in steps])
+    sent, synced, together = np.min(tries, axis=0)
+    report.note(
+        "  ceiling, without Corrow",
+        f"TLS {library / sent:.2f}x ({table.nbytes / sent / 1e9:.1f} GB/s), "
+        f"disk {library / synced:.2f}x ({stored / synced / 1e9:.1f} GB/s), "
+        f"both while the library reads {library / together:.2f}x",
+    )
 
 
 def _time_export(result: Result, path: Path, write: Write, repeats: int) -> None:
