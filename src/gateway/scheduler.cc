@@ -16,8 +16,10 @@ constexpr Seconds kMemory = 1s;
 // A user who takes more than this share of the node's cores counts as keeping it busy.
 constexpr double kBusyShare = 0.1;
 constexpr double kLeastBusyCores = 0.25;
-// By lane. Both come after the network and the catalog, so that a node at full load still answers pings.
-constexpr std::array kNiceness = {3, 16};
+// A user who has more calls than this on the node at once floods it.
+constexpr size_t kMostAnalystCalls = 8;
+// By lane. All come after the network and the catalog, so that a node at full load still answers pings.
+constexpr std::array kNiceness = {3, 16, 16};
 // A user's short work slips back by this many times what it has lately had of the node. Above 1, a burst from
 // one user falls behind the others faster than it ages.
 constexpr double kSlip = 4;
@@ -37,19 +39,33 @@ void Scheduler::Usage::add(Duration work, Clock::time_point now) {
   updated_ = now;
 }
 
-Scheduler::Scheduler(unsigned cores)
-    : cores_(cores), threads_{ThreadPool(cores + kSpareThreads), ThreadPool(cores + kSpareThreads)} {}
+Scheduler::Scheduler(unsigned cores, const Admission& calls)
+    : cores_(cores),
+      calls_(calls),
+      threads_{ThreadPool(cores + kSpareThreads), ThreadPool(cores + kSpareThreads),
+               ThreadPool((cores + 1) / 2)} {}
 
 void Scheduler::post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit) {
   std::unique_lock lock(mutex_);
   Usage& usage = usage_[{user, long_running}];
-  const double busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory.count();
-  // A thread that the long lane started would inherit its priority, and could not raise it.
-  const bool from_long = own_niceness == kNiceness[kLong];
-  const Lane lane = long_running || from_long || usage.at(Clock::now()) > busy_at ? kLong : kShort;
+  const Lane lane = choose_lane(user, long_running, usage);
   queues_[lane][&usage].emplace(lane == kShort ? arrival : Clock::now(), std::move(unit));
   lock.unlock();
   threads_[lane].post([this, lane] { run_next(lane); });
+}
+
+Scheduler::Lane Scheduler::choose_lane(const std::string& user, bool long_running, const Usage& usage) {
+  const auto now = Clock::now();
+  if (calls_.count(user) <= kMostAnalystCalls) {
+    last_analyst_ = user;
+    last_analyst_posted_ = now;
+  } else if (last_analyst_ != user && now - last_analyst_posted_ < kMemory) {
+    return kFlood;
+  }
+  const double busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory.count();
+  // A thread that one of low priority started would inherit that, and could not raise it.
+  const bool from_long = own_niceness == kNiceness[kLong];
+  return long_running || from_long || usage.at(now) > busy_at ? kLong : kShort;
 }
 
 std::pair<Scheduler::Usage*, Scheduler::Unit> Scheduler::take_next(Lane lane) {

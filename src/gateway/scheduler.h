@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/threads.h"
+#include "gateway/admission.h"
 
 namespace corrow {
 
@@ -12,12 +13,15 @@ namespace corrow {
 // Short searches run first come, first served, but a user's place slips back with the work that they have
 // just had. Long ones, and those of users who keep the node busy, run on a second set of threads, at a low
 // priority in the kernel. There the user who has had the least lately goes next. So a short search
-// need not even wait for their units to end. Safe to use from many threads.
+// need not even wait for their units to end. A low priority does not keep a core free, or its caches, so
+// while others search, users who flood the node share a third set, with half the cores. Safe to use from many
+// threads.
 class Scheduler {
  public:
   using Unit = std::move_only_function<void()>;
 
-  explicit Scheduler(unsigned cores);
+  // `calls` are those that the node has in hand, and must outlive this.
+  Scheduler(unsigned cores, const Admission& calls);
 
   unsigned cores() const { return cores_; }
 
@@ -25,7 +29,7 @@ class Scheduler {
   void post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit);
 
  private:
-  enum Lane { kShort, kLong };
+  enum Lane { kShort, kLong, kFlood, kLanes };
 
   // Seconds of work, fading with time.
   class Usage {
@@ -38,16 +42,20 @@ class Scheduler {
     Clock::time_point updated_;
   };
 
+  Lane choose_lane(const std::string& user, bool long_running, const Usage& usage);
   std::pair<Usage*, Unit> take_next(Lane lane);
   void run_next(Lane lane);
 
   const unsigned cores_;
+  const Admission& calls_;
   std::mutex mutex_;
+  std::string last_analyst_;  // The last user to post work without flooding.
+  Clock::time_point last_analyst_posted_;
   // A user's short searches and long ones are counted apart, so that a scan does not hold up its own user.
   std::map<std::pair<std::string, bool>, Usage> usage_;
   using Queue = std::multimap<Clock::time_point, Unit>;
-  std::array<std::map<Usage*, Queue>, 2> queues_;  // By lane, then user.
-  std::array<ThreadPool, 2> threads_;
+  std::array<std::map<Usage*, Queue>, kLanes> queues_;  // By lane, then user.
+  std::array<ThreadPool, kLanes> threads_;
 };
 
 }  // namespace corrow

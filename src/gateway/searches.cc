@@ -106,7 +106,7 @@ Searches::Searches(Datasets& datasets, ObjectReader& reader, SegmentCache& cache
       refused_(counters["searches_refused"]),
       slice_calls_(counters["slice_calls"]),
       hedged_(counters["slice_calls_hedged"]),
-      scheduler_(cores) {
+      scheduler_(cores, backlog_) {
   peers.serve(std::string(kSliceMethod), std::bind_front(&Searches::work, this));
 }
 

@@ -8,14 +8,59 @@
 namespace corrow {
 namespace {
 
+Admission no_calls("calls", {});
+
 TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
   std::latch release(1);
   std::binary_semaphore ran(0);
-  Scheduler scheduler(1);
+  Scheduler scheduler(1, no_calls);
   for (int i = 0; i < 50; ++i) scheduler.post("scanner", true, Clock::now(), [&] { release.wait(); });
   scheduler.post("analyst", false, Clock::now(), [&] { ran.release(); });
   EXPECT_TRUE(ran.try_acquire_for(30s));
   release.count_down();
+}
+
+class Flood : public testing::Test {
+ protected:
+  static constexpr int kCores = 4;
+
+  Flood() {
+    for (int i = 0; i < 20; ++i) tickets_.push_back(calls_.admit("flooder"));
+  }
+  ~Flood() override { release_.count_down(); }
+
+  void flood() {
+    for (int i = 0; i < 20; ++i) {
+      scheduler_.post("flooder", true, Clock::now(), [this] {
+        started_.release();
+        release_.wait();
+      });
+    }
+  }
+
+  Admission calls_{"calls", {.each_user = 20, .all = 20}};
+  std::vector<Admission::Ticket> tickets_;
+  std::counting_semaphore<> started_{0};
+  std::latch release_{1};
+  Scheduler scheduler_{kCores, calls_};
+};
+
+TEST_F(Flood, GetsEveryCoreOfAnIdleNode) {
+  flood();
+  for (int i = 0; i < kCores; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+}
+
+TEST_F(Flood, GetsHalfTheCoresWhileAnotherUserSearches) {
+  scheduler_.post("analyst", false, Clock::now(), [] {});
+  flood();
+  for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  EXPECT_FALSE(started_.try_acquire_for(100ms));
+
+  std::promise<void> scanned;
+  auto done = scanned.get_future();
+  scheduler_.post("analyst", true, Clock::now(),
+                  [scanned = std::move(scanned)]() mutable { scanned.set_value(); });
+  EXPECT_EQ(done.wait_for(30s), std::future_status::ready);
 }
 
 class EitherLane : public testing::TestWithParam<bool> {};
@@ -26,7 +71,7 @@ TEST_P(EitherLane, ANewcomerGoesAheadOfAQueueThatHasHadItsTurn) {
   std::counting_semaphore<> turns(0);
   std::atomic<int> finished = 0;
   std::promise<int> finished_before_newcomer;
-  Scheduler scheduler(1);
+  Scheduler scheduler(1, no_calls);
   const auto arrival = Clock::now();
   for (int i = 0; i < kQueued; ++i) {
     scheduler.post("flooder", GetParam(), arrival, [&] {
