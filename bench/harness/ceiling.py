@@ -32,7 +32,7 @@ def at_once(*tasks: Callable[[], object]) -> None:
 
 
 class Sink:
-    """A process that drops the batches that it is sent, and writes what it is told to."""
+    """The client of a process that drops the batches that it is sent, and writes as much as it is told to."""
 
     def __init__(self, port: int, certificate: str) -> None:
         self._clients = [
