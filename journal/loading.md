@@ -179,7 +179,7 @@ Seconds to load Parquet into a new cluster on 16 other cores, taken in turns: me
 | Four lanes alone (chosen) | 0.65 (0.94) | 1.28 (1.29) | 0.48 (0.54) | 1.13 (1.26) |
 
 The guess that the wait for the encoder had to go was wrong. A second buffer's fresh pages cost more than the overlap gave,
-so that is experiments/loading/encode-while-receiving.patch. Fetching pages 8 MB ahead instead of 2 gained nothing.
+so it was left out until the disks kept up (below). Fetching pages 8 MB ahead instead of 2 gained nothing.
 Lanes alone without huge pages took 0.59 s against 0.59 on disk, and 1.08 against 1.34 for 30 million in memory. This host takes
 free huge pages back after two seconds, which a physical machine does not, so they stay.
 
@@ -188,7 +188,7 @@ apart, and from 15.5 (14.1) to 17.4 (13.9) on shared cores. Those were not taken
 for the old code. At 8 million, CSV did not change (5.5 and 5.4), and Arrow on shared cores measured worse (12.1 and 9.0);
 loads of that size vary by a factor of two between clusters.
 
-What is left:
+What was left then:
 
 - **The end of a load.** The last segment's skims need all its rows, so its 50 to 110 ms of encoding and 200 to 250 ms of
   writing follow the last batch. For 8 million events the target is 0.17 s in all for Parquet, and 0.08 s for Arrow.
@@ -196,3 +196,92 @@ What is left:
   The target needs 54 million for Parquet and 106 for Arrow. With new nodes and no disk, 60 million from Parquet reached
   27.6 (26.9), or 0.30x. Clearing fresh pages led the profile of a load to disk, with a quarter of all samples.
 - **One disk for three copies.** It synced 1.5 to 2.5 GB/s from nine writers, which at 61 bytes an event is 24 to 41 million a second.
+
+## Past the page cache
+
+All on 32 otherwise idle cores of a virtual machine, whose host takes back free memory. A page that it has taken costs
+2.5 CPU seconds a gigabyte to get again. The holders spent up to 6 s in the kernel on a load of 32 million events, and
+0.6 s in their own code. Nine writers that sync each 8 MiB, with no Corrow code:
+
+| Writes | GB/s | CPU seconds a GB |
+|---|---|---|
+| Through the cache, into pages just freed | 5.5 to 6.3 | 0.3 to 0.6 |
+| Through the cache, 4 GB | 2.2 | 2.9 |
+| Direct, from small pages | 2.4 to 3.6 | 0.07 |
+| Direct, from one huge page | 6.8 to 9.2 | 0.04 |
+
+So the third limit above was the cache, and not the disk. Allocating the file first, or syncing less often, gained
+nothing.
+
+What is not cached costs its first reader a trip to the disk. The low band was 84 to 86% of each segment, and few
+searches read it, so the first five sixths of a fragment of 32 MiB or more are written directly. With 32 million events
+from Parquet, two turns each:
+
+| Written directly | Seconds | Holders in the kernel |
+|---|---|---|
+| Nothing (before) | 1.40, 1.45 | 1.4, 6.0 s |
+| Two thirds | 1.31, 1.33 | 2.2, 2.6 s |
+| All | 0.99, 1.11 | 0.7, 0.8 s |
+
+Writing all directly would have made every first search wait for the skims and the high band. With five sixths, a first
+count over the high band takes 3 to 4 ms, as before. One over the low band takes 53 to 80 ms instead of 9 to 16, and the
+next ones 9 to 14.
+
+**The encoder** now shares out 32 blocks of a column at a time, over all layers. Writing a segment's pieces went from
+31-37 ms to 14-28 ms. Choosing the layers, at 30 to 50 ms on three threads, is now the longer half.
+
+**Encoding while the next buffer fills** paid off once the holders were cheap: 1.15 and 1.16 s against 1.31 and 1.33. It
+takes about 400 MB more, so it needs a node with `load_bytes` of 6 GiB. A queue of 128 MB instead gave 1.08 and 1.18 s
+for Parquet and 0.95 and 0.98 s for Arrow, where the second buffer gave 0.82 and 0.98.
+
+**Fresh pages** were fetched with `MADV_POPULATE_WRITE`, which holds the process's memory map, in tasks that queued
+ahead of the encoder's. On cold memory a segment took 277 ms to encode instead of 90. Now several threads write to the
+pages, and the load waits for them. CSV loads whose gateway spent 1.5 to 3.9 s in the kernel then all took 0.79 to 0.85
+s.
+
+**CSV** was cut into blocks by one thread that copied each twice, so the parsers kept four of eight cores busy. It now
+reads into Arrow's buffers. Blocks of 4 MiB, ten at once, took a tenth less of the client's CPU than sixteen of 2 MiB.
+Inferring the types takes under 40 ms, and there is no second pass. Parsing without quotes and missing values saved 8%
+of the parse, which was not worth a third way to parse.
+
+These gained nothing: eight lanes; parts of 2 or 4 MiB between nodes; a larger `M_TOP_PAD`; and converting each batch on
+its lane's thread together with sending the three holders their parts in turns (Arrow 0.84 s against 0.90, on shared
+cores 1.26 against 1.24, within the spread of four turns). Setting `cores = 16`, which gives a node all its network
+threads although seven share the machine, gained 2 to 17% for 32 million events and nothing for 8 million.
+
+## The ceiling
+
+`./dev bench files` also times, with no Corrow code, Arrow Flight over TLS into a process that drops the batches, and
+direct writes of as many bytes as the load stored. As shares of the library's speed, where the target is 0.5; nodes on
+the client's cores, and then apart:
+
+| | Events | TLS alone | The disk alone | Both, while the library reads |
+|---|---|---|---|---|
+| Parquet | 8 million | 0.87; 1.11 | 1.00; 0.96 | 0.68; 0.80 |
+| | 60 million | 1.07; 1.70 | 0.97; 1.01 | 0.40; 0.47 |
+| Arrow | 8 million | 0.38; 0.55 | 0.50; 0.46 | 0.40; 0.39 |
+| | 60 million | 0.58; 0.91 | 0.59; 0.51 | 0.20; 0.21 |
+| CSV | 8 million | 1.85; 2.56 | 2.01; 1.64 | 0.60; 0.71 |
+| | 60 million | 2.69; 3.18 | 2.64; 1.87 | 0.68; 0.57 |
+
+Arrow's target is beyond this machine at 8 million events. At 60 million the disk alone would need 85 to 98% of the time
+allowed. The last column is no bound, since a reader that streams touches less memory: CSV loads reach it. For Parquet
+and CSV nothing here proves the target out of reach. What stands in the way:
+
+- **The end of a load** takes 0.2 to 0.3 s, even with most of the writing left out: 55 ms to encode the last segment,
+  and the rest to send it to each holder over one connection. The two can't overlap, because every part of a fragment
+  names its whole length. For 8 million events the target allows 0.16 s in all for Parquet, and 0.5 s for CSV, whose
+  parsing takes 0.3 s.
+- **CPU, on shared cores.** CSV costs the client 330 ns an event, the gateway 200 to 300 and the holders 90. The target
+  allows 500 to 600.
+- **One gateway** takes in about 50 million events a second. Several gateways for one load were not built: on one
+  machine they would share the same cores, and leave the end as it is. On real machines they would lift the bound of one
+  link.
+
+## A lane that drops its packets
+
+The client's pings ended such a lane within 5 s, but it could not tell the node, whose thread was waiting for that
+lane's batch and not reading the upload's own stream. The node noticed after 20 s if it had bytes under way, and
+otherwise only by its own ping, after 80 s. The client gave up at 60 s. The first test passed by luck, in 21 s; with a
+pause before the drop, all four cases failed. A limit for every upload would have broken a client that announces a batch
+long before it sends it, so the request sets one.
