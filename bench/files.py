@@ -4,9 +4,9 @@ A load includes sending, indexing and syncing three copies. It is timed with the
 and with the nodes on cores of their own, as when an analyst loads into a cluster. An export starts from a
 result in memory.
 
-A load's ceiling is the speed of either unavoidable step alone, on the same cores: sending the events over TLS,
-and syncing as many bytes as the load stored. Doing both while the library reads the file is only a guide,
-since a reader that streams can be faster than the library.
+A load's ceiling is the speed of either unavoidable step alone, on the same cores: sending the events over
+TLS, and syncing as many bytes as the load stored. Doing both while the library reads the file is only a
+guide, since a reader that streams can be faster than the library.
 """
 
 import os
