@@ -14,7 +14,7 @@ constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTick = 2ms;
 constexpr size_t kBulkBytes = 4 << 20;
 // A node that is short of processor time seems stalled for moments, and rebuilding reads k times the bytes.
-constexpr Duration kSilenceWorthRebuilding = 250ms;
+constexpr Duration kSilenceWorthRebuilding = 100ms;
 constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
 uint32_t bit(int slot) { return uint32_t{1} << slot; }
@@ -48,9 +48,9 @@ bool Gather::run() {
       continue;
     }
     if (under_way_ == 0) break;
-    const std::vector<Calls::Answer> answers = calls_->wait(kTick);
+    std::vector<Calls::Answer> answers = calls_->wait(kTick);
     slow_.clear();
-    for (const Calls::Answer& answer : answers) receive(answer);
+    for (Calls::Answer& answer : answers) receive(std::move(answer));
     // Only when nothing has arrived, or the time taken here would count against the holders.
     if (answers.empty()) hedge();
   }
@@ -149,26 +149,27 @@ void Gather::send() {
 
 void Gather::read_locally() {
   std::optional<FragmentFile> last;
-  Bytes share;
   for (const Ask& ask : std::exchange(local_, {})) {
     const Want& want = wants_[ask.want];
     if (want.outcome != kUnreadable) continue;
-    if (!is_direct(ask)) share.resize(want.out.size());
-    const std::span<char> out = is_direct(ask) ? want.out : share;
-    settle(ask, state_.holder.read(range_for(ask), out, last), bytes_of(out));
+    const auto share = is_direct(ask) ? nullptr : std::make_shared<Bytes>(want.out.size(), '\0');
+    const std::span<char> out = share ? *share : want.out;
+    settle(ask, state_.holder.read(range_for(ask), out, last), bytes_of(out), share);
   }
 }
 
-void Gather::receive(const Calls::Answer& answer) {
+void Gather::receive(Calls::Answer answer) {
   Call& call = sent_[answer.tag];
   call.on_time = false;
   --under_way_;
   std::vector<Outcome> outcomes(call.asks.size(), kUnreadable);
   const std::span<char> room = room_in(std::span(outcomes));
   const size_t payload = call.bytes - call.asks.size() * sizeof(Range);
+  Owner reply;
   std::string_view bytes;
   if (answer.reply && answer.reply->size() == payload + room.size()) {
-    bytes = *answer.reply;
+    reply = std::make_shared<const Bytes>(*std::move(answer.reply));
+    bytes = *reply;
     bytes.copy(room.data(), room.size(), payload);
     hedging_.learn(call.bytes, answer.arrived - call.sent);
   }
@@ -178,7 +179,7 @@ void Gather::receive(const Calls::Answer& answer) {
     bytes.remove_prefix(piece.size());
     const bool good =
         sent_outcome >= 0 && (range.purpose != Range::kRecord || checksum(piece) == range.checksum);
-    settle(ask, good ? sent_outcome : kUnreadable, piece);
+    settle(ask, good ? sent_outcome : kUnreadable, piece, reply);
   }
 }
 
@@ -206,7 +207,7 @@ void Gather::hedge() {
   }
 }
 
-void Gather::settle(const Ask& ask, Outcome outcome, std::string_view bytes) {
+void Gather::settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner) {
   Want& want = wants_[ask.want];
   Progress& progress = progress_[ask.want];
   progress.awaited &= ~bit(ask.slot);
@@ -217,7 +218,7 @@ void Gather::settle(const Ask& ask, Outcome outcome, std::string_view bytes) {
     want.outcome = outcome;
     --unfilled_;
   } else {
-    progress.shares.push_back({ask.slot, Bytes(bytes), outcome});
+    progress.shares.push_back({ask.slot, bytes, owner, outcome});
     if (progress.shares.size() == want.volume->data_fragments()) rebuild(ask.want);
   }
 }

@@ -39,13 +39,15 @@ class Gather {
  private:
   // Sets of slots, a bit each.
   using Slots = uint32_t;
+  using Owner = std::shared_ptr<const Bytes>;  // Keeps a share's bytes until its rebuild.
   struct Progress {
     Slots asked = 0;
     Slots awaited = 0;  // Under way, late or not.
     Slots late = 0;
     struct Share {
       int slot;
-      Bytes bytes;
+      std::string_view bytes;
+      Owner owner;
       Outcome length;
     };
     std::vector<Share> shares;  // Of other fragments.
@@ -73,9 +75,9 @@ class Gather {
 
   void send();
   void read_locally();
-  void receive(const Calls::Answer& answer);
+  void receive(Calls::Answer answer);
   void hedge();
-  void settle(const Ask& ask, Outcome outcome, std::string_view bytes);
+  void settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner);
   void rebuild(size_t want);
 
   ReadState& state_;
