@@ -27,8 +27,7 @@ The quicker pings had a price, which only a coded cluster on overloaded cores sh
 moments, and a large fetch read 1.04 to 1.27 times its bytes, against 1.02 to 1.06 before. Sparing bulk reads the early
 ping did not help. Now they rebuild around a node only after 250 ms of silence, and read 1.01 to 1.03 times.
 
-A large coded fetch still takes about 1.3 times as long with a node paused. A twelfth of its records are read seven times over, on
-cores that are all busy.
+A large coded fetch still took about 1.3 times as long with a node paused. [Later work](fetch-speed.md) found why.
 
 ## A large fetch
 
