@@ -26,6 +26,7 @@ dependencies:
   - asio=1.36.0
   - openssl=3
   - isa-l=2.32.1
+  - jemalloc=5.3.0
   - libhwy=1.4.0
   - xxhash=0.8.3
   - cli11=2.7.2

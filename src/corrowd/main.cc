@@ -1,17 +1,24 @@
+#include <jemalloc/jemalloc.h>
 #include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <fstream>
 
 #include "base/exit.h"
-#include "base/threads.h"
 #include "corrowd/daemon.h"
 #include "net/grpc_threads.h"
+
+// Freed memory is kept for some seconds, since fresh pages cost more than filling them. A thread of
+// jemalloc's then gives it back to the kernel, a little at a time, and holds no lock that a search needs
+// meanwhile.
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,narenas:4,oversize_threshold:33554432";
+
+// conda-forge's jemalloc lacks this one, and would be given the C library's blocks to free.
+extern "C" void* aligned_alloc(size_t alignment, size_t size) noexcept { return memalign(alignment, size); }
 
 namespace corrow {
 namespace {
@@ -26,13 +33,6 @@ sigset_t prepare_process() {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
-
-  // Batches of a few megabytes come and go all the time, and fresh pages from the kernel cost more than
-  // filling them.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  // Each arena keeps free memory of its own, and more arenas than cores gain nothing.
-  mallopt(M_ARENA_MAX, static_cast<int>(std::min(core_count(), 8U)));
 
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -60,26 +60,6 @@ bool join(Daemon& daemon, const sigset_t& stop) {
   return false;
 }
 
-// The process's own resident memory that is not in use: mostly what the allocator keeps of freed blocks.
-int64_t idle_bytes() {
-  int64_t size = 0;
-  int64_t resident = 0;
-  int64_t shared = 0;
-  std::ifstream("/proc/self/statm") >> size >> resident >> shared;
-  const struct mallinfo2 heap = mallinfo2();
-  return (resident - shared) * sysconf(_SC_PAGESIZE) - static_cast<int64_t>(heap.uordblks + heap.hblkhd);
-}
-
-// Until a signal comes. Memory that a load has left free goes back to the kernel, for the page cache.
-void serve(const sigset_t& stop) {
-  constexpr timespec kPause{.tv_sec = 5};
-  constexpr int64_t kMostIdleBytes = 64 << 20;
-  malloc_trim(0);  // The listing of the catalog has come and gone.
-  while (sigtimedwait(&stop, nullptr, &kPause) < 0) {
-    if (idle_bytes() > kMostIdleBytes) malloc_trim(0);
-  }
-}
-
 int run(const std::string& file) {
   const sigset_t stop = prepare_process();
   try {
@@ -88,7 +68,7 @@ int run(const std::string& file) {
     Daemon daemon(std::move(config));
     if (join(daemon, stop)) {
       spdlog::info("serving");
-      serve(stop);
+      while (sigwaitinfo(&stop, nullptr) < 0) continue;
     }
     spdlog::info("stopping");
     return 0;
