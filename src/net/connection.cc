@@ -132,6 +132,8 @@ asio::awaitable<void> Connection::read() {
     if (partial.done < body.size()) {
       incoming_[frame.head.call] = std::move(partial);
     } else if (!closed_) {
+      // BBR would take the 40 ms of a delayed acknowledgement for the link's speed, and pace what follows.
+      if (body.size() > kTlsRecordBytes) set_option(stream_.next_layer(), IPPROTO_TCP, TCP_QUICKACK, 1);
       if (frame.head.kind == Message::Kind::kCancel && queued(frame.head.call) != outgoing_.end())
         cancel(frame.head.call);
       owner_.on_message(std::move(partial.message));
