@@ -7,9 +7,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from corrow.atomic import PRIVATE, PathLike, replacing
-from corrow.config import read_toml
 from corrow.errors import InputError, RetryableError
 from corrow.local import LocalCluster
+from corrow.text_files import read_toml
 
 if TYPE_CHECKING:
     from corrow.database import Database

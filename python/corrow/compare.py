@@ -7,7 +7,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from corrow.atomic import PathLike
-from corrow.result import Origin, Result
+from corrow.origin import Origin
+from corrow.result import Result
 
 
 @dataclass(frozen=True, repr=False)

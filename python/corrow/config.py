@@ -1,13 +1,12 @@
 """client.toml: where a cluster is, and who is asking."""
 
 import os
-import tomllib
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
-from typing import Any
 
-from corrow.atomic import PRIVATE, PathLike, write_text
+from corrow.atomic import PRIVATE, PathLike
 from corrow.errors import InputError
+from corrow.text_files import read_toml, write_toml
 
 
 @dataclass(frozen=True)
@@ -38,25 +37,3 @@ class Config:
 
 def new_token() -> str:
     return os.urandom(32).hex()
-
-
-def read_text(path: PathLike) -> str:
-    try:
-        return Path(path).read_text(encoding="utf-8-sig")
-    except OSError as error:
-        raise InputError(f"can't read {path}: {error.strerror}") from None
-    except UnicodeDecodeError as error:
-        raise InputError(f"{path} is not UTF-8 text (byte {error.start}): save it as UTF-8") from None
-
-
-def read_toml(path: PathLike) -> dict[str, Any]:
-    try:
-        return tomllib.loads(read_text(path))
-    except tomllib.TOMLDecodeError as error:
-        raise InputError(f"{path} is not valid TOML: {error}") from None
-
-
-def write_toml(path: PathLike, content: dict[str, Any], mode: int = 0o666) -> None:
-    import tomli_w
-
-    write_text(path, tomli_w.dumps(content, multiline_strings=True), mode)

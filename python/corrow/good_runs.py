@@ -8,9 +8,8 @@ from typing import Any
 
 from corrow import times
 from corrow.atomic import PathLike
-from corrow.config import read_text
 from corrow.errors import InputError
-from corrow.search_file import read_json
+from corrow.text_files import read_json, read_text
 from corrow.wire import Json
 
 _Span = tuple[int, int]  # Of runs or of times; the end is excluded.

@@ -1,8 +1,6 @@
 """The answer to a search."""
 
-import json
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
@@ -11,35 +9,12 @@ import pyarrow as pa
 from corrow.atomic import PathLike
 from corrow.errors import InputError
 from corrow.extras import require
-from corrow.wire import Json, encode
+from corrow.origin import ORIGIN_KEY, Origin
+from corrow.wire import Json
 
 if TYPE_CHECKING:
     from corrow.database import Database
     from corrow.snapshot import Snapshot
-
-ORIGIN_KEY = "corrow"
-_ORIGIN_FORMAT = 1
-
-
-@dataclass(frozen=True)
-class Origin:
-    """What a saved result needs to be made again. docs/files.md gives its JSON."""
-
-    dataset: str
-    snapshot: str
-    search: Json
-    watermark: int
-    final_until: int | None
-
-    def to_json(self) -> str:
-        return encode({"format": _ORIGIN_FORMAT, **vars(self)}).decode()
-
-    @staticmethod
-    def from_json(text: str | bytes) -> "Origin":
-        fields = json.loads(text)
-        if fields["format"] > _ORIGIN_FORMAT:
-            raise InputError("a later version of Corrow saved this result: upgrade the client")
-        return Origin(**{name: fields[name] for name in Origin.__dataclass_fields__})
 
 
 class Result:

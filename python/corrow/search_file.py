@@ -1,16 +1,14 @@
 """Searches kept in files."""
 
-import json
 import re
 import unicodedata
-from collections import Counter
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 from corrow.atomic import PathLike
-from corrow.config import read_text, read_toml
 from corrow.errors import InputError
+from corrow.text_files import read_json, read_text, read_toml
 
 # Tables whose keys the user chose, and so keep their case.
 _NAMED = ("classes", "near", "columns")
@@ -60,18 +58,6 @@ def _read_json(path: PathLike) -> dict[str, Any]:
     if not isinstance(content := read_json(path), dict):
         raise InputError(f"{path} must hold one JSON object")
     return content
-
-
-def read_json(path: PathLike) -> Any:
-    def unique(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
-        if twice := [key for key, count in Counter(key for key, _ in pairs).items() if count > 1]:
-            raise InputError(f"{path} gives the key {twice[0]!r} twice")
-        return dict(pairs)
-
-    try:
-        return json.loads(read_text(path), object_pairs_hook=unique)
-    except json.JSONDecodeError as error:
-        raise InputError(f"{path} is not valid JSON: {error}") from None
 
 
 def _tidied(value: Any, path: PathLike, *, named: bool = False) -> Any:

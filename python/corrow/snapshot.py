@@ -9,8 +9,9 @@ import pyarrow as pa
 
 from corrow.atomic import PathLike
 from corrow.extras import require
+from corrow.origin import Origin
 from corrow.query import Query
-from corrow.result import Origin, Result
+from corrow.result import Result
 from corrow.wire import Json
 
 if TYPE_CHECKING:

@@ -14,8 +14,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.cli import run
-from corrow.config import Config, read_toml
+from corrow.config import Config
 from corrow.local import LocalCluster, LocalNode, ports
+from corrow.text_files import read_toml
 from corrow.wire import Call
 from cryptography import x509
 

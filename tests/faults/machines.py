@@ -13,9 +13,9 @@ from pathlib import Path
 from unittest import mock
 
 import corrow
-from corrow.config import write_toml
 from corrow.local import LocalCluster
 from corrow.local.node import end_all
+from corrow.text_files import write_toml
 
 from .network import BEHIND, Network
 

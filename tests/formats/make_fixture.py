@@ -25,8 +25,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from corrow import catalog
-from corrow.config import Config, read_toml
+from corrow.config import Config
 from corrow.local import LocalCluster, ports
+from corrow.text_files import read_toml
 from corrow.wire import Call, Node, encode
 
 from tests.formats.events import RUN_LENGTH, detector_run, every_type, recalibrated, start_of

@@ -13,8 +13,9 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from corrow import catalog
-from corrow.config import Config, read_toml, write_toml
+from corrow.config import Config
 from corrow.local import LocalCluster
+from corrow.text_files import read_toml, write_toml
 
 from tests import reference
 from tests.formats.make_fixture import total

@@ -10,9 +10,10 @@ from pathlib import Path
 from typing import Any
 
 from corrow.atomic import PRIVATE, write_text
-from corrow.config import Config, new_token, read_toml, write_toml
+from corrow.config import Config, new_token
 from corrow.deploy.hosts import PORTS, Host
 from corrow.errors import InputError
+from corrow.text_files import read_toml, write_toml
 
 MIN_NODES = 5  # Three copies, and two machines to spare.
 MAX_NODES = 1000

@@ -4,8 +4,8 @@ import re
 from dataclasses import dataclass
 
 from corrow.atomic import PathLike
-from corrow.config import read_text
 from corrow.errors import InputError
+from corrow.text_files import read_text
 
 PORTS = ("client_port", "peer_port", "etcd_client_port", "etcd_peer_port")
 DEFAULT_PORT = 7400

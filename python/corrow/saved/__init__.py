@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from corrow.atomic import PathLike, replacing
 from corrow.errors import Error, InputError
-from corrow.result import Origin
+from corrow.origin import Origin
 
 # Each module has `write(draft, path, tables, origin)`, `read_origin(path)` and `read_table(path)`.
 # `write` gets at least one table, and calls `origin` for the last time when it has read them all.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from corrow.result import ORIGIN_KEY
+from corrow.origin import ORIGIN_KEY
 
 _MAGIC_BYTES = 8  # What follows them is a stream, which needs no footer.
 

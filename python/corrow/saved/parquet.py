@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from corrow import fetch
-from corrow.result import ORIGIN_KEY
+from corrow.origin import ORIGIN_KEY
 
 _LONGEST_GAP_BYTES = 64 << 20  # Between two records: the other columns of a row group.
 

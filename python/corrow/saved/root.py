@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from corrow.extras import require
 from corrow.fetch import ADDRESS, record_bytes
-from corrow.result import ORIGIN_KEY, Origin
+from corrow.origin import ORIGIN_KEY, Origin
 from corrow.sources.root import open_root
 
 
