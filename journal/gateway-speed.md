@@ -59,6 +59,46 @@ There was time for two turns each, not three, and in all but the first run the m
 for their host. Among those five the cap may have taken a quarter off the median, at no visible cost to the flooder.
 It can do little on a machine with one core, where it leaves two of three threads.
 
+### A lane for floods
+
+The scheduler's own trace (`perf record -e sched:sched_switch -e sched:sched_waking`) of 2 s of a flood showed the scans on 26
+of 32 cores and only 0.5 idle. Any other thread that woke waited 0.1 to 0.3 ms for a core on average, and 2 to 4 ms one time
+in a hundred. A search wakes about a hundred threads, and waits for the slowest node. Scans had also spent 29 thread-seconds
+waiting for the C library's own locks, up to 120 ms at a time.
+
+Policies were then switched inside one running cluster of 100 million entries, for 6 s each. Milliseconds for all the
+analysts' searches, and the flooder's finished searches. Each node has four cores, and six threads for long work.
+
+| | Median | 90th percentile | Flooder's searches |
+|---|---|---|---|
+| No flood | 5.4 | 8.6 | |
+| Unchanged, three turns | 12.5 to 15.2 | 21 to 27 | 56 to 71 |
+| The flooder's new searches skip the short lane | 13.7 | 22 | 73 |
+| That, and a kernel time slice of 50 ms for scans, so that others pre-empt them | 13.6 | 22 | 76 |
+| That, and `SCHED_IDLE` | 11.6 | 21 | 58 |
+| Three threads a node, three turns | 8.7 to 8.9 | 13 to 14 | 54 to 72 |
+| Two threads (chosen), five turns | 6.8 to 7.5 | 10 to 12 | 35 to 45 |
+| One thread | 6.3 | 9.3 | 14 |
+
+The guess that better pre-emption would do was wrong: only idle cores help. The section above had drawn the opposite
+conclusion from p99s, which in so short a phase are set by the flood's first half second, when its connections and threads are made.
+Medians would have told it.
+
+A user floods a node if they have more than eight calls there. Their recent work was rejected as the sign, on paper: the cap would
+lower it, and so switch itself off. The cap holds only while someone else searches, so one user's sweep still gets a
+whole idle cluster. On a machine with one core it leaves one thread of three.
+
+Old code (`a3c1481`) and new, which also has [another allocator](allocator.md), in turn:
+
+| | Quiet: p99 | Flooded: median | Flooded: p99 | Ratio of p99s | Flooder's searches |
+|---|---|---|---|---|---|
+| One machine, old | 22, 38, 36 | 21, 20, 22 | 72, 101, 75 | 3.2, 2.7, 2.1 | 15, 21, 42 |
+| One machine, new | 34, 46, 27 | 12, 13, 13 | 58, 88, 46 | 1.7, 1.9, 1.7 | 18, 17, 24 |
+| Forty machines, old | 75, 84, 75 | 39, 40, 38 | 114, 106, 365 | 1.5, 1.3, 4.9 | 27, 31, 32 |
+| Forty machines, new | 72, 76, 77 | 29, 26, 27 | 88, 93, 79 | 1.2, 1.2, 1.0 | 28, 29, 25 |
+
+The medians are the firm result. On one machine the ratio owes something to a high quiet p99, and the ranges of the flooded p99 overlap.
+
 ## Rows to one client
 
 A profile by thread showed the gateway's one sending thread at 0.25 µs a pair, over three times any other. About a

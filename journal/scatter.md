@@ -56,6 +56,14 @@ changed policy every 5 s (`experiments/gateway/search-hedging.patch`), so each f
 
 The weights were removed.
 
+### A stall of 15 s
+
+With two of seven nodes paused, two searches in 584 took 15 s, which is a call's time limit. A slice's third holder had been
+hedged because it was slow, and hedging marked it as tried for good. When its call was then withdrawn, because another of
+its slices had been answered elsewhere, only the two paused holders were left to ask. The pause seemed too short to explain it,
+but the benchmark keeps nodes paused until the last answer. Now only a failure marks a holder, and a withdrawn call's slices
+are queued again. In three rounds of `faults` the slowest standard search then took 0.71 s.
+
 ## Planning
 
 A search built three ordered maps over its 22,700 slices, and looked each volume up in the catalog by a formatted key. Now
