@@ -80,6 +80,13 @@ def test_a_dry_run_shows_ranges_and_units_and_saves_nothing(db, cli, tmp_path):
     assert "flags (uint32)" in cli("load", "a.parquet", "--dry-run", "--skip", "time", status=2).stderr
 
 
+def test_a_dry_run_shows_an_infinite_limit(cli, tmp_path):
+    table = events(1)
+    pq.write_table(with_column(table, "energy", [np.inf] + [1.0] * (len(table) - 1)), tmp_path / "a.parquet")
+    lines = map(str.split, cli("load", "a.parquet", "--dry-run").stdout.splitlines())
+    assert next(line for line in lines if line[:1] == ["energy"])[3:5] == ["1.000", "inf"]
+
+
 def test_a_csv_column_may_turn_out_to_be_floats_far_into_the_file(db, tmp_path):
     rows = "".join(f"{T0 + row},1,{row},7\n" for row in range(150_000))
     (tmp_path / "a.csv").write_text(f"time,run,event,charge\n{rows}{T0 - 1},1,150000,0.5\n")

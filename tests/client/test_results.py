@@ -25,6 +25,12 @@ def snapshot(db, tmp_path):
     return db.load(events())
 
 
+def test_a_root_file_of_records_is_not_taken_for_a_result(snapshot, tmp_path):
+    snapshot.search(**SEARCH).save_records(tmp_path / "raw.root")
+    with pytest.raises(corrow.InputError, match="fetched records, not pairs"):
+        corrow.read_result(tmp_path / "raw.root")
+
+
 def test_the_main_job_from_the_command_line(cli, tmp_path):
     pq.write_table(events(), tmp_path / "run.parquet")
     (tmp_path / "search.toml").write_text(SEARCH_TOML)

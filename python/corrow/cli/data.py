@@ -1,6 +1,7 @@
 """Commands that write runs, and that list what there is."""
 
 import json
+import math
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -133,6 +134,8 @@ def _column_row(column: dict[str, Any]) -> list[Any]:
     from corrow import times
 
     limits = [column.get("min"), column.get("max")]
+    if limits.count(None) == 1:  # JSON has no infinity.
+        limits = [-math.inf, limits[1]] if limits[0] is None else [limits[0], math.inf]
     if column["name"] == "time":
         limits = [limit if limit is None else times.iso(limit) for limit in limits]
     return [column["name"], column["type"], column.get("unit") or "", *limits, column.get("nans")]

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from corrow.errors import InputError
 from corrow.extras import require
 from corrow.fetch import ADDRESS, record_bytes
 from corrow.origin import ORIGIN_KEY, Origin
@@ -54,6 +55,8 @@ def read_origin(path: Path) -> str | None:
 
 def read_table(path: Path) -> pa.Table:
     with open_root(path) as file:
+        if "records" in file:
+            raise InputError(f"{path} holds fetched records, not pairs: give the file that the search saved")
         branches = file["pairs"].arrays(library="np")
         nears = Origin.from_json(str(file[ORIGIN_KEY])).search.get("near") or {}
     for name, near in nears.items():
