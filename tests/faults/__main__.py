@@ -9,6 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 from . import checker, planted, report, schedule
+from .full_runs import FullRuns
 from .workload import Workload
 
 
@@ -30,6 +31,13 @@ def workload(arguments):
 
     clients.run(wait)
     return check(arguments)
+
+
+def full(arguments):
+    """Load runs of full size into any cluster while faults come from outside, and read them back."""
+    problems = FullRuns(arguments.config, arguments.folder, arguments.seed).run(arguments.seconds)
+    print(*problems, f"{len(problems)} violations", sep="\n")
+    return bool(problems)
 
 
 def check(arguments):
@@ -72,10 +80,10 @@ def parse():
     option("--nodes", type=int, default=7)
     option("--large", action="store_true", help="large runs and segments too, instead of many small segments")
     option("--kinds", nargs="+", choices=schedule.KINDS, default=schedule.KINDS)
-    option = command(workload)
-    option("--config", type=Path, required=True, help="the cluster's client.toml")
-    option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")
-    option("--seed", type=int, default=1)
+    for option in [command(full), command(workload)]:
+        option("--config", type=Path, required=True, help="the cluster's client.toml")
+        option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")
+        option("--seed", type=int, default=1)
     option("--raw-bytes", type=int, default=300, help="the mean size of a raw record")
     command(check)
     command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=list(planted.BUGS))
