@@ -14,6 +14,7 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -45,15 +46,15 @@ def processes(folders):
     return found
 
 
-def holder(inode, folders):
-    """The node that has this socket open, or None."""
+def holders(folders):
+    """The node that has each file open, by the name that /proc gives it."""
+    found = {}
     for pid, node in processes(folders).items():
         with suppress(OSError):
             for descriptor in os.listdir(f"/proc/{pid}/fd"):
                 with suppress(OSError):
-                    if os.readlink(f"/proc/{pid}/fd/{descriptor}") == f"socket:[{inode}]":
-                        return node
-    return None
+                    found[os.readlink(f"/proc/{pid}/fd/{descriptor}")] = node
+    return found
 
 
 class Links:
@@ -101,6 +102,7 @@ class Relay:
     def __init__(self, node, listeners, links, folders):
         self.node, self.listeners, self.links = node, listeners, Links(links)
         self.folders = [Path(folder) for folder in folders]
+        self.scanning, self.scanned_at, self.holders = asyncio.Lock(), 0, {}
 
     async def serve(self):
         """Until the parent process has gone."""
@@ -115,12 +117,21 @@ class Relay:
             if not (inode := source and socket_inode(source, target)):
                 raise ConnectionResetError
             behind_reader, behind_writer = await asyncio.open_connection(BEHIND, target[1])
-            caller = await asyncio.to_thread(holder, inode, self.folders)
+            caller = await self._holder(inode)
             await asyncio.gather(
                 self._pump(reader, behind_writer, (caller, self.node)),
                 self._pump(behind_reader, writer, (self.node, caller)),
             )
         writer.close()
+
+    async def _holder(self, inode):
+        """One scan serves all who waited for it. Callers that time out dial again, and would swamp many."""
+        asked_at = time.monotonic()
+        async with self.scanning:
+            if self.scanned_at < asked_at:
+                self.scanned_at = time.monotonic()
+                self.holders = await asyncio.to_thread(holders, self.folders)
+        return self.holders.get(f"socket:[{inode}]")
 
     async def _pump(self, reader, writer, link):
         with suppress(OSError):
