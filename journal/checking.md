@@ -155,7 +155,7 @@ we expected promise 1, and the checker reported rows lost from searches, which i
 
 Our first guesses for that one were a signal to the wrong process group, and pytest's workers interrupting themselves.
 
-## The final code
+## After lanes
 
 Since `a8bfa50` came lanes, a new thread pool, and rarer dialling of the catalog. The workload would have opened no
 lane: they need over 8 MiB sent at 200 MB/s, and a gateway with four cores. Uploads that large, all the time, would
@@ -165,7 +165,7 @@ version is read back. The checker needed no change. It caught a planted bug that
 other six planted bugs were not run again.
 
 **Real machines,** on commit `0d224ac`: 55 faults, then two and two machines destroyed. There was **no violation** in
-61,825 calls. [docs/testing.md](../docs/testing.md#on-real-machines) has the figures. We had planned twelve one-core
+61,825 calls. The longest ingest stall after one or two failed was 1.6 s. We had planned twelve one-core
 machines, which offer no lanes, and gave four of them four cores. So the stalls can't be compared with the earlier run's.
 The first 39 faults were drawn at random, and the last 16 listed. Four of those held two machines away for 15 s, beyond
 the time after which a node counts as down. To hit the leader often, a script called etcd's `move-leader` whenever all
@@ -181,11 +181,44 @@ outage included.
 | etcd panicked twice: `failed to find local ID in cluster members` | Both times in a call to a member whose node had been cut off. It seems to have lost its seat meanwhile | `corrowd` started a new member within a second, and no client's call failed. Left as it is |
 | `tolerates` read -4 for a second after a power loss of the whole cluster | Seven nodes were still listed as down | The manual now says that it can be negative |
 
+## The final code
+
+Since `0d224ac` came a new allocator, a lane for floods, direct writes of large segments, encoding while rows arrive, a
+new fetch in the client and key changes between nodes. The workload's segments are too small for the direct writes. Its
+checker holds every row in memory, so `full_runs.py` is separate, and asks the generator what each run must hold.
+Encoding overlaps only where `load_bytes` is 6 GiB, which by default takes eight cores. Three nodes got them.
+
+**Real machines,** on commit `2d4ee1c`: 30 listed faults, then two machines destroyed. There was **no violation** in
+90,646 calls, 35 full-size writes and 58,335 scans of a flood. [docs/testing.md](../docs/testing.md#on-real-machines) has
+the figures. etcd again panicked twice with `failed to find local ID in cluster members`. No second pair was destroyed.
+
+**Planted bugs:** all seven were caught.
+
+**Local schedules,** on 12 nodes with `--large`:
+
+| Seed | Faults | Outcome |
+|---|---|---|
+| 401 | 58 | **Failed** in episode 37, `deafen` of the leader with `flip_bytes`: no recovery in 180 s, and four writers gave up. No answer was wrong, and the audit read everything back |
+| 402, with the relay mended | 24 | No violation. At most 10.4 s back to full redundancy |
+
+In seed 401 the catalog had a quorum and a new leader, but all twelve nodes stayed down for 14 minutes, until we
+stepped in. The evidence points to the harness. The leader's relay was at its limit of 20,000 open files and used two
+cores, while the etcd behind it was idle. Thousands of connections to etcd's ports had been closed by their callers, and
+still waited in the relay. It scanned the nodes' open files once for each connection, and waiting ones made that scan longer.
+We take the callers to be members that pass lease renewals on to the leader, and dial again after a timeout.
+
+We replaced that one relay and restarted no node. All twelve were up within 3 s, and at full redundancy within 7 s.
+Now one scan serves all the connections that waited for it. Seed 401 has not been run again, so nothing shows yet that
+the mended relay survives the same rush. The real machines have no relay, and came through four one-way partitions of
+the leader, one of which deafened it.
+
 ## Not covered
 
 - Faults seldom break a load in its lanes, since they are not aimed at its gateway. `test_lanes.py` does aim them.
-  No run under faults has lanes at full speed.
+  No run under faults is known to have had lanes at full speed.
 - From 20 nodes on, nodes dial a lost catalog less often. None of the runs here had so many; [the one on 300
   machines](../docs/scale.md) never lost its quorum on purpose.
 - etcd's own syncs and clock are never disturbed by the local harness, and no directory entry is ever lost.
-- No run under faults has segments of millions of rows, a full cache, or enough nodes for many stragglers.
+- No run under faults has a full cache, or enough nodes for many stragglers.
+- No power loss here drops a direct write that was not synced. We did not count the full-size loads whose gateway had
+  eight cores, and `full` reads back only each run's last version.
