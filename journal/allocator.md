@@ -45,12 +45,13 @@ rows are of the three pairs of runs that kept all blocks, and the rest of three 
 
 So it is better in five pairs of six for the p99, and worse in one. In the next 8 s of the first three pairs the p99s were 58, 44 and 36
 against 27, 71 and 35, which shows no gain. On forty machines the quiet p99 did not change either. What it removes is the stall after a load.
-Generated loads are about a tenth slower (2.5 and 2.6 against 2.8 and 2.9), and those from Parquet between 12% slower and 5% faster.
+Generated loads are about a tenth slower (2.5 and 2.6 against 2.8 and 2.9), and those from Parquet between 12% slower and 5% faster. `files` gave
+34 million events a second from Parquet, against 40 an hour before with the C library, but the library and the disk were slower then too.
 
 ## Wrong guesses
 
 - A trace of a flood showed threads waiting up to 120 ms for the C library's locks, so the allocator was expected to cure
-  the flood. It did little: under a flood the median was 12 to 15 ms with each of the three. [A lane](gateway-speed.md#a-lane-for-floods) cured it.
+  the flood. It did little: under a flood the median was 12 to 15 ms with each of the three. [A lane](gateway-speed.md#a-lane-for-floods) brought it to 7.
 - mimalloc seemed to halve the p99 in its first turn. It was not in use at all, so that was the noise between two runs of one program.
 - jemalloc crashed at the first connection, in two versions, and a mismatched `delete` of ours was suspected. There was none. That
   build exports no `aligned_alloc`, so Asio's blocks came from the C library and went back to jemalloc. `corrowd` now defines it.

@@ -99,6 +99,10 @@ Old code (`a3c1481`) and new, which also has [another allocator](allocator.md), 
 
 The medians are the firm result. On one machine the ratio owes something to a high quiet p99, and the ranges of the flooded p99 overlap.
 
+That showed on a quicker machine, with the final code. The quiet p99 was 12, 12 and 28 ms, and the flooded one 102, 44 and 21, so the
+target was missed twice, although the median only went from 6 or 7 ms to 9 or 10. The first half second is the likely cause. Not
+tried: admitting a user's burst more slowly than 32 searches at each gateway, before any backlog shows.
+
 ## Rows to one client
 
 A profile by thread showed the gateway's one sending thread at 0.25 µs a pair, over three times any other. About a
