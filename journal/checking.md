@@ -202,15 +202,23 @@ the figures. etcd again panicked twice with `failed to find local ID in cluster 
 | 402, with the relay mended | 24 | No violation. At most 10.4 s back to full redundancy |
 
 In seed 401 the catalog had a quorum and a new leader, but all twelve nodes stayed down for 14 minutes, until we
-stepped in. The evidence points to the harness. The leader's relay was at its limit of 20,000 open files and used two
+stepped in. The harness set it off, and a weakness of the product spread it to every node. The leader's relay was at its limit of 20,000 open files and used two
 cores, while the etcd behind it was idle. Thousands of connections to etcd's ports had been closed by their callers, and
 still waited in the relay. It scanned the nodes' open files once for each connection, and waiting ones made that scan longer.
 We take the callers to be members that pass lease renewals on to the leader, and dial again after a timeout.
 
 We replaced that one relay and restarted no node. All twelve were up within 3 s, and at full redundancy within 7 s.
-Now one scan serves all the connections that waited for it. Seed 401 has not been run again, so nothing shows yet that
-the mended relay survives the same rush. The real machines have no relay, and came through four one-way partitions of
-the leader, one of which deafened it.
+Now one scan serves all the connections that waited for it. A benchmark had started on other cores 9 s before that episode, and
+may have helped. The real machines have no relay, and came through four one-way partitions of the leader, one of which deafened it.
+
+A second reading found the mended relay as strict as the old. Seed 401 was then run once more: 40 episodes, 62 faults, no
+violation, at most 21.5 s back to full redundancy, and a longest ingest stall of 17.4 s. No backlog formed, so that does not show that the relay would drain one.
+
+**Blaming the harness alone was wrong.** On a fresh cluster of twelve, new connections to the leader's two etcd ports were held
+back while the old ones lived, with eight cuts of 0.33 s. In that one trial eight nodes went down and stayed so until the hold
+ended 40 s later. Raft stays healthy, so there is no election, but lease renewals fail. A full connection-tracking table could do
+this on a real network. It is not fixed. An untested idea: when a renewal in `EtcdKv::keep_alive` times out, grant a new lease,
+which goes through Raft.
 
 ## Not covered
 
