@@ -23,14 +23,23 @@ def instant(value: Any, what: str) -> int:
         if isinstance(value, str) or hasattr(value, "isoformat"):
             text = value if isinstance(value, str) else value.isoformat()
             return int(parse_iso(pa.array([text]))[0].value)
-        if _numpy_kind(value) == "M":
-            import numpy as np
-
-            # By way of text, because a cast lets NaT through and wraps round in the year 2262.
-            return instant(np.datetime_as_string(value, "ns"), what)
+        if numpy_kind(value) == "M":
+            return operator.index(numpy_instants(value))
         return operator.index(value.as_py() if isinstance(value, pa.Scalar) else value)
     except (TypeError, pa.ArrowInvalid):
         raise InputError(f"{what} must be integer nanoseconds or an ISO 8601 time, not {value!r}") from None
+
+
+def numpy_instants(values: Any) -> Any:
+    """A datetime64, or an array of them, as integer nanoseconds in the same shape. Raises ArrowInvalid.
+
+    By way of text, because a cast lets NaT through and wraps round in the year 2262.
+    """
+    import numpy as np
+
+    texts = np.asarray(np.datetime_as_string(values, "ns"))
+    nanos = parse_iso(pa.array(texts.ravel(), pa.string())).cast(pa.int64())
+    return nanos.to_numpy().reshape(texts.shape).tolist()
 
 
 def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
@@ -42,7 +51,7 @@ def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
 
 def duration(value: Any, what: str) -> int:
     """From text with a unit, a timedelta or integer nanoseconds."""
-    if _numpy_kind(value) == "m":
+    if numpy_kind(value) == "m":
         nanos = Fraction(int(value.astype("timedelta64[ns]").astype("int64")))
     elif isinstance(value, Integral):
         nanos = Fraction(int(value))
@@ -75,5 +84,5 @@ def iso(nanos: int) -> str:
     return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%dT%H:%M:%S}.{fraction:09}Z"
 
 
-def _numpy_kind(value: Any) -> str:
+def numpy_kind(value: Any) -> str:
     return str(getattr(getattr(value, "dtype", None), "kind", ""))

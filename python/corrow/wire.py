@@ -14,7 +14,7 @@ from typing import Any
 import pyarrow as pa
 from pyarrow import flight
 
-from corrow import memory, sockets
+from corrow import memory, sockets, times
 from corrow.config import Config
 from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
 from corrow.lanes import Lane
@@ -232,8 +232,10 @@ def _plain(value: Any) -> Any:
         return pa.scalar(value, pa.duration("ns")).value
     if hasattr(value, "isoformat"):
         return value.isoformat()
-    if getattr(getattr(value, "dtype", None), "kind", "") in ("M", "m"):
-        return value.astype(f"{value.dtype.kind}8[ns]").astype("int64").tolist()
+    if times.numpy_kind(value) == "M":
+        return times.numpy_instants(value)
+    if times.numpy_kind(value) == "m":
+        return value.astype("timedelta64[ns]").astype("int64").tolist()
     for method in ("to_pylist", "as_py", "tolist"):
         if hasattr(value, method):
             return getattr(value, method)()

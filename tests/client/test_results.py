@@ -206,6 +206,8 @@ def test_numpy_and_datetime_values_are_exact(snapshot):
     for wrong in ["NaT", "3000-01-01"]:
         with pytest.raises(corrow.InputError, match=wrong):
             times.instant(np.datetime64(wrong), "until")
+        with pytest.raises(corrow.InputError, match=wrong):
+            snapshot.count(**SEARCH, times=np.array([[wrong, "2027-01-01"]], "datetime64[D]"))
 
 
 def test_display_and_plot(snapshot, tmp_path):
