@@ -93,9 +93,8 @@ class Machines(list):
         subprocess.run(["g++", "-O2", "-shared", "-fPIC", "-o", shim, source], check=True)
         super().__init__(Machine(node, shim) for node in cluster.nodes)
         nodes = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"]
-        ports = [[port for key, port in node.items() if key.endswith("_port")] for node in nodes]
         self.folders = [node.folder for node in cluster.nodes]
-        self.network = Network(cluster.folder / "links", ports, self.folders)
+        self.network = Network(cluster.folder / "links", nodes, self.folders)
 
     def cut_power(self, machines):
         end_all([machine.node for machine in machines], signal.SIGKILL)
@@ -104,6 +103,7 @@ class Machines(list):
 
     def recover(self, seconds=RECOVERY_SECONDS):
         """Waits until every node serves, and data and catalog have their full redundancy."""
+        self.network.check()
         for machine in self:
             if not machine.node.running:
                 raise NoRecovery(f"node {machine.id} stopped by itself; see {machine.node.log}")
@@ -149,6 +149,6 @@ def faulty_cluster(folder, nodes=7, **settings):
     finally:
         end_all(cluster.nodes, signal.SIGKILL)
         cluster.down()
-        machines.network.close()
         for data in cluster.folder.glob("node-*/*data"):
             shutil.rmtree(data)
+        machines.network.close()

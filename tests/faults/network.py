@@ -2,10 +2,11 @@
 
 Nodes listen on BEHIND, and a relay on each port of their public address passes the bytes on. It asks the
 kernel which node made each connection, so etcd's connections are cut too. Bytes on a cut link wait, and
-arrive late when it is mended, as they do with TCP.
+arrive late when it is mended, as they do with TCP. New connections can be held back while the old ones live.
 """
 
 import asyncio
+import errno
 import json
 import math
 import mmap
@@ -15,11 +16,17 @@ import struct
 import subprocess
 import sys
 import time
-from contextlib import suppress
+import traceback
+from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 PUBLIC, BEHIND = "127.0.0.1", "127.0.0.2"
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
+ETCD_PORTS = ("etcd_client_port", "etcd_peer_port")
+PORTS = ("client_port", "peer_port", *ETCD_PORTS)
+GONE = (FileNotFoundError, ProcessLookupError, PermissionError)  # What /proc says of a process that ends.
+EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EADDRNOTAVAIL)
 
 
 def socket_inode(source, target):
@@ -38,10 +45,10 @@ def processes(folders):
     """The node of each process id, given the nodes' folders."""
     groups, found = {}, {}
     for node, folder in enumerate(folders):
-        with suppress(OSError, ValueError):
+        with suppress(FileNotFoundError, ValueError):
             groups[int((folder / "pid").read_text())] = node
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        with suppress(OSError, KeyError):
+        with suppress(*GONE, KeyError):
             found[pid] = groups[os.getpgid(pid)]
     return found
 
@@ -50,9 +57,9 @@ def holders(folders):
     """The node that has each file open, by the name that /proc gives it."""
     found = {}
     for pid, node in processes(folders).items():
-        with suppress(OSError):
+        with suppress(*GONE):
             for descriptor in os.listdir(f"/proc/{pid}/fd"):
-                with suppress(OSError):
+                with suppress(*GONE):
                     found[os.readlink(f"/proc/{pid}/fd/{descriptor}")] = node
     return found
 
@@ -80,48 +87,90 @@ class Links:
 class Network:
     """The relays have a process for each node, so that a busy one delays no other."""
 
-    def __init__(self, path, ports, folders):
-        """`ports` and `folders` have an entry for each node. `path` is for the state of the links."""
-        path.write_bytes(bytes((len(ports) + 1) ** 2))
-        self.links = Links(path)
+    def __init__(self, folder, ports, folders):
+        """`ports`, by name, and `folders` have an entry for each node. `folder` is for the links' state."""
+        folder.mkdir(exist_ok=True)
+        for name in ["cuts", *PORTS]:
+            (folder / name).write_bytes(bytes((len(ports) + 1) ** 2))
+        self.links = Links(folder / "cuts")
+        self.dials = {name: Links(folder / name) for name in PORTS}
         self.relays = []
         for node, own in enumerate(ports):
-            listeners = [socket.create_server((PUBLIC, port)).detach() for port in own]
-            command = [sys.executable, __file__, json.dumps([node, listeners, path, folders], default=str)]
-            self.relays.append(subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=listeners))
-            for listener in listeners:
+            listeners = {name: socket.create_server((PUBLIC, own[name])).detach() for name in PORTS}
+            command = [sys.executable, __file__, json.dumps([node, listeners, folder, folders], default=str)]
+            self.relays.append(subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=listeners.values()))
+            for listener in listeners.values():
                 os.close(listener)
 
+    @contextmanager
+    def no_new_connections(self, links, ports=PORTS):
+        """For each link (caller, node), new connections to those ports get no answer. Old ones work."""
+        for name in ports:
+            self.dials[name].add(links, 1)
+        try:
+            yield
+        finally:
+            for name in ports:
+                self.dials[name].add(links, -1)
+
+    def check(self):
+        if ended := [node for node, relay in enumerate(self.relays) if relay.poll() is not None]:
+            raise RuntimeError(f"the relays of the nodes {ended} failed, so this run proves nothing")
+
     def close(self):
-        for relay in self.relays:
-            relay.kill()
-            relay.communicate()
+        try:
+            self.check()
+        finally:
+            for relay in self.relays:
+                relay.kill()
+                relay.communicate()
+
+
+def give_up(error):
+    """A relay that went on would cut links that nobody asked it to, or let a node pass for a client."""
+    traceback.print_exception(error)
+    os._exit(1)
 
 
 class Relay:
-    def __init__(self, node, listeners, links, folders):
-        self.node, self.listeners, self.links = node, listeners, Links(links)
+    def __init__(self, node, listeners, folder, folders):
+        self.node, self.listeners, self.links = node, listeners, Links(Path(folder, "cuts"))
+        self.dials = {name: Links(Path(folder, name)) for name in PORTS}
         self.folders = [Path(folder) for folder in folders]
         self.scanning, self.scanned_at, self.holders = asyncio.Lock(), 0, {}
 
     async def serve(self):
         """Until the parent process has gone."""
-        for listener in self.listeners:
-            await asyncio.start_server(self._relay, sock=socket.socket(fileno=listener))
+        asyncio.get_running_loop().set_exception_handler(self._unhandled)
+        for name, listener in self.listeners.items():
+            await asyncio.start_server(partial(self._relay, name), sock=socket.socket(fileno=listener))
         await asyncio.to_thread(sys.stdin.read)
         os._exit(0)
 
-    async def _relay(self, reader, writer):
+    def _unhandled(self, loop, context):
+        if getattr(context.get("exception"), "errno", None) in EXHAUSTED:
+            give_up(context["exception"])
+        loop.default_exception_handler(context)
+
+    async def _relay(self, port, reader, writer):
         source, target = writer.get_extra_info("peername"), writer.get_extra_info("sockname")
-        with suppress(OSError):
+        try:
             if not (inode := source and socket_inode(source, target)):
                 raise ConnectionResetError
             behind_reader, behind_writer = await asyncio.open_connection(BEHIND, target[1])
-            caller = await self._holder(inode)
-            await asyncio.gather(
-                self._pump(reader, behind_writer, (caller, self.node)),
-                self._pump(behind_reader, writer, (self.node, caller)),
-            )
+            with closing(behind_writer):
+                caller = await self._holder(inode)
+                while self.dials[port].is_cut((caller, self.node)):
+                    await asyncio.sleep(0.2)
+                    if not socket_inode(source, target):  # The caller gave up.
+                        raise ConnectionResetError
+                await asyncio.gather(
+                    self._pump(reader, behind_writer, (caller, self.node)),
+                    self._pump(behind_reader, writer, (self.node, caller)),
+                )
+        except OSError as error:
+            if error.errno in EXHAUSTED:
+                give_up(error)
         writer.close()
 
     async def _holder(self, inode):
@@ -130,7 +179,10 @@ class Relay:
         async with self.scanning:
             if self.scanned_at < asked_at:
                 self.scanned_at = time.monotonic()
-                self.holders = await asyncio.to_thread(holders, self.folders)
+                try:
+                    self.holders = await asyncio.to_thread(holders, self.folders)
+                except OSError as error:
+                    give_up(error)
         return self.holders.get(f"socket:[{inode}]")
 
     async def _pump(self, reader, writer, link):
