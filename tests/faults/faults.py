@@ -6,7 +6,7 @@ import signal
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
-from .network import processes
+from .network import ETCD_PORTS, PORTS, processes
 
 FAULTS = {}
 
@@ -201,6 +201,33 @@ def slow_disk(machines, victim, rng):
 def clock_jump(machines, victim, rng):
     with controlled(victim, "clock_offset_s", rng.choice([-86400, -3600, -5, 5, 3600, 30 * 86400])):
         yield
+
+
+@contextmanager
+def firewall(machines, victim, dials, ports):
+    """Old connections live, and no new one is made. Short cuts then make callers give up some old ones."""
+    with machines.network.no_new_connections(dials, ports):
+        for _ in range(8):
+            with cut(machines, [(other, victim.id) for other in others(machines, victim)]):
+                time.sleep(0.33)
+            time.sleep(0.7)
+        yield
+
+
+def accept_none(machines, victim, rng, ports=PORTS):
+    callers = [None, *(machine.id for machine in machines)]
+    return firewall(machines, victim, [(caller, victim.id) for caller in callers], ports)
+
+
+def accept_none_for_etcd(machines, victim, rng):
+    return accept_none(machines, victim, rng, ETCD_PORTS)
+
+
+def dial_none(machines, victim, rng):
+    return firewall(machines, victim, [(victim.id, machine.id) for machine in machines], PORTS)
+
+
+FIREWALL_FAULTS = {each.__name__: each for each in [accept_none, accept_none_for_etcd, dial_none]}
 
 
 @contextmanager

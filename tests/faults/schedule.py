@@ -10,11 +10,11 @@ import time
 from contextlib import ExitStack
 
 from . import checker, large_runs
-from .faults import CLUSTER_FAULTS, FAULTS
+from .faults import CLUSTER_FAULTS, FAULTS, FIREWALL_FAULTS
 from .machines import NoRecovery, faulty_cluster
 from .workload import Workload
 
-KINDS = [*FAULTS, *CLUSTER_FAULTS]
+KINDS = [*FAULTS, *CLUSTER_FAULTS, *FIREWALL_FAULTS]
 
 
 def episodes(rng, kinds):
@@ -25,6 +25,19 @@ def episodes(rng, kinds):
         hands = [single[i : i + 2] for i in range(0, len(single), 2)]
         hands += [[kind] for kind in deck if kind in CLUSTER_FAULTS]
         yield from rng.sample(hands, len(hands))
+
+
+def plan(seed, kinds, count):
+    """Each episode's kinds and seed. Firewalls follow the `count` others, so that no seed's draws depend on
+    them: one for every four, each beside any fault of one machine."""
+    rng = random.Random(seed)
+    walls = [kind for kind in kinds if kind in FIREWALL_FAULTS]
+    if rest := [kind for kind in kinds if kind not in walls]:
+        for hand in itertools.islice(episodes(rng, rest), count):
+            yield hand, rng.random()
+        count //= 4
+    for wall in itertools.islice(itertools.cycle(rng.sample(walls, len(walls))), count):
+        yield [wall, rng.choice([kind for kind in kinds if kind not in CLUSTER_FAULTS])], rng.random()
 
 
 def victims(machines, rng):
@@ -49,7 +62,7 @@ def run_episode(machines, workload, kinds, seed, hold):
                 mend.enter_context(CLUSTER_FAULTS[kind](machines, choices))
             else:
                 workload.note("fault", kind=kind, seconds=seconds, node=victim.id)
-                mend.enter_context(FAULTS[kind](machines, victim, choices))
+                mend.enter_context((FAULTS | FIREWALL_FAULTS)[kind](machines, victim, choices))
         time.sleep(seconds)
     workload.note("mend")
     machines.recover(workload.patience)
@@ -68,13 +81,12 @@ def run(
         workload = Workload(machines.cluster.config, folder / "record", seed, patience=patience, large=large)
 
         def strike():
-            rng = random.Random(seed)
             time.sleep(1)
             for machine in machines:
                 machine.copy_disk()
             try:
-                for hand in itertools.islice(episodes(rng, kinds), count):
-                    run_episode(machines, workload, hand, rng.random(), hold)
+                for hand, draw in plan(seed, kinds, count):
+                    run_episode(machines, workload, hand, draw, hold)
             except NoRecovery as error:
                 problems.append(f"no recovery from {hand}: {error}")
 
