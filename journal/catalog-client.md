@@ -43,6 +43,21 @@ evidence is that one log.
 
 A watch starts one revision early. Compaction at revision R removes R's erasures, yet a watch from R is accepted.
 
+## A leader that accepts no new connections
+
+[The check](checking.md) found that such a leader took eight of twelve nodes down. Raft runs on long-lived streams, so it saw
+nothing wrong. But a follower passes a lease's renewal on by HTTP, and closes that connection when the caller gives up. After a few
+short cuts no follower had one left.
+
+| Option | |
+|---|---|
+| When a renewal times out, grant a new lease and write the key again, which both go through Raft | The first idea, dropped on paper. Each heartbeat would become a revision, and every revision goes to every node: 100,000 messages a second at 1,000 nodes, just when an overloaded leader makes renewals time out. |
+| Nodes report failed renewals, and the leader steps down | Dropped on paper. Voters that still have a connection to the leader notice nothing, and a node that can't dial would depose every leader. |
+| The leader's node renews a lease that does not exist, through a follower, at each of its steps | Chosen. Three calls a second in the whole cluster, on the very path that heartbeats take. After a failure it tries the next follower, and after three it passes the lead on, since two may be at fault themselves. |
+
+In the trial that had shown the stall, the lead now moved during the cuts and no node went down. The heir used to be the first
+healthy voter, so two such machines could have passed the lead back and forth for ever. It is now the next in turn.
+
 ## Listing
 
 etcd 3.4 walks all remaining keys for each page. 500,000 keys of 600 bytes took 9.6 and 10.0 s in pages of 8,192 keys,

@@ -44,6 +44,9 @@ struct Context : grpc::ClientContext {
 // Throws kRetry unless `status` is OK.
 void expect_ok(const grpc::Status& status);
 
+// One try. The answer gives no seconds if the lease does not exist. Throws kRetry.
+api::LeaseResponse renew_lease(Link& member, Context& context, uint64_t lease);
+
 // Finds the members of this cluster's etcd, and sends each call to one that works. Safe to use from many
 // threads.
 class Client {

@@ -120,15 +120,9 @@ uint64_t EtcdKv::grant(Duration lifetime) {
 }
 
 bool EtcdKv::renew(uint64_t lease) {
-  api::IdRequest request;
-  request.set_id(lease);
   api::LeaseResponse response;
   client_.call([&](Link& member, Context& context) {
-    auto stream = member.lease.LeaseKeepAlive(&context);
-    stream->WriteLast(request, {});
-    const bool answered = stream->Read(&response);
-    expect_ok(stream->Finish());
-    if (!answered) fail(Fault::kRetry, "a lease's renewal got no answer");
+    response = renew_lease(member, context, lease);
     note(response.header());
   });
   return response.seconds() > 0;

@@ -41,6 +41,7 @@ Steward::Steward(const EtcdOptions& options, const Directory& directory, Transpo
       directory_(directory),
       transport_(transport),
       client_(client),
+      probe_(client, options.election_timeout),
       eligible_(directory.all()) {}
 
 bool Steward::step(const Report& own) {
@@ -63,6 +64,11 @@ bool Steward::step(const Report& own) {
   voters_following_ = std::ranges::count_if(health, [](const SeatHealth& each) {
     return !each.seat.learner() && (each.state == State::kFollowing || each.state == State::kStarting);
   });
+  if (loses_renewals(following)) {
+    spdlog::warn("catalog: heartbeats don't reach this node, so it gives up the lead");
+    hand_over(own.member());
+    return true;
+  }
   if (!all_staying_ && !wants_spares) return true;  // Look for spares before deciding.
   if (voters_following_ >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
@@ -81,7 +87,7 @@ bool Steward::step(const Report& own) {
     free_space(following, own);
   }
   if (change) seats_ = read_seats();
-  return change || std::ranges::any_of(seats_, &Seat::learner);
+  return change || probe_.in_doubt() || std::ranges::any_of(seats_, &Seat::learner);
 }
 
 // Asks the seated nodes and `spares`, and drops from `spares` those that do not answer.
@@ -123,6 +129,15 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
   }
   following_at_ = std::move(following_at);
   return health;
+}
+
+bool Steward::loses_renewals(const Reports& following) {
+  std::vector<NodeId> followers;
+  for (const Seat& seat : seats_) {
+    if (!seat.learner() && seat.node() != options_.self && following.contains(seat.node()))
+      followers.push_back(seat.node());
+  }
+  return probe_.blames_leader(followers);
 }
 
 void Steward::refresh_eligible() {
@@ -219,6 +234,7 @@ void Steward::free_space(const Reports& following, const Report& own) {
 void Steward::rest() {
   following_at_.clear();
   compared_ = {};
+  probe_.reset();
   voters_following_ = 0;
 }
 
@@ -226,8 +242,10 @@ void Steward::hand_over(uint64_t own_member) {
   auto others = seats_ | std::views::filter([&](const Seat& seat) {
                   return !seat.learner() && seat.member() != own_member;
                 });
-  auto heir =
-      std::ranges::max_element(others, {}, [&](const Seat& seat) { return following_at_[seat.member()]; });
+  // Among equals the next in turn, so that two unfit members can't pass the lead back and forth.
+  auto heir = std::ranges::max_element(others, {}, [&](const Seat& seat) {
+    return std::pair(following_at_[seat.member()], seat.node() > options_.self);
+  });
   if (heir == others.end()) return;
   Context context(options_.election_timeout);
   api::Nothing response;

@@ -3,6 +3,7 @@
 #include "base/transport.h"
 #include "etcd/change_plan.h"
 #include "etcd/client.h"
+#include "etcd/renewal_probe.h"
 #include "etcd/upkeep.h"
 
 namespace corrow::etcd {
@@ -27,6 +28,7 @@ class Steward {
   Reports hear_from(std::vector<NodeId>& spares);
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
+  bool loses_renewals(const Reports& following);
   void refresh_eligible();
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
   void admit(NodeId node, const Report& report, uint32_t generation);
@@ -38,6 +40,7 @@ class Steward {
   const Directory& directory_;
   Transport& transport_;
   Client& client_;
+  RenewalProbe probe_;
   std::vector<NodeAddress> eligible_;
   std::vector<Seat> seats_;   // As of the last step.
   bool all_staying_ = false;  // Every seat follows, and none is leaving.
