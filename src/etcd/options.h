@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/directory.h"
+#include "base/tls_files.h"
 
 namespace corrow {
 

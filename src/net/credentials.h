@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/directory.h"
 #include "base/read_file.h"
+#include "base/tls_files.h"
 
 namespace corrow {
 

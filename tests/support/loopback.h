@@ -8,6 +8,7 @@
 
 #include "base/directory.h"
 #include "base/error.h"
+#include "base/tls_files.h"
 #include "etcd/process.h"
 
 namespace corrow {
