@@ -9,6 +9,7 @@
 #include "dataset/resend.h"
 #include "dataset/snapshots.h"
 #include "dataset/task_window.h"
+#include "dataset/time_unit.h"
 #include "dataset/write_limits.h"
 #include "dataset/writing.h"
 
@@ -174,7 +175,13 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
   if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
   pb::Version next = *saved.version;
   add_step(next, step, process_);
-  if (next.rows() == 0 && rows.rows > 0) set_schema(next, rows.schema());
+  if (next.rows() == 0 && rows.rows > 0) {
+    if (!batch.has_time_unit) {
+      refuse_coarse_times(std::array{RunTimes{batch.who.run, rows.rows, from_record(next.live().span())}},
+                          *context_.tables.latest(context_.catalog.view(), batch.who.dataset));
+    }
+    set_schema(next, rows.schema());
+  }
   next.set_rows(next.rows() + rows.rows);
   next.set_fields_digest(next.fields_digest() + fields_digest(rows));
 

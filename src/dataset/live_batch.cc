@@ -56,6 +56,7 @@ Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t 
 
 void LiveBatch::receive(const Json& request, const Upload& upload) {
   expr::Derivation derivation(set_steps_of(request));
+  has_time_unit = derivation.states_time_unit();
   size_t bytes = 0;
   while (std::optional<Batch> batch = upload()) {
     if (batch->table.rows == 0) continue;

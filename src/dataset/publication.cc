@@ -7,6 +7,7 @@
 #include "dataset/recorded.h"
 #include "dataset/request.h"
 #include "dataset/snapshots.h"
+#include "dataset/time_unit.h"
 #include "dataset/turns.h"
 
 namespace corrow::dataset {
@@ -74,6 +75,11 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
                  [](const Candidate& candidate) { return candidate.run.number; });
   if (!request.future && !candidates_.empty())
     refuse_future(context, candidates_.back().run.number, candidates_.back().span.end, base.watermark);
+  if (!request.has_time_unit) {
+    std::vector<RunTimes> times;
+    for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
+    refuse_coarse_times(times, base);
+  }
 }
 
 // What the upload leaves out, its raw records or its recorded time, is no difference.

@@ -10,13 +10,14 @@ struct LoadRequest {
   bool reprocess = false;
   std::optional<std::vector<Interval>> live;
   bool future = false;  // Times in the future are meant.
+  bool has_time_unit = false;
 };
 
 // Decides what an upload does to the run table, and makes that one change.
 class Publication {
  public:
   // `base` is the table that the upload began on. Throws kInput if the upload's runs overlap each other,
-  // or lie in the future by mistake.
+  // or lie in the future or in 1970 by mistake.
   Publication(Context& context, const LoadRequest& request, const RunTable& base, const Uploaded& uploaded);
 
   // Each returns the key "runs" of the answer, or throws kConflict or kInput and changes nothing.

@@ -1,5 +1,6 @@
 #include "expr/derive.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
@@ -157,6 +158,11 @@ Bytes Derivation::Step::compute(const Table& rows, uint64_t first_row, Type type
                 : type == Type::kUInt64 ? narrowed<uint64_t>
                                         : narrowed<int64_t>;
   return narrow(integers.values, type, span, first_row);
+}
+
+bool Derivation::states_time_unit() const {
+  return std::ranges::any_of(
+      steps_, [](const Step& step) { return step.name == "time" && step.value.root().kind != kPlain; });
 }
 
 std::vector<std::string> Derivation::notes() const {

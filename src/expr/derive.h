@@ -26,6 +26,9 @@ class Derivation {
   // stay. Throws kInput, naming the row, for a null integer or a result that doesn't fit.
   void apply(Table& batch);
 
+  // The steps give `time` a unit, so it is not in nanoseconds merely by default.
+  bool states_time_unit() const;
+
   // For the user, after the last batch: the precision of a time that came from floats, and any rounding.
   std::vector<std::string> notes() const;
 

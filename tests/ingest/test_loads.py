@@ -133,3 +133,53 @@ def test_times_in_the_future_are_saved_only_if_they_are_meant(db, cli, tmp_path)
         live.append(None, until=5 * EPOCH)
     with db.open_run(2, future=True) as live:
         assert live.append(None, until=5 * EPOCH).watermark == 5 * EPOCH
+
+
+def run_at(run, start, step, rows=10):
+    return pa.table({"time": start + step * np.arange(rows), "run": [run] * rows, "event": range(rows)})
+
+
+@pytest.mark.parametrize(("unit", "in_a_second"), [("s", 1), ("ms", 10**3), ("us", 10**6)])
+def test_unix_times_in_a_coarser_unit_are_refused_with_the_step_that_mends_them(
+    db, cli, tmp_path, unit, in_a_second
+):
+    start, step = EPOCH // SECOND * in_a_second, f"time = time * 1 {unit}"
+    coarse = run_at(1, start, 60 * in_a_second)
+    pq.write_table(coarse, tmp_path / "run.parquet")
+    assert f"(2023-11-14 22:13 UTC); give --set '{step}'" in cli("load", "run.parquet", status=2).stderr
+    for events, options in [
+        (coarse, {"dry_run": True}),
+        (coarse.rename_columns({"time": "stamp"}), {"set": "time = stamp"}),
+        (coarse, {"set": "time = time + 1"}),
+        ([coarse, run_at(2, EPOCH + 10**6 * SECOND, 1)], {}),
+        (run_at(1, start, 500, rows=10**4 * min(in_a_second, 300)), {}),  # In seconds, two months long.
+    ]:
+        with pytest.raises(corrow.InputError, match="January 1970"):
+            db.load(events, **options)
+    with db.open_run(1) as live, pytest.raises(corrow.InputError, match="January 1970"):
+        live.append(coarse, until=time_at(coarse, -1) + 1)
+
+    cli("load", "run.parquet", "--set", step)
+    with pytest.raises(corrow.InputError, match="January 1970"):
+        db.reprocess(coarse)
+    assert_holds(db.snapshot(), run_at(1, EPOCH, 60 * SECOND).select(["time"]))
+
+
+def test_nanoseconds_that_count_from_zero_are_not_taken_for_unix_times(cluster, dataset):
+    first, doubtful = run_at(1, 0, 1000), run_at(2, 1_500_000_000, 1000)
+    meant = {"set": "time = time * 1 ns"}
+    writes = [
+        lambda db: db.load([first, doubtful]),
+        lambda db: db.load(first) and db.load(doubtful),
+        lambda db: db.load(doubtful, live=[[0, 2 * SECOND]]),
+        lambda db: db.load(doubtful, **meant) and db.load(doubtful),
+        lambda db: db.open_run(2).append(doubtful, until=1_500_010_000, **meant),
+        lambda db: db.open_run(2).append(doubtful, until=1_500_010_000, since=0),
+    ]
+    for number, write in enumerate(writes):
+        with cluster.connect(f"{dataset}-{number}") as db:
+            found = write(db).search(runs=[2]).table
+            assert found["prompt_time"].equals(doubtful["time"])
+    for start, step in [(10**9, 1000), (10**12, 1000), (1200 * SECOND, SECOND)]:
+        with cluster.connect(f"{dataset}-{start}") as db:
+            assert db.load(run_at(1, start, step)).watermark == start + 9 * step + 1
