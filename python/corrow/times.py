@@ -14,6 +14,14 @@ from corrow.errors import InputError
 SECOND = 10**9
 _UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND}
 _UNITS |= {"min": 60 * SECOND, "h": 3600 * SECOND, "d": 86_400 * SECOND}
+# A timedelta64 without a unit counts nanoseconds, as an integer does.
+_NUMPY_UNITS: dict[str, int | Fraction] = {
+    "generic": 1,
+    "m": _UNITS["min"],
+    "D": _UNITS["d"],
+    "W": 7 * _UNITS["d"],
+}
+_NUMPY_UNITS |= _UNITS | {"ps": Fraction(1, 10**3), "fs": Fraction(1, 10**6), "as": Fraction(1, 10**9)}
 _DURATION = re.compile(r"\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)\s*(\S*)\s*")
 
 
@@ -51,12 +59,13 @@ def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
 
 def duration(value: Any, what: str) -> int:
     """From text with a unit, a timedelta or integer nanoseconds."""
-    if numpy_kind(value) == "m":
-        nanos = Fraction(int(value.astype("timedelta64[ns]").astype("int64")))
+    if is_timedelta(value):
+        try:
+            nanos = Fraction(timedelta_nanos(value))
+        except (TypeError, ValueError) as error:
+            raise InputError(f"{what}: {error}") from None
     elif isinstance(value, Integral):
         nanos = Fraction(int(value))
-    elif isinstance(value, timedelta):
-        nanos = Fraction(pa.scalar(value, pa.duration("ns")).value)
     elif (match := _DURATION.fullmatch(str(value).replace("\N{GREEK SMALL LETTER MU}", "u"))) and (
         match[2] in _UNITS or match[0] == "0"
     ):
@@ -67,6 +76,34 @@ def duration(value: Any, what: str) -> int:
         )
     if nanos < 0 or nanos.denominator != 1:
         raise InputError(f"{what} must be a whole number of nanoseconds, and not negative: {value!r}")
+    return int(nanos)
+
+
+def is_timedelta(value: Any) -> bool:
+    return isinstance(value, timedelta) or numpy_kind(value) == "m"
+
+
+def timedelta_nanos(value: Any) -> Any:
+    """A timedelta, a timedelta64 or an array of them, as integer nanoseconds in the same shape.
+
+    Raises ValueError where a cast would round, wrap round, guess a month's length or let NaT through.
+    """
+    if isinstance(value, timedelta):  # That of pandas has nanoseconds too.
+        nanos = ((value.days * 86_400 + value.seconds) * 10**6 + value.microseconds) * 1000
+        return _whole_nanos(Fraction(nanos + getattr(value, "nanoseconds", 0)), value)
+    import numpy as np
+
+    if (values := np.asarray(value)).ndim:
+        return [timedelta_nanos(each) for each in values]
+    unit, step = np.datetime_data(values.dtype)
+    if np.isnat(values) or unit not in _NUMPY_UNITS:
+        raise ValueError(f"{value!r} has no fixed length; give a number of weeks, or of a shorter unit")
+    return _whole_nanos(Fraction(int(values.astype("int64")) * step) * _NUMPY_UNITS[unit], value)
+
+
+def _whole_nanos(nanos: Fraction, given: Any) -> int:
+    if nanos.denominator != 1 or abs(nanos) >= 2**63:
+        raise ValueError(f"{given!r} must be a whole number of nanoseconds, and at most 292 years")
     return int(nanos)
 
 

@@ -6,7 +6,6 @@ import threading
 import time
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, suppress
-from datetime import timedelta
 from functools import cache, partial
 from itertools import cycle
 from typing import Any
@@ -228,14 +227,12 @@ def encode(request: Json) -> bytes:
 
 def _plain(value: Any) -> Any:
     """The JSON form of dates and durations, of NumPy and Arrow values, and of ranges and sets."""
-    if isinstance(value, timedelta):
-        return pa.scalar(value, pa.duration("ns")).value
+    if times.is_timedelta(value):
+        return times.timedelta_nanos(value)
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if times.numpy_kind(value) == "M":
         return times.numpy_instants(value)
-    if times.numpy_kind(value) == "m":
-        return value.astype("timedelta64[ns]").astype("int64").tolist()
     for method in ("to_pylist", "as_py", "tolist"):
         if hasattr(value, method):
             return getattr(value, method)()

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import uproot
-from corrow import fetch, progress, times
+from corrow import fetch, progress, times, wire
 
 from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, expected_pairs, pairs_of, record
 
@@ -208,6 +208,32 @@ def test_numpy_and_datetime_values_are_exact(snapshot):
             times.instant(np.datetime64(wrong), "until")
         with pytest.raises(corrow.InputError, match=wrong):
             snapshot.count(**SEARCH, times=np.array([[wrong, "2027-01-01"]], "datetime64[D]"))
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [("NaT", "ns"), (600, "Y"), (1, "M"), (1500, "ps"), (2**64 // 10**9 + 1, "s"), timedelta(days=10**6)],
+    ids=str,
+)
+def test_a_duration_without_an_exact_length_is_refused(snapshot, wrong):
+    wrong = np.timedelta64(*wrong) if isinstance(wrong, tuple) else wrong
+    with pytest.raises(corrow.InputError, match="timedelta"):
+        times.duration(wrong, "around")
+    for window in ([0, wrong], np.array([wrong, wrong])):
+        with pytest.raises(corrow.InputError, match="timedelta"):
+            snapshot.count(**SEARCH | {"window": window})
+
+
+def test_every_kind_of_duration_keeps_its_nanoseconds():
+    given = [
+        np.timedelta64(3000, "ps"),
+        np.timedelta64(2, "25us"),
+        np.timedelta64(1, "W"),
+        pd.Timedelta(1001),
+    ]
+    assert [times.duration(each, "around") for each in given] == [3, 50_000, 604_800 * 10**9, 1001]
+    given = [np.array([[-2, 1]], "m8[m]"), pd.to_timedelta([-1001, 1]), pd.Timedelta(-1001)]
+    assert json.loads(wire.encode({"of": given}))["of"] == [[[-120 * 10**9, 60 * 10**9]], [-1001, 1], -1001]
 
 
 def test_display_and_plot(snapshot, tmp_path):
