@@ -214,20 +214,41 @@ def firewall(machines, victim, dials, ports):
         yield
 
 
-def accept_none(machines, victim, rng, ports=PORTS):
-    callers = [None, *(machine.id for machine in machines)]
-    return firewall(machines, victim, [(caller, victim.id) for caller in callers], ports)
+def inbound(machines, victim):
+    return [(caller, victim.id) for caller in [None, *(machine.id for machine in machines)]]
+
+
+def outbound(machines, victim):
+    return [(victim.id, machine.id) for machine in machines]
+
+
+def accept_none(machines, victim, rng):
+    return firewall(machines, victim, inbound(machines, victim), PORTS)
 
 
 def accept_none_for_etcd(machines, victim, rng):
-    return accept_none(machines, victim, rng, ETCD_PORTS)
+    return firewall(machines, victim, inbound(machines, victim), ETCD_PORTS)
 
 
 def dial_none(machines, victim, rng):
-    return firewall(machines, victim, [(victim.id, machine.id) for machine in machines], PORTS)
+    return firewall(machines, victim, outbound(machines, victim), PORTS)
 
 
-FIREWALL_FAULTS = {each.__name__: each for each in [accept_none, accept_none_for_etcd, dial_none]}
+def block_inbound(machines, victim, rng):
+    """Only the connections that the victim makes work, with the answers on them."""
+    return machines.network.no_connections(
+        [(other, victim.id) for other in [None, *others(machines, victim)]]
+    )
+
+
+def block_outbound(machines, victim, rng):
+    return machines.network.no_connections([(victim.id, other) for other in others(machines, victim)])
+
+
+FIREWALL_FAULTS = {
+    each.__name__: each
+    for each in [accept_none, accept_none_for_etcd, dial_none, block_inbound, block_outbound]
+}
 
 
 @contextmanager

@@ -25,6 +25,7 @@ PUBLIC, BEHIND = "127.0.0.1", "127.0.0.2"
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 ETCD_PORTS = ("etcd_client_port", "etcd_peer_port")
 PORTS = ("client_port", "peer_port", *ETCD_PORTS)
+TABLES = ["links", *(f"{age}-{port}" for age in ["new", "old"] for port in PORTS)]
 GONE = (FileNotFoundError, ProcessLookupError, PermissionError)  # What /proc says of a process that ends.
 EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EADDRNOTAVAIL)
 
@@ -90,10 +91,10 @@ class Network:
     def __init__(self, folder, ports, folders):
         """`ports`, by name, and `folders` have an entry for each node. `folder` is for the links' state."""
         folder.mkdir(exist_ok=True)
-        for name in ["cuts", *PORTS]:
+        for name in TABLES:
             (folder / name).write_bytes(bytes((len(ports) + 1) ** 2))
-        self.links = Links(folder / "cuts")
-        self.dials = {name: Links(folder / name) for name in PORTS}
+        self.tables = {name: Links(folder / name) for name in TABLES}
+        self.links = self.tables["links"]
         self.relays = []
         for node, own in enumerate(ports):
             listeners = {name: socket.create_server((PUBLIC, own[name])).detach() for name in PORTS}
@@ -102,16 +103,23 @@ class Network:
             for listener in listeners.values():
                 os.close(listener)
 
-    @contextmanager
     def no_new_connections(self, links, ports=PORTS):
         """For each link (caller, node), new connections to those ports get no answer. Old ones work."""
-        for name in ports:
-            self.dials[name].add(links, 1)
+        return self._blocked(links, [f"new-{port}" for port in ports])
+
+    def no_connections(self, links, ports=PORTS):
+        """The old ones fall silent too, both ways. Those that the node made to the caller still work."""
+        return self._blocked(links, [f"{age}-{port}" for age in ["new", "old"] for port in ports])
+
+    @contextmanager
+    def _blocked(self, links, tables):
+        for name in tables:
+            self.tables[name].add(links, 1)
         try:
             yield
         finally:
-            for name in ports:
-                self.dials[name].add(links, -1)
+            for name in tables:
+                self.tables[name].add(links, -1)
 
     def check(self):
         if ended := [node for node, relay in enumerate(self.relays) if relay.poll() is not None]:
@@ -134,8 +142,8 @@ def give_up(error):
 
 class Relay:
     def __init__(self, node, listeners, folder, folders):
-        self.node, self.listeners, self.links = node, listeners, Links(Path(folder, "cuts"))
-        self.dials = {name: Links(Path(folder, name)) for name in PORTS}
+        self.node, self.listeners = node, listeners
+        self.tables = {name: Links(Path(folder, name)) for name in TABLES}
         self.folders = [Path(folder) for folder in folders]
         self.scanning, self.scanned_at, self.holders = asyncio.Lock(), 0, {}
 
@@ -160,13 +168,14 @@ class Relay:
             behind_reader, behind_writer = await asyncio.open_connection(BEHIND, target[1])
             with closing(behind_writer):
                 caller = await self._holder(inode)
-                while self.dials[port].is_cut((caller, self.node)):
+                while self.tables[f"new-{port}"].is_cut((caller, self.node)):
                     await asyncio.sleep(0.2)
                     if not socket_inode(source, target):  # The caller gave up.
                         raise ConnectionResetError
+                blocked = partial(self.tables[f"old-{port}"].is_cut, (caller, self.node))
                 await asyncio.gather(
-                    self._pump(reader, behind_writer, (caller, self.node)),
-                    self._pump(behind_reader, writer, (self.node, caller)),
+                    self._pump(reader, behind_writer, (caller, self.node), blocked),
+                    self._pump(behind_reader, writer, (self.node, caller), blocked),
                 )
         except OSError as error:
             if error.errno in EXHAUSTED:
@@ -185,11 +194,11 @@ class Relay:
                     give_up(error)
         return self.holders.get(f"socket:[{inode}]")
 
-    async def _pump(self, reader, writer, link):
+    async def _pump(self, reader, writer, link, blocked):
         with suppress(OSError):
             while True:
                 data = await reader.read(1 << 18)
-                while self.links.is_cut(link):
+                while self.tables["links"].is_cut(link) or blocked():
                     await asyncio.sleep(0.05)
                 if not data:
                     break

@@ -51,6 +51,17 @@ def test_only_new_connections_to_the_named_ports_are_held(relayed):
     assert passes(new)
 
 
+def test_blocked_connections_are_silent_both_ways(relayed):
+    network, connect = relayed
+    old = connect("peer_port")
+    assert passes(old)
+    with network.no_connections([(None, 0)]):
+        assert not passes(old, seconds=0.3)
+        assert not passes(old[::-1], seconds=0.3)
+    assert passes(old)
+    assert passes(old[::-1])
+
+
 @pytest.mark.parametrize("spare", [0, 1, 2], ids=["accept", "dial", "scan"])
 def test_a_relay_that_runs_out_of_files_fails_the_run(relayed, spare):
     network, connect = relayed
