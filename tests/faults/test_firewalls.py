@@ -8,7 +8,7 @@ import corrow
 import pytest
 
 from . import checker
-from .faults import FIREWALL_FAULTS
+from .faults import FAULTS, FIREWALL_FAULTS
 from .machines import faulty_cluster
 from .record import Record
 from .test_destroyed import assert_none
@@ -32,7 +32,7 @@ def await_steady(machines, healthy):
 
 
 def serve_through(folder, leader_fault, other_faults, nodes=7, **settings):
-    """The first fault, if any, hits the catalog's leader, and the others hit other voters."""
+    """`other_faults` hit the voters that are next in turn to lead the catalog, and then its leader fails."""
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
         workload = Workload(machines.cluster.config, folder / "record", seed=0, patience=120)
 
@@ -40,14 +40,16 @@ def serve_through(folder, leader_fault, other_faults, nodes=7, **settings):
             workload.await_batches(20)
             with machines.cluster.connect() as db:
                 catalog = db.status(counters=False)["catalog"]
-            followers = [each for each in catalog["voters"] if each != catalog["leader"]]
-            plan = dict(zip(followers, other_faults, strict=False))
+            heirs = sorted(catalog["voters"], key=lambda node: (node <= catalog["leader"], node))
+            plan = dict(zip(heirs, other_faults, strict=False))
             if leader_fault:
-                plan = {catalog["leader"]: leader_fault} | plan
+                plan[catalog["leader"]] = leader_fault
             with ExitStack() as mend:
                 for victim, kind in plan.items():
                     workload.note("fault", kind=kind, node=victim)
-                    mend.enter_context(FIREWALL_FAULTS[kind](machines, machines[victim], Random(0)))
+                    mend.enter_context(
+                        (FAULTS | FIREWALL_FAULTS)[kind](machines, machines[victim], Random(0))
+                    )
                 await_steady(machines, set(range(nodes)) - plan.keys())
                 workload.note("steady")
                 workload.await_batches(20)
@@ -70,10 +72,8 @@ def serve_through(folder, leader_fault, other_faults, nodes=7, **settings):
 @pytest.mark.parametrize(
     ("leader_fault", "other_faults"),
     [
-        ("accept_none", []),
         ("accept_none_for_etcd", []),
-        ("dial_none", []),
-        (None, ["accept_none", "dial_none"]),
+        ("accept_none", ["dial_none"]),
     ],
     ids=str,
 )
