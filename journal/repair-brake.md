@@ -59,4 +59,8 @@ It kept the status at "unreadable", `corrow wait` from returning, and its dead n
 | Marks it, so that only repair and the status pass over it (chosen) | Reads fail as before, but now say that trying again is no use. It can be undone. |
 
 The test of the runbook found that the run could not be stored again: reprocessing with the same content changed nothing.
-Since packs don't name their runs, every version that is older than the write-off now counts as different.
+Since packs don't name their runs, at first every version that was older than the write-off counted as different. That was
+wrong twice over. `load` still said "already saved". And a reprocessing without `raw` made a newer version with the same lost
+records, after which nothing could store them again. Now an upload that equals a saved run reads that run's addresses, if anything
+is written off, and so knows whether it was hit. `corrow runs --lost` does the same for every run. `load` refuses such a run
+and does not store it, since a load without `raw` would drop the records that are left.

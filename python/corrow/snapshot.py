@@ -58,6 +58,12 @@ class Snapshot:
         """Each run's version, rows, times and columns."""
         return list(self.db.read("runs", snapshot=self.id)["runs"])
 
+    def losses(self) -> Iterator[Json]:
+        """Each `run` that a write-off hit, with the `events` that it lost, and the other events' `records`."""
+        for run in self.runs:
+            if any((lost := self.db.action("losses", snapshot=self.id, run=run)).values()):
+                yield {"run": run, **lost}
+
     def tag(self, name: str) -> None:
         """Names this snapshot for good."""
         self.db.action("tag", snapshot=self.id, name=name)

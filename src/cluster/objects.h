@@ -53,8 +53,9 @@ Commit commit_object(Transaction& transaction, ObjectId object);
 // The object's bytes are deleted after a grace period. Does nothing if it is not committed.
 void release_object(Transaction& transaction, ObjectId object);
 
-// Whether the record was made before an operator last wrote objects off, and so may name one that is lost.
-bool predates_write_off(const CatalogView& view, const Record& record);
+// Whether an operator has declared any object lost, and this one.
+bool has_write_offs(const CatalogView& view);
+bool is_written_off(const CatalogView& view, ObjectId object);
 
 using Holders = absl::InlinedVector<NodeId, 3>;
 

@@ -60,7 +60,9 @@ void undo_write_offs(Context context) {
 
 }  // namespace corrow::cluster
 
-bool corrow::predates_write_off(const CatalogView& view, const Record& record) {
-  const Record* last = view.find(cluster::kLastWriteOff);
-  return last != nullptr && record.changed() < last->changed();
+bool corrow::has_write_offs(const CatalogView& view) { return view.find(cluster::kLastWriteOff) != nullptr; }
+
+bool corrow::is_written_off(const CatalogView& view, ObjectId object) {
+  const auto volume = view.read<cluster::Volume>(cluster::volume_key(object.volume));
+  return volume && contains(volume->written_off(), object.number);
 }

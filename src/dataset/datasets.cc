@@ -43,6 +43,7 @@ void Datasets::add_operations(Api& api) {
   };
   action("snapshot", Role::kRead, &dataset::Snapshots::describe, state.snapshots);
   action("runs", Role::kRead, &dataset::Snapshots::runs, state.snapshots);
+  action("losses", Role::kRead, &dataset::Snapshots::losses, state.snapshots);
   action("tags", Role::kRead, &dataset::Snapshots::tags, state.snapshots);
   action("tag", Role::kWrite, &dataset::Snapshots::tag, state.snapshots);
   action("revert", Role::kWrite, &dataset::revert, state.context);

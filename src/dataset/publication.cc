@@ -50,13 +50,12 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
   check_disjoint(uploaded.runs, &UploadedRun::events, &UploadedRun::number);
   std::vector<std::vector<Interval>> shares;
   if (request.live) shares = share_recorded(*request.live, uploaded.runs);
-  const CatalogView view = context.catalog.view();
   for (const auto& [index, run] : std::views::enumerate(uploaded.runs)) {
     std::optional<std::vector<Interval>> declared;
     if (request.live) {
       declared = std::move(shares[index]);
     } else if (const RunTable::Entry* old = base.find(run.number)) {
-      const auto replaced = version_of(view, old->id);
+      const auto replaced = version_of(context.catalog.view(), old->id);
       if (replaced->declared()) declared = inherit_recorded(recorded_of(*replaced), uploaded.runs, index);
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
@@ -80,6 +79,7 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
     refuse_coarse_times(times, base);
   }
+  find_losses();
 }
 
 // What the upload leaves out, its raw records or its recorded time, is no difference.
@@ -88,6 +88,24 @@ bool Publication::is_current(const Candidate& candidate, const pb::Version& save
   return given.rows() == saved.rows() && given.fields_digest() == saved.fields_digest() &&
          (!has_raw_ || given.raw_digest() == saved.raw_digest()) &&
          (!request_.live || recorded_of(given) == recorded_of(saved));
+}
+
+void Publication::find_losses() {
+  const auto table = context_.tables.latest(context_.catalog.view(), request_.dataset);
+  for (const Candidate& candidate : candidates_) {
+    const RunTable::Entry* saved = table->find(candidate.run.number);
+    if (saved == nullptr || !is_current(candidate, *version_of(context_.catalog.view(), saved->id))) continue;
+    const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), saved->id);
+    if (const Losses losses = losses_in(context_, segments); losses.any()) losses_[saved->id] = losses;
+  }
+}
+
+void Publication::check_restores(uint32_t run, const Losses& losses) const {
+  if (request_.reprocess && (has_raw_ || losses.records == 0)) return;
+  fail(Fault::kConflict,
+       "run {} is saved, but a part of it was lost and written off; to store it again, use reprocess, and "
+       "include any raw records",
+       run);
 }
 
 void Publication::check_replaceable(uint32_t run, const RunTable::Entry* saved) const {
@@ -115,10 +133,9 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
       fail(Fault::kConflict, "run {} is live, so it can't be loaded or reprocessed; close it first", run);
     }
     const RunTable::Entry* saved = table.find(run);
-    const CatalogView& view = transaction.unguarded();
-    // Reprocessing is how a run that was lost is stored again.
-    if (saved != nullptr && is_current(candidate, *version_of(view, saved->id)) &&
-        !(request_.reprocess && predates_write_off(view, *view.find(key::version(saved->id))))) {
+    if (saved != nullptr && losses_.contains(saved->id)) {
+      check_restores(run, losses_.at(saved->id));
+    } else if (saved != nullptr && is_current(candidate, *version_of(transaction.unguarded(), saved->id))) {
       plan.report.push_back(report_run(candidate.run, saved->version, false));
       continue;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dataset/intake.h"
+#include "dataset/losses.h"
 
 namespace corrow::dataset {
 
@@ -37,6 +38,8 @@ class Publication {
 
   Plan plan(Transaction& transaction, const RunTable& table, uint64_t write) const;
   bool is_current(const Candidate& candidate, const pb::Version& saved) const;
+  void find_losses();
+  void check_restores(uint32_t run, const Losses& losses) const;
   void check_replaceable(uint32_t run, const RunTable::Entry* saved) const;
   Json report_done(const RunTable& table, uint64_t write) const;
 
@@ -45,6 +48,8 @@ class Publication {
   const RunTable& base_;
   bool has_raw_;
   std::vector<Candidate> candidates_;  // In order of time.
+  // The saved versions that equal a candidate, but were hit by a write-off.
+  std::map<VersionId, Losses> losses_;
 };
 
 // The action "revert".

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataset/events.h"
+#include "dataset/losses.h"
 #include "dataset/request.h"
 #include "dataset/write_limits.h"
 
@@ -120,6 +121,19 @@ Json Snapshots::runs(const Json& request) {
   Json runs = Json::array();
   for (const Timeline::Run& run : snapshot.timeline->runs) runs.push_back(describe_run(snapshot, run));
   return {{"runs", std::move(runs)}};
+}
+
+Json Snapshots::losses(const Json& request) {
+  const uint32_t number = number_of(request, "run");
+  context_.catalog.sync();
+  const auto timeline = resolve(dataset_of(request), snapshot_of(request)).timeline;
+  const auto run = std::ranges::find(timeline->runs, number, &Timeline::Run::number);
+  if (run == timeline->runs.end()) fail(Fault::kInput, "the snapshot has no run {}", number);
+  std::vector<SegmentInfo> segments;
+  for (uint64_t row = run->first_row; row < run->first_row + run->rows; row += segments.back().rows)
+    segments.push_back(timeline->segments[timeline->segment_of(row)].stored);
+  const Losses lost = losses_in(context_, segments);
+  return {{"events", lost.events}, {"records", lost.records}};
 }
 
 Json Snapshots::tag(const Json& request) {

@@ -1,6 +1,7 @@
 """An operator grows, shrinks and restarts a cluster, while a writer and an analyst go on working."""
 
 import itertools
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 import corrow
 import numpy as np
 import pyarrow as pa
+import pytest
 from corrow.cli import run
 
 from tests.catalog import probes
@@ -150,9 +152,25 @@ def test_lost_runs_are_written_off_and_loaded_again(make_cluster, capsys):
 
         lost = [run for run in runs if is_lost(before, run)]
         assert lost == [1, 4]
+        for run in lost:
+            with pytest.raises(corrow.ConflictError, match=f"run {run} .* use reprocess"):
+                db.load(runs[run])
+        with pytest.raises(corrow.ConflictError, match="include any raw records"):
+            db.reprocess(runs[4].drop_columns("raw"))
+        assert db.load(runs[2]) == before
+
+        # A new version that keeps the lost records is as much hit as the old.
+        runs[4] = runs[4].append_column("quality", pa.repeat(1, BATCH))
+        db.reprocess(runs[4].drop_columns("raw"))
+        assert operate(cluster, "runs", "--lost", "--json") == 0
+        assert json.loads(capsys.readouterr().out) == [
+            {"run": 1, "events": BATCH, "records": 0},
+            {"run": 4, "events": 0, "records": BATCH},
+        ]
         for _ in range(2):
-            after = db.reprocess([runs[run] for run in lost])
-        assert after.runs == {run: 1 + (run in lost) for run in runs}
+            after = db.reprocess(list(runs.values()))
+        assert after.runs == {1: 2, 2: 1, 3: 1, 4: 3, 5: 1}
+        assert not list(after.losses()) and [run["run"] for run in before.losses()] == lost
         assert check_latest(db) == len(runs) * BATCH
         assert not any(is_lost(after, run) for run in runs) and is_lost(before, lost[0])
 

@@ -51,6 +51,7 @@ def register(commands: Commands) -> None:
 
     parser = commands.add("runs", runs)
     parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
+    parser.add_argument("--lost", action="store_true", help="those that a write-off hit, and what they lost")
     parser.add_argument("--json", action="store_true")
 
     commands.add("tags", tags)
@@ -88,7 +89,13 @@ def runs(options: Options) -> None:
     from corrow import times
     from corrow.display import text_table
 
-    described = connect(options).snapshot(options.snapshot).describe_runs()
+    found = connect(options).snapshot(options.snapshot)
+    if options.lost:
+        losses = list(found.losses())
+        table = text_table(["run", "events lost", "records lost"], (list(run.values()) for run in losses))
+        print(json.dumps(losses, indent=2) if options.json else table)
+        return
+    described = found.describe_runs()
     rows = [
         [
             *(run[key] for key in ("run", "version", "rows")),

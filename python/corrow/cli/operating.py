@@ -113,6 +113,8 @@ def write_off(options: Options) -> None:
     db.action("write_off", undo=options.undo)
     count = next(_current_statuses(db))["redundancy"]["written_off_objects"]
     print(f"Objects written off: {count:,}", file=sys.stderr)
+    if count:
+        print("`corrow runs --lost --dataset NAME` lists the runs to reprocess.", file=sys.stderr)
 
 
 def remove_node(options: Options) -> None:
