@@ -15,6 +15,7 @@ struct Census {
   int64_t volumes = 0;
   int64_t degraded_volumes = 0;
   uint64_t degraded_bytes = 0;
+  int64_t unmeasured_volumes = 0;  // Degraded, and so new that no holder has recorded their size.
   size_t written_off_objects = 0;
   std::optional<int> tolerates;
   size_t widest = 0;
@@ -35,6 +36,7 @@ Census take_census(const VolumeWalk& volumes, const Roster& roster) {
     if (!roster.is_whole(*volume)) {
       ++census.degraded_volumes;
       census.degraded_bytes += volume->slot_bytes() * volume->data_fragments();
+      census.unmeasured_volumes += volume->slot_bytes() == 0;
     }
   });
   return census;
@@ -121,6 +123,7 @@ Json storage_status(Context context, const Directory& directory, const std::set<
             {"volumes", census.volumes},
             {"degraded_volumes", census.degraded_volumes},
             {"degraded_bytes", census.degraded_bytes},
+            {"unmeasured_volumes", census.unmeasured_volumes},
             {"written_off_objects", census.written_off_objects}}}};
 }
 

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.cli import run
+from corrow.cli.status_report import report
 
 from tests.catalog import probes
 from tests.waiting import eventually
@@ -195,3 +196,14 @@ def test_the_status_counts_a_failed_machine_before_it_is_down(make_cluster, caps
         assert (db.status()["redundancy"]["tolerates"], nodes_of(cluster)[7]["state"]) == (1, "up")
     assert operate(cluster, "status") == 0
     assert "7 up, 1 silent" in capsys.readouterr().out
+
+
+def test_the_status_gives_no_size_for_a_repair_until_it_knows_it(make_cluster):
+    cluster = make_cluster(5, down_after_seconds=3, repair_delay_seconds=600)
+    with cluster.connect() as db:
+        db.load(events(1, 0, LOADED))
+        holder = next(node["id"] for node in db.status(counters=False)["nodes"] if node["volumes"])
+        cluster.nodes[holder].kill()
+        text = report(db.status())
+        assert "still to repair" in text and "(0 B)" not in text
+        eventually(lambda: "kB) are still to repair" in report(db.status()))

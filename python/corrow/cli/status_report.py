@@ -54,7 +54,10 @@ def _redundancy(redundancy: Json) -> str:
     if not redundancy["degraded_volumes"]:
         return line
     share = f"{redundancy['degraded_volumes']:,} of {redundancy['volumes']:,} volumes"
-    return f"{line}; {share} ({size(redundancy['degraded_bytes'])}) are still to repair"
+    amount = (
+        "not yet measured" if redundancy.get("unmeasured_volumes") else size(redundancy["degraded_bytes"])
+    )
+    return f"{line}; {share} ({amount}) are still to repair"
 
 
 def _nodes(status: Json) -> str:
