@@ -45,8 +45,16 @@ is degraded, and offers them by the same field.
 `tolerates` went by leases, which last ten seconds. The status already asks every node for its counters, so one that does not
 answer now counts as lost. The metrics at first went by leases, for fear of every node calling every other at each scrape.
 On 80 nodes that costs each 12 MB, and 19 ms of processor time for a scrape of all. In proportion, 1,000 nodes would each pay
-150 MB, and 1.5% of a core at a scrape every 15 s; a gateway has half of those connections anyway. So the metrics now ask too.
-One node that asks for all would be cheaper, but needs a cache and a stand-in for itself.
+150 MB, and 1.5% of a core at a scrape every 15 s; a gateway has half of those connections anyway. But a scrape of all
+was then quadratic, and one paused node held up every scrape for a second, or six at 1,000 nodes.
+
+| Who finds the silent nodes | |
+|---|---|
+| Each node, in the background | No scrape waits, but it is still quadratic. |
+| One node, which sends its findings and the catalog's state to all | It needs an election, and a node that alone has lost the catalog would report a quorum. |
+| The first three that are not down, in the background (chosen) | A scrape makes three calls and takes the first answer. They call the roll only while they are asked, so a cluster without metrics pays nothing. |
+
+A paused voter can also delay the catalog's status. So a scrape waits 0.1 s for both, and then gives the answer before.
 
 ## An object that is lost for good
 

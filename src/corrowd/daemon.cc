@@ -6,6 +6,18 @@
 #include "net/tls_transport.h"
 
 namespace corrow {
+namespace {
+
+constexpr Duration kLongestWaitInScrape = 100ms;
+
+// The data is only as available as the catalog that says where it is.
+void limit_to_catalog(Json& status) {
+  const Json& spare_voters = status["catalog"]["tolerates"];
+  Json& tolerates = status["redundancy"]["tolerates"];
+  tolerates = std::min(tolerates.get<int>(), spare_voters.is_null() ? 0 : spare_voters.get<int>());
+}
+
+}  // namespace
 
 Daemon::Daemon(Config config)
     : config_(std::move(config)),
@@ -27,8 +39,9 @@ void Daemon::join() {
   NodeOptions options = config_.node;
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
+  roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
-    metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status(node_.get(), true); });
+    metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status_for_metrics(); });
   }
   server_->offer(service());
 }
@@ -56,10 +69,28 @@ Json Daemon::status(Node* node, bool activity) {
                  {"catalog", etcd_.status()}};
   if (!node) return status;
   status.update(node->status(activity));
-  // The data is only as available as the catalog that says where it is.
-  const Json& spare_voters = status["catalog"]["tolerates"];
-  Json& tolerates = status["redundancy"]["tolerates"];
-  tolerates = std::min(tolerates.get<int>(), spare_voters.is_null() ? 0 : spare_voters.get<int>());
+  limit_to_catalog(status);
+  return status;
+}
+
+// Every node is scraped, so this makes only a few calls, and does not wait for a paused node.
+Json Daemon::status_for_metrics() {
+  Json status = node_->status(false);
+  std::vector<NodeId> serving;
+  for (const Json& node : status["nodes"]) {
+    if (node["state"] != "down") serving.push_back(node["id"]);
+  }
+  const Survey survey = survey_.get(
+      kLongestWaitInScrape, [this, serving] { return Survey{etcd_.status(), roll_call_->silent(serving)}; });
+  std::set<NodeId> silent;
+  for (Json& node : status["nodes"]) {
+    if (node["state"] == "down" || !survey.silent.contains(node["id"])) continue;
+    silent.insert(node["id"].get<NodeId>());
+    node["state"] = "silent";
+  }
+  if (!silent.empty()) status["redundancy"] = node_->redundancy(silent);
+  status["catalog"] = survey.catalog;
+  limit_to_catalog(status);
   return status;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "corrowd/config.h"
+#include "corrowd/recent.h"
+#include "gateway/roll_call.h"
 #include "net/flight_server.h"
 #include "store/local_file_system.h"
 
@@ -17,8 +19,15 @@ class Daemon {
   void join();
 
  private:
+  // What the metrics need from other nodes.
+  struct Survey {
+    Json catalog;
+    std::set<NodeId> silent;
+  };
+
   Service service();
   Json status(Node* node, bool activity);
+  Json status_for_metrics();
 
   const Config config_;
   const Credentials credentials_;
@@ -29,6 +38,8 @@ class Daemon {
   Peers peers_;
   Etcd etcd_;
   std::unique_ptr<Node> node_;
+  std::unique_ptr<RollCall> roll_call_;
+  Recent<Survey> survey_;
   std::shared_ptr<void> metrics_;
   std::unique_ptr<FlightServer> server_;
 };

@@ -5,8 +5,6 @@
 
 #include <ranges>
 
-#include "gateway/monitor.h"
-
 namespace corrow {
 namespace {
 
@@ -31,7 +29,7 @@ class Collector : public prometheus::Collectable {
       if (value.is_number()) add("redundancy_" + name, value);
     }
     std::map<std::string, int> states = {{"up", 0}, {"silent", 0}, {"down", 0}};
-    for (const Json& node : status["nodes"]) ++states[is_silent(node) ? "silent" : node["state"]];
+    for (const Json& node : status["nodes"]) ++states[node["state"]];
     for (const auto& [state, count] : states) add("nodes", count, {{"state", state}});
     for (const Json& dataset : status["datasets"]) {
       for (const char* name : {"watermark", "runs", "rows", "segments"}) {

@@ -51,7 +51,7 @@ Json Node::status(bool activity) {
   for (const Json& node : status["nodes"]) {
     if (is_silent(node)) silent.insert(node["id"].get<NodeId>());
   }
-  if (!silent.empty()) status["redundancy"] = storage_.status(silent)["redundancy"];
+  if (!silent.empty()) status["redundancy"] = redundancy(silent);
   return status;
 }
 

@@ -5,6 +5,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import timeit
 import tomllib
 import urllib.request
 
@@ -12,6 +13,8 @@ import pyarrow as pa
 import pytest
 import tomli_w
 from corrow.config import Config
+
+from tests.waiting import eventually
 
 
 def run_node(folder):
@@ -103,9 +106,23 @@ def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster):
     (spare,) = set(range(8)) - set(status["catalog"]["voters"])
     assert status["nodes"][spare]["volumes"] > 0
     cluster.nodes[spare].pause()
-    text = scrape()
-    assert 'corrow_nodes{state="up"} 7' in text and 'corrow_nodes{state="silent"} 1' in text
-    assert "corrow_redundancy_tolerates 1" in text
+    shown = ['corrow_nodes{state="up"} 7', 'corrow_nodes{state="silent"} 1', "corrow_redundancy_tolerates 1"]
+    eventually(lambda: set(shown) <= set(scrape().splitlines()))
+
+
+def test_paused_nodes_do_not_hold_up_a_scrape(make_cluster):
+    cluster = make_cluster(7, down_after_seconds=600)
+    scrape = serve_metrics(cluster)
+    scrape()
+    for node in cluster.nodes[1:3]:
+        node.pause()
+    seconds = timeit.repeat(scrape, number=1, repeat=5)
+    assert max(seconds) < 0.9  # A call to either takes a second to fail.
+    shown = ['corrow_nodes{state="silent"} 2', "corrow_catalog_quorum 1"]
+    eventually(lambda: set(shown) <= set(scrape().splitlines()))
+    for node in cluster.nodes[3:5]:
+        node.pause()
+    eventually(lambda: "corrow_catalog_quorum 0" in scrape())
 
 
 def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster):
