@@ -37,4 +37,8 @@ A former holder exists only while an object is stranded, so the fixture has to c
 stops one holder of a segment, deletes the two other copies, and waits until an heir has taken the slot. The test starts
 all nodes, and must find that segment's rows.
 
+That fixture was made before two keys of the same release: `write_off/last` with a volume's written-off objects, and the
+`removed/` key of a user. A fixture is never made again, so they are in a small one of their own, `removals-2.tar.xz`, which the
+server and client of 0.2.0 (commit 40d2155) wrote.
+
 The tests also hold that the core serves no search in format 1, where the answer must be right without it.

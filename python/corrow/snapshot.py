@@ -59,7 +59,7 @@ class Snapshot:
         return list(self.db.read("runs", snapshot=self.id)["runs"])
 
     def losses(self) -> Iterator[Json]:
-        """Each `run` that a write-off hit, with the `events` that it lost, and the other events' `records`."""
+        """Each `run` that a write-off hit, with its lost `events`, and other events' lost `records`."""
         for run in self.runs:
             if any((lost := self.db.action("losses", snapshot=self.id, run=run)).values()):
                 yield {"run": run, **lost}

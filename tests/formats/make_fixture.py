@@ -174,29 +174,37 @@ def copy_state_during_a_load(cluster, folder):
 
     with closing(call.upload(request, rows.schema, rows.to_batches(5000))) as upload:
         eventually(has_stored)
-        for node in cluster.nodes:
-            data = folder / node.folder.name / "data"
-            shutil.copytree(node.data / "objects", data / "objects", ignore=shutil.ignore_patterns("*.part"))
-            (data / "etcd").mkdir()
-            shutil.copy(node.data / "etcd" / "marks", data / "etcd")
+        copy_disks(cluster, folder)
 
 
-def make(archive):
+def copy_disks(cluster, folder):
+    for node in cluster.nodes:
+        data = folder / node.folder.name / "data"
+        shutil.copytree(node.data / "objects", data / "objects", ignore=shutil.ignore_patterns("*.part"))
+        (data / "etcd").mkdir()
+        shutil.copy(node.data / "etcd" / "marks", data / "etcd")
+
+
+def fill(cluster, folder):
+    datasets = write_datasets(cluster, folder) | strand_a_segment(cluster, folder)
+    users = add_users(cluster.connect())
+    copy_state_during_a_load(cluster, folder)
+    return {"datasets": datasets, "users": users}
+
+
+def make(archive, fill):
+    """`fill` writes to the cluster, copies its state to the folder, and returns the rest of contents.json."""
     # The catalog keeps the nodes' addresses. No other cluster listens on this one, so none is ever called.
     ports.LOOPBACK = "127.67.0.1"
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch, "fixture")
         with LocalCluster.up(Path(scratch, "cluster"), 7, SETTINGS) as cluster:
-            contents = {
-                "cluster": read_toml(cluster.nodes[0].folder / "node.toml")["cluster"],
-                "datasets": write_datasets(cluster, folder) | strand_a_segment(cluster, folder),
-                "users": add_users(cluster.connect()),
-            }
-            copy_state_during_a_load(cluster, folder)
+            contents = {"cluster": read_toml(cluster.nodes[0].folder / "node.toml")["cluster"]}
+            contents |= fill(cluster, folder)
         (folder / "contents.json").write_text(json.dumps(contents, indent=1))
         with tarfile.open(archive, "x:xz") as output:
             output.add(folder, ".")
 
 
 if __name__ == "__main__":
-    make(sys.argv[1])
+    make(sys.argv[1], fill)

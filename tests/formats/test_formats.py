@@ -46,7 +46,7 @@ class Stored:
         with tarfile.open(archive) as packed:
             packed.extractall(folder, filter="data")
         self.folder = folder
-        self.format = int(archive.name.removeprefix("format-").removesuffix(".tar.xz"))
+        self.format = int(archive.name.partition("-")[2].removesuffix(".tar.xz"))
         self.contents = json.loads((folder / "contents.json").read_text())
 
     @contextmanager
@@ -196,3 +196,23 @@ def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
         with pytest.raises(corrow.InputError):
             unfinished.snapshot()
         assert unfinished.load({"time": [1], "run": [1], "event": [1]}).count() == 1
+
+
+def test_a_write_off_and_the_removal_of_a_user_remain(tmp_path):
+    with Stored(Path(__file__).with_name("removals-2.tar.xz"), tmp_path).running() as stored:
+        db = stored.cluster.connect()
+        with pytest.raises(corrow.ConflictError, match="was removed with this token"):
+            db.action("add_user", name="gone", role="admin", token=stored.contents["users"]["gone"]["token"])
+
+        eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
+        assert db.status()["redundancy"]["written_off_objects"] == 2
+        *_, (snapshot, _, events) = stored.snapshots("main")
+        assert list(snapshot.losses()) == [
+            {"run": 1, "events": 60, "records": 0},
+            {"run": 2, "events": 0, "records": 58},
+        ]
+        with pytest.raises(corrow.ConflictError, match="written off"):
+            snapshot.search(runs=[1])
+        restored = db.reprocess(events)
+        assert restored.runs == {1: 2, 2: 2, 3: 1}
+        check_rows_and_records(restored, events)
