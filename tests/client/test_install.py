@@ -4,12 +4,18 @@ import os
 import shutil
 import subprocess
 import sys
+import tomllib
+from importlib import metadata
 from pathlib import Path
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
+import tables
+from packaging.requirements import Requirement
+from packaging.utils import canonicalize_name
 
-from tests.client.samples import SEARCH_TOML, events
+from tests.client.samples import SEARCH, SEARCH_TOML, events
 
 ROOT = Path(__file__).resolve().parents[2]
 OFFLINE = ["--quiet", "--no-index", "--no-build-isolation", "--disable-pip-version-check"]
@@ -51,6 +57,50 @@ def test_the_installed_client_does_the_main_job(cluster, dataset, tmp_path, orig
     run(command, "search", "search.toml", "-o", "pairs.parquet", "--dataset", dataset)
     run(command, "fetch", "pairs.parquet", "--around", "2 ms", "-o", "raw.parquet")
     assert pq.read_table(tmp_path / "raw.parquet")["raw"].equals(events()["raw"])
+
+
+def installed_with(requirements, extras=()):
+    """The names of all the distributions that pip would install."""
+    for needed in map(Requirement, requirements):
+        if not needed.marker or any(needed.marker.evaluate({"extra": extra}) for extra in ["", *extras]):
+            yield canonicalize_name(needed.name)
+            yield from installed_with(metadata.requires(needed.name) or (), needed.extras)
+
+
+USES_OF_EXTRA = {
+    None: "result.save('a.csv'); repr(corrow.read_result('a.csv', db)); list(result.fetch('1 ms'))",
+    "root": "result.to_awkward(); result.save('a.root'); result.save_records('b.root'); other.load('b.root')",
+    "hdf5": "db.load('events.h5')",
+    "plot": "result.plot('a.png'); result.snapshot.histogram({'of': 'dt', 'edges': [0, 1]}, **search)",
+    "pandas": "result.to_pandas()",
+}
+
+
+@pytest.mark.parametrize("extra", USES_OF_EXTRA)
+def test_each_extra_brings_all_that_its_features_import(cluster, db, tmp_path, extra):
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    wanted = set(installed_with(project["dependencies"] + project["optional-dependencies"].get(extra, [])))
+    hidden = [
+        module
+        for module, owners in metadata.packages_distributions().items()
+        if wanted.isdisjoint(map(canonicalize_name, owners)) and module not in sys.stdlib_module_names
+    ]
+    assert "polars" in hidden
+    db.load(events())
+    with tables.open_file(tmp_path / "events.h5", "w") as file:
+        file.create_table("/", "events", np.rec.fromrecords([(2, 0, 0)], names="run,event,time"))
+    program = f"""
+import sys
+from importlib.machinery import PathFinder
+find = PathFinder.find_spec
+PathFinder.find_spec = lambda name, *rest: None if name in {hidden} else find(name, *rest)
+import corrow.local
+config, search = {str(cluster.config)!r}, {SEARCH}
+db, other = (corrow.connect(config, {db.dataset!r} + suffix) for suffix in ('', '-other'))
+result = db.snapshot().search(**search)
+{USES_OF_EXTRA[extra]}
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)
 
 
 def test_a_missing_extra_says_what_to_install(tmp_path):
