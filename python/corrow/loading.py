@@ -14,7 +14,16 @@ from corrow import times, workers
 from corrow.errors import DeniedError, InputError
 from corrow.gateways import Patience
 from corrow.progress import Progress
-from corrow.sources import ReadOptions, Source, Steps, WidenedError, common_schema, fit, open_events
+from corrow.sources import (
+    ReadOptions,
+    Source,
+    Steps,
+    WidenedError,
+    common_schema,
+    fit,
+    open_events,
+    rereadable,
+)
 from corrow.wire import Call, Json, encode
 
 if TYPE_CHECKING:
@@ -37,7 +46,7 @@ def load_runs(
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
     options = ReadOptions.of(set, **reading)
-    events = list(events) if isinstance(events, Iterator) else events  # It may have to be read twice.
+    events = rereadable(events)
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
     if future:
         request["future"] = True

@@ -160,3 +160,13 @@ def test_live_intervals_are_recorded(db, cli, tmp_path):
     cli("load", "a.parquet", "--live", "2026-01-01", T0 - 123 + 2 * 10**9)
     assert db.runs()[0]["recorded"] == [[T0 - 123, T0 - 123 + 2 * 10**9]]
     assert cli("runs").stdout.splitlines()[1].split()[:3] == ["1", "1", "30"]
+
+
+def test_a_stream_is_loaded_whole_when_a_file_beside_it_is_read_again(db, tmp_path):
+    count = 400_000
+    path = tmp_path / "late-float.csv"
+    path.write_text(
+        "run,event,time,q\n" + "".join(f"1,{n},{n},1\n" for n in range(count)) + f"1,{count},0,0.5\n"
+    )
+    stream = pa.table({"run": [2], "event": [0], "time": [count], "q": [1.0]}).to_reader()
+    assert db.load([stream, path]).count() == count + 2

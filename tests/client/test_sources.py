@@ -300,3 +300,9 @@ def test_parquet_row_groups_that_are_read_side_by_side_stay_in_order(tmp_path, m
     table = pa.table({"time": T0 + np.arange(rows), "unwanted": np.ones(rows), "event": np.arange(rows)})
     pq.write_table(table, tmp_path / "a.parquet", row_group_size=100)
     assert read(tmp_path / "a.parquet", skip="unwanted") == table.drop_columns("unwanted")
+
+
+def test_masked_values_are_nulls():
+    rows = np.ma.array([(1, (2.0, 3.0)), (4, (5.0, 6.0))], dtype=[("flags", ">i4"), ("pos", "f8", 2)])
+    rows["flags"][0] = rows["pos"][1, 0] = np.ma.masked
+    assert read(rows).to_pydict() == {"flags": [None, 4], "pos_0": [2.0, None], "pos_1": [3.0, 6.0]}

@@ -14,7 +14,16 @@ from corrow.sources import memory
 from corrow.sources.columns import to_events
 from corrow.sources.source import BATCH_BYTES, ReadOptions, Source, Steps, WidenedError
 
-__all__ = ["ReadOptions", "Source", "Steps", "WidenedError", "common_schema", "fit", "open_events"]
+__all__ = [
+    "ReadOptions",
+    "Source",
+    "Steps",
+    "WidenedError",
+    "common_schema",
+    "fit",
+    "open_events",
+    "rereadable",
+]
 
 # Each module has `open_file(path, part, options) -> list[Source]`.
 _MODULES = {
@@ -25,10 +34,16 @@ _MODULES = {
 }
 
 
+def rereadable(events: Any) -> list[Any]:
+    """The paths and tables in `events`, so that they can be opened more than once."""
+    items = list(events) if isinstance(events, list | tuple | Iterator) else [events]
+    with _reading("the stream"):
+        return [memory.drained(item) for item in items]
+
+
 def open_events(events: Any, options: ReadOptions) -> list[Source]:
     """Opens a path (`FILE[:TREE]`), a table, or a list of them."""
-    items = events if isinstance(events, list | tuple | Iterator) else [events]
-    sources = [source for item in items for source in _open(item, options)]
+    sources = [source for item in rereadable(events) for source in _open(item, options)]
     return [_prepared(source, index, options) for index, source in enumerate(sources)]
 
 

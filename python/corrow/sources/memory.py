@@ -21,6 +21,12 @@ def open_table(events: Any, options: ReadOptions) -> Source:
     )
 
 
+def drained(events: Any) -> Any:
+    """The same events in a form that can be read twice, which an Arrow stream can't be."""
+    is_stream = hasattr(events, "__arrow_c_stream__") and not hasattr(events, "shape")
+    return pa.table(events) if is_stream else events
+
+
 def from_numpy(columns: Mapping[str, NDArray[Any]]) -> pa.Table:
     return pa.table({name: _column(values) for name, values in columns.items()})
 
@@ -54,4 +60,5 @@ def _column(values: NDArray[Any]) -> pa.Array:
         return pa.FixedSizeListArray.from_arrays(_column(values.reshape(-1)), size)
     if values.dtype.kind == "S":
         return pa.array(np.char.decode(values))
-    return pa.array(np.ascontiguousarray(values, values.dtype.newbyteorder("=")))
+    mask = np.ascontiguousarray(np.ma.getmask(values)) if np.ma.is_masked(values) else None
+    return pa.array(np.ascontiguousarray(values, values.dtype.newbyteorder("=")), mask=mask)
