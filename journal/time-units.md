@@ -43,7 +43,8 @@ The stretches begin in 2002 because 10^9 s was in September 2001, and made-up ti
 | A flag, like `--future` | A new key in the protocol, the client and the command, which released clients can't send. |
 | A unit in `--set` (chosen) | `time = time * 1 ns` works in every client, and stands beside the cure in the message. Any other step with a unit, such as `ticks * 2.5 ns`, is never in doubt. |
 
-The first events of a live run are checked too, with the span from the run's start to `until`.
+The first events of a live run are checked too, with the span from the run's start to `until`. A run that starts in a
+stretch and ends after 2002 mixes two units. A `since` in seconds did that, and gave the run 55 years of live time.
 
 ## What still passes
 

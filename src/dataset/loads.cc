@@ -72,7 +72,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          reprocess,
                          live_intervals_of(request),
                          flag_of(request, "future"),
-                         derivation.states_time_unit()};
+                         derivation.states_time_unit(),
+                         derivation.numbers_events()};
   const bool dry_run = flag_of(request, "dry_run");
   if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
   const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);

@@ -38,6 +38,10 @@ void transact_patiently(Catalog& catalog, const std::function<void(Transaction&)
   }
 }
 
+uint64_t first_event(std::span<const SegmentInfo> segments) {
+  return std::ranges::min(segments | std::views::transform(&SegmentInfo::min_event));
+}
+
 Json report_run(const UploadedRun& run, uint32_t version, bool changed) {
   return {{"run", run.number}, {"version", version}, {"rows", run.rows}, {"changed", changed}};
 }
@@ -79,6 +83,9 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
     refuse_coarse_times(times, base);
   }
+  if (request.reprocess && request.numbers_events && !has_raw_) {
+    for (const UploadedRun& run : uploaded.runs) check_numbering(run);
+  }
   find_losses();
 }
 
@@ -88,6 +95,27 @@ bool Publication::is_current(const Candidate& candidate, const pb::Version& save
   return given.rows() == saved.rows() && given.fields_digest() == saved.fields_digest() &&
          (!has_raw_ || given.raw_digest() == saved.raw_digest()) &&
          (!request_.live || recorded_of(given) == recorded_of(saved));
+}
+
+// Records are inherited by event number, and a row's number changes with every row that comes or goes before
+// it.
+void Publication::check_numbering(const UploadedRun& run) const {
+  const RunTable::Entry* saved = base_.find(run.number);
+  if (saved == nullptr) return;
+  const CatalogView view = context_.catalog.view();
+  const auto version = version_of(view, saved->id);
+  if (version->raw_digest() == 0) return;
+  // A dry run has no segments.
+  if (run.rows == version->rows() &&
+      (run.segments.empty() || first_event(run.segments) == first_event(segments_of(view, saved->id)))) {
+    return;
+  }
+  fail(Fault::kInput,
+       "'event = row' gives run {} other numbers than it has, so its events would get other events' raw "
+       "records; "
+       "include 'raw', or give the files and rows as they were loaded; if the numbers are right, write "
+       "'event = row + 0'",
+       run.number);
 }
 
 void Publication::find_losses() {

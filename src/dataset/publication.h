@@ -12,6 +12,7 @@ struct LoadRequest {
   std::optional<std::vector<Interval>> live;
   bool future = false;  // Times in the future are meant.
   bool has_time_unit = false;
+  bool numbers_events = false;  // By their rows in the upload.
 };
 
 // Decides what an upload does to the run table, and makes that one change.
@@ -38,6 +39,7 @@ class Publication {
 
   Plan plan(Transaction& transaction, const RunTable& table, uint64_t write) const;
   bool is_current(const Candidate& candidate, const pb::Version& saved) const;
+  void check_numbering(const UploadedRun& run) const;
   void find_losses();
   void check_restores(uint32_t run, const Losses& losses) const;
   void check_replaceable(uint32_t run, const RunTable::Entry* saved) const;

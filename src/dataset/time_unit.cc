@@ -26,11 +26,13 @@ constexpr Nanos kLongestUsualRun = nanoseconds(days(31)).count();
 constexpr Nanos kLeastUsualGap = 1000;  // Between a run's events, on average.
 constexpr Nanos kEndOf1970 = nanoseconds(days(365)).count();
 
-// The unit in which all of the span lies between kEarliestDate and tomorrow, or null.
+// The unit in which the span starts between kEarliestDate and tomorrow, and also ends there unless it ends in
+// nanoseconds. Null if there is none.
 const Unit* unit_of_dates(Interval span) {
   const Nanos tomorrow = wall_clock() + kLongestLead;
+  const Nanos last = span.end >= kEarliestDate ? span.start : span.end;
   const auto found = std::ranges::find_if(kUnits, [&](const Unit& unit) {
-    return span.start >= kEarliestDate / unit.length && span.end <= tomorrow / unit.length;
+    return span.start >= kEarliestDate / unit.length && last <= tomorrow / unit.length;
   });
   return found == kUnits.end() ? nullptr : &*found;
 }
@@ -43,6 +45,7 @@ void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table) 
   const auto suspect = std::ranges::find_if(runs, [](const RunTimes& run) {
     const Unit* unit = unit_of_dates(run.span);
     if (unit == nullptr) return false;
+    if (run.span.end >= kEarliestDate) return true;
     const Nanos length = run.span.end - run.span.start;
     return length * unit->length <= kLongestUsualRun || std::cmp_less(length / kLeastUsualGap, run.rows);
   });
@@ -56,6 +59,13 @@ void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table) 
     return;
   }
   const Unit& unit = *unit_of_dates(suspect->span);
+  if (suspect->span.end >= kEarliestDate) {
+    fail(Fault::kInput,
+         "run {} ends in nanoseconds, but starts at {}, which looks like Unix {}; give every 'time', 'since' "
+         "and "
+         "'live' in nanoseconds",
+         suspect->run, suspect->span.start, unit.name);
+  }
   fail(Fault::kInput,
        "'time' must be in nanoseconds, but run {} starts at {}, which is in January 1970 and looks like Unix "
        "{} "

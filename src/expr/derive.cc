@@ -112,9 +112,8 @@ Derivation::Derivation(const std::vector<std::string>& steps) {
 
 void Derivation::apply(Table& batch) {
   for (Step& step : steps_) {
-    bool numbers_rows = step.name == "event" && step.value.text() == "row";
-    ignored_row_column_ |= numbers_rows && batch.find("row") != nullptr;
-    Column column = numbers_rows ? compute(step, Table{batch.rows}) : compute(step, batch);
+    ignored_row_column_ |= step.numbers_rows() && batch.find("row") != nullptr;
+    Column column = step.numbers_rows() ? compute(step, Table{batch.rows}) : compute(step, batch);
     column.field.name = step.name;
     if (Column* old = batch.find(step.name))
       *old = std::move(column);
@@ -164,6 +163,8 @@ bool Derivation::states_time_unit() const {
   return std::ranges::any_of(
       steps_, [](const Step& step) { return step.name == "time" && step.value.root().kind != kPlain; });
 }
+
+bool Derivation::numbers_events() const { return std::ranges::any_of(steps_, &Step::numbers_rows); }
 
 std::vector<std::string> Derivation::notes() const {
   std::vector<std::string> notes;

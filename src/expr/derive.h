@@ -29,6 +29,9 @@ class Derivation {
   // The steps give `time` a unit, so it is not in nanoseconds merely by default.
   bool states_time_unit() const;
 
+  // A step is exactly `event = row`.
+  bool numbers_events() const;
+
   // For the user, after the last batch: the precision of a time that came from floats, and any rounding.
   std::vector<std::string> notes() const;
 
@@ -39,6 +42,7 @@ class Derivation {
     double coarsest = 0;  // The largest step between neighbouring source floats so far, in ns.
     bool rounded = false;
 
+    bool numbers_rows() const { return name == "event" && value.text() == "row"; }
     Bytes compute(const Table& rows, uint64_t first_row, Type type);
   };
   Column compute(Step& step, const Table& batch);

@@ -183,3 +183,26 @@ def test_nanoseconds_that_count_from_zero_are_not_taken_for_unix_times(cluster, 
     for start, step in [(10**9, 1000), (10**12, 1000), (1200 * SECOND, SECOND)]:
         with cluster.connect(f"{dataset}-{start}") as db:
             assert db.load(run_at(1, start, step)).watermark == start + 9 * step + 1
+
+
+def test_events_that_are_numbered_by_row_do_not_take_the_records_of_others(db):
+    runs = [make_run(run, 10).drop_columns("event") for run in (1, 2)]
+    numbered = {"set": "event = row"}
+    first = db.load(runs, **numbered)
+    bare = [make_run(run, 10, calibration=2, raw=False).drop_columns("event") for run in (1, 2)]
+    for renumbered in ([bare[0][1:]], bare[1:], bare[::-1]):
+        with pytest.raises(corrow.InputError, match="other events' raw records"):
+            db.reprocess(renumbered, **numbered)
+    assert db.snapshot() == first
+    both = db.reprocess(bare, **numbered)
+    assert_holds(both, *(new.append_column("raw", old["raw"]) for new, old in zip(bare, runs, strict=True)))
+    assert db.reprocess(bare[0][:5], set="event = row + 0").runs[1] == 3
+    assert_holds(db.reprocess([runs[0][1:], runs[1]], **numbered), runs[0][1:], runs[1])
+
+
+def test_a_run_that_starts_in_seconds_and_ends_in_nanoseconds_is_refused(db):
+    run = make_run(1, 10)
+    with db.open_run(1) as live, pytest.raises(corrow.InputError, match="looks like Unix seconds"):
+        live.append(run, since=EPOCH // SECOND, until=time_at(run, -1) + 1)
+    with pytest.raises(corrow.InputError, match="looks like Unix milliseconds"):
+        db.load(run, live=[[EPOCH // 10**6, EPOCH + 2 * SECOND]])
