@@ -224,6 +224,14 @@ def test_a_duration_without_an_exact_length_is_refused(snapshot, wrong):
             snapshot.count(**SEARCH | {"window": window})
 
 
+@pytest.mark.parametrize("suffix", ["csv", "parquet", "arrow"])
+def test_a_result_of_one_column_keeps_its_null_rows(snapshot, tmp_path, suffix):
+    result = snapshot.search(**SEARCH, near=NEAR, columns=["last_gap"])
+    assert result.table["last_gap"].null_count
+    result.save(tmp_path / f"pairs.{suffix}")
+    assert corrow.read_result(tmp_path / f"pairs.{suffix}", snapshot.db).table.equals(result.table)
+
+
 def test_every_kind_of_duration_keeps_its_nanoseconds():
     given = [
         np.timedelta64(3000, "ps"),

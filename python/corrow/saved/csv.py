@@ -42,7 +42,9 @@ def read_table(path: Path) -> pa.Table:
     named = json.loads(read_origin(path))["columns"]
     types = {name: pa.type_for_alias("string" if kind == "address" else kind) for name, kind in named.items()}
     options = pyarrow.csv.ConvertOptions(column_types=types, null_values=[""], strings_can_be_null=True)
-    table = pyarrow.csv.read_csv(path, convert_options=options)
+    # With one column, an empty line is a null.
+    parsing = pyarrow.csv.ParseOptions(ignore_empty_lines=len(named) > 1)
+    table = pyarrow.csv.read_csv(path, parse_options=parsing, convert_options=options)
     columns = [
         _addresses(table[name]) if named.get(name) == "address" else table[name]
         for name in table.column_names
