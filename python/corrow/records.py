@@ -27,10 +27,13 @@ def events_of(result: Result, around: str | int | None) -> pa.RecordBatch:
     if reach is None:
         return members
     windows = _windows(members["time"].to_numpy(), reach)
+    columns = [f"prompt_{name}" for name in _EVENTS.names]
     near = [
         _role(pa.table(batch), "prompt")
         for start in range(0, len(windows), _WINDOWS_PER_SEARCH)
-        for batch in result.snapshot.stream(times=windows[start : start + _WINDOWS_PER_SEARCH])
+        for batch in result.snapshot.stream(
+            times=windows[start : start + _WINDOWS_PER_SEARCH], columns=columns
+        )
     ]
     return _one_batch(near)
 

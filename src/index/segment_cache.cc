@@ -30,6 +30,15 @@ Address key_of(const SegmentInfo& segment, Resident::Part part) {
   return key;
 }
 
+// No piece or resident part has this seal.
+Address key_of(const SegmentInfo& segment, Nanos time) {
+  Address key = segment.footer;
+  key.offset = static_cast<uint32_t>(time);
+  key.length = static_cast<uint32_t>(time >> 32);
+  key.seal = UINT32_MAX;
+  return key;
+}
+
 class CountedSource : public ByteSource {
  public:
   CountedSource(ByteSource& source, Counter& bytes) : source_(source), bytes_(bytes) {}
@@ -123,6 +132,15 @@ std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece, Use use,
 }
 
 std::unique_ptr<ByteSource> SegmentCache::session() { return state_->source.session(); }
+
+uint32_t SegmentCache::rows_before(const SegmentInfo& segment, Nanos time,
+                                   const std::function<uint32_t()>& count) {
+  const Address key = key_of(segment, time);
+  if (auto found = state_->find<uint32_t>(key)) return *found;
+  const uint32_t rows = count();
+  state_->keep(key, std::make_shared<const uint32_t>(rows), sizeof rows, CacheShard::kLargeSkim);
+  return rows;
+}
 
 void SegmentCache::keep_resident(std::span<const Resident> wanted, const std::stop_token& stop) {
   State& state = *state_;

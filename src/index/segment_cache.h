@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <stop_token>
 
@@ -31,6 +32,10 @@ class SegmentCache {
                                       ByteSource* session = nullptr);
   // For piece(): see ByteSource::session().
   std::unique_ptr<ByteSource> session();
+
+  // The number of the segment's rows before `time`, from `count` unless it is remembered. Finding it reads
+  // the low band, and a good-run list asks for the same times in search after search.
+  uint32_t rows_before(const SegmentInfo& segment, Nanos time, const std::function<uint32_t()>& count);
 
   // Makes `wanted` resident, from the first for as long as they fit in three quarters of the room, and lets
   // go of all others. If some can't be read it does the rest, and then throws.

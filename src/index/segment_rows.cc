@@ -45,24 +45,23 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
 }
 
 uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time) {
-  Counters unreported;
-  SegmentCache nothing_kept(source, 0, unreported);
-  return rows_before(nothing_kept, segment, time);
-}
-
-uint32_t rows_before(SegmentCache& cache, const SegmentInfo& segment, Nanos time) {
   if (time <= segment.first_time) return 0;
   if (time > segment.last_time) return segment.rows;
-  std::shared_ptr<const Footer> footer = cache.footer(segment);
+  return rows_before(read_footer(source, segment), time, [&](const PieceId& piece) {
+    return std::make_shared<const Buffer>(read_piece(source, piece));
+  });
+}
+
+uint32_t rows_before(const Footer& footer, Nanos time, const PieceReader& read) {
   size_t count = 0;
   for (LayerKind kind : kBands) {
-    const Layer* band = footer->layer(kind);
+    const Layer* band = footer.layer(kind);
     if (!band) continue;
     size_t block =
         std::ranges::lower_bound(band->blocks, time, {}, &BlockBounds::last_time) - band->blocks.begin();
     count += std::min<size_t>(block * kBlockRows, band->rows);
-    if (block == band->blocks.size()) continue;
-    std::shared_ptr<const Buffer> values = cache.piece({*footer, *band, block, kTimeColumn});
+    if (block == band->blocks.size() || time <= band->blocks[block].first_time) continue;
+    std::shared_ptr<const Buffer> values = read({footer, *band, block, kTimeColumn});
     std::span<const Nanos> times = values->as<Nanos>();
     count += std::ranges::lower_bound(times, time) - times.begin();
   }

@@ -11,7 +11,8 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
 
 // How many of the segment's rows lie before `time`.
 uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time);
-uint32_t rows_before(SegmentCache& cache, const SegmentInfo& segment, Nanos time);
+using PieceReader = std::function<std::shared_ptr<const Buffer>(const PieceId&)>;
+uint32_t rows_before(const Footer& footer, Nanos time, const PieceReader& read);
 
 Nanos time_of_row(SegmentCache& cache, const SegmentInfo& segment, uint32_t row);
 

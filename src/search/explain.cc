@@ -23,8 +23,9 @@ class Explain : public Output {
     const Timeline::Segment& segment =
         plan_.timeline->segments[plan_.timeline->segment_of(slice.from.prompt)];
     auto footer = reader.cache().footer(segment.stored);
-    for (RowRange range : prompt_rows(reader, {slice.from.prompt, slice.end})) {
-      page.tally[kEntriesKey] += range.end - range.first;
+    PromptRows scope(reader, {slice.from.prompt, slice.end});
+    while (const std::optional<RowRange> range = scope.next()) {
+      page.tally[kEntriesKey] += range->end - range->first;
       // Shares of the layer that add up to the whole, however the segment is sliced.
       auto before = [&](const Layer* layer, uint64_t row) {
         return (row - segment.first_row) * layer->rows / segment.stored.rows;
@@ -32,7 +33,7 @@ class Explain : public Output {
       for (size_t role = 0; role < plan_.roles.size(); ++role)
         for (const Layer* layer : layers_for(plan_, role, *footer))
           page.tally[key(role, std::to_underlying(layer->kind))] +=
-              before(layer, range.end) - before(layer, range.first);
+              before(layer, range->end) - before(layer, range->first);
     }
     return page;
   }

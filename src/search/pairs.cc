@@ -48,7 +48,9 @@ class PairFinder {
   }
 
   Page run() && {
-    for (RowRange range : prompt_rows(reader_, {slice_.from.prompt, slice_.end})) {
+    PromptRows scope(reader_, {slice_.from.prompt, slice_.end});
+    while (const std::optional<RowRange> next = scope.next()) {
+      const RowRange range = *next;
       cursor_ = std::max(cursor_, {range.first});
       while (cursor_.prompt < range.end && !full()) {
         uint64_t unlisted_end = cursor_.delayed > 0 ? cursor_.prompt + 1 : take_listed(range.end);

@@ -23,18 +23,35 @@ bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment) {
   return !picks || !picks_within(*picks, run, segment.stored.min_event, segment.stored.max_event).empty();
 }
 
-std::vector<RowRange> prompt_rows(Reader& reader, RowRange rows) {
-  const Timeline::Segment& segment = reader.segment_at(rows.first);
-  check(rows.end <= segment.first_row + segment.rows, "a slice's prompts lie in one segment");
-  auto row_at = [&](Nanos time) {
-    return std::clamp(segment.first_row + rows_before(reader.cache(), segment.stored, time), rows.first,
-                      rows.end);
-  };
-  std::vector<RowRange> ranges;
-  for (const Interval& times : times_within(reader.plan(), segment))
-    if (RowRange range{row_at(times.start), row_at(times.end)}; range.first < range.end)
-      ranges.push_back(range);
-  return ranges;
+PromptRows::PromptRows(Reader& reader, RowRange rows)
+    : reader_(reader),
+      rows_(rows),
+      segment_(reader.segment_at(rows.first)),
+      times_(times_within(reader.plan(), segment_)) {
+  check(rows.end <= segment_.first_row + segment_.rows, "a slice's prompts lie in one segment");
+  if (rows.first == segment_.first_row) return;
+  auto passed = [&](const Interval& times) { return row_at(times.end) <= rows.first; };
+  times_ = {std::ranges::partition_point(times_, passed), times_.end()};
+}
+
+std::optional<RowRange> PromptRows::next() {
+  while (!times_.empty()) {
+    const Interval times = times_.front();
+    times_ = times_.subspan(1);
+    const uint64_t first = std::max(row_at(times.start), rows_.first);
+    if (first >= rows_.end) break;
+    if (const uint64_t end = std::min(row_at(times.end), rows_.end); first < end) return {{first, end}};
+  }
+  return std::nullopt;
+}
+
+uint64_t PromptRows::row_at(Nanos time) {
+  const SegmentInfo& stored = segment_.stored;
+  if (time <= stored.first_time) return segment_.first_row;
+  if (time > stored.last_time) return segment_.first_row + stored.rows;
+  return segment_.first_row + reader_.cache().rows_before(stored, time, [&] {
+    return rows_before(*reader_.footer(segment_), time, std::bind_front(&Reader::piece, &reader_));
+  });
 }
 
 }  // namespace corrow

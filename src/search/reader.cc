@@ -83,11 +83,16 @@ const void* Reader::load(uint32_t block, size_t column) {
 
 const void* Reader::stored_values(Block& block, size_t stored_column) {
   if (block.resident && block.resident[stored_column]) return block.resident[stored_column];
+  return block.pieces.emplace_back(piece({*block.footer, *block.layer, block.index, stored_column}))->data();
+}
+
+std::shared_ptr<const Buffer> Reader::piece(const PieceId& piece) {
   if (!session_) session_ = cache_.session();
-  return block.pieces
-      .emplace_back(
-          cache_.piece({*block.footer, *block.layer, block.index, stored_column}, use_, session_.get()))
-      ->data();
+  if (!is_band(piece.layer.kind)) return cache_.piece(piece, use_, session_.get());
+  auto& last = last_pieces_[{piece.layer.kind, piece.column}];
+  if (!last.second || last.first != piece.address())
+    last = {piece.address(), cache_.piece(piece, use_, session_.get())};
+  return last.second;
 }
 
 const void* Reader::converted_values(Block& block, const Field& field) {

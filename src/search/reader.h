@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <stop_token>
 #include <vector>
@@ -68,6 +69,9 @@ class Reader {
   const Timeline::Segment& segment_at(uint64_t row);
   std::shared_ptr<const Footer> footer(const Timeline::Segment& segment);
 
+  // Not for a resident piece.
+  std::shared_ptr<const Buffer> piece(const PieceId& piece);
+
   // Returns the block's number among the open ones.
   uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
                 const Layer& layer, size_t block);
@@ -123,6 +127,8 @@ class Reader {
   const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.
   std::shared_ptr<const Footer> footer_;        // Its footer, once asked for.
   std::unique_ptr<ByteSource> session_;
+  // The last read of each column of each band. The cache may not keep it, and the next window may lie in it.
+  std::map<std::pair<LayerKind, size_t>, std::pair<Address, std::shared_ptr<const Buffer>>> last_pieces_;
   std::vector<Block> blocks_;
   std::vector<const void*> data_;  // By block, then column; null until it is read.
 };

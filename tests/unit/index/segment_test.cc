@@ -234,7 +234,12 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
       for (size_t turn = 0; turn < 300; ++turn) {
         size_t which = turn * (thread + 1) % segments.size();
         cache.keep_resident(std::array{Resident{segments[which]}});
-        EXPECT_EQ(rows_before(cache, segments[which], tables[which].columns[0].values<Nanos>()[turn]), turn);
+        const Nanos time = tables[which].columns[0].values<Nanos>()[turn];
+        auto count = [&] {
+          return rows_before(*cache.footer(segments[which]), time,
+                             [&](const PieceId& piece) { return cache.piece(piece); });
+        };
+        EXPECT_EQ(cache.rows_before(segments[which], time, count), turn);
       }
     });
   }
