@@ -51,7 +51,7 @@ That took a search with `times` from 0.35 to 0.24 ms; the rest is parsing and co
 time, and a scope over runs whose columns differ.
 
 Each node was also sent the whole scope. 200,000 picks are megabytes, times 471 nodes. A node now gets the part
-that touches its slices, unless runs differ in their columns: there a narrower scope could give it another schema.
+that touches its slices. [Long scopes](long-scopes.md) has what followed.
 
 ## Why the cache needed 1 GB
 

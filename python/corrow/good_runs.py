@@ -2,39 +2,55 @@
 
 import os
 import re
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable
 from numbers import Number
+from operator import itemgetter
 from typing import Any
 
 from corrow import times
 from corrow.atomic import PathLike
 from corrow.errors import InputError
-from corrow.text_files import read_json, read_text
+from corrow.text_files import parse_json, read_text
 from corrow.wire import Json
 
 _Span = tuple[int, int]  # Of runs or of times; the end is excluded.
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
 
 
-def restrict(search: Json, describe_runs: Callable[[], list[Json]]) -> Json:
-    """`search` without its key `good_runs`, and within both that list and its own scope."""
-    path, search = search["good_runs"], {key: value for key, value in search.items() if key != "good_runs"}
+class GoodRuns:
+    """A list, as it applies to one snapshot. It may name every run of ten years, so no step is quadratic."""
+
+    def __init__(self, text: str, path: PathLike, describe_runs: Callable[[], list[Json]]) -> None:
+        self.text = text
+        content = parse_json(text, path) if text.lstrip().startswith(("{", "[")) else _entries(text, path)
+        if not content:
+            raise InputError(f"{path} lists no runs")
+        self._runs = _run_spans(content, str(path))
+        self._run_names = _names(self._runs)
+        self._times = None
+        if isinstance(content, dict) and any(ranges is not None for ranges in content.values()):
+            self._times = _time_spans(content, self._runs, path, describe_runs())
+
+    def restrict(self, search: Json) -> Json:
+        """`search` without its key `good_runs`, and within both this list and its own scope."""
+        search = {key: value for key, value in search.items() if key != "good_runs"}
+        if (own := search.get("runs")) is None:
+            search["runs"] = list(self._run_names)
+        else:
+            own = _run_spans([own] if isinstance(own, str | Number) else own, "runs")
+            search["runs"] = _names(_intersection(self._runs, _united(own, touching=False)))
+        if self._times is not None and search.get("times") is not None:
+            search["times"] = _intersection(times.intervals(search["times"], "times"), self._times)
+        elif self._times is not None:
+            search["times"] = list(self._times)
+        return search
+
+
+def read_list(path: object) -> str:
     if not isinstance(path, str | os.PathLike):
         raise InputError("good_runs must be the path of a list; to name the runs themselves, use `runs`")
-    text = read_text(path)
-    content = read_json(path) if text.lstrip().startswith(("{", "[")) else _entries(text, path)
-    if not content:
-        raise InputError(f"{path} lists no runs")
-    runs = _run_spans(content, str(path))
-    if (own := search.get("runs")) is not None:
-        runs = _intersection(runs, _run_spans([own] if isinstance(own, str | Number) else own, "runs"))
-    search["runs"] = [start if end == start + 1 else f"{start}-{end - 1}" for start, end in runs]
-    if isinstance(content, dict):
-        spans = _time_spans(content, path, describe_runs())
-        if search.get("times") is not None:
-            spans = _intersection(spans, times.intervals(search["times"], "times"))
-        search["times"] = spans
-    return search
+    return read_text(path)
 
 
 def _entries(text: str, path: PathLike) -> list[str]:
@@ -59,19 +75,22 @@ def _run_spans(entries: Iterable[Any], where: str) -> list[_Span]:
     return spans
 
 
-def _time_spans(ranges_by_run: Json, path: PathLike, runs: list[Json]) -> list[_Span]:
+def _names(runs: list[_Span]) -> list[int | str]:
+    return [start if end == start + 1 else f"{start}-{end - 1}" for start, end in runs]
+
+
+def _time_spans(ranges_by_run: Json, keys: list[_Span], path: PathLike, runs: list[Json]) -> list[_Span]:
     """A run's ranges count only within that run; null stands for all of it."""
-    extents = {run["run"]: (run["start"], run["end"]) for run in runs}
+    runs = sorted((run for run in runs if run["start"] is not None), key=itemgetter("run"))
+    numbers, extents = [run["run"] for run in runs], [(run["start"], run["end"]) for run in runs]
+    known = times.read_at_once(ranges_by_run.values())
     spans = []
-    for key, ranges in ranges_by_run.items():
-        ((first, end),) = _run_spans([key], str(path))
-        within = [
-            extents[run] for run in range(first, min(end, max(extents, default=0) + 1)) if run in extents
-        ]
+    for (key, ranges), (first, end) in zip(ranges_by_run.items(), keys, strict=True):
+        within = sorted(extents[bisect_left(numbers, first) : bisect_left(numbers, end)])
         if ranges is None or not within:
             spans += within
             continue
-        for span in times.intervals(ranges, f"{path}: a range of run {key}"):
+        for span in times.intervals(ranges, f"{path}: a range of run {key}", known):
             if not (inside := _intersection([span], within)):
                 raise InputError(
                     f"{path}: {list(span)} is outside run {key}, which lasts from "
@@ -79,9 +98,28 @@ def _time_spans(ranges_by_run: Json, path: PathLike, runs: list[Json]) -> list[_
                     "a range is [start, end), in ISO 8601 or nanoseconds since 1970"
                 )
             spans += inside
-    return spans
+    return _united(spans, touching=True)
 
 
-def _intersection(these: list[_Span], those: list[_Span]) -> list[_Span]:
-    overlaps = ((max(this[0], that[0]), min(this[1], that[1])) for this in these for that in those)
-    return [(start, end) for start, end in overlaps if start < end]
+def _united(spans: list[_Span], touching: bool) -> list[_Span]:
+    """Ascending and disjoint. Runs that only touch are not joined, since a single run must exist."""
+    united: list[_Span] = []
+    for start, end in sorted(spans):
+        if united and start < united[-1][1] + touching:
+            united[-1] = (united[-1][0], max(united[-1][1], end))
+        else:
+            united.append((start, end))
+    return united
+
+
+def _intersection(these: list[_Span], disjoint: list[_Span]) -> list[_Span]:
+    """`disjoint` ascend."""
+    start_of, end_of = itemgetter(0), itemgetter(1)
+    return [
+        (max(start, other[0]), min(end, other[1]))
+        for start, end in these
+        for other in disjoint[
+            bisect_right(disjoint, start, key=end_of) : bisect_left(disjoint, end, key=start_of)
+        ]
+        if start < end
+    ]

@@ -17,6 +17,7 @@ from corrow.wire import Json
 if TYPE_CHECKING:
     from corrow.compare import Comparison
     from corrow.database import Database
+    from corrow.good_runs import GoodRuns
 
 _PROBE_OPTIONS = ("probes", "seed", "dt", "volume")
 
@@ -33,6 +34,7 @@ class Snapshot:
         self.watermark: int = description["watermark"]
         # From a load: the run, version, rows and whether it changed, of each run.
         self.written = list(written)
+        self._good_runs: GoodRuns | None = None
 
     @staticmethod
     def after(db: "Database", answer: Json) -> "Snapshot":
@@ -138,10 +140,19 @@ class Snapshot:
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
         if search.get("good_runs") is not None:
-            from corrow.good_runs import restrict
-
-            search = restrict(search, self.describe_runs)
+            search = self._list_at(search["good_runs"]).restrict(search)
         return Query(self.db, self.id, search, output, **options)
+
+    def _list_at(self, path: PathLike) -> "GoodRuns":
+        """The last one is kept while its file stays the same, since a sweep names it in every search."""
+        from corrow.good_runs import GoodRuns, read_list
+
+        text, kept = read_list(path), self._good_runs
+        if kept is None or kept.text != text:
+            kept = self._good_runs = GoodRuns(
+                text, path, lambda: self.db.read("runs", snapshot=self.id, brief=True)["runs"]
+            )
+        return kept
 
     def _origin(self, query: Query) -> Origin:
         return Origin(self.db.dataset, self.id, query.search, self.watermark, query.report.get("final_until"))

@@ -33,12 +33,16 @@ def write_toml(path: PathLike, content: dict[str, Any], mode: int = 0o666) -> No
 
 
 def read_json(path: PathLike) -> Any:
+    return parse_json(read_text(path), path)
+
+
+def parse_json(text: str, path: PathLike) -> Any:
     def unique(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
         if twice := [key for key, count in Counter(key for key, _ in pairs).items() if count > 1]:
             raise InputError(f"{path} gives the key {twice[0]!r} twice")
         return dict(pairs)
 
     try:
-        return json.loads(read_text(path), object_pairs_hook=unique)
+        return json.loads(text, object_pairs_hook=unique)
     except json.JSONDecodeError as error:
         raise InputError(f"{path} is not valid JSON: {error}") from None

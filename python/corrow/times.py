@@ -2,6 +2,7 @@
 
 import operator
 import re
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, timedelta
 from fractions import Fraction
 from numbers import Integral
@@ -50,11 +51,28 @@ def numpy_instants(values: Any) -> Any:
     return nanos.to_numpy().reshape(texts.shape).tolist()
 
 
-def intervals(pairs: Any, what: str) -> list[tuple[int, int]]:
+def intervals(pairs: Any, what: str, known: Mapping[str, int] | None = None) -> list[tuple[int, int]]:
+    """`known` is from `read_at_once`."""
+
+    def read(value: Any) -> int:
+        if type(value) is int:
+            return value
+        return known[value] if known and isinstance(value, str) else instant(value, what)
+
     try:
-        return [(instant(start, what), instant(end, what)) for start, end in pairs]
+        return [(read(start), read(end)) for start, end in pairs]
     except (TypeError, ValueError):
         raise InputError(f"{what} must be a list of [start, end]") from None
+
+
+def read_at_once(lists: Iterable[Any]) -> dict[str, int]:
+    """The instant of each text in these lists of pairs, far sooner than one by one. Empty if any is bad."""
+    try:
+        texts = [end for pairs in lists for pair in pairs or () for end in pair if isinstance(end, str)]
+        nanos = parse_iso(pa.array(texts, pa.string())).cast(pa.int64()).to_pylist() if texts else []
+    except (TypeError, pa.ArrowInvalid):
+        return {}
+    return dict(zip(texts, nanos, strict=True))
 
 
 def duration(value: Any, what: str) -> int:

@@ -42,9 +42,14 @@ std::optional<Interval> span_in(const Snapshot& snapshot, const Timeline::Run& r
   return Interval{run.recorded.front().start, snapshot.id.watermark};
 }
 
-Json describe_run(const Snapshot& snapshot, const Timeline::Run& run) {
-  const RunTable::Entry* closed = snapshot.table->find(run.number);
+bool is_brief(const Json& request) { return has(request, "brief") && request["brief"].get<bool>(); }
+
+Json describe_run(const Snapshot& snapshot, const Timeline::Run& run, bool brief) {
   const std::optional<Interval> span = span_in(snapshot, run);
+  const Json start = span ? Json(span->start) : Json();
+  const Json end = span ? Json(span->end) : Json();
+  if (brief) return {{"run", run.number}, {"start", start}, {"end", end}};
+  const RunTable::Entry* closed = snapshot.table->find(run.number);
   Json recorded = Json::array();
   for (const Interval& on : run.recorded) recorded.push_back(Json::array({on.start, on.end}));
   Json columns = Json::object();
@@ -55,8 +60,8 @@ Json describe_run(const Snapshot& snapshot, const Timeline::Run& run) {
           {"version", run.version},
           {"versions", closed ? closed->versions : 1},
           {"rows", run.rows},
-          {"start", span ? Json(span->start) : Json()},
-          {"end", span ? Json(span->end) : Json()},
+          {"start", start},
+          {"end", end},
           {"recorded", std::move(recorded)},
           {"live", closed == nullptr},
           {"columns", std::move(columns)}};
@@ -110,7 +115,7 @@ Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name)
 Json Snapshots::describe(const Json& request) {
   const auto timeline = resolve(dataset_of(request), snapshot_of(request)).timeline;
   Json answer = {{"id", timeline->snapshot}, {"watermark", timeline->watermark}, {"rows", timeline->rows()}};
-  if (has(request, "brief") && request["brief"].get<bool>()) return answer;
+  if (is_brief(request)) return answer;
   Json& runs = answer["runs"] = Json::object();
   for (const Timeline::Run& run : timeline->runs) add_new_key(runs, std::to_string(run.number), run.version);
   return answer;
@@ -119,7 +124,8 @@ Json Snapshots::describe(const Json& request) {
 Json Snapshots::runs(const Json& request) {
   const Snapshot snapshot = resolve(dataset_of(request), snapshot_of(request));
   Json runs = Json::array();
-  for (const Timeline::Run& run : snapshot.timeline->runs) runs.push_back(describe_run(snapshot, run));
+  const bool brief = is_brief(request);
+  for (const Timeline::Run& run : snapshot.timeline->runs) runs.push_back(describe_run(snapshot, run, brief));
   return {{"runs", std::move(runs)}};
 }
 

@@ -49,7 +49,7 @@ class Searches::Result : public Download {
     query_.request_for = [this,
                           rest = std::make_shared<Json>(std::move(request))](std::span<const Slice> slices) {
       Json narrowed = *rest;
-      narrowed["search"].update(search_.scope_of(slices));
+      narrowed.update(search_.scope_of(slices), /*merge_objects=*/true);
       return narrowed.dump();
     };
   }
@@ -142,6 +142,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
     if (snapshot == "latest") fail(Fault::kInput, "cursor: name the snapshot that came with it");
     from = parse_cursor(request["cursor"]);
   }
+  request.erase(kVariantsKey);
   Query query{caller.user, dataset, timeline->snapshot};
   return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
                                   from);

@@ -9,7 +9,7 @@
 namespace corrow {
 namespace {
 
-using Variants = std::vector<CommonSchema::Variant>;
+using Variants = std::vector<const Timeline::Run*>;
 
 bool is_signed(Type type) { return type >= Type::kInt8 && type <= Type::kInt64; }
 
@@ -21,11 +21,10 @@ Type common_type(Type a, Type b) {
 }
 
 void add_variant(Variants& variants, const Timeline::Run& run) {
-  auto same = [&](const CommonSchema::Variant& known) {
-    return known.schema == run.schema.get() || *known.schema == *run.schema;
+  auto same = [&](const Timeline::Run* known) {
+    return known->schema == run.schema || *known->schema == *run.schema;
   };
-  if (run.rows > 0 && std::ranges::none_of(variants, same))
-    variants.push_back({run.schema.get(), run.number});
+  if (run.rows > 0 && std::ranges::none_of(variants, same)) variants.push_back(&run);
 }
 
 // Visits one run of each stretch that shares a schema.
@@ -92,30 +91,38 @@ void convert(std::span<const From> values, std::span<To> out, Type from, const F
   }
 }
 
-}  // namespace
-
-CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
-  CommonSchema common{.variants = all_variants(timeline)};
-  bool nothing_in_reach = false;
-  if (common.variants.size() > 1 && !scope.is_everything()) {
-    Variants reached = variants_in_reach(timeline, scope.by_run(timeline), reach);
-    nothing_in_reach = reached.empty();
-    if (!nothing_in_reach) common.variants = std::move(reached);
-  }
-
-  common.schema = {
+Schema schema_of(const Variants& variants) {
+  Schema schema = {
       {"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}, {"address", Type::kAddress}};
-  for (const CommonSchema::Variant& variant : common.variants) {
-    for (const Field& field : *variant.schema) {
-      auto known = std::ranges::find(common.schema, field.name, &Field::name);
-      if (known == common.schema.end())
-        common.schema.insert(known - 1, field);
+  for (const Timeline::Run* run : variants) {
+    for (const Field& field : *run->schema) {
+      auto known = std::ranges::find(schema, field.name, &Field::name);
+      if (known == schema.end())
+        schema.insert(known - 1, field);
       else
         known->type = common_type(known->type, field.type);
     }
   }
-  if (nothing_in_reach) common.variants.clear();
-  return common;
+  return schema;
+}
+
+}  // namespace
+
+CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
+  const Variants all = all_variants(timeline);
+  if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all};
+  const Variants reached = variants_in_reach(timeline, scope.by_run(timeline), reach);
+  return {schema_of(reached.empty() ? all : reached), reached};
+}
+
+CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants) {
+  Variants runs;
+  for (const uint32_t number : variants) {
+    const auto run = std::ranges::find(timeline.runs, number, &Timeline::Run::number);
+    check(run != timeline.runs.end(), "a variant is a run of the snapshot");
+    runs.push_back(&*run);
+  }
+  return {schema_of(runs), runs};
 }
 
 Buffer convert_values(const void* values, size_t rows, Type from, const Field& to) {

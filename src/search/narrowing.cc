@@ -11,13 +11,12 @@ constexpr size_t kShortScope = 64;
 
 }  // namespace
 
-// A narrower scope may reach fewer runs, and so must not be able to change the columns. Live time shares out
-// its probes by the whole scope.
+// Live time shares out its probes by the whole scope.
 bool narrowing_pays(const Plan& plan) {
   const SearchSpec& search = plan.search();
   auto size = [](const auto& list) { return list ? list->size() : 0; };
   return size(search.runs) + size(search.times) + size(search.events) > kShortScope &&
-         plan.columns.variants.size() == 1 && plan.request.output != SearchOutput::kLiveTime;
+         plan.request.output != SearchOutput::kLiveTime;
 }
 
 Json scope_of(const Plan& plan, std::span<const Slice> slices) {
@@ -53,7 +52,11 @@ Json scope_of(const Plan& plan, std::span<const Slice> slices) {
         for (Nanos index = first; index < end; ++index) events.push_back((*search.events)[index].event);
     }
   }
-  return scope;
+
+  // A narrower scope may reach fewer runs, and must not change the columns.
+  Json variants = Json::array();
+  for (const Timeline::Run* run : plan.columns.variants) variants.push_back(run->number);
+  return {{"search", std::move(scope)}, {kVariantsKey, std::move(variants)}};
 }
 
 }  // namespace corrow

@@ -5,6 +5,7 @@
 
 #include "index/layers.h"
 #include "search/reach.h"
+#include "search/search.h"
 
 namespace corrow {
 namespace {
@@ -207,18 +208,20 @@ class Planner {
 Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
     : timeline(std::move(snapshot)), request(parse_search_request(json)), reach(reach_of(request)) {
   scope = prompt_scope(search(), *timeline);
-  columns = common_schema(*timeline, scope, reach);
+  columns = json.contains(kVariantsKey)
+                ? common_schema(*timeline, json[kVariantsKey].get<std::vector<uint32_t>>())
+                : common_schema(*timeline, scope, reach);
   position_columns = find_position(schema());
   Planner(*this).plan_search();
 }
 
 expr::Program Plan::compile(const Expression& expression) const {
-  auto in_run = [&](const CommonSchema::Variant& variant) {
+  auto in_run = [&](const Timeline::Run* run) {
     return expr::Program(expression,
-                         expr::Layout::of(*variant.schema, std::format("run {}", variant.run), &near_schema));
+                         expr::Layout::of(*run->schema, std::format("run {}", run->number), &near_schema));
   };
   if (columns.variants.size() == 1) return in_run(columns.variants.front());
-  for (const CommonSchema::Variant& variant : columns.variants) in_run(variant);
+  for (const Timeline::Run* run : columns.variants) in_run(run);
 
   // A snapshot without events has no columns to check against, and its searches find nothing.
   Schema assumed = schema();

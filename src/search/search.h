@@ -42,6 +42,9 @@ struct PageLimits {
   std::stop_token abandoned;  // Ends even a page whose few pairs look through vast windows, with kRetry.
 };
 
+// The key by which a narrowed request keeps the columns of the whole. It is not for users to give.
+inline constexpr const char* kVariantsKey = "variants";
+
 // One search on one snapshot. Knows nothing of the network. Safe to use from many threads.
 class Search {
  public:
@@ -55,8 +58,8 @@ class Search {
   // Disjoint and in order; together they hold every pair of the result from `from` on.
   std::vector<Slice> slices(Cursor from = {}) const;
 
-  // Where the request's scope is a long list, any of slices() can be run from a request that has these keys
-  // in place of its own, which are much shorter.
+  // Where the request's scope is a long list, any of slices() can be run from the request without its
+  // scope, once this much shorter one is merged into it.
   bool has_long_scope() const;
   Json scope_of(std::span<const Slice> slices) const;
 

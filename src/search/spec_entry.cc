@@ -37,12 +37,20 @@ SpecEntry SpecEntry::operator[](const std::string& key) const {
   return {found == json_->end() ? kNull : *found, place_.empty() ? key : place_ + "." + key};
 }
 
-std::vector<SpecEntry> SpecEntry::items(size_t most) const {
+const Json& SpecEntry::list(size_t most) const {
   if (given() && !json_->is_array()) refuse_sort("a list");
   if (json_->size() > most)
     refuse(std::format("this has {} entries, and the limit is {}.", json_->size(), most));
+  return *json_;
+}
+
+SpecEntry SpecEntry::item(size_t index) const {
+  return {(*json_)[index], std::format("{}[{}]", place_, index)};
+}
+
+std::vector<SpecEntry> SpecEntry::items(size_t most) const {
   std::vector<SpecEntry> items;
-  for (const Json& item : *json_) items.emplace_back(item, std::format("{}[{}]", place_, items.size()));
+  for (const size_t count = list(most).size(); items.size() < count;) items.push_back(item(items.size()));
   return items;
 }
 
@@ -59,7 +67,7 @@ std::vector<std::pair<std::string, SpecEntry>> SpecEntry::members(size_t most) c
 std::pair<SpecEntry, SpecEntry> SpecEntry::two(std::string_view example) const {
   if (!json_->is_array() || json_->size() != 2)
     refuse_sort(std::format("a list of two, such as {}", example));
-  return {{(*json_)[0], place_ + "[0]"}, {(*json_)[1], place_ + "[1]"}};
+  return {item(0), item(1)};
 }
 
 std::string SpecEntry::text() const {

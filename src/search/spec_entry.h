@@ -25,6 +25,9 @@ class SpecEntry {
   SpecEntry operator[](const std::string& key) const;
   // Null has no items or members.
   std::vector<SpecEntry> items(size_t most) const;
+  // The same items, without the cost of naming their places; and one of them with its place.
+  const Json& list(size_t most) const;
+  SpecEntry item(size_t index) const;
   std::vector<std::pair<std::string, SpecEntry>> members(size_t most) const;
   // A list of exactly two, like `example`.
   std::pair<SpecEntry, SpecEntry> two(std::string_view example) const;

@@ -54,24 +54,32 @@ std::optional<Nanos> iso_time(const std::string& text) {
       .count();
 }
 
-Nanos read_time(const SpecEntry& entry) {
-  const Json& json = entry.json();
+std::optional<Nanos> as_time(const Json& json) {
   if (json.is_number_integer() && std::in_range<Nanos>(as_unsigned(json).value_or(0)))
     return json.get<Nanos>();
-  std::optional<Nanos> time = json.is_string() ? iso_time(entry.text()) : std::nullopt;
-  if (!time)
-    entry.refuse_sort(
-        "an ISO 8601 time in UTC from 1678 to 2261, such as \"2026-01-31T12:00:00\", or an integer of "
-        "nanoseconds");
-  return *time;
+  return json.is_string() ? iso_time(json.get_ref<const std::string&>()) : std::nullopt;
 }
 
+// A list may be long, so a place is named only where it may be needed.
 TimeSet read_times(const SpecEntry& entry) {
   std::vector<Interval> times;
-  for (const SpecEntry& item : entry.items(kMaxRanges)) {
-    auto [start, end] = item.two(R"(the inner one of [["2026-01-01", "2026-02-01"]])");
-    times.push_back({read_time(start), read_time(end)});
-    if (times.back().start > times.back().end) item.refuse("this ends before it starts. Swap the two.");
+  for (const Json& item : entry.list(kMaxRanges)) {
+    const bool is_pair = item.is_array() && item.size() == 2;
+    if (auto start = is_pair ? as_time(item[0]) : std::nullopt,
+        end = is_pair ? as_time(item[1]) : std::nullopt;
+        start && end && start <= end) {
+      times.push_back({*start, *end});
+      continue;
+    }
+    const SpecEntry bad = entry.item(times.size());
+    auto [start, end] = bad.two(R"(the inner one of [["2026-01-01", "2026-02-01"]])");
+    for (const SpecEntry& time : {start, end}) {
+      if (as_time(time.json())) continue;
+      time.refuse_sort(
+          "an ISO 8601 time in UTC from 1678 to 2261, such as \"2026-01-31T12:00:00\", or an integer of "
+          "nanoseconds");
+    }
+    bad.refuse("this ends before it starts. Swap the two.");
   }
   return united(std::move(times));
 }
@@ -88,7 +96,7 @@ std::vector<EventId> read_picks(const SpecEntry& entry) {
       std::optional<uint64_t> its_run = is_pair ? as_unsigned(item[0]) : std::optional<uint64_t>(run);
       std::optional<uint64_t> event = as_unsigned(is_pair ? item[1] : item);
       if (!its_run || *its_run > kLastRun || !event)
-        SpecEntry(item, std::format("{}[{}]", list.place(), &item - &list.json().front()))
+        list.item(&item - &list.json().front())
             .refuse_sort(run ? "an event's number" : "[run, event], two whole numbers");
       picks.push_back({static_cast<uint32_t>(*its_run), *event});
     }

@@ -69,10 +69,12 @@ def test_later_appends_leave_final_pairs_alone(db):
         reference.assert_same(result.table.filter(final), last.search(**spec).table.filter(final), spec)
 
 
-def test_long_scopes_reach_each_node_in_part(make_cluster):
+@pytest.mark.parametrize("types_differ", [False, True])
+def test_long_scopes_reach_each_node_in_part(make_cluster, types_differ):
     rng = np.random.default_rng(2)
     sample = random_events.dense(rng, 3000)
-    snapshot = make_cluster(segment_rows=70).connect().load(sample.table)
+    db = make_cluster(segment_rows=70).connect()
+    snapshot = ingest(db, rng, sample.table)[-1] if types_differ else db.load(sample.table)
     times = np.unique(sample.table["time"].to_numpy())
     runs = sorted(set(sample.table["run"].to_pylist()))
     found = 0

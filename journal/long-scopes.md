@@ -1,0 +1,51 @@
+# Good-run lists, and fetching around many pairs
+
+## How we knew
+
+Every benchmark of the main job searched all runs, or one range of them. Analysts use a good-run list, and physics.md says so.
+Timing thirty-five searches that nothing had been tuned to, on 100 million entries and on a history of 24,000 tiny runs,
+showed two that were out of line by a factor of a hundred. Both were quadratic, and small tests had hidden it.
+
+| Seven nodes on 8 shared cores, best of three | Before | After |
+|---|---|---|
+| Fetch 1 ms around 4,483 pairs | 2,091 ms; 15.4 CPU seconds | 79 ms; 0.3 |
+| 24,000 runs, no list | 28 ms | 36 ms, on a busier machine |
+| A plain list of 21,600 of them | 61 ms | 47 ms |
+| Ranges in a tenth of those | 3,198 ms | 66 ms; the first search 181 |
+| Three ISO ranges in each | 8,192 ms | 124 ms; the first 500 |
+
+`./dev bench scopes` now times both; [performance.md](../docs/performance.md#good-run-lists) has it with old and new in turn.
+
+## On the nodes
+
+A page of a search lasts 3 ms. Each began by turning *all* its segment's intervals into rows, which decodes a block of times
+for each end. With 180 intervals that used up the page, which then did one interval and handed back the rest. The profile
+showed only decoding, so the first guess was that the decoder was slow. A count of 3.4 ms for each window gave it away.
+
+Now a page bisects for its first interval and finds the others as it goes. It keeps the last piece of each column of each band, so
+windows in one block read it once. The fetch also asks for its four columns only.
+
+An interval's end costs a read of the low band, which the main job otherwise never touches, and which is not in memory.
+
+| Option | |
+|---|---|
+| Find the rows in the skim that serves the prompt | No disk at all. But `entries` in the report could no longer be exact, and the protocol says that it is. Not built. |
+| Remember the row of each time in the segment cache | Chosen. A list's times are the same in every search. The first search with a new list still reads one piece for each end. |
+
+## In the client
+
+For each key of a JSON list it took the greatest of all run numbers anew, and it called Arrow's parser once for each ISO time.
+Lists are now bisected and parsed in one call. A snapshot keeps its last list for as long as the file's text is the same, and
+asks for the runs' extents without their columns.
+
+## Runs with different columns
+
+Each node gets only its own part of a long scope, but that was switched off where runs differ in their columns, since a narrower
+scope may reach other schemas. Over ten years they will differ, and then a list of 2.6 MB would have gone to each of 300 nodes. The
+gateway now names the runs whose schemas count, and the nodes use those. This was reasoned, not measured. Live time still
+sends the whole scope, because it shares out its probes by it.
+
+## Left as they are
+
+The other slow searches of the thirty-five read every row of the low band, at 3 to 38 ns a row, with flat profiles. In the densest,
+merging the two bands took 12 to 16% and locating windows 10 to 20%. 200,000 scattered picks touch nearly every block of every column.
