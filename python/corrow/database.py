@@ -137,7 +137,11 @@ class Database:
         return Config(self._config.nodes, token, self._config.authority)
 
     def remove_user(self, name: str) -> None:
-        self.action("remove_user", name=name)
+        """Names the very account, so that a try which is repeated or late removes no later one."""
+        found = self.read("users")
+        if name not in found["users"]:
+            raise InputError(f"there is no user {name!r}")
+        self.action("remove_user", name=name, account=found["accounts"].get(name, ""))
 
     def action(self, name: str, /, **request: Any) -> Json:
         """Any action of docs/protocol.md, on this dataset."""

@@ -34,6 +34,9 @@ std::string removal_key(const proto::User& user) {
   return std::format("removed/{}/{}/{}", user.name(), user.role(), user.token_sha256());
 }
 
+// Tells a user from a later one of the same name, and gives away nothing of the token.
+std::string account_of(const proto::User& user) { return sha256(removal_key(user)).substr(0, 32); }
+
 }  // namespace
 
 std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256) {
@@ -97,15 +100,14 @@ void Users::add(const std::string& name, const std::string& role, const std::str
   });
 }
 
-void Users::remove(const std::string& name) {
+void Users::remove(const std::string& name, std::string account) {
   if (name == kAdmin)
     fail(Fault::kInput, "the token of 'admin' is set in the nodes' configuration; change it there");
-  bool existed = false;
   catalog_.transact([&](Transaction& transaction) {
     auto user = transaction.get<proto::User>("user/" + name);
-    if (!user && !existed) fail(Fault::kInput, "there is no user '{}'", name);
-    existed = true;
-    if (!user) return;
+    if (!user && account.empty()) fail(Fault::kInput, "there is no user '{}'", name);
+    if (account.empty()) account = account_of(*user);
+    if (!user || account_of(*user) != account) return;
     transaction.erase("user/" + name);
     transaction.erase("token/" + user->token_sha256());
     transaction.put(removal_key(*user), proto::User());
@@ -116,10 +118,12 @@ void Users::remove(const std::string& name) {
 Json Users::list() {
   catalog_.sync();
   Json users = {{kAdmin, role_name(Role::kAdmin)}};
+  Json accounts = Json::object();
   catalog_.view().scan<proto::User>("user/", [&](const std::string&, const auto& user) {
     users[user->name()] = role_name(static_cast<Role>(user->role()));
+    accounts[user->name()] = account_of(*user);
   });
-  return {{"users", users}};
+  return {{"users", users}, {"accounts", accounts}};
 }
 
 void Users::add_operations(Api& api) {
@@ -128,7 +132,7 @@ void Users::add_operations(Api& api) {
                                return Json::object();
                              }};
   api.actions["remove_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
-                                  remove(request.at("name"));
+                                  remove(request.at("name"), request.value("account", ""));
                                   return Json::object();
                                 }};
   api.actions["users"] = {Role::kAdmin, [this](const Caller&, const Json&) { return list(); }};

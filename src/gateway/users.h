@@ -27,7 +27,8 @@ class Users {
 
  private:
   void add(const std::string& name, const std::string& role, const std::string& token);
-  void remove(const std::string& name);
+  // Only that account, unless it is empty.
+  void remove(const std::string& name, std::string account);
   Json list();
   void refresh();
 

@@ -220,3 +220,17 @@ def test_another_clusters_backup_is_refused(cluster, cli, tmp_path):
     cli("catalog", "backup", "catalog.db")
     assert "another cluster" in cli("catalog", "restore", "other", "catalog.db", status=2).stderr
     assert not list(tmp_path.glob("other/node-*/data"))
+
+
+def test_a_removal_that_is_repeated_or_late_spares_the_next_account(db):
+    db.add_user("cleo")
+    first = db.read("users")["accounts"]["cleo"]
+    for _ in range(2):
+        db.action("remove_user", name="cleo", account=first)
+        assert "cleo" not in db.users()
+    db.add_user("cleo")
+    db.action("remove_user", name="cleo", account=first)
+    assert "cleo" in db.users()
+    db.action("remove_user", name="cleo")
+    with pytest.raises(corrow.InputError, match="no user 'cleo'"):
+        db.remove_user("cleo")
