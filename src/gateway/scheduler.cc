@@ -43,41 +43,47 @@ Scheduler::Scheduler(unsigned cores, const Admission& calls)
     : cores_(cores),
       calls_(calls),
       threads_{ThreadPool(cores + kSpareThreads), ThreadPool(cores + kSpareThreads),
-               ThreadPool((cores + 1) / 2)} {}
+               ThreadPool(std::max(cores / 2, 1U))} {}
 
 void Scheduler::post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit) {
   std::unique_lock lock(mutex_);
-  Usage& usage = usage_[{user, long_running}];
-  const Lane lane = choose_lane(user, long_running, usage);
-  queues_[lane][&usage].emplace(lane == kShort ? arrival : Clock::now(), std::move(unit));
+  Account& account = accounts_.try_emplace({user, long_running}, user).first->second;
+  if (!floods(user)) note_analyst(user);
+  const Lane lane = choose_lane(account, long_running);
+  queues_[lane][&account].emplace(lane == kShort ? arrival : Clock::now(), std::move(unit));
   lock.unlock();
   threads_[lane].post([this, lane] { run_next(lane); });
 }
 
-Scheduler::Lane Scheduler::choose_lane(const std::string& user, bool long_running, const Usage& usage) {
-  const auto now = Clock::now();
-  if (calls_.count(user) <= kMostAnalystCalls) {
-    last_analyst_ = user;
-    last_analyst_posted_ = now;
-  } else if (last_analyst_ != user && now - last_analyst_posted_ < kMemory) {
-    return kFlood;
-  }
+bool Scheduler::floods(const std::string& user) const { return calls_.count(user) > kMostAnalystCalls; }
+
+bool Scheduler::others_search(const std::string& user) const {
+  const auto& [other, posted] = analysts_[analysts_[0].first == user];
+  return !other.empty() && Clock::now() - posted < kMemory;
+}
+
+void Scheduler::note_analyst(const std::string& user) {
+  if (analysts_[0].first != user) analysts_[1] = std::move(analysts_[0]);
+  analysts_[0] = {user, Clock::now()};
+}
+
+Scheduler::Lane Scheduler::choose_lane(const Account& account, bool long_running) const {
+  if (floods(account.user)) return others_search(account.user) ? kFlood : kLong;
   const double busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory.count();
   // A thread that one of low priority started would inherit that, and could not raise it.
   const bool from_long = own_niceness == kNiceness[kLong];
-  return long_running || from_long || usage.at(now) > busy_at ? kLong : kShort;
+  return long_running || from_long || account.usage.at(Clock::now()) > busy_at ? kLong : kShort;
 }
 
-std::pair<Scheduler::Usage*, Scheduler::Unit> Scheduler::take_next(Lane lane) {
-  std::lock_guard lock(mutex_);
+std::pair<Scheduler::Account*, Scheduler::Unit> Scheduler::take_next(Lane lane) {
   auto place = [&, now = Clock::now()](const auto& entry) {
-    const auto& [usage, queue] = entry;
+    const auto& [account, queue] = entry;
     const double waited = lane == kShort ? Seconds(now - queue.begin()->first).count() : 0;
-    return kSlip * usage->at(now) / cores_ - waited;
+    return kSlip * account->usage.at(now) / cores_ - waited;
   };
   auto chosen = std::ranges::min_element(queues_[lane], {}, place);
-  auto& [usage, queue] = *chosen;
-  std::pair next(usage, std::move(queue.extract(queue.begin()).mapped()));
+  auto& [account, queue] = *chosen;
+  std::pair next(account, std::move(queue.extract(queue.begin()).mapped()));
   if (queue.empty()) queues_[lane].erase(chosen);
   return next;
 }
@@ -85,12 +91,20 @@ std::pair<Scheduler::Usage*, Scheduler::Unit> Scheduler::take_next(Lane lane) {
 void Scheduler::run_next(Lane lane) {
   if (std::exchange(own_niceness, kNiceness[lane]) == 0) setpriority(PRIO_PROCESS, gettid(), own_niceness);
 
-  auto [usage, unit] = take_next(lane);
+  std::unique_lock lock(mutex_);
+  auto [account, unit] = take_next(lane);
+  // A flood's first units were queued before it showed, or before the others came.
+  if (lane != kFlood && floods(account->user) && others_search(account->user)) {
+    queues_[kFlood][account].emplace(Clock::now(), std::move(unit));
+    lock.unlock();
+    return threads_[kFlood].post([this] { run_next(kFlood); });
+  }
+  lock.unlock();
   const Duration before = thread_time();
   unit();
   const Duration work = thread_time() - before;
-  std::lock_guard lock(mutex_);
-  usage->add(work, Clock::now());
+  std::lock_guard guard(mutex_);
+  account->usage.add(work, Clock::now());
 }
 
 }  // namespace corrow

@@ -14,8 +14,8 @@ namespace corrow {
 // just had. Long ones, and those of users who keep the node busy, run on a second set of threads, at a low
 // priority in the kernel. There the user who has had the least lately goes next. So a short search
 // need not even wait for their units to end. A low priority does not keep a core free, or its caches, so
-// while others search, users who flood the node share a third set, with half the cores. Safe to use from many
-// threads.
+// while others search, users who flood the node share a third set, with at most half the cores. Safe to use
+// from many threads.
 class Scheduler {
  public:
   using Unit = std::move_only_function<void()>;
@@ -42,19 +42,29 @@ class Scheduler {
     Clock::time_point updated_;
   };
 
-  Lane choose_lane(const std::string& user, bool long_running, const Usage& usage);
-  std::pair<Usage*, Unit> take_next(Lane lane);
+  struct Account {
+    std::string user;
+    Usage usage;
+  };
+
+  // These need `mutex_`.
+  bool floods(const std::string& user) const;
+  bool others_search(const std::string& user) const;
+  void note_analyst(const std::string& user);
+  Lane choose_lane(const Account& account, bool long_running) const;
+  std::pair<Account*, Unit> take_next(Lane lane);
+
   void run_next(Lane lane);
 
   const unsigned cores_;
   const Admission& calls_;
   std::mutex mutex_;
-  std::string last_analyst_;  // The last user to post work without flooding.
-  Clock::time_point last_analyst_posted_;
+  // The last two users to post work without flooding, latest first. A flood starts as one of them.
+  std::array<std::pair<std::string, Clock::time_point>, 2> analysts_;
   // A user's short searches and long ones are counted apart, so that a scan does not hold up its own user.
-  std::map<std::pair<std::string, bool>, Usage> usage_;
+  std::map<std::pair<std::string, bool>, Account> accounts_;
   using Queue = std::multimap<Clock::time_point, Unit>;
-  std::array<std::map<Usage*, Queue>, kLanes> queues_;  // By lane, then user.
+  std::array<std::map<Account*, Queue>, kLanes> queues_;  // By lane, then user.
   std::array<ThreadPool, kLanes> threads_;
 };
 

@@ -22,16 +22,26 @@ TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
 
 class Flood : public testing::Test {
  protected:
-  static constexpr int kCores = 4;
+  static constexpr int kCores = 5;
 
-  Flood() {
-    for (int i = 0; i < 20; ++i) tickets_.push_back(calls_.admit("flooder"));
-  }
+  Flood() { make_calls(); }
   ~Flood() override { release_.count_down(); }
 
-  void flood() {
+  void make_calls() {
+    for (int i = 0; i < 20; ++i) tickets_.push_back(calls_.admit("flooder"));
+  }
+
+  bool analyst_is_served(bool long_running) {
+    std::promise<void> served;
+    auto done = served.get_future();
+    scheduler_.post("analyst", long_running, Clock::now(),
+                    [served = std::move(served)]() mutable { served.set_value(); });
+    return done.wait_for(30s) == std::future_status::ready;
+  }
+
+  void flood(bool long_running = true) {
     for (int i = 0; i < 20; ++i) {
-      scheduler_.post("flooder", true, Clock::now(), [this] {
+      scheduler_.post("flooder", long_running, Clock::now(), [this] {
         started_.release();
         release_.wait();
       });
@@ -41,6 +51,7 @@ class Flood : public testing::Test {
   Admission calls_{"calls", {.each_user = 20, .all = 20}};
   std::vector<Admission::Ticket> tickets_;
   std::counting_semaphore<> started_{0};
+  std::latch first_release_{1};
   std::latch release_{1};
   Scheduler scheduler_{kCores, calls_};
 };
@@ -55,12 +66,39 @@ TEST_F(Flood, GetsHalfTheCoresWhileAnotherUserSearches) {
   flood();
   for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
   EXPECT_FALSE(started_.try_acquire_for(100ms));
+  EXPECT_TRUE(analyst_is_served(/*long_running=*/true));
+}
 
-  std::promise<void> scanned;
-  auto done = scanned.get_future();
-  scheduler_.post("analyst", true, Clock::now(),
-                  [scanned = std::move(scanned)]() mutable { scanned.set_value(); });
-  EXPECT_EQ(done.wait_for(30s), std::future_status::ready);
+TEST_F(Flood, ItsOwnFirstCallsDoNotHideTheOtherUser) {
+  scheduler_.post("analyst", false, Clock::now(), [] {});
+  tickets_.clear();
+  scheduler_.post("flooder", false, Clock::now(), [] {});
+  make_calls();
+  flood();
+  for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  EXPECT_FALSE(started_.try_acquire_for(100ms));
+}
+
+TEST_F(Flood, LeavesTheShortLaneOfAnIdleNodeFree) {
+  flood(/*long_running=*/false);
+  for (int i = 0; i < kCores; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  EXPECT_TRUE(analyst_is_served(/*long_running=*/false));
+}
+
+TEST_F(Flood, WhatItQueuedEarlierGivesWayToo) {
+  constexpr int kThreads = kCores + 2;
+  for (int i = 0; i < kThreads; ++i) {
+    scheduler_.post("flooder", true, Clock::now(), [this] {
+      started_.release();
+      first_release_.wait();
+    });
+  }
+  for (int i = 0; i < kThreads; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  flood();
+  EXPECT_TRUE(analyst_is_served(/*long_running=*/false));
+  first_release_.count_down();
+  for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  EXPECT_FALSE(started_.try_acquire_for(100ms));
 }
 
 class EitherLane : public testing::TestWithParam<bool> {};
