@@ -1,6 +1,7 @@
 """Sends requests on time, from several processes, whether or not the earlier ones have been answered."""
 
 import multiprocessing
+import os
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -10,6 +11,7 @@ from threading import Barrier
 
 import corrow
 import numpy as np
+import pyarrow as pa
 from corrow.config import Config
 
 from bench.harness import report
@@ -37,6 +39,8 @@ def send(
     meanwhile: Callable[[], AbstractContextManager[object]],
 ) -> list[Outcome]:
     """`meanwhile` is entered as the first request is due, and left after the last answer."""
+    # Or a process that `meanwhile` starts would keep every core busy for 0.1 s, as it imports NumPy.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, ProcessPoolExecutor(processes, context) as pool:
         ready = manager.Barrier(processes + 1, timeout=300)
@@ -54,6 +58,8 @@ def _send_share(
         user: corrow.Database(users[user], history.dataset, timeout=60).snapshot()
         for user in {request.user for request in requests}
     }
+    # The first check imports pandas, which would hold up this process's other users for 0.2 s.
+    times_of(pa.table({"prompt_time": [0]}))
     ready.wait()
     start = time.monotonic()
     with ThreadPoolExecutor(_MOST_IN_FLIGHT) as pool:
