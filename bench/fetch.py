@@ -1,12 +1,13 @@
-"""Fetching scattered 63 kB records: 200,000 and 40 at a time, healthy and with each node paused in turn.
+"""Fetching scattered 63 kB records: 200,000 and 40 at a time, healthy and with a node paused.
 
 The client verifies every checksum as it is timed. One pass more compares each record with the generator's.
 The records, with their redundancy, take up to three times their size on disk.
 """
 
+import time
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from statistics import median
 
 import numpy as np
@@ -38,6 +39,19 @@ def paused(cluster: LocalCluster, node: LocalNode) -> Iterator[None]:
 
 def timed_fetch(db: Database, events: pa.Table) -> float:
     seconds, records = report.timed(lambda: sum(map(len, db.fetch(events["prompt_address"]))))
+    require(records == len(events), "every record asked for is returned")
+    return seconds
+
+
+def interrupted_fetch(db: Database, events: pa.Table, pause: AbstractContextManager[None]) -> float:
+    """Enters `pause` once a quarter of the records have come."""
+    with ExitStack() as stack:
+        start, records = time.perf_counter(), 0
+        for batch in db.fetch(events["prompt_address"]):
+            if records <= len(events) // 4 < records + len(batch):
+                stack.enter_context(pause)
+            records += len(batch)
+        seconds = time.perf_counter() - start
     require(records == len(events), "every record asked for is returned")
     return seconds
 
@@ -75,3 +89,11 @@ def run(options: Namespace) -> None:
         report.at_most("the worst of those", [max(slowdowns)], 1.25, "times")
         report.latencies("40 records, one node paused", small)
         report.at_most("their p99", [1000 * report.p99(small)], 100, "ms")
+
+        slowdowns = []
+        for _ in range(options.turns):
+            seconds = timed_fetch(db, events)
+            gateway = db.gateways.responsive().address
+            node = next(node for node in cluster.nodes if node.address == gateway)
+            slowdowns.append(interrupted_fetch(db, events, paused(cluster, node)) / seconds)
+        report.at_most("with a gateway paused on the way", slowdowns, 1.25, "times as long")

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from corrow import crc, memory, workers
 from corrow.errors import InputError, RetryableError
-from corrow.gateways import LANES, Work
+from corrow.gateways import LANES, Pace, Patience, Work
 from corrow.progress import Progress
 from corrow.wire import Call, Node, encode
 
@@ -28,7 +28,8 @@ _CHUNK_BYTES = 8 << 20
 _FIRST_CHUNK_BYTES = 512 << 10
 _CHUNK_RECORDS = 16384
 _CHUNKS_AT_ONCE = 16
-_LEAST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
+_FIRST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
+_LEAST_PATIENCE_SECONDS = 0.15  # A sound gateway takes 0.1 s to go round a paused holder.
 
 
 def as_addresses(addresses: Any) -> pa.Array:
@@ -124,13 +125,14 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
 def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatch]:
     memory.expect_download(int(lengths(addresses).sum()))
     abandoned, started = Event(), time.monotonic()
+    patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
 
     def tasks() -> Iterator[Callable[[], list[pa.RecordBatch]]]:
         rest = Wanted.of(addresses)
         for lane, chunk in enumerate(chunks(addresses)):
             wanted, rest = rest.split(len(chunk) - chunk.null_count)
             gateway = partial(db.gateways.responsive, lane, since=started)
-            yield partial(_fetch_chunk, db, chunk, wanted, gateway, abandoned)
+            yield partial(_fetch_chunk, db, chunk, wanted, gateway, patience, abandoned)
 
     try:
         with Progress("fetching", " records", len(addresses)) as progress:
@@ -143,11 +145,15 @@ def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatc
 
 
 def _fetch_chunk(
-    db: "Database", addresses: pa.Array, wanted: Wanted, gateway: Callable[[], Node], abandoned: Event
+    db: "Database",
+    addresses: pa.Array,
+    wanted: Wanted,
+    gateway: Callable[[], Node],
+    patience: Patience,
+    abandoned: Event,
 ) -> list[pa.RecordBatch]:
     batches: list[pa.RecordBatch] = []
     if len(wanted):
-        patience = db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS)
 
         def resume() -> Work[pa.RecordBatch]:
             return partial(_download, db.dataset, wanted.split(sum(batch.num_rows for batch in batches))[1])

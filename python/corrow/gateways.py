@@ -51,6 +51,25 @@ class Patience:
         self._mean += (seconds - self._mean) / 8
 
 
+class Pace(Patience):
+    """For the many requests of one transfer: `at_first` at least, and less only as they prove quick.
+
+    What other transfers have taught says little, since their requests may have been far smaller.
+    """
+
+    def __init__(self, learnt: Patience, at_first: float) -> None:
+        super().__init__(at_first)
+        self._learnt = learnt
+        self._at_first = at_first
+
+    def first(self) -> float:
+        return max(self._least, self._learnt.first())
+
+    def observe(self, seconds: float) -> None:
+        self._learnt.observe(seconds)
+        self._least = min(max(4 * seconds, 0.98 * self._least), self._at_first)
+
+
 def _in_order_of_choice(config: Config) -> list[str]:
     """The same LANES nodes come first for all of a user's programs on one machine, and in random order.
 
@@ -227,15 +246,21 @@ class _Race(Generic[T]):
             if now >= self._next_try and self._inbox.empty():
                 self._start(now)
             try:
-                sender, message = self._inbox.get(
-                    timeout=min(max(min(self._next_try, deadline) - now, 0), 60)
-                )
+                sender, message = self._wait(until=min(self._next_try, deadline, now + 60))
             except Empty:
                 if time.monotonic() >= deadline:
                     raise self._give_up() from None
                 continue
             if sender in self._tries:
                 return sender, message
+
+    def _wait(self, until: float) -> tuple[_Try, Any]:
+        try:
+            return self._inbox.get(timeout=max(until - time.monotonic(), 0))
+        except Empty:
+            # Whatever made this thread oversleep has held up the tries' threads too, and is no node's fault.
+            overslept = max(time.monotonic() - until, 0)
+            return self._inbox.get(timeout=min(overslept, _JUST_NOW_SECONDS))
 
     def _start(self, now: float) -> None:
         self._next_try = now + self._patience.first() * 2 ** len(self._tries)

@@ -5,6 +5,7 @@ import struct
 import threading
 import time
 import zlib
+from queue import Empty, SimpleQueue
 
 import corrow
 import pyarrow as pa
@@ -13,7 +14,7 @@ from corrow import fetch
 from corrow.config import Config
 from corrow.database import Database
 from corrow.deploy.authority import issue, new_authority
-from corrow.gateways import LANES, Gateways, Patience
+from corrow.gateways import LANES, Gateways, Pace, Patience
 from corrow.snapshot import Snapshot
 from pyarrow import flight
 
@@ -143,6 +144,42 @@ def test_a_large_fetch_starts_with_small_requests_and_a_small_one_is_one():
     assert sizes(128) == [8 << 20]
     large = sizes(20_000)
     assert (sum(large), sum(large[:LANES]), max(large)) == (20_000 << 16, 4 << 20, 8 << 20)
+
+
+def test_a_transfer_grows_impatient_only_while_its_own_requests_are_quick():
+    learnt = Patience(0.15)
+    pace = Pace(learnt, at_first=0.5)
+    for _ in range(100):
+        pace.observe(0.01)
+    assert pace.first() == pace.later() == 0.15
+    assert Pace(learnt, at_first=0.5).first() == 0.5
+    pace.observe(0.1)
+    assert pace.first() == 0.4
+    for _ in range(100):
+        pace.observe(2)
+    assert pace.first() == learnt.first() >= 2
+
+
+def test_a_client_that_was_itself_held_up_asks_no_second_node():
+    class Oversleeper(SimpleQueue):
+        """Its first wait ends a second late, just ahead of the answer."""
+
+        def get(self, timeout):
+            if not late:
+                late.append(1)
+                raise Empty
+            answer.set()
+            waits.append(timeout)
+            return super().get(timeout=30)
+
+    late, waits, asked, answer, clock = [], [], [], threading.Event(), time.monotonic
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: clock() + sum(late))
+        patch.setattr("corrow.gateways.SimpleQueue", Oversleeper)
+        gateways = Gateways(Config(["a.invalid:1", "b.invalid:1"], "token", ""), timeout=30)
+        patch.setattr(gateways, "pick", lambda busy: asked.append(busy) or Gateways.pick(gateways, busy))
+        assert gateways.once(lambda _: answer.wait(), Patience(0.5))
+    assert (asked, waits) == ([[]], [0.05])
 
 
 def test_a_silent_gateway_is_not_asked_next_time(scripted):
