@@ -104,7 +104,7 @@ class PairFinder {
                                             : all_prompts(reader_, {cursor_.prompt, end});
     const Events& prompts = chunk.prompts;
     for (size_t first = 0; first < prompts.size();) {
-      size_t size = plan_.search().window ? group_ : batch_;
+      size_t size = plan_.search().window ? group_ : only_tallies_singles(plan_) ? prompts.size() : batch_;
       Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
       size_t finished = plan_.search().window ? pair_up(group) : take_singles(std::move(group));
       if (finished == 0) return;

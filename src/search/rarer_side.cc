@@ -23,6 +23,7 @@ double sampled_share(Reader& reader, size_t role, RowRange rows) {
 
 PromptChunk prompts_at(Reader& reader, std::vector<Interval> times, RowRange rows) {
   Scan scan(reader, Plan::kPromptRole, std::move(times), rows);
+  if (only_tallies_singles(reader.plan())) scan.give_up_order();
   Events prompts = scan.next(kPromptChunk);
   return {std::move(prompts), scan.done() ? rows.end : scan.row()};
 }
@@ -35,6 +36,10 @@ Condition looking_back(const Plan& plan) {
 }
 
 }  // namespace
+
+bool only_tallies_singles(const Plan& plan) {
+  return plan.roles.size() == 1 && plan.request.output != SearchOutput::kRows;
+}
 
 bool delayed_is_rarer(Reader& reader, RowRange rows) {
   const Plan& plan = reader.plan();

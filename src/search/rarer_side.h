@@ -19,4 +19,8 @@ bool delayed_is_rarer(Reader& reader, RowRange rows);
 PromptChunk all_prompts(Reader& reader, RowRange rows);
 PromptChunk promising_prompts(Reader& reader, RowRange rows);
 
+// Whether the search returns no rows and looks at no event but the prompt. A chunk is then in no order, and
+// must be taken whole.
+bool only_tallies_singles(const Plan& plan);
+
 }  // namespace corrow

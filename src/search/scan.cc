@@ -131,7 +131,8 @@ void Scan::read_stretch(std::vector<Place>& out) {
   for (const Track& track : tracks_) {
     size_t middle = out.size();
     if (track.bounds().first_row < end) read_block(track, rows_.first - base, end, out);
-    if (start < middle && middle < out.size()) interleave(std::span(out).subspan(start), middle - start);
+    if (ordered_ && start < middle && middle < out.size())
+      interleave(std::span(out).subspan(start), middle - start);
   }
   rows_.first = base + end;
   if (end > shortest.last_row) time_ = std::max(time_, shortest.last_time);

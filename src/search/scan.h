@@ -29,6 +29,8 @@ class Scan {
 
   // Its blocks stay open in the reader. May be empty before the scan is done.
   Events next(const ChunkLimits& limits);
+  // Within each chunk the events may then come in any order, which spares merging the bands.
+  void give_up_order() { ordered_ = false; }
 
   bool done() const { return done_; }
   // Every event still to come has at least this row and this time.
@@ -67,6 +69,7 @@ class Scan {
   RowRange rows_;
   Nanos time_ = kAllTime.start;
   bool done_ = false;
+  bool ordered_ = true;
 
   const Timeline::Segment* segment_ = nullptr;
   std::shared_ptr<const Footer> footer_;
