@@ -45,7 +45,11 @@ scope may reach other schemas. Over ten years they will differ, and then a list 
 gateway now names the runs whose schemas count, and the nodes use those. This was reasoned, not measured. Live time still
 sends the whole scope, because it shares out its probes by it.
 
-## Left as they are
+## The other slow searches
 
-The other slow searches of the thirty-five read every row of the low band, at 3 to 38 ns a row, with flat profiles. In the densest,
-merging the two bands took 12 to 16% and locating windows 10 to 20%. 200,000 scattered picks touch nearly every block of every column.
+They read every row of the low band, at 3 to 38 ns a row. Counts and histograms of single events need no order, so they no longer
+merge the two bands. Over 100 million entries that took a count above 0.3 MeV from 285 to 119 ms of CPU, and a spectrum of
+everything from 824 to 591.
+
+The rest have flat profiles, and were left. In the densest pair searches, merging took 12 to 16% and locating windows 10 to 20%.
+`late-and-low` and 200,000 scattered picks need a few rows of nearly every block, and a piece must be read whole for its checksum.

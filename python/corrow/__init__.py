@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 # gRPC would print a line whenever a node stops, which is no news to a client that just asks another.
 os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"
 __all__ = [
     "ConflictError",
     "Database",
