@@ -27,8 +27,9 @@ unless packing saves a seventh, because a plain piece is read straight into the 
 | 63 kB, five times the radioactivity (high band of 25%) | 26.8 | 0.83 |
 
 So the target is met narrowly, and missed by 3% on a dirty detector. Packing the low band's energies was expected to
-save five bits, and allowing it changed nothing measurable. Packing times with exceptions for the longest gaps might
-save another bit or two; it was not tried.
+save five bits, and allowing it changed nothing measurable. The reason is that every block holds a pool muon of energy 0, or a
+NaN, which widens it from 25 bits to 30 or 31. A packing with exceptions for such outliers, and for the longest gaps in time, would
+save about a byte. That needs a new stored format, and was not built.
 
 Encoding runs at 4 to 6 million rows a second on a core, skims included. No one step dominates its profile.
 
