@@ -15,8 +15,8 @@ class FreshPages {
   void add(Bytes& bytes, size_t from, size_t to) {
     to = std::min(to, bytes.capacity());
     from = std::min(std::max(from, bytes.size() + 1), to);
-    from += -reinterpret_cast<uintptr_t>(bytes.data() + from) % kHugePage;
-    for (; from < to; from += kHugePage) pages_.push_back(bytes.data() + from);
+    const std::span<char> room = from_huge_page({bytes.data() + from, to - from});
+    for (size_t at = 0; at < room.size(); at += kHugePage) pages_.push_back(&room[at]);
   }
 
   // By writing to them: MADV_POPULATE_WRITE would hold a lock that stops the whole process's allocations.

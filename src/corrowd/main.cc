@@ -5,17 +5,23 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <charconv>
 #include <csignal>
 
 #include "base/exit.h"
+#include "base/pages.h"
 #include "corrowd/daemon.h"
 #include "net/grpc_threads.h"
 
 // Freed memory is kept for some seconds, since fresh pages cost more than filling them. A thread of
 // jemalloc's then gives it back to the kernel, a little at a time, and holds no lock that a search needs
 // meanwhile.
-const char* malloc_conf =
-    "background_thread:true,max_background_threads:1,narenas:4,oversize_threshold:33554432";
+constexpr auto kAllocatorSettings = [] {
+  std::array<char, 128> text{"background_thread:true,max_background_threads:1,narenas:4,oversize_threshold:"};
+  std::to_chars(std::ranges::find(text, '\0'), text.end(), corrow::kMappedApart);
+  return text;
+}();
+constinit const char* malloc_conf = kAllocatorSettings.data();
 
 // conda-forge's jemalloc lacks this one, and would be given the C library's blocks to free.
 extern "C" void* aligned_alloc(size_t alignment, size_t size) noexcept { return memalign(alignment, size); }

@@ -31,18 +31,17 @@ class HugePage {
  public:
   HugePage() : mapped_(mmap(nullptr, kMapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
     if (mapped_ == MAP_FAILED) throw std::bad_alloc();
-    madvise(data(), kHugePage, MADV_HUGEPAGE);
+    data_ = ask_for_huge_pages({static_cast<char*>(mapped_), kMapped}).data();
   }
   HugePage(const HugePage&) = delete;
   ~HugePage() { munmap(mapped_, kMapped); }
 
-  char* data() const {
-    return static_cast<char*>(mapped_) + -reinterpret_cast<uintptr_t>(mapped_) % kHugePage;
-  }
+  char* data() const { return data_; }
 
  private:
   static constexpr size_t kMapped = 2 * kHugePage;
   void* const mapped_;
+  char* data_;
 };
 
 class LocalFile : public File {
