@@ -30,4 +30,9 @@ inline void for_each_index(ThreadPool* helpers, size_t count, const std::functio
   for (std::future<void>& result : results) result.get();
 }
 
+// The same, for a few different steps.
+inline void run_all(ThreadPool* helpers, const std::vector<std::function<void()>>& steps) {
+  for_each_index(helpers, steps.size(), [&](size_t index) { steps[index](); });
+}
+
 }  // namespace corrow

@@ -4,7 +4,8 @@
 #include <cmath>
 #include <limits>
 #include <memory>
-#include <numeric>
+#include <mutex>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "index/encode_kernels.h"
@@ -24,6 +25,7 @@ constexpr size_t kSkimsShare = 8;
 constexpr size_t kFlaggedShare = 40;
 constexpr size_t kCoreShareOfHighBand = 5;
 constexpr size_t kShareAboveCeiling = 200;
+constexpr size_t kRowsInTask = 1 << 17;
 
 // One row in `share`; in a small segment more, since a few dozen rows cost little.
 size_t allowance(size_t rows, size_t share) { return std::max(rows / share, std::min<size_t>(rows / 2, 64)); }
@@ -31,7 +33,28 @@ size_t allowance(size_t rows, size_t share) { return std::max(rows / share, std:
 // An integer in 64-bit two's complement.
 uint64_t bits_of(std::integral auto value) { return static_cast<uint64_t>(+value); }
 
-Rows rows_marked(const Marks& marks, uint8_t mark) {
+size_t tasks_for(size_t rows) { return (rows + kRowsInTask - 1) / kRowsInTask; }
+
+// Calls work(first, end) for ranges that tile [0, count), on the free threads of `helpers`.
+template <class Work>
+void for_each_range(ThreadPool* helpers, size_t count, Work work) {
+  for_each_index(helpers, tasks_for(count),
+                 [&](size_t task) { work(task * kRowsInTask, std::min((task + 1) * kRowsInTask, count)); });
+}
+
+// The same, with the rows that the calls return joined in order.
+template <class Select>
+Rows select_in_ranges(ThreadPool* helpers, size_t count, Select select) {
+  std::vector<Rows> parts(tasks_for(count));
+  for_each_range(helpers, count,
+                 [&](size_t first, size_t end) { parts[first / kRowsInTask] = select(first, end); });
+  Rows rows;
+  for (const Rows& part : parts) rows.append_range(part);
+  return rows;
+}
+
+// Counted from the first of `marks`.
+Rows rows_marked(std::span<const uint8_t> marks, uint8_t mark) {
   Rows rows(std::ranges::count(marks, mark) + 1);
   size_t count = 0;
   for (uint32_t row = 0; row < marks.size(); ++row) {
@@ -80,11 +103,13 @@ double high_band_floor(const Table& table) {
                     sample[sample.size() / kHighBandShare]);
 }
 
-Marks mark_above(const Table& table, double floor) {
+Marks mark_above(const Table& table, double floor, ThreadPool* helpers) {
   Marks high(table.rows);
   const Floats energy(table, "energy");
   if (energy.empty()) return high;
-  for (size_t row = 0; row < table.rows; ++row) high[row] = energy[row] > floor;
+  for_each_range(helpers, table.rows, [energy, floor, marks = high.data()](size_t first, size_t end) {
+    for (size_t row = first; row < end; ++row) marks[row] = energy[row] > floor;
+  });
   return high;
 }
 
@@ -97,20 +122,17 @@ class NeighbourFinder {
 
   // Those of `rows` that have a neighbour among them or lie near an end of the segment. In a crowd it keeps
   // everything untested, so that its work stays linear.
-  Rows among(const Rows& rows, double distance) const {
-    Marks keep(rows.size() + kPoints);
-    const auto points = std::make_unique<Points>();
-    for (size_t first = 0; first < rows.size(); first += Points::kLeading) {
-      gather(std::span(rows).subspan(first), *points);
-      // The margin covers sums whose square root rounds down to the limit.
-      EncodeKernels::best().mark_pairs(*points, kNeighbourTime, distance * distance * (1 + 1e-9),
-                                       std::span(keep).subspan(first).first<kPoints>());
-    }
-    keep.resize(rows.size());
-    mark_crowds_and_ends(rows, keep);
-    Rows kept = rows_marked(keep, 1);
-    for (uint32_t& index : kept) index = rows[index];
-    return kept;
+  template <class Range>
+  Rows among(const Range& rows, double distance, ThreadPool* helpers) const {
+    return select_in_ranges(helpers, rows.size(), [&](size_t first, size_t end) {
+      // No row further away than this decides whether one is kept.
+      const size_t from = first - std::min(first, kCrowd);
+      const Rows around(rows.begin() + from, rows.begin() + std::min<size_t>(end + kCrowd, rows.size()));
+      const Marks keep = mark(around, distance);
+      Rows kept = rows_marked(std::span(keep).subspan(first - from, end - first), 1);
+      for (uint32_t& index : kept) index = rows[first + index];
+      return kept;
+    });
   }
 
  private:
@@ -120,6 +142,19 @@ class NeighbourFinder {
 
   static bool within_time(Nanos earlier, Nanos later) {
     return time_between(earlier, later) <= kNeighbourTime;
+  }
+
+  Marks mark(const Rows& rows, double distance) const {
+    Marks keep(rows.size() + kPoints);
+    const auto points = std::make_unique<Points>();
+    for (size_t first = 0; first < rows.size(); first += Points::kLeading) {
+      gather(std::span(rows).subspan(first), *points);
+      // The margin covers sums whose square root rounds down to the limit.
+      EncodeKernels::best().mark_pairs(*points, kNeighbourTime, distance * distance * (1 + 1e-9),
+                                       std::span(keep).subspan(first).first<kPoints>());
+    }
+    mark_crowds_and_ends(rows, keep);
+    return keep;
   }
 
   // The first of `rows`, and after the last a position that is close to nothing.
@@ -161,7 +196,7 @@ void visit_flag_columns(const Table& table, Visitor visitor) {
 }
 
 // Marks the rows that have one of the segment's rarest bits set, taking bits while they fit the allowance.
-Marks mark_flagged(const Table& table) {
+Marks mark_flagged(const Table& table, ThreadPool* helpers) {
   struct Bit {
     size_t rows, column, bit;
     auto operator<=>(const Bit&) const = default;
@@ -169,8 +204,14 @@ Marks mark_flagged(const Table& table) {
   std::vector<Bit> bits;
   visit_flag_columns(table, [&](size_t column, auto values) {
     std::array<size_t, 64> counts{};
-    for (auto value : values)
-      for (uint64_t rest = bits_of(value); rest != 0; rest &= rest - 1) ++counts[std::countr_zero(rest)];
+    std::mutex mutex;
+    for_each_range(helpers, table.rows, [&](size_t first, size_t end) {
+      std::array<size_t, 64> here{};
+      for (auto value : values.subspan(first, end - first))
+        for (uint64_t rest = bits_of(value); rest != 0; rest &= rest - 1) ++here[std::countr_zero(rest)];
+      const std::lock_guard lock(mutex);
+      std::ranges::transform(counts, here, counts.begin(), std::plus());
+    });
     for (size_t bit = 0; bit < counts.size(); ++bit)
       if (counts[bit] > 0) bits.push_back({counts[bit], column, bit});
   });
@@ -185,8 +226,11 @@ Marks mark_flagged(const Table& table) {
   Marks flagged(table.rows);
   visit_flag_columns(table, [&](size_t column, auto values) {
     if (masks[column] == 0) return;
-    for (size_t row = 0; row < values.size(); ++row)
-      flagged[row] |= (bits_of(values[row]) & masks[column]) != 0;
+    for_each_range(helpers, table.rows,
+                   [values, mask = masks[column], marks = flagged.data()](size_t first, size_t end) {
+                     for (size_t row = first; row < end; ++row)
+                       marks[row] |= (bits_of(values[row]) & mask) != 0;
+                   });
   });
   return flagged;
 }
@@ -225,58 +269,87 @@ LayerRows find_core(const Table& table, const Rows& high_band, double floor) {
   return core;
 }
 
-// The bands, and the skims within the high one. Returns the marks of that band.
-Marks find_bands(const Table& table, std::vector<LayerRows>& bands, std::vector<LayerRows>& skims) {
-  const double floor = high_band_floor(table);
-  Marks in_high_band = mark_above(table, floor);
-  for (const LayerKind kind : kBands) {
-    Rows rows = rows_marked(in_high_band, kind == LayerKind::kHighBand);
-    if (rows.empty()) continue;
-    if (NeighbourFinder finder(table); kind == LayerKind::kHighBand && finder.has_positions()) {
-      Rows neighbours = finder.among(rows, kNeighbourDistance);
-      skims.push_back({LayerKind::kCloseNeighbours, finder.among(neighbours, kCloseDistance)});
-      skims.push_back({LayerKind::kHighNeighbours, std::move(neighbours)});
-      skims.push_back(find_core(table, rows, std::max(floor, kBelowUsualThresholds)));
-    }
-    bands.push_back({kind, std::move(rows)});
+// The rows of each kind of layer, found side by side. A skim that can't be made stays absent.
+class Candidates {
+ public:
+  Candidates(const Table& table, ThreadPool* helpers) : table_(table), helpers_(helpers), finder_(table) {
+    run_all(helpers, {[this] { find_bands(); }, [this] { find_flagged(); }, [this] { find_neighbours(); }});
   }
-  return in_high_band;
-}
 
-std::optional<LayerRows> find_neighbours(const Table& table) {
-  const NeighbourFinder finder(table);
-  if (!finder.has_positions()) return std::nullopt;
-  Rows all(table.rows);
-  std::ranges::iota(all, 0);
-  return LayerRows{LayerKind::kNeighbours, finder.among(all, kNeighbourDistance)};
-}
+  std::optional<LayerRows>& operator[](LayerKind kind) { return layers_[std::to_underlying(kind)]; }
+  const Marks& in_high_band() const { return in_high_band_; }
+  const Marks& is_flagged() const { return is_flagged_; }
+
+ private:
+  const Rows& add(LayerKind kind, Rows rows) { return (*this)[kind].emplace(kind, std::move(rows)).rows; }
+  void add_unless_empty(LayerKind kind, Rows rows) {
+    if (!rows.empty()) add(kind, std::move(rows));
+  }
+
+  void find_bands() {
+    const double floor = high_band_floor(table_);
+    in_high_band_ = mark_above(table_, floor, helpers_);
+    run_all(helpers_, {[&] { find_high_band(floor); },
+                       [&] { add_unless_empty(LayerKind::kLowBand, rows_marked(in_high_band_, 0)); }});
+  }
+
+  // With the skims that lie within it.
+  void find_high_band(double floor) {
+    add_unless_empty(LayerKind::kHighBand, rows_marked(in_high_band_, 1));
+    const std::optional<LayerRows>& band = (*this)[LayerKind::kHighBand];
+    if (!band || !finder_.has_positions()) return;
+    run_all(helpers_,
+            {[&] {
+               const Rows& neighbours =
+                   add(LayerKind::kHighNeighbours, finder_.among(band->rows, kNeighbourDistance, helpers_));
+               add(LayerKind::kCloseNeighbours, finder_.among(neighbours, kCloseDistance, helpers_));
+             },
+             [&] {
+               (*this)[LayerKind::kCore] =
+                   find_core(table_, band->rows, std::max(floor, kBelowUsualThresholds));
+             }});
+  }
+
+  void find_flagged() {
+    is_flagged_ = mark_flagged(table_, helpers_);
+    add_unless_empty(LayerKind::kFlagged, rows_marked(is_flagged_, 1));
+  }
+
+  void find_neighbours() {
+    if (!finder_.has_positions()) return;
+    const auto all = std::views::iota(uint32_t{0}, static_cast<uint32_t>(table_.rows));
+    add(LayerKind::kNeighbours, finder_.among(all, kNeighbourDistance, helpers_));
+  }
+
+  const Table& table_;
+  ThreadPool* const helpers_;
+  const NeighbourFinder finder_;
+  std::array<std::optional<LayerRows>, kLayerKinds> layers_;
+  Marks in_high_band_;
+  Marks is_flagged_;
+};
 
 }  // namespace
 
+size_t most_layer_rows(size_t rows) { return rows + allowance(rows, kSkimsShare); }
+
 std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers) {
+  Candidates candidates(rows, helpers);
   std::vector<LayerRows> layers;
-  std::vector<LayerRows> skims;
-  Marks in_high_band;
-  Marks is_flagged;
-  Rows flagged;
-  std::optional<LayerRows> neighbours;
-  const std::array<std::function<void()>, 3> searches = {
-      [&] { neighbours = find_neighbours(rows); }, [&] { in_high_band = find_bands(rows, layers, skims); },
-      [&] { flagged = rows_marked(is_flagged = mark_flagged(rows), 1); }};
-  for_each_index(helpers, searches.size(), [&](size_t index) { searches[index](); });
+  for (const LayerKind kind : kBands)
+    if (std::optional<LayerRows>& band = candidates[kind]) layers.push_back(*std::move(band));
 
   // The skims share one allowance, in order of what they save for each row that they hold.
-  if (!flagged.empty()) skims.insert(skims.begin(), {LayerKind::kFlagged, std::move(flagged)});
-  if (neighbours) skims.push_back(*std::move(neighbours));
-  std::ranges::stable_partition(skims, [](const LayerRows& skim) { return skim.kind != LayerKind::kCore; });
   size_t room = allowance(rows.rows, kSkimsShare);
-  for (LayerRows& skim : skims) {
-    if (skim.rows.size() > room) continue;
-    room -= skim.rows.size();
-    layers.push_back(std::move(skim));
+  for (const LayerKind kind : {LayerKind::kFlagged, LayerKind::kCloseNeighbours, LayerKind::kHighNeighbours,
+                               LayerKind::kNeighbours, LayerKind::kCore}) {
+    std::optional<LayerRows>& skim = candidates[kind];
+    if (!skim || skim->rows.size() > room) continue;
+    room -= skim->rows.size();
+    layers.push_back(*std::move(skim));
   }
   std::ranges::sort(layers, {}, &LayerRows::kind);
-  summarise(rows, in_high_band, is_flagged, layers, helpers);
+  summarise(rows, candidates.in_high_band(), candidates.is_flagged(), layers, helpers);
   return layers;
 }
 

@@ -22,6 +22,9 @@ struct LayerRows {
   CoreLimits core;  // Of that skim.
 };
 
+// That the layers of a segment of `rows` hold together.
+size_t most_layer_rows(size_t rows);
+
 // The bands of a segment's rows, and those skims that are small enough to be worth storing, in order of kind.
 std::vector<LayerRows> choose_layers(const Table& rows, ThreadPool* helpers = nullptr);
 

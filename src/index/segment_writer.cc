@@ -12,7 +12,7 @@
 namespace corrow {
 namespace {
 
-constexpr size_t kBlocksInStretch = 32;
+constexpr size_t kBlocksInStretch = 16;
 
 std::span<const uint32_t> rows_of_block(const std::vector<uint32_t>& rows, const Layer& layer, size_t block) {
   return std::span(rows).subspan(block * kBlockRows, layer.block_rows(block));
@@ -76,8 +76,9 @@ void add_stretches(Layer& layer, const std::vector<uint32_t>& rows, size_t colum
   }
 }
 
-// Appends its pieces to `out`, and notes their places in that.
-void write_stretch(const Table& table, Type type, const Stretch& stretch, Bytes& out) {
+// Returns its pieces, and notes their places among them.
+Bytes write_stretch(const Table& table, Type type, const Stretch& stretch) {
+  Bytes out;
   const auto& [layer, all_rows, column, first_block, places] = stretch;
   const bool all_zero = column < table.columns.size() && table.columns[column].data.empty();
   for (size_t index = 0; index < places.size(); ++index) {
@@ -92,34 +93,43 @@ void write_stretch(const Table& table, Type type, const Stretch& stretch, Bytes&
     }
     const std::string_view piece = std::string_view(out).substr(start);
     places[index] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)};
-    if (index == 0) out.reserve(start + piece.size() * places.size() * 9 / 8);
+    if (index == 0) out.reserve(piece.size() * places.size() * 9 / 8);
   }
+  return out;
 }
 
-// A stretch whose turn has come goes straight into the object. The others join it when theirs does, through
-// the thread that has the turn then.
+// No piece is longer than its plain values.
+size_t most_piece_bytes(const Table& table) {
+  size_t row_bytes = sizeof(uint32_t);
+  for (const Column& column : table.columns) row_bytes += width(column.field.type);
+  return most_layer_rows(table.rows) * row_bytes;
+}
+
+// A stretch has its place once all before it are written. The thread that finds so copies it there.
 void write_stretches(const Table& table, const Footer& footer, std::span<const Stretch> stretches,
                      Bytes& object, ThreadPool* helpers) {
+  object.resize_and_overwrite(most_piece_bytes(table), [](char*, size_t size) { return size; });
   std::vector<Bytes> waiting(stretches.size());
   std::mutex mutex;
-  size_t turn = 0;
+  size_t placed = 0;  // Stretches, and their bytes.
+  size_t end = 0;
   for_each_index(helpers, stretches.size(), [&](size_t index) {
+    Bytes written = write_stretch(table, footer.type(stretches[index].column), stretches[index]);
     std::unique_lock lock(mutex);
-    const bool in_turn = index == turn;
-    lock.unlock();
-    Bytes written;
-    write_stretch(table, footer.type(stretches[index].column), stretches[index], in_turn ? object : written);
-    lock.lock();
     waiting[index] = std::move(written);
-    if (index != turn) return;
-    for (turn += in_turn; turn < stretches.size() && !waiting[turn].empty(); ++turn) {
-      const size_t joining = turn;
-      lock.unlock();
-      for (PiecePlace& place : stretches[joining].places) place.offset += object.size();
-      object += Bytes(std::move(waiting[joining]));
-      lock.lock();
+    const size_t first = placed;
+    size_t at = end;
+    while (placed < stretches.size() && !waiting[placed].empty()) end += waiting[placed++].size();
+    check(end <= object.size(), "a segment's pieces are no longer than its plain values");
+    const size_t last = placed;
+    lock.unlock();
+    for (size_t next = first; next < last; ++next) {
+      for (PiecePlace& place : stretches[next].places) place.offset += at;
+      const Bytes bytes = std::move(waiting[next]);
+      at += bytes.copy(&object[at], bytes.size());
     }
   });
+  object.resize(end);
 }
 
 }  // namespace
@@ -133,16 +143,13 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room
   EncodedSegment segment{std::move(room)};
   segment.bytes.clear();
   FreshPages fresh;
-  // Enough for most. Asking for a little more than `room` has would throw it away.
-  if (segment.bytes.capacity() < rows.bytes() / 2) {
-    reserve_large(segment.bytes, rows.bytes());
+  if (const size_t most = most_piece_bytes(rows); segment.bytes.capacity() < most) {
+    reserve_large(segment.bytes, most + most / 8);  // A slightly longer segment can then reuse it.
     fresh.add(segment.bytes, 0, rows.bytes() * 2 / 5);
   }
   Footer footer{.schema = rows.schema()};
   std::vector<LayerRows> layers;
-  const std::array<std::function<void()>, 2> steps = {[&] { layers = choose_layers(rows, helpers); },
-                                                      [&] { fresh.fetch(helpers); }};
-  for_each_index(helpers, steps.size(), [&](size_t index) { steps[index](); });
+  run_all(helpers, {[&] { layers = choose_layers(rows, helpers); }, [&] { fresh.fetch(helpers); }});
   std::vector<Stretch> stretches;
   for (LayerRows& chosen : layers) {
     if (chosen.kind == LayerKind::kCore) footer.core = chosen.core;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <fstream>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "index/layers.h"
@@ -159,6 +160,42 @@ TEST(Segment, NeighbourSkimHoldsBothEventsOfEveryClosePair) {
 }
 
 // With checksums off, damage reaches the decoder. It must refuse or return, and the sanitizers watch it.
+// The rule of docs/formats/segment.md, for rows that all have the same `y` and `z`.
+std::vector<uint32_t> neighbours_by_plain_loop(std::span<const Nanos> times, std::span<const float> x) {
+  std::set<uint32_t> kept;
+  for (uint32_t a = 0; a < times.size(); ++a) {
+    const auto in_time = [&](uint32_t b) {
+      return b < times.size() && times[b] - times[a] <= kNeighbourTime;
+    };
+    if (times[a] - times.front() <= kNeighbourTime || in_time(times.size() - 1)) kept.insert(a);
+    for (uint32_t b = a + 1; in_time(b); ++b)
+      if (in_time(a + 48) || std::abs(x[a] - x[b]) <= kNeighbourDistance) kept.insert({a, b});
+  }
+  return {kept.begin(), kept.end()};
+}
+
+TEST(Segment, PairsAndCrowdsAreFoundAcrossTheRangesThatThreadsShare) {
+  constexpr size_t kEdgeEvery = 1 << 16;
+  Table rows = Table::zeros(kStandard, 8 * kEdgeEvery + 200);
+  const std::span<Nanos> times = rows.columns[0].values<Nanos>();
+  const std::span<float> x = rows.columns[4].values<float>();
+  ThreadPool helpers(4);
+  std::mt19937 random(1);
+  // Near each edge, a window holds from a few rows to more than make a crowd.
+  for (const Nanos rows_in_window : {2, 44, 47, 48, 120}) {
+    for (size_t row = 1; row < rows.rows; ++row) {
+      const bool near_edge = (row + 150) % kEdgeEvery < 300;
+      times[row] = times[row - 1] +
+                   (near_edge ? random() % (2 * kNeighbourTime / rows_in_window) : 2 * kNeighbourTime);
+      x[row] = static_cast<float>(random() % (200 * rows_in_window)) * 100;
+    }
+    const std::vector<LayerRows> layers = choose_layers(rows, &helpers);
+    const auto skim = std::ranges::find(layers, LayerKind::kNeighbours, &LayerRows::kind);
+    ASSERT_NE(skim, layers.end());
+    EXPECT_EQ(skim->rows, neighbours_by_plain_loop(times, x)) << rows_in_window;
+  }
+}
+
 TEST(Segment, DecoderSurvivesMalformedBytes) {
   size_t refused = 0;
   for (uint64_t seed = 0; seed < 20; ++seed) {
