@@ -23,8 +23,6 @@ class MemoryBudget {
 
   explicit MemoryBudget(size_t bytes) : total_(bytes) {}
 
-  size_t total() const { return total_; }
-
   // Waits for other leases to end, so none of them may depend on the caller. One that is larger than the
   // budget waits for all of it.
   Lease take(size_t bytes) {

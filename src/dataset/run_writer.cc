@@ -17,9 +17,6 @@ constexpr size_t kMostSortBytes = 128 << 20;
 // Below this the allocator reuses memory by itself, and tasks encode side by side.
 constexpr size_t kLargeBytes = 32 << 20;
 
-// A node with this much for segments on their way to the disks can afford a load several large buffers.
-constexpr size_t kAmpleStoringBytes = size_t{2} << 30;
-
 // The encoded copy, and the encoder's lists of rows or the parts that are being sent.
 size_t bytes_to_encode(const Table& rows) { return rows.bytes() / 2 + rows.rows * 16; }
 
@@ -77,22 +74,12 @@ void RunWriter::submit(Store store) {
   });
 }
 
-// With ample memory the load goes on into another buffer meanwhile. Otherwise it waits while free threads
-// help to encode, and then fills the same memory again.
+// The load waits while free threads help to encode, and then fills the same memory again.
 void RunWriter::store_large(Table rows, std::shared_ptr<const HeldRecords> records) {
-  const bool ample = sink_.memory.storing.total() >= kAmpleStoringBytes;
-  // The rows count until the segment is stored, because their buffer is kept as a spare.
-  MemoryBudget::Lease lease =
-      sink_.memory.storing.take(bytes_to_encode(rows) + (ample ? rows.bytes() + records->bytes() : 0));
-  auto encoded = std::async(
-      std::launch::deferred, [sink = sink_, rows = std::move(rows), records = std::move(records)]() mutable {
-        auto segments = encode(sink, rows, std::move(records), sink.memory.segments.take());
-        sink.memory.rows.give(std::move(rows));
-        return segments;
-      });
-  if (!ample) encoded.wait();
-  submit([sink = sink_, lease = std::move(lease), encoded = std::move(encoded)]() mutable {
-    std::vector<EncodedSegment> segments = encoded.get();
+  MemoryBudget::Lease lease = sink_.memory.storing.take(bytes_to_encode(rows));
+  auto segments = encode(sink_, rows, std::move(records), sink_.memory.segments.take());
+  sink_.memory.rows.give(std::move(rows));
+  submit([sink = sink_, lease = std::move(lease), segments = std::move(segments)]() mutable {
     Sequence stored = sink.staging->store_segments(segments);
     sink.memory.segments.give(std::move(segments.front().bytes));
     return stored;
