@@ -50,7 +50,7 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
             return read(every)
         count = max(1, _SPAN_BYTES // largest)
         spans = (partial(read_whole, every[first : first + count]) for first in every[::count])
-        return chain.from_iterable(workers.in_order(spans, at_once))
+        return chain.from_iterable(workers.in_order(spans, at_once, at_first=at_once))
 
     return Source(str(path), schema, metadata.num_rows, batches)
 

@@ -61,7 +61,8 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
 
     def batches() -> Iterator[pa.RecordBatch]:
         tasks = (partial(parse, block) for block in _blocks(path, start, _BLOCK_BYTES))
-        return workers.in_order(tasks, min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE))
+        at_once = min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE)
+        return workers.in_order(tasks, at_once, at_first=at_once)
 
     return [Source(str(path), schema, None, batches)]
 
