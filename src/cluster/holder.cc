@@ -20,18 +20,22 @@ Holder::Holder(Context context, std::function<void(FragmentId)> suspect)
       repair_bytes_read_(context.counters["repair_bytes_read"]) {}
 
 void Holder::serve() {
-  context_.peers.serve(std::string(kPutMethod),
-                       [this](const Bytes& request, const std::stop_token&) { return answer_put(request); });
+  context_.peers.serve(std::string(kPutMethod), [this](const Bytes& request, const std::stop_token&) {
+    return answer_put(request, Caching::kOn);
+  });
+  context_.peers.serve(std::string(kPutUncachedMethod), [this](const Bytes& request, const std::stop_token&) {
+    return answer_put(request, Caching::kOff);
+  });
   context_.peers.serve(std::string(kReadMethod),
                        [this](const Bytes& request, const std::stop_token&) { return answer_read(request); });
 }
 
-Bytes Holder::answer_put(std::string_view request) {
+Bytes Holder::answer_put(std::string_view request, Caching caching) {
   PutHeader header;
   check(request.size() >= sizeof(header), "a put has a header");
   request.copy(reinterpret_cast<char*>(&header), sizeof(header));
   try {
-    context_.store.write(header.id, header.length, header.offset, request.substr(sizeof(header)));
+    context_.store.write(header.id, header.length, header.offset, request.substr(sizeof(header)), caching);
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;
     throw Error(Fault::kMissing, error.what());  // kRetry would mark this node as stalled, for reads too.

@@ -9,6 +9,8 @@ namespace corrow::cluster {
 // A put's request is this header and the bytes of one part of a fragment. Its empty reply says that they
 // are synced.
 inline constexpr std::string_view kPutMethod = "storage.put";
+// The same, for a part that is not worth a place in the cache.
+inline constexpr std::string_view kPutUncachedMethod = "storage.put_uncached";
 struct PutHeader {
   FragmentId id;
   uint32_t length = 0;  // Of the whole fragment.
@@ -44,7 +46,7 @@ class Holder {
 
   // Starts answering other nodes.
   void serve();
-  Bytes answer_put(std::string_view request);
+  Bytes answer_put(std::string_view request, Caching caching);
   Bytes answer_read(std::string_view request);
 
   // `last` keeps a file open from one range to the next.

@@ -38,7 +38,8 @@ struct Stream {
 }  // namespace
 
 std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
-                                    std::span<const std::string_view> fragments, WritePace& pace, int tries) {
+                                    std::span<const std::string_view> fragments, size_t uncached,
+                                    WritePace& pace, int tries) {
   const WritePace::Patience patience = pace.patience(tries, fragments.back().size());
   std::vector<Stream> streams;
   for (uint32_t slot = 0; slot < nodes.size(); ++slot) {
@@ -50,7 +51,9 @@ std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<con
   while (!std::ranges::all_of(streams, &Stream::done)) {
     for (Stream& stream : streams) {
       while (stream.may_send()) {
-        calls.start(parts.size(), stream.node, kPutMethod, stream.next_part(), patience.part);
+        const std::string_view method =
+            (stream.sent + 1) * kCallBytes <= uncached ? kPutUncachedMethod : kPutMethod;
+        calls.start(parts.size(), stream.node, method, stream.next_part(), patience.part);
         parts.emplace_back(&stream, Clock::now());
       }
       if (stream.done() || !peers.stalled(stream.node)) stream.last_alive = Clock::now();

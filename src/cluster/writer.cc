@@ -8,6 +8,8 @@ namespace corrow::cluster {
 namespace {
 
 constexpr Duration kShunFor = 3s;
+// A smaller segment costs the cache too little to make its first reader wait for the disk.
+constexpr size_t kLeastUncachedSegment = 32 << 20;
 
 template <class Attempt>
 auto persist(const Persistence& persistence, Attempt attempt) {
@@ -28,9 +30,9 @@ auto persist(const Persistence& persistence, Attempt attempt) {
 }  // namespace
 
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
-                       int tries) {
+                       size_t uncached, int tries) {
   const auto [object, nodes] = volumes.reserve(code, fragments.back().size() * code.data);
-  if (const auto failure = upload(context_.peers, object, nodes, fragments, pace_, tries)) {
+  if (const auto failure = upload(context_.peers, object, nodes, fragments, uncached, pace_, tries)) {
     shunned_.add(failure->node, kShunFor);
     ++context_.counters["writes_moved"];
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
@@ -46,9 +48,13 @@ Code Writer::raw_code() const {
   return fits ? code : Code();
 }
 
-ObjectId Writer::write_segment(std::string_view bytes, const Persistence& persistence) {
+ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) {
   check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
-  return persist(persistence, [&](int tries) { return write(segments_, Code(), {&bytes, 1}, tries); });
+  if (bytes.size() < kLeastUncachedSegment) seldom_read = 0;
+  return persist(persistence, [&](int tries) {
+    // A holder of release 0.2.0 refuses uncached parts, so later tries have none.
+    return write(segments_, Code(), {&bytes, 1}, tries == 1 ? seldom_read : 0, tries);
+  });
 }
 
 ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
@@ -57,7 +63,7 @@ ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
     const Code code = raw_code();
     PackLayout layout = lay_out_pack(records, code);
     const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
-    const ObjectId object = write(packs_, code, fragments, tries);
+    const ObjectId object = write(packs_, code, fragments, 0, tries);
     for (Address& address : layout.addresses) {
       address.volume = object.volume;
       address.object = object.number;

@@ -9,12 +9,13 @@ class Writer : public ObjectWriter {
  public:
   explicit Writer(Context context) : context_(context) {}
 
-  ObjectId write_segment(std::string_view bytes, const Persistence& persistence) override;
+  ObjectId write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) override;
   Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) override;
 
  private:
   // One try, on one volume. Throws kRetry.
-  ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments, int tries);
+  ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
+                 size_t uncached, int tries);
   Code raw_code() const;
 
   Context context_;

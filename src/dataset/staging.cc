@@ -222,7 +222,7 @@ std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment>
 ObjectId Staging::store_scratch(std::string_view bytes) {
   open();
   ObjectId object;
-  store([&] { return std::vector{object = context_.writer.write_segment(bytes, persistence_)}; }, {});
+  store([&] { return std::vector{object = context_.writer.write_segment(bytes, 0, persistence_)}; }, {});
   return object;
 }
 

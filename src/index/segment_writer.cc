@@ -158,6 +158,7 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room
     add_stretches(layer, chosen.rows, footer.row_column() + 1, stretches);
   }
   write_stretches(rows, footer, stretches, segment.bytes, helpers);
+  if (const Layer* high = footer.layer(LayerKind::kHighBand)) segment.seldom_read = high->pieces[0].offset;
   uint64_t min_event = ~uint64_t{0};
   uint64_t max_event = 0;
   for (const LayerRows& chosen : layers) {

@@ -8,7 +8,8 @@ namespace corrow {
 
 struct EncodedSegment {
   Bytes bytes;
-  SegmentInfo info;  // Whoever stores `bytes` fills in the footer's volume and object.
+  SegmentInfo info;        // Whoever stores `bytes` fills in the footer's volume and object.
+  size_t seldom_read = 0;  // The first bytes, which are the low band if there is a high one.
 };
 
 // `rows` has a run's schema and at least one row, in event order. The same rows give the same bytes.

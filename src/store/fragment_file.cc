@@ -31,13 +31,6 @@ uint64_t place_of_checksum(uint32_t length, uint32_t block) {
   return sizeof(Header) + length + sizeof(uint32_t) * block;
 }
 
-// A large fragment is a segment, which begins with its low band. Few searches read that, and caching it would
-// cost more than all else that a holder does for a load.
-bool is_seldom_read(uint32_t length, uint64_t end) {
-  constexpr uint32_t kLargeBytes = 32 << 20;
-  return length >= kLargeBytes && end <= length / 6 * 5;
-}
-
 }  // namespace
 
 // Covers the block's name too, so that good bytes in the wrong place fail.
@@ -50,7 +43,7 @@ void FragmentFile::damaged(uint64_t offset) const {
        offset);
 }
 
-void FragmentFile::write(uint32_t length, uint32_t offset, std::string_view bytes) {
+void FragmentFile::write(uint32_t length, uint32_t offset, std::string_view bytes, Caching caching) {
   std::vector<uint32_t> checksums;
   for (size_t at = 0; at < bytes.size(); at += kBlock) {
     checksums.push_back(block_checksum((offset + at) / kBlock, bytes.substr(at, kBlock)));
@@ -59,7 +52,7 @@ void FragmentFile::write(uint32_t length, uint32_t offset, std::string_view byte
     const Header header = header_for(id_, length);
     file_->write(0, bytes_of(std::span(&header, 1)));
   }
-  if (is_seldom_read(length, offset + bytes.size())) {
+  if (caching == Caching::kOff) {
     file_->write_uncached(sizeof(Header) + offset, bytes);
   } else {
     file_->write(sizeof(Header) + offset, bytes);

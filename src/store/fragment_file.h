@@ -14,6 +14,9 @@ struct FragmentId {
   auto operator<=>(const FragmentId&) const = default;
 };
 
+// Whether written bytes stay in the kernel's cache. It changes nothing that is stored.
+enum class Caching { kOn, kOff };
+
 // The file that holds a fragment, as in docs/formats/storage.md. For one thread at a time.
 class FragmentFile {
  public:
@@ -24,7 +27,7 @@ class FragmentFile {
   FragmentId id() const { return id_; }
 
   // Writes part of a fragment of `length` bytes. It starts at a block, and ends at one or at the end.
-  void write(uint32_t length, uint32_t offset, std::string_view bytes);
+  void write(uint32_t length, uint32_t offset, std::string_view bytes, Caching caching = Caching::kOn);
   void sync() { file_->sync(); }
 
   // These throw kMissing where the file is damaged.

@@ -95,7 +95,8 @@ void FragmentStore::resize(uint64_t volume, const std::function<uint64_t(uint64_
   if (size == 0) sizes_.erase(volume);
 }
 
-void FragmentStore::write(FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes) {
+void FragmentStore::write(FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes,
+                          Caching caching) {
   const uint64_t end = offset + bytes.size();
   check(offset % FragmentFile::kBlock == 0 &&
             (end == length || (end < length && end % FragmentFile::kBlock == 0)),
@@ -105,7 +106,7 @@ void FragmentStore::write(FragmentId id, uint32_t length, uint32_t offset, std::
     make_volume(id.volume);
     require_room(bytes.size());
     FragmentFile file(id, files_.open_to_write(path_of(id, false)));
-    file.write(length, offset, bytes);
+    file.write(length, offset, bytes, caching);
     sync([&] { file.sync(); });
     if (end == length) {
       files_.rename(path_of(id, false), path_of(id, true));

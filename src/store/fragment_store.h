@@ -26,7 +26,8 @@ class FragmentStore {
 
   // Writes and syncs part of a fragment, as FragmentFile::write. The part that ends the fragment must come
   // after all others have returned, and makes it readable. Throws kRetry if the disk is not writable.
-  void write(FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes);
+  void write(FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes,
+             Caching caching = Caching::kOn);
 
   // Throws kMissing.
   FragmentFile open(FragmentId id);

@@ -122,8 +122,9 @@ class WatchedWriter : public ObjectWriter {
     return written_;
   }
 
-  ObjectId write_segment(std::string_view bytes, const Persistence& persistence) override {
-    const ObjectId object = writer_.write_segment(bytes, persistence);
+  ObjectId write_segment(std::string_view bytes, size_t seldom_read,
+                         const Persistence& persistence) override {
+    const ObjectId object = writer_.write_segment(bytes, seldom_read, persistence);
     note(object, after_segment_);
     return object;
   }

@@ -196,6 +196,16 @@ TEST(Segment, PairsAndCrowdsAreFoundAcrossTheRangesThatThreadsShare) {
   }
 }
 
+TEST(Segment, ItsSeldomReadBytesAreTheLowBandUnlessThatIsAll) {
+  Table rows = detector_rows(50'000, 1);
+  const EncodedSegment segment = encode_segment(rows);
+  const Footer footer = parse_footer(segment.bytes.substr(segment.info.footer.offset), segment.info);
+  const PiecePlace& last = footer.layer(LayerKind::kLowBand)->pieces.back();
+  EXPECT_EQ(segment.seldom_read, last.offset + last.length);
+  rows.columns[3].field.name = "charge";
+  EXPECT_EQ(encode_segment(rows).seldom_read, 0);
+}
+
 TEST(Segment, DecoderSurvivesMalformedBytes) {
   size_t refused = 0;
   for (uint64_t seed = 0; seed < 20; ++seed) {
