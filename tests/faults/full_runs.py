@@ -9,7 +9,7 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import cache
 from random import Random
@@ -22,6 +22,7 @@ import pyarrow.compute as pc
 from bench.harness.detector import SECOND, Detector
 from tests import reference
 
+from .machines import faulty_cluster
 from .traffic import PAIRS, READER_TIMEOUT
 
 TRY_AGAIN = 75  # The generator's exit status.
@@ -32,7 +33,7 @@ CLOSE = PAIRS | {"where": "distance <= 3 m"}
 
 class FullRuns:
     def __init__(self, config, folder, seed):
-        self.config, self.folder, self.seed = config, folder, seed
+        self.config, self.folder, self.seed, self.patience = config, folder, seed, PATIENCE
         self.dataset = f"full-{uuid.uuid4().hex[:8]}"
         self.versions = {}  # By run: the last that was acknowledged. Version N has calibration N.
         self.scans = Counter()  # By run, version and count.
@@ -40,8 +41,8 @@ class FullRuns:
     def detector(self, version):
         return Detector(seed=self.seed, run_seconds=5000, raw_bytes=16, calibration=version)
 
-    def connect(self, config=None, timeout=PATIENCE):
-        return corrow.connect(config or self.config, dataset=self.dataset, timeout=timeout)
+    def connect(self, config=None, timeout=None):
+        return corrow.connect(config or self.config, dataset=self.dataset, timeout=timeout or self.patience)
 
     def run(self, seconds):
         """Writes for that long or until the file `stop` exists, and returns the problems."""
@@ -84,7 +85,7 @@ class FullRuns:
                 self.detector(version).load(self.config, range(run, run + 1), self.dataset, version > 1)
                 break
             except subprocess.CalledProcessError as error:
-                if error.returncode != TRY_AGAIN or time.time() > start + PATIENCE:
+                if error.returncode != TRY_AGAIN or time.time() > start + self.patience:
                     raise
         self.versions[run] = version
         with (self.folder / "acknowledged").open("a") as log:
@@ -133,3 +134,23 @@ class FullRuns:
         if fetched["raw"].to_pylist() != written:
             yield f"run {run}: the records differ"
         print(f"run {run} version {self.versions[run]}: {len(rows)} rows and {len(pairs)} pairs", flush=True)
+
+
+@contextmanager
+def after_a_power_cut(folder):
+    """One run, on a local cluster that lost its power and two disks right after the load's answer."""
+    with faulty_cluster(folder / "cluster", segment_rows=None) as machines:
+        runs = FullRuns(machines.cluster.config, folder, seed=1)
+        for machine in machines:
+            machine.control("sync_delay_ms", 150)
+        runs.write(1)
+        machines.cut_power(machines)
+        holders = [each for each in machines if any(f.stat().st_size >= 32 << 20 for f in each.fragments())]
+        assert len(holders) >= 3
+        assert sum(machine.sync_log.direct_bytes() >= 16 << 20 for machine in holders) >= 3
+        for machine in holders[:2]:
+            machine.node.wipe()
+        for machine in machines:
+            machine.control("sync_delay_ms", 0)
+            machine.start()
+        yield runs

@@ -7,7 +7,6 @@ import struct
 import subprocess
 import time
 import tomllib
-from collections import defaultdict
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from unittest import mock
@@ -18,6 +17,7 @@ from corrow.local.node import end_all
 from corrow.text_files import write_toml
 
 from .network import BEHIND, Network
+from .sync_log import SyncLog
 
 CONTROLS = ["clock_offset_s", "disk_full", "sync_fails", "sync_delay_ms"]  # As in shim.cc.
 # Small segments make many edges, and short delays let repairs, sweeps and scrubs happen during a test.
@@ -35,10 +35,16 @@ class NoRecovery(Exception):
     pass
 
 
+def build_shim(folder):
+    source = Path(__file__).with_name("shim.cc")
+    subprocess.run(["g++", "-O2", "-shared", "-fPIC", "-o", folder / "shim.so", source], check=True)
+    return folder / "shim.so"
+
+
 class Machine:
     def __init__(self, node, shim):
         self.node, self.id, self.shim = node, node.id, shim
-        self.controls, self.sync_log = node.folder / "controls", node.folder / "synced"
+        self.controls, self.sync_log = node.folder / "controls", SyncLog(node.folder / "synced")
         self.controls.write_bytes(bytes(8 * len(CONTROLS)))
         config = tomllib.loads((node.folder / "node.toml").read_text())
         write_toml(node.folder / "node.toml", config | {"listen": BEHIND})
@@ -46,8 +52,12 @@ class Machine:
     def start(self):
         if self.node.running:
             return
-        self.sync_log.write_text("".join(f"{f.stat().st_ino} {f.stat().st_size}\n" for f in self.fragments()))
-        faults = {"LD_PRELOAD": self.shim, "FAULT_CONTROLS": self.controls, "FAULT_SYNC_LOG": self.sync_log}
+        self.sync_log.begin(self.fragments())
+        faults = {
+            "LD_PRELOAD": self.shim,
+            "FAULT_CONTROLS": self.controls,
+            "FAULT_SYNC_LOG": self.sync_log.path,
+        }
         with mock.patch.dict(os.environ, {name: str(path) for name, path in faults.items()}):
             self.node.start()
 
@@ -64,12 +74,7 @@ class Machine:
 
     def drop_unsynced_writes(self):
         """For a stopped node. etcd's files stay whole: Go makes its system calls where no shim sees them."""
-        synced = defaultdict(int)
-        for line in self.sync_log.read_text().splitlines():
-            inode, size = map(int, line.split())
-            synced[inode] = max(synced[inode], size)
-        for path in self.fragments():
-            os.truncate(path, min(path.stat().st_size, synced[path.stat().st_ino]))
+        self.sync_log.drop_unsynced(self.fragments())
 
     def copy_disk(self):
         """Keeps the disk as a crash now would leave it, for `restore_disk`."""
@@ -88,9 +93,7 @@ class Machine:
 class Machines(list):
     def __init__(self, cluster):
         self.cluster = cluster
-        shim = cluster.folder / "shim.so"
-        source = Path(__file__).with_name("shim.cc")
-        subprocess.run(["g++", "-O2", "-shared", "-fPIC", "-o", shim, source], check=True)
+        shim = build_shim(cluster.folder)
         super().__init__(Machine(node, shim) for node in cluster.nodes)
         nodes = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"]
         self.folders = [node.folder for node in cluster.nodes]

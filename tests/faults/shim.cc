@@ -1,4 +1,4 @@
-// Preloaded into a node, it plays a faulty disk and clock, and logs how much of each file is synced.
+// Preloaded into a node, it plays a faulty disk and clock, and logs what is written and synced.
 // FAULT_CONTROLS names a file that holds Controls, and FAULT_SYNC_LOG the log.
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -13,11 +13,13 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <climits>
 #include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <string>
 
 namespace {
 
@@ -44,17 +46,33 @@ bool out_of_space(int fd) {
   return true;
 }
 
-int sync_and_log(int (*real)(int), int fd) {
+// Its lines are as sync_log.py reads them.
+int sync_log() {
   static const int log = open(getenv("FAULT_SYNC_LOG"), O_WRONLY | O_APPEND | O_CLOEXEC);
-  struct stat before{};
-  fstat(fd, &before);
+  return log;
+}
+
+struct stat status_of(int fd) {
+  struct stat file{};
+  fstat(fd, &file);
+  return file;
+}
+
+void note(const char* what, int fd, long first, long second) {
+  std::string path(PATH_MAX, '\0');
+  readlink(("/proc/self/fd/" + std::to_string(fd)).c_str(), path.data(), path.size() - 1);
+  dprintf(sync_log(), "%s %ld %ld %lu %s\n", what, first, second, status_of(fd).st_ino, path.c_str());
+}
+
+int sync_and_log(int (*real)(int), int fd) {
+  const long logged = status_of(sync_log()).st_size, size = status_of(fd).st_size;
   usleep(controls().sync_delay_ms * 1000);
   if (controls().sync_fails) {
     errno = EIO;
     return -1;
   }
   const int result = real(fd);
-  if (result == 0) dprintf(log, "%lu %ld\n", before.st_ino, before.st_size);
+  if (result == 0) note("sync", fd, logged, size);
   return result;
 }
 
@@ -80,7 +98,9 @@ ssize_t write(int fd, const void* bytes, size_t size) {
 
 ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   REAL(pwrite);
-  return out_of_space(fd) ? -1 : real(fd, bytes, size, offset);
+  const ssize_t count = out_of_space(fd) ? -1 : real(fd, bytes, size, offset);
+  if (count > 0) note(fcntl(fd, F_GETFL) & O_DIRECT ? "direct" : "write", fd, offset, offset + count);
+  return count;
 }
 
 ssize_t writev(int fd, const iovec* parts, int count) {
