@@ -16,7 +16,8 @@ from .workload import Workload
 def local(arguments):
     """Run seeded faults on a new local cluster, and check the record."""
     plan = [arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes]
-    return judge(arguments, schedule.run(arguments.folder, *plan, large=arguments.large))
+    aimed = arguments.episodes // 4 if arguments.large else 0
+    return judge(arguments, schedule.run(arguments.folder, *plan, large=arguments.large, aimed=aimed))
 
 
 def workload(arguments):

@@ -13,13 +13,14 @@ from .model import Model, UnknownVersion
 from .record import Record
 
 DURABLE, EXACT, RAW, ATOMIC, HONEST = range(1, 6)
+ACCESS = "about users"
 MUST_CONFLICT = {"fenced_append", "altered_resend", "spoiled_append"}
-MAY_BE_REFUSED = {"snapshot", "search", "count", "fetch", "status", "abandoned_swap"}
+MAY_BE_REFUSED = {"snapshot", "search", "count", "fetch", "status", "abandoned_swap", "use_token"}
 
 
 @dataclass
 class Violation:
-    promise: int
+    promise: int | str
     call: dict
     problem: str
 
@@ -51,13 +52,15 @@ class Checker:
 
     def violations(self):
         writes = [self.watermarks, self.resumptions, self.answers, self.versions]
-        for part in [self.errors, *writes, self.names, self.searches, self.fetches]:
+        for part in [self.errors, *writes, self.names, self.searches, self.fetches, self.tokens]:
             yield from part()
 
     def errors(self):
         """A valid call fails only with a retryable error, and an invalid write always fails."""
         for call in self.record.calls:
             error = call.get("error", {})
+            if self.needed_lost_data(call) or (call["op"], error.get("kind")) == ("use_token", "DeniedError"):
+                continue
             if call["op"] in MUST_CONFLICT:
                 if error.get("kind") != "ConflictError":
                     yield Violation(DURABLE, call, f"no conflict, but {error or 'an acknowledgement'}")
@@ -70,6 +73,17 @@ class Checker:
                 yield Violation(DURABLE if call["op"] == "audit" else HONEST, call, str(error))
         if not self.record.sent("audit"):
             yield Violation(DURABLE, self.record.calls[-1], "the record ends without an audit")
+
+    def needed_lost_data(self, call):
+        error = call.get("error", {})
+        return (
+            error.get("kind") == "ConflictError"
+            and "written off" in error["message"]
+            and any(
+                spell["start"] < call["end"] and call["start"] < spell["end"]
+                for spell in self.record.sent("written_off")
+            )
+        )
 
     def was_stopped(self, append):
         """The batch was fenced on its way, or given up because one that travelled ahead of it failed."""
@@ -218,3 +232,21 @@ class Checker:
                 self.digests.get(address, raw) != raw for address, raw in rows_of(got, "address", "raw")
             ):
                 yield Violation(RAW, call, "a record's bytes are not those written")
+
+    def tokens(self):
+        """A token works until its user's removal. Then only a node that may not have heard of that takes it:
+        the cluster has a fault, and the node has not answered `latest` since."""
+        removals = {call["request"]["name"]: call for call in self.record.sent("remove_user")}
+        marks, heard = self.record.sent("calm", "unsettled", "fault"), set()
+        for call in self.record.sent("use_token"):
+            name, node = call["request"]["name"], call["request"]["node"]
+            removal = removals.get(name)
+            if not removal or call["end"] < removal["start"]:
+                if call.get("error", {}).get("kind") == "DeniedError":
+                    yield Violation(ACCESS, call, "denied before the user was removed")
+            elif "answer" in call and "answer" in removal:
+                last = next((mark for mark in reversed(marks) if mark["start"] < call["end"]), None)
+                calm = last and last["op"] == "calm" and last["start"] < removal["start"]
+                if calm or (name, node) in heard:
+                    yield Violation(ACCESS, call, f"node {node} took the token of a removed user")
+                heard.add((name, node))

@@ -36,10 +36,12 @@ def slowed(workload, send_in_lanes):
         try:
             for _ in steps:
                 batches += 1
+                workload.in_lanes[call] = batches
                 time.sleep(SECONDS_A_BATCH)
                 yield
             whole = True
         finally:
+            workload.in_lanes.pop(call, None)
             steps.close()
             workload.note("lanes", node=call.node.address, since=start, batches=batches, whole=whole)
 

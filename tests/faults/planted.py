@@ -1,16 +1,45 @@
 """Shows that the checker catches bugs, by planting each in a scratch copy of the sources."""
 
+import multiprocessing
 import os
 import shutil
 import subprocess
-from dataclasses import dataclass
+import sys
+import warnings
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 from unittest import mock
 
-from . import schedule
-from .checker import ATOMIC, DURABLE, EXACT, Violation
+import corrow
+
+from . import full_runs, schedule, write_off
+from .checker import ATOMIC, DURABLE, EXACT, RAW, Violation
 
 ROOT = Path(__file__).parents[2]
+
+
+def under_faults(folder, bug):
+    problems = schedule.run(folder, 1, bug.episodes, bug.kinds, hold=(3,), patience=30, **bug.options)
+    return breaches(problems, bug)
+
+
+def under_a_write_off(folder, bug):
+    return breaches(write_off.lose_and_find(folder, patience=30), bug)
+
+
+def with_a_full_run(folder, bug):
+    with full_runs.after_a_power_cut(folder) as runs:
+        runs.patience = 30
+        try:
+            return runs.audit()
+        except corrow.RetryableError as error:
+            return [f"the run can't be read back: {error}"]
+
+
+def breaches(problems, bug):
+    return [each for each in problems if isinstance(each, Violation) and each.promise == bug.promise]
 
 
 @dataclass
@@ -18,10 +47,12 @@ class Bug:
     file: str
     before: str  # The bug goes in before this text, or in its place.
     code: str
-    promise: int  # The one that the checker must find broken.
+    promise: int | str  # The one that the checker must find broken.
     kinds: list[str]  # The faults that bring it out.
     replaces: bool = False
-    large: bool = False
+    episodes: int = 3
+    options: dict = field(default_factory=dict)  # For the schedule.
+    trial: Callable = under_faults
 
 
 BUGS = {
@@ -85,7 +116,7 @@ BUGS = {
            }""",
         EXACT,
         ["pause"],
-        large=True,
+        options={"large": True},
     ),
     "lets_a_stale_member_vote": Bug(
         "src/etcd/member.cc",
@@ -98,11 +129,60 @@ BUGS = {
         DURABLE,
         ["stale_quorum"],
     ),
+    "writes_directly_after_the_last_sync": Bug(
+        "src/store/fragment_store.cc",
+        "file.write(length, offset, bytes);",
+        """static std::mutex guard;
+           static std::multimap<std::string, std::pair<uint32_t, Bytes>> late;
+           const bool direct = length >= 32 << 20 && offset > 0 && end <= length / 6 * 5;
+           if (std::lock_guard lock(guard); direct) late.insert({path_of(id, false), {offset, Bytes(bytes)}});
+           if (!direct) file.write(length, offset, bytes);
+           const std::shared_ptr<void> afterwards(nullptr, [&](void*) {
+             std::lock_guard lock(guard);
+             while (auto part = late.extract(end == length ? path_of(id, false) : "")) {
+               FragmentFile(id, files_.open_to_write(path_of(id, true)))
+                   .write(length, part.mapped().first, part.mapped().second);
+             }
+           });""",
+        DURABLE,
+        [],
+        replaces=True,
+        trial=with_a_full_run,
+    ),
+    "sweeps_what_is_written_off": Bug(
+        "src/cluster/sweeper.cc",
+        "const VolumePtr volume = context_.map.volume(id);",
+        "const VolumePtr volume = without_written_off(context_.map.volume(id));",
+        DURABLE,
+        [],
+        replaces=True,
+        trial=under_a_write_off,
+    ),
+    "resumes_a_damaged_file": Bug(
+        "python/corrow/saved/resume.py",
+        "if not fetch.Wanted.of(asked).met_by(present):",
+        "if len(asked) != len(records):",
+        RAW,
+        ["pause"],
+        replaces=True,
+        episodes=6,
+        options={"large": True},
+    ),
+    "skips_a_batch_after_its_lanes_broke": Bug(
+        "python/corrow/loading.py",
+        "next(tries) < _TRIES_WITH_LANES",
+        "next(tries) < _TRIES_WITH_LANES and not (800 < furthest < 1400 and next(reading) is None)",
+        EXACT,
+        ["kill", "crash"],
+        replaces=True,
+        episodes=0,
+        options={"large": True, "aimed": 2},
+    ),
 }
 
 
 def build(scratch, bug):
-    """Builds corrowd with the bug, and returns the folder that holds it."""
+    """Copies the sources with the bug, builds corrowd, and returns the folder that holds it."""
     scratch.mkdir(parents=True, exist_ok=True)
     sources = [path for path in ROOT.iterdir() if path.name != "build" and not path.name.startswith(".")]
     subprocess.run(["cp", "-a", *sources, scratch], check=True)
@@ -110,8 +190,9 @@ def build(scratch, bug):
         (scratch / each.file).touch()
     source = (ROOT / bug.file).read_text()
     assert source.count(bug.before) == 1, f"{bug.file} has changed: find a new place for the bug"
-    planted = source.replace(bug.before, f"{bug.code}\n{'' if bug.replaces else bug.before}")
-    (scratch / bug.file).write_text(f"#include <thread>\n{planted}")
+    planted = source.replace(bug.before, bug.code if bug.replaces else f"{bug.code}\n{bug.before}")
+    includes = "#include <map>\n#include <thread>\n" if bug.file.endswith(".cc") else ""
+    (scratch / bug.file).write_text(includes + planted)
     environment = os.environ | {"CCACHE_BASEDIR": str(scratch)}
     for command in [["cmake", "--preset", "release"], ["ninja", "-C", "build/release", "corrowd"]]:
         done = subprocess.run(command, cwd=scratch, env=environment, capture_output=True, text=True)
@@ -124,8 +205,13 @@ def catch(folder, name):
     bug = BUGS[name]
     programs = build(folder / "scratch", bug)
     shutil.rmtree(folder / name, ignore_errors=True)
-    with mock.patch.dict(os.environ, PATH=f"{programs}{os.pathsep}{os.environ['PATH']}"):
-        problems = schedule.run(
-            folder / name, seed=1, count=3, kinds=bug.kinds, hold=(3,), patience=30, large=bug.large
-        )
-    return [each for each in problems if isinstance(each, Violation) and each.promise == bug.promise]
+    with (
+        mock.patch.dict(os.environ, PATH=f"{programs}{os.pathsep}{os.environ['PATH']}"),
+        mock.patch.object(sys, "path", [str(folder / "scratch/python"), *sys.path]),
+        ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), quieten) as with_that_client,
+    ):
+        return with_that_client.submit(bug.trial, folder / name, bug).result()
+
+
+def quieten():
+    warnings.filterwarnings("ignore", "no event is in scope")

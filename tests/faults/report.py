@@ -7,6 +7,7 @@ from . import lane_loads
 from .record import Record
 
 WRITES = ["append", "resend", "open_run", "close_run"]
+NOTES = ["fault", "mend", "calm", "unsettled", "progress", "lanes", "records_saved"]
 
 
 def ingest_stalls(record):
@@ -42,9 +43,13 @@ def lane_outcomes(record):
     return Counter(outcome(call["request"]) for call in record.sent("lanes") if call["request"]["batches"])
 
 
+def resumed_fetches(record):
+    return sum(call["request"]["kept"] > 0 for call in record.sent("records_saved"))
+
+
 def summary(directory):
     record = Record(directory)
-    calls = [call for call in record.calls if call["op"] not in ("fault", "mend", "progress", "lanes")]
+    calls = [call for call in record.calls if call["op"] not in NOTES]
     faults = Counter(call["request"]["kind"] for call in record.sent("fault"))
     stalls = ", ".join(f"{length:.1f} s at {start:.0f}" for length, start in ingest_stalls(record)[:5])
     spells, still_degraded = degraded_spells(record)
@@ -55,6 +60,7 @@ def summary(directory):
             f"refused: {dict(Counter(call['op'] for call in calls if 'error' in call))}",
             f"faults injected here: {faults.total()} {dict(faults)}",
             f"uploads through lanes: {dict(lane_outcomes(record))}",
+            f"fetches to a file that resumed: {resumed_fetches(record)}",
             f"longest ingest stalls: {stalls}",
             f"longest times back to full redundancy, of {len(spells)}: {repairs}"
             + ("; degraded at the end" if still_degraded else ""),

@@ -15,6 +15,7 @@ from .machines import NoRecovery, faulty_cluster
 from .workload import Workload
 
 KINDS = [*FAULTS, *CLUSTER_FAULTS, *FIREWALL_FAULTS]
+AGAINST_LANES = ["kill", "crash", "pause", "isolate", "unplug", "mute", "wipe", "full_disk", "block_inbound"]
 
 
 def episodes(rng, kinds):
@@ -40,6 +41,13 @@ def plan(seed, kinds, count):
         yield [wall, rng.choice([kind for kind in kinds if kind not in CLUSTER_FAULTS])], rng.random()
 
 
+def aimed_plan(seed, kinds, count):
+    """Episodes whose first fault hits the gateway of a load that is in its lanes."""
+    rng, kinds = random.Random(f"lanes {seed}"), [kind for kind in kinds if kind in AGAINST_LANES]
+    for kind in itertools.islice(itertools.cycle(rng.sample(kinds, len(kinds))), count):
+        yield [kind, rng.choice(kinds)], rng.random()
+
+
 def victims(machines, rng):
     """Two machines. Half the time one of them leads the catalog, which a blind draw would seldom hit."""
     drawn, place = rng.sample(machines, 2), rng.randrange(4)
@@ -50,11 +58,14 @@ def victims(machines, rng):
     return drawn
 
 
-def run_episode(machines, workload, kinds, seed, hold):
+def run_episode(machines, workload, kinds, seed, hold, at_lanes=False):
     rng = random.Random(seed)
-    seconds = rng.choice(hold)
+    seconds, drawn = rng.choice(hold), victims(machines, rng)
+    if at_lanes and (address := workload.await_lanes()):
+        gateway = next(machine for machine in machines if machine.node.address == address)
+        drawn = [gateway, *(machine for machine in drawn if machine is not gateway)]
     with ExitStack() as mend:
-        for kind, victim in zip(kinds, victims(machines, rng), strict=False):
+        for kind, victim in zip(kinds, drawn, strict=False):
             choices = random.Random(rng.random())  # Its own, since what it draws depends on the disk.
             time.sleep(rng.choice([0, 0, 0.3]))
             if kind in CLUSTER_FAULTS:
@@ -67,13 +78,26 @@ def run_episode(machines, workload, kinds, seed, hold):
     workload.note("mend")
     machines.recover(workload.patience)
     rng.choice(machines).copy_disk()
+    workload.note("calm")
     time.sleep(0.5)
 
 
 def run(
-    folder, seed, count, kinds=KINDS, nodes=7, hold=(0.3, 2, 6, 9), patience=180, large=False, **settings
+    folder,
+    seed,
+    count,
+    kinds=KINDS,
+    nodes=7,
+    hold=(0.3, 2, 6, 9),
+    patience=180,
+    large=False,
+    aimed=0,
+    **settings,
 ):
-    """Runs `count` episodes on a new cluster, and returns the problems. Records in folder/record."""
+    """Runs `count` episodes on a new cluster, and returns the problems. Records in folder/record.
+
+    With `large`, `aimed` more follow, against lanes.
+    """
     problems = []
     if large:
         settings["segment_rows"] = large_runs.SEGMENT_ROWS
@@ -81,12 +105,16 @@ def run(
         workload = Workload(machines.cluster.config, folder / "record", seed, patience=patience, large=large)
 
         def strike():
+            workload.note("calm")
             time.sleep(1)
+            workload.note("unsettled")
             for machine in machines:
                 machine.copy_disk()
             try:
                 for hand, draw in plan(seed, kinds, count):
                     run_episode(machines, workload, hand, draw, hold)
+                for hand, draw in aimed_plan(seed, kinds, aimed):
+                    run_episode(machines, workload, hand, draw, hold, at_lanes=True)
             except NoRecovery as error:
                 problems.append(f"no recovery from {hand}: {error}")
 

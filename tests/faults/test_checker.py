@@ -67,12 +67,18 @@ def add_a_column(record):
     alter_table(record, call, lambda table: table.append_column("unasked", table[0]))
 
 
+def write_off_unasked(record):
+    call = record.answered("search")[0]
+    del call["answer"]
+    call["error"] = {"kind": "ConflictError", "message": "it was written off"}
+
+
 FALSIFICATIONS = {
     DURABLE: [lose_a_batch, resume_too_late, save_after_a_failure, claim_a_batch_too_soon],
     EXACT: [double_a_row, add_a_column],
     RAW: [swap_records],
     ATOMIC: [mix_versions],
-    HONEST: [refuse_for_good, conflict_unfenced],
+    HONEST: [refuse_for_good, conflict_unfenced, write_off_unasked],
 }
 
 

@@ -12,7 +12,7 @@ from corrow.local.node import end_all
 
 from tests.ingest.events import make_run
 
-from . import checker
+from . import checker, write_off
 from .machines import SETTINGS, wait_for_redundancy
 from .record import Record
 from .workload import Workload
@@ -81,6 +81,11 @@ def test_beyond_redundancy_every_answer_is_right_or_an_error(make_cluster, tmp_p
     assert_none([each for each in checker.check(tmp_path) if each.call not in refused])
     if tier == "catalog":
         assert any(call["op"] == "snapshot" for call in refused), "'latest' was answered without a quorum"
+
+
+def test_a_write_off_gives_no_partial_answer_and_deletes_nothing(tmp_path):
+    assert_none(write_off.lose_and_find(tmp_path))
+    assert any("written off" in str(call.get("error")) for call in Record(tmp_path / "record").sent("search"))
 
 
 def test_a_search_of_lost_data_names_its_runs(make_cluster):

@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pytest
 
-from . import large_runs, schedule
+from . import large_runs, report, schedule
 from .faults import CLUSTER_FAULTS, FAULTS
 from .record import Record
 
@@ -24,11 +24,14 @@ def test_promises_hold(tmp_path, seed):
 
 def test_promises_hold_for_large_runs(tmp_path):
     kinds = ["kill", "pause", "flip_bytes", "wipe"]
-    problems = schedule.run(tmp_path, seed=0, count=2, kinds=kinds, hold=(5,), large=True)
+    problems = schedule.run(tmp_path, seed=0, count=2, kinds=kinds, hold=(5,), large=True, aimed=1)
     assert not problems, "\n".join(map(str, problems[:20]))
     record = Record(tmp_path / "record")
     if len(os.sched_getaffinity(0)) >= 4:
         assert any(call["request"]["batches"] for call in record.sent("lanes"))
+        aimed = record.sent("fault")[-2]
+        assert any(call["request"]["since"] < aimed["start"] < call["end"] for call in record.sent("lanes"))
+    assert report.resumed_fetches(record)
     searches = record.answered("search", "count")
     assert any(call["request"]["reach"] == large_runs.REACH for call in searches)
 

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from corrow.wire import encode
 
-from . import lane_loads, large_runs, traffic
+from . import lane_loads, large_runs, saved_fetches, traffic
 from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
@@ -30,6 +30,7 @@ class Workload:
         self.started = threading.Event()  # The first batch is saved.
         self.editions = itertools.count(1)
         self.names = []  # Ids and tags of the snapshots seen so far.
+        self.in_lanes = {}  # By the call of each upload in its lanes: the batches that they have taken.
         self.whole_runs = {}  # By run: its span, and how many event numbers it may use.
 
     def run(self, during):
@@ -38,6 +39,7 @@ class Workload:
         clients.append(self.abandon_swaps)
         if self.large:
             clients += [partial(each, self) for each in [large_runs.write, large_runs.read, lane_loads.write]]
+            clients.append(partial(saved_fetches.save, self))
         with ThreadPoolExecutor(len(clients)) as pool:
             running = [pool.submit(self.client, each, number) for number, each in enumerate(clients)]
             try:
@@ -56,6 +58,16 @@ class Workload:
         while self.batches_saved < target:
             assert time.monotonic() < deadline, "ingest has stopped"
             time.sleep(0.05)
+
+    def await_lanes(self, seconds=15):
+        """The address of a gateway that has just begun to take a load through lanes, if there is one."""
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            for call, batches in self.in_lanes.copy().items():
+                if 5 <= batches <= 30:
+                    return call.node.address
+            time.sleep(0.02)
+        return None
 
     def client(self, work, number):
         if work != self.write_live:
