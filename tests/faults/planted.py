@@ -50,6 +50,7 @@ class Bug:
     promise: int | str  # The one that the checker must find broken.
     kinds: list[str]  # The faults that bring it out.
     replaces: bool = False
+    also: dict = field(default_factory=dict)  # Further replacements, where a second guard would hide it.
     episodes: int = 3
     options: dict = field(default_factory=dict)  # For the schedule.
     trial: Callable = under_faults
@@ -156,6 +157,7 @@ BUGS = {
         DURABLE,
         [],
         replaces=True,
+        also={"view.get<Volume>(volume_key(id))": "without_written_off(view.get<Volume>(volume_key(id)))"},
         trial=under_a_write_off,
     ),
     "resumes_a_damaged_file": Bug(
@@ -191,6 +193,9 @@ def build(scratch, bug):
     source = (ROOT / bug.file).read_text()
     assert source.count(bug.before) == 1, f"{bug.file} has changed: find a new place for the bug"
     planted = source.replace(bug.before, bug.code if bug.replaces else f"{bug.code}\n{bug.before}")
+    for old, new in bug.also.items():
+        assert planted.count(old) == 1, f"{bug.file} has changed: find a new place for the bug"
+        planted = planted.replace(old, new)
     includes = "#include <map>\n#include <thread>\n" if bug.file.endswith(".cc") else ""
     (scratch / bug.file).write_text(includes + planted)
     environment = os.environ | {"CCACHE_BASEDIR": str(scratch)}
