@@ -15,7 +15,7 @@ from unittest import mock
 import corrow
 
 from . import full_runs, schedule, write_off
-from .checker import ATOMIC, DURABLE, EXACT, RAW, Violation
+from .checker import ACCESS, ATOMIC, DURABLE, EXACT, RAW, Violation
 
 ROOT = Path(__file__).parents[2]
 
@@ -149,6 +149,20 @@ BUGS = {
         [],
         replaces=True,
         trial=with_a_full_run,
+    ),
+    "trusts_a_token_until_told": Bug(
+        "src/gateway/users.cc",
+        "auto user = catalog_.view().get<proto::User>(key);",
+        """static std::mutex guard;
+           static std::map<std::string, std::pair<Clock::time_point, Caller>> seen;
+           if (std::lock_guard lock(guard); auto known = catalog_.view().get<proto::User>(key)) {
+             seen[key] = {refreshed_at_.load(), {known->name(), static_cast<Role>(known->role())}};
+           } else if (seen.contains(key) && seen[key].first == refreshed_at_.load()) {
+             return seen[key].second;
+           }""",
+        ACCESS,
+        ["cut_some_links"],
+        episodes=8,
     ),
     "sweeps_what_is_written_off": Bug(
         "src/cluster/sweeper.cc",

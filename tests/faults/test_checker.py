@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 
-from .checker import ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker
+from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker
 from .record import Record
 from .workload import Workload
 
@@ -67,6 +67,18 @@ def add_a_column(record):
     alter_table(record, call, lambda table: table.append_column("unasked", table[0]))
 
 
+def serve_a_removed_user(record):
+    for call in record.sent("use_token"):
+        if call.pop("error", None):
+            call["answer"] = {}
+
+
+def deny_a_user(record):
+    call = record.answered("use_token")[0]
+    del call["answer"]
+    call["error"] = {"kind": "DeniedError", "message": "the credential is wrong"}
+
+
 def write_off_unasked(record):
     call = record.answered("search")[0]
     del call["answer"]
@@ -74,6 +86,7 @@ def write_off_unasked(record):
 
 
 FALSIFICATIONS = {
+    ACCESS: [serve_a_removed_user, deny_a_user],
     DURABLE: [lose_a_batch, resume_too_late, save_after_a_failure, claim_a_batch_too_soon],
     EXACT: [double_a_row, add_a_column],
     RAW: [swap_records],

@@ -18,7 +18,7 @@ def test_promises_hold(tmp_path, seed):
     assert not problems, "\n".join(map(str, problems[:20]))
     record = Record(tmp_path / "record")
     assert {call["request"]["kind"] for call in record.sent("fault")} == set(GROUPS[seed])
-    for op in ["append", "reprocess", "search", "fetch", "abandoned_swap"]:
+    for op in ["append", "reprocess", "search", "fetch", "abandoned_swap", "use_token", "remove_user"]:
         assert record.answered(op), f"the workload never got to {op}"
 
 
