@@ -68,15 +68,20 @@ class Job : public std::enable_shared_from_this<Job> {
  private:
   bool wants_work() const { return !closed_ && !failure_ && !todo_.empty() && bytes_ < call_.byte_budget; }
 
-  // Planned at the first turn, so that a call which only waits costs nothing.
+  // The first runner plans, so that a call which only waits costs nothing. Others could only wait for it, and
+  // then for each other to wake, so they start afterwards.
   const Search& search() {
-    std::lock_guard lock(planning_);
-    if (!search_) search_.emplace(Json::parse(call_.query.request), timeline_);
+    if (!search_) {
+      search_.emplace(Json::parse(call_.query.request), timeline_);
+      std::lock_guard lock(mutex_);
+      most_runners_ = scheduler_.cores() + 1;
+      add_runners();
+    }
     return *search_;
   }
 
   void add_runners() {
-    while (wants_work() && runners_ < std::min<size_t>(scheduler_.cores() + 1, running_ + todo_.size())) {
+    while (wants_work() && runners_ < std::min(most_runners_, running_ + todo_.size())) {
       ++runners_;
       scheduler_.post(call_.query.user, call_.long_running || work_ > kShortWork, arrival_,
                       [job = shared_from_this()] { job->run_unit(); });
@@ -142,8 +147,7 @@ class Job : public std::enable_shared_from_this<Job> {
   const Clock::time_point arrival_ = Clock::now();
   size_t page_bytes_ = 0;
 
-  std::mutex planning_;
-  std::optional<Search> search_;
+  std::optional<Search> search_;  // Set while there is only one runner.
 
   std::mutex mutex_;
   std::condition_variable_any rested_;
@@ -153,6 +157,7 @@ class Job : public std::enable_shared_from_this<Job> {
   size_t bytes_ = 0;
   std::optional<Clock::time_point> first_turn_;
   Duration work_{};
+  size_t most_runners_ = 1;
   size_t runners_ = 0;  // Waiting in the scheduler, or running.
   size_t running_ = 0;  // Inside a page.
   bool closed_ = false;
