@@ -18,6 +18,8 @@ constexpr double kBusyShare = 0.1;
 constexpr double kLeastBusyCores = 0.25;
 // A user who has more calls than this on the node at once floods it.
 constexpr size_t kMostAnalystCalls = 8;
+// How long a flood's unit may wait for short work to ebb, so that a flood slows down but never stops.
+constexpr Duration kLongestGivingWay = 30ms;
 // By lane. All come after the network and the catalog, so that a node at full load still answers pings.
 constexpr std::array kNiceness = {3, 16, 16};
 // A user's short work slips back by this many times what it has lately had of the node. Above 1, a burst from
@@ -92,6 +94,8 @@ void Scheduler::run_next(Lane lane) {
   if (std::exchange(own_niceness, kNiceness[lane]) == 0) setpriority(PRIO_PROCESS, gettid(), own_niceness);
 
   std::unique_lock lock(mutex_);
+  if (lane == kFlood)
+    short_work_ebbed_.wait_for(lock, kLongestGivingWay, [this] { return running_[kShort] <= cores_ / 2; });
   auto [account, unit] = take_next(lane);
   // A flood's first units were queued before it showed, or before the others came.
   if (lane != kFlood && floods(account->user) && others_search(account->user)) {
@@ -99,12 +103,15 @@ void Scheduler::run_next(Lane lane) {
     lock.unlock();
     return threads_[kFlood].post([this] { run_next(kFlood); });
   }
+  ++running_[lane];
   lock.unlock();
   const Duration before = thread_time();
   unit();
   const Duration work = thread_time() - before;
   std::lock_guard guard(mutex_);
   account->usage.add(work, Clock::now());
+  if (--running_[lane] <= cores_ / 2 && lane == kShort && queues_[kShort].empty())
+    short_work_ebbed_.notify_all();
 }
 
 }  // namespace corrow

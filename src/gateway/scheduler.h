@@ -14,8 +14,8 @@ namespace corrow {
 // just had. Long ones, and those of users who keep the node busy, run on a second set of threads, at a low
 // priority in the kernel. There the user who has had the least lately goes next. So a short search
 // need not even wait for their units to end. A low priority does not keep a core free, or its caches, so
-// while others search, users who flood the node share a third set, with at most half the cores. Safe to use
-// from many threads.
+// while others search, users who flood the node share a third set, with at most half the cores. It slows down
+// while short work needs more than the other half. Safe to use from many threads.
 class Scheduler {
  public:
   using Unit = std::move_only_function<void()>;
@@ -59,6 +59,8 @@ class Scheduler {
   const unsigned cores_;
   const Admission& calls_;
   std::mutex mutex_;
+  std::array<unsigned, kLanes> running_{};  // Units.
+  std::condition_variable short_work_ebbed_;
   // The last two users to post work without flooding, latest first. A flood starts as one of them.
   std::array<std::pair<std::string, Clock::time_point>, 2> analysts_;
   // A user's short searches and long ones are counted apart, so that a scan does not hold up its own user.

@@ -101,6 +101,21 @@ TEST_F(Flood, WhatItQueuedEarlierGivesWayToo) {
   EXPECT_FALSE(started_.try_acquire_for(100ms));
 }
 
+TEST_F(Flood, SlowsDownButGoesOnWhileShortWorkNeedsMostCores) {
+  for (int i = 0; i < kCores; ++i) {
+    scheduler_.post("analyst", false, Clock::now(), [this] {
+      started_.release();
+      release_.wait();
+    });
+  }
+  for (int i = 0; i < kCores; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  const auto start = Clock::now();
+  scheduler_.post("analyst", true, start, [] {});  // However long that took, the analyst is still searching.
+  for (int i = 0; i < 10; ++i) scheduler_.post("flooder", true, start, [this] { started_.release(); });
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
+  EXPECT_GT(Clock::now() - start, 100ms);
+}
+
 class EitherLane : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Scheduler, EitherLane, testing::Bool());
 
