@@ -42,9 +42,12 @@ def send(
     # Or a process that `meanwhile` starts would keep every core busy for 0.1 s, as it imports NumPy.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     context = multiprocessing.get_context("spawn")
-    with context.Manager() as manager, ProcessPoolExecutor(processes, context) as pool:
-        ready = manager.Barrier(processes + 1, timeout=300)
-        shares = [[one for one in requests if one.user % processes == k] for k in range(processes)]
+    # A big fetch keeps its interpreter busy for 0.1 s, which other users would not share with it.
+    shares: list[list[Request]] = [[] for _ in range(processes + 1)]
+    for request in requests:
+        shares[processes if request.kind == "big fetch" else request.user % processes].append(request)
+    with context.Manager() as manager, ProcessPoolExecutor(len(shares), context) as pool:
+        ready = manager.Barrier(len(shares) + 1, timeout=300)
         futures = [pool.submit(_send_share, history, users, share, ready) for share in shares]
         ready.wait()
         with meanwhile():
