@@ -21,7 +21,7 @@ constexpr size_t kMostAnalystCalls = 8;
 // How long a flood's unit may wait for short work to ebb, so that a flood slows down but never stops.
 constexpr Duration kLongestGivingWay = 30ms;
 // By lane. All come after the network and the catalog, so that a node at full load still answers pings.
-constexpr std::array kNiceness = {3, 16, 16};
+constexpr std::array kNiceness = {16, 16, 3};
 // A user's short work slips back by this many times what it has lately had of the node. Above 1, a burst from
 // one user falls behind the others faster than it ages.
 constexpr double kSlip = 4;
@@ -44,8 +44,8 @@ void Scheduler::Usage::add(Duration work, Clock::time_point now) {
 Scheduler::Scheduler(unsigned cores, const Admission& calls)
     : cores_(cores),
       calls_(calls),
-      threads_{ThreadPool(cores + kSpareThreads), ThreadPool(cores + kSpareThreads),
-               ThreadPool(std::max(cores / 2, 1U))} {}
+      threads_{ThreadPool(std::max(cores / 2, 1U)), ThreadPool(cores + kSpareThreads),
+               ThreadPool(cores + kSpareThreads)} {}
 
 void Scheduler::post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit) {
   std::unique_lock lock(mutex_);

@@ -29,7 +29,8 @@ class Scheduler {
   void post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit);
 
  private:
-  enum Lane { kShort, kLong, kFlood, kLanes };
+  // Their threads end in reverse order, since the others hand units to the flood's.
+  enum Lane { kFlood, kLong, kShort, kLanes };
 
   // Seconds of work, fading with time.
   class Usage {
