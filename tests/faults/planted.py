@@ -132,17 +132,17 @@ BUGS = {
     ),
     "writes_directly_after_the_last_sync": Bug(
         "src/store/fragment_store.cc",
-        "file.write(length, offset, bytes);",
+        "file.write(length, offset, bytes, caching);",
         """static std::mutex guard;
            static std::multimap<std::string, std::pair<uint32_t, Bytes>> late;
-           const bool direct = length >= 32 << 20 && offset > 0 && end <= length / 6 * 5;
+           const bool direct = caching == Caching::kOff && offset > 0;
            if (std::lock_guard lock(guard); direct) late.insert({path_of(id, false), {offset, Bytes(bytes)}});
-           if (!direct) file.write(length, offset, bytes);
+           if (!direct) file.write(length, offset, bytes, caching);
            const std::shared_ptr<void> afterwards(nullptr, [&](void*) {
              std::lock_guard lock(guard);
              while (auto part = late.extract(end == length ? path_of(id, false) : "")) {
                FragmentFile(id, files_.open_to_write(path_of(id, true)))
-                   .write(length, part.mapped().first, part.mapped().second);
+                   .write(length, part.mapped().first, part.mapped().second, Caching::kOff);
              }
            });""",
         DURABLE,
@@ -197,6 +197,16 @@ BUGS = {
 }
 
 
+def with_bug(bug):
+    """The text of the bug's file, with the bug in it."""
+    text = (ROOT / bug.file).read_text()
+    changes = {bug.before: bug.code if bug.replaces else f"{bug.code}\n{bug.before}"} | bug.also
+    for old, new in changes.items():
+        assert text.count(old) == 1, f"{bug.file} has changed: find a new place for the bug"
+        text = text.replace(old, new)
+    return ("#include <map>\n#include <thread>\n" if bug.file.endswith(".cc") else "") + text
+
+
 def build(scratch, bug):
     """Copies the sources with the bug, builds corrowd, and returns the folder that holds it."""
     scratch.mkdir(parents=True, exist_ok=True)
@@ -204,14 +214,7 @@ def build(scratch, bug):
     subprocess.run(["cp", "-a", *sources, scratch], check=True)
     for each in BUGS.values():
         (scratch / each.file).touch()
-    source = (ROOT / bug.file).read_text()
-    assert source.count(bug.before) == 1, f"{bug.file} has changed: find a new place for the bug"
-    planted = source.replace(bug.before, bug.code if bug.replaces else f"{bug.code}\n{bug.before}")
-    for old, new in bug.also.items():
-        assert planted.count(old) == 1, f"{bug.file} has changed: find a new place for the bug"
-        planted = planted.replace(old, new)
-    includes = "#include <map>\n#include <thread>\n" if bug.file.endswith(".cc") else ""
-    (scratch / bug.file).write_text(includes + planted)
+    (scratch / bug.file).write_text(with_bug(bug))
     environment = os.environ | {"CCACHE_BASEDIR": str(scratch)}
     for command in [["cmake", "--preset", "release"], ["ninja", "-C", "build/release", "corrowd"]]:
         done = subprocess.run(command, cwd=scratch, env=environment, capture_output=True, text=True)
