@@ -256,12 +256,12 @@ under way, or once that node has answered `latest` since the removal.
 
 | Seeds | Nodes | Kinds | Faults | Violations |
 |---|---|---|---|---|
-| 501, 504, 506 | 7, 12, 7 | all, with `--large` | 156 | 0 |
+| 501, 504, 506, 507 | 7, 12, 7, 12 | all, with `--large` | 176 | 0 |
 | 502 | 5 | ten kinds: power, pauses, cuts and old disks | 40 | 1: `remove_user` |
 | 505, after the fix | 5 | the same | 40 | 0 |
 | 503 | 12 | firewalls | 40 | 0 |
 
-Faults broke off 24 loads in their lanes, and 234 fetches to a file resumed. The longest ingest stall was 18 s, in a run with faults
+Faults broke off 25 loads in their lanes, and 273 fetches to a file resumed. The longest ingest stall was 18 s, in a run with faults
 of the whole cluster, and 2.0 s under firewalls alone. Full redundancy was back within 25 s. All twelve planted bugs were caught.
 
 ## Not covered
