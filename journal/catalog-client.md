@@ -58,6 +58,12 @@ short cuts no follower had one left.
 In the trial that had shown the stall, the lead now moved during the cuts and no node went down. The heir used to be the first
 healthy voter, so two such machines could have passed the lead back and forth for ever. It is now the next in turn.
 
+The risk was false alarms under load. Twenty-four one-core machines, the members among them, loaded 3.8 billion entries at once for four
+minutes, and the lead was never passed on.
+
+That run also explained etcd's panic `failed to find local ID in cluster members`. Its stack is that of `Status`, asked of a member that
+has just applied its own removal and is about to exit anyway. So it costs nothing but a stack trace in the log.
+
 ## Listing
 
 etcd 3.4 walks all remaining keys for each page. 500,000 keys of 600 bytes took 9.6 and 10.0 s in pages of 8,192 keys,

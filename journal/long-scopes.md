@@ -16,6 +16,9 @@ showed two that were out of line by a factor of a hundred. Both were quadratic, 
 
 `./dev bench scopes` now times both; [performance.md](../docs/performance.md#good-run-lists) has it with old and new in turn.
 
+On 24 one-core machines with 3.8 billion entries in 960 runs, mostly not in memory, three turns each: no list 19 to 26 ms (once 74); ranges in
+every run 120 to 187 ms the first time, and 22 to 29 after that; fetching the members of 2,700 pairs 33 to 56 ms, and 1 ms around them 182 to 208.
+
 ## On the nodes
 
 A page of a search lasts 3 ms. Each began by turning *all* its segment's intervals into rows, which decodes a block of times

@@ -61,16 +61,14 @@ void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table) 
   const Unit& unit = *unit_of_dates(suspect->span);
   if (suspect->span.end >= kEarliestDate) {
     fail(Fault::kInput,
-         "run {} ends in nanoseconds, but starts at {}, which looks like Unix {}; give every 'time', 'since' "
-         "and "
-         "'live' in nanoseconds",
+         "run {} ends in nanoseconds, but starts at {}, which looks like Unix {}; "
+         "give every 'time', 'since' and 'live' in nanoseconds",
          suspect->run, suspect->span.start, unit.name);
   }
   fail(Fault::kInput,
-       "'time' must be in nanoseconds, but run {} starts at {}, which is in January 1970 and looks like Unix "
-       "{} "
-       "({:%F %R} UTC); give --set 'time = time * 1 {}', or if nanoseconds are meant, --set 'time = time * 1 "
-       "ns'",
+       "'time' must be in nanoseconds, but run {} starts at {}, which is in January 1970 "
+       "and looks like Unix {} ({:%F %R} UTC); give --set 'time = time * 1 {}', "
+       "or if nanoseconds are meant, --set 'time = time * 1 ns'",
        suspect->run, suspect->span.start, unit.name,
        sys_seconds(floor<seconds>(nanoseconds(suspect->span.start * unit.length))), unit.symbol);
 }
