@@ -57,8 +57,7 @@ eight, with requests of 512 KiB that grow. The wait is 100 ms. With twelve nodes
 | With it, a wait of 100 ms, and no copy of a rebuild's shares | 2.7, 2.6, 2.6 | 3.1, 3.1, 2.9 |
 
 The last two rows were timed a quarter of an hour apart, so the drift may explain some of their difference. What remains is
-work: the nodes read 1.5 to 1.6 times the bytes. A gateway that pauses in the middle of a fetch also costs the client's
-patience of 0.5 s, which made one fetch 1.4 times as long.
+work: the nodes read 1.5 to 1.6 times the bytes.
 
 Starting on all gateways could flood a slow link. Through a proxy, in MB/s, with the bytes carried over those returned:
 
@@ -67,6 +66,34 @@ Starting on all gateways could flood a slow link. Through a proxy, in MB/s, with
 | 40 MB/s | 38.6, 1.02x | 38.3, 1.04x | 38.6, 1.03x |
 | 12 MB/s | 11.0, 1.09x | 10.1, 1.19x | 10.9, 1.10x |
 | 3 MB/s | Gave up | 2.4, 1.25x | 2.1, 1.44x |
+
+## A gateway that pauses on the way
+
+The client left a silent gateway after 0.5 s at least, which made one fetch 1.4 times as long. A lower constant would
+hedge every request on a slow link, and what earlier fetches have taught may come from requests a thousandth the size.
+Quicker signs of life, or a ping, were rejected on paper: on a slow link they queue behind the records.
+
+So each fetch starts at 0.5 s, and falls towards four times its own slowest recent answers, but not under 0.15 s: a sound
+gateway takes 0.1 s to go round a paused holder. A client whose own threads were held up, as by a call that keeps the
+interpreter, first gives them as long again, up to 50 ms.
+
+| 200,000 records, a gateway paused after a quarter, in turn | Seconds more | Times as long | Bytes read when healthy |
+|---|---|---|---|
+| Seven nodes, before | 0.55, 0.63, 0.30 | 1.19, 1.21, 1.10 | 1.006x |
+| Seven nodes, now | 0.27, 0.21, 0.43 | 1.09, 1.07, 1.15 | 1.006x |
+| Twelve nodes, before | 0.93, 0.89, 0.86 | 1.24, 1.19, 1.23 | 1.02x |
+| Twelve nodes, now | 0.40, 0.52, 0.60 | 1.10, 1.11, 1.13 | 1.02x, 1.20x, 1.02x |
+
+The 1.20x is unexplained. That fetch began just after a node had resumed, so gateways may still have been rebuilding around it.
+In five more turns the client's second tries were counted: there were none, the bytes read were 1.02x to 1.03x, and a pause cost 1.07x to 1.17x.
+
+Through a proxy the bytes carried, over those returned, did not rise. Two turns each, on a busy machine:
+
+| Link; fetch | Before | Now |
+|---|---|---|
+| 400 MB/s; 1.3 GB | 1.00, 1.00 | 1.00, 1.00 |
+| 125 MB/s; 0.5 GB | 1.08, 1.04 | 1.07, 1.07 |
+| 40 MB/s; 0.2 GB | 1.12, 1.13 | 1.08, 1.08 |
 
 ## To a file
 

@@ -100,8 +100,61 @@ Old code (`a3c1481`) and new, which also has [another allocator](allocator.md), 
 The medians are the firm result. On one machine the ratio owes something to a high quiet p99, and the ranges of the flooded p99 overlap.
 
 That showed on a quicker machine, with the final code. The quiet p99 was 12, 12 and 28 ms, and the flooded one 102, 44 and 21, so the
-target was missed twice, although the median only went from 6 or 7 ms to 9 or 10. The first half second is the likely cause. Not
-tried: admitting a user's burst more slowly than 32 searches at each gateway, before any backlog shows.
+target was missed twice, although the median only went from 6 or 7 ms to 9 or 10. 
+### The slowest searches, traced
+
+Each call of each search was stamped in the client, beside the scheduler's trace on the same clock. For a slow search, the
+chain of threads that had woken each other was followed back from its last row. Three of the causes were the benchmark's own.
+
+| Cause | Seen as | Cure |
+|---|---|---|
+| The benchmark's first check imported pandas, in each analysts' process and each phase | 0.2 s in which 49 other users waited for that interpreter, 3 to 30 ms a search | It is imported before the clock starts |
+| The live run's process imported NumPy as the phase began | 31 cores of spinning threads for 0.1 s | `OPENBLAS_NUM_THREADS=1`, as in the command line |
+| A fetch of 200,000 records shared its interpreter with other users | Their calls left up to 27 ms late | It has its own process |
+| A flooder's first eight calls made it "the last analyst", so it had the short lane until someone else posted work. Queued units never changed lane | 18 cores in the short lane for 0.1 s. A new thread of low priority waited 16 ms for a core, and others in the kernel behind it | The last two analysts are remembered, and a unit's lane is checked again at its turn |
+| Half of five cores was three threads, so 21 of 32 cores | Threads waited behind a scan until the next tick, 4 ms | Two threads |
+| An off-time search and the flood together wanted more cores than there are | The same | The flood waits, up to 30 ms a unit, while short work has over half the cores |
+| A call's six runners queued for the plan's lock | One that waited for a core held up the rest | The first plans, and then starts the others |
+
+The first three also raised the quiet p99, and they seem to be the slow reader's whole miss: with the first two
+mended, the old server had a p99 of 10 ms with and without one, in one run. The burst of admissions, suspected above, made some 450 threads
+and did no harm once its units were out of the short lane, so admission is unchanged.
+
+Policies were switched every 250 ms in one cluster, in all combinations, at 80 searches a second under a flood. Each row
+has 170 to 330 standard searches, so the 97th percentile is the firmer figure.
+
+| | Median | 97th percentile | p99 | Off-time: 90th percentile |
+|---|---|---|---|---|
+| Three threads | 9.4 | 17.6 | 20.2 | 26 |
+| Three, and longer time slices for all workers | 9.0 | 16.9 | 18.4 | 32 |
+| Three, and [a yield every 0.5 ms](../experiments/gateway/yielding.patch) | 8.2 | 14.7 | 16.4 | 26 |
+| Two threads | 7.4 | 12.3 | 14.3 | 21 |
+| Two threads, in a second run | 6.9 | 12.4 | 14.9 | 20 |
+| Two, and the yield | 6.6 | 12.0 | 14.2 | 22 |
+| Two, and waiting for short work | 6.8 | 10.1 | 12.3 | 15 |
+| Two, and one planner | 6.5 | 10.5 | 12.0 | 20 |
+| Two, and both of those (chosen) | 6.5 | 10.5 | 11.6 | 18 |
+
+In that trial the flood waited for any short work at all. The product waits only for that of over half the cores, or a large
+node would starve it. Yielding with three threads would leave a flood half as much again, but the others come first.
+
+The benchmark, with old code (`40d2155`) and new in turn. Each has its own harness, so the gain is the sum of both kinds of cure.
+
+| | Quiet: p99 | Flooded: median | Flooded: p99 | Ratio of p99s | Flooder's searches |
+|---|---|---|---|---|---|
+| Old | 10, 12, 17 | 14, 10, 13 | 154, 82, 59 | 14.8, 6.9, 3.4 | 27, 30, 21 |
+| New | 10, 11, 11 | 7.8, 8.7, 7.0 | 17, 19, 12 | 1.6, 1.6, 1.1 | 28, 20, 36 |
+
+The old server with the first two cures of the harness still gave 2.9x, in one run (9 to 27 ms). The new one
+gave 2.5x (10 to 24 ms), before the last two cures and with big fetches in shared interpreters.
+
+One user's sweep of off-time counts, twelve at a time, ran at 61, 59 and 53 a second on an idle cluster, against 58, 54 and 52 before.
+Beside an analyst it fell to 42, 41 and 40, from 55, 49 and 48.
+
+A quiet search is now a chain of some thirty threads, each woken on a cold core, and its p99 is that chain run slowly. The largest links
+are the catalog's read for `latest` (2 to 3 ms) and the gateway's plan (0.4 to 1.2 ms). Not asking gRPC whether the client has gone, and
+sending a small result as one batch, each changed the median by less than the noise of 0.3 ms, and were left out. One outlier remains, in
+one or two searches of 2,000: a full collection of Python's garbage, 35 to 50 ms, in the client.
 
 ## Rows to one client
 
