@@ -231,7 +231,7 @@ next ones 9 to 14.
 31-37 ms to 14-28 ms. Choosing the layers, at 30 to 50 ms on three threads, is now the longer half.
 
 **Encoding while the next buffer fills** paid off once the holders were cheap: 1.15 and 1.16 s against 1.31 and 1.33. It
-takes about 400 MB more, so it needs a node with `load_bytes` of 6 GiB. A queue of 128 MB instead gave 1.08 and 1.18 s
+took about 400 MB more, and was [removed again](#the-end-of-a-load-is-the-disks). A queue of 128 MB instead gave 1.08 and 1.18 s
 for Parquet and 0.95 and 0.98 s for Arrow, where the second buffer gave 0.82 and 0.98.
 
 **Fresh pages** were fetched with `MADV_POPULATE_WRITE`, which holds the process's memory map, in tasks that queued
@@ -285,3 +285,49 @@ lane's batch and not reading the upload's own stream. The node noticed after 20 
 otherwise only by its own ping, after 80 s. The client gave up at 60 s. The first test passed by luck, in 21 s; with a
 pause before the drop, all four cases failed. A limit for every upload would have broken a client that announces a batch
 long before it sends it, so the request sets one.
+
+## The end of a load is the disk's
+
+A trace of each step, for 8 million events and nodes on 16 other cores. Parquet: 45 ms to the first batch, 25 to open the
+lanes, 165 of receiving, 35 to 55 to encode the last segment and 135 or more to store it. CSV: 40 to open the file, 60 to 70 until the
+lanes run, 480 of parsing and sending on eight busy cores, 50 to 130 to encode and 230 to 250 to store.
+
+The guess was that one connection to each holder bounds the storing. It is the disk. On this day three writers with no Corrow
+code synced 3.6 GB/s, whether they allocated first, synced each part or only the last, or kept to whole pages. CSV's floats are doubles, so
+its last run alone is 750 MB in three copies, or 0.21 s, and none of it can be written before the run has ended. Parquet's two segments take
+0.135 s of the 0.18 that the target allows, and the first is not encoded before 0.2 s. So several connections, and parts sent as they are
+encoded, were not built: they could save at most the 15 to 40 ms that writing the pieces takes.
+
+| Change | Gain |
+|---|---|
+| The layers are chosen in ranges of 131,072 rows, on all free threads, and each thread copies its own pieces into the segment. The bytes are the same | A Parquet segment took 60 to 63 ms, and now 34 to 45; on cold memory still 55 |
+| TLS between nodes makes one system call for each frame, not for each record. The cipher runs at 20 GB/s, and a connection carried 1.5 | The holders' kernel time for CSV fell from 0.8-1.2 s to 0.4-1.0. One pair of fetches gave 2.2 and 3.1 GB/s, on a drifting machine |
+| No second buffer of rows. With the faster encoder, its fresh pages again cost more than the overlap gives | CSV 1.04 s against 1.18; 32 million from Parquet 1.11 against 1.12 |
+
+Seconds for 8 million events, the servers before and after in random order: median (worst) of four. The machine was slower than for the figures above.
+
+| | Nodes on the same cores | Nodes on 16 others |
+|---|---|---|
+| Parquet | 0.86 (1.07), then 0.79 (0.91) | 0.63 (0.71), then 0.49 (0.64) |
+| Arrow | 0.63 (0.72), then 0.54 (0.67) | 0.51 (0.60), then 0.50 (0.51) |
+| CSV | 1.93 (2.18), then 1.81 (1.95) | 1.40 (1.49), then 1.27 (1.34) |
+
+For 32 million from Parquet it was 1.26 against 1.11 s apart, and 1.82 against 1.82 on shared cores. There no step has over a twentieth of
+the samples, except clearing fresh pages, with an eighth to a quarter.
+
+These gained nothing beyond the spread: parts of 2 or 4 MiB, although they spare the holders three quarters of their page faults; huge pages for the
+parts; no huge pages at all; and a larger first window and larger frames in gRPC. A new cluster's connections and volumes cost about 20 ms, so nodes prepare nothing.
+
+**The benchmark charges a CSV load 0.2 s that is the library's.** Arrow's allocator returns the memory of `read_csv`'s table to the kernel
+at its next allocation, which is the load's first. Releasing it beforehand gave 0.78 to 0.90 s where the load otherwise took 1.0 to 1.1. It
+also leaves the client's memory cold, which costs Parquet, so the benchmark was left as it is.
+
+**What could still reach the target for CSV** is to store the low band while its rows arrive. Its pieces would no longer lie column after column,
+and the floor would be chosen before the rows are known, so it changes the stored format.
+
+## Who says what is cached
+
+The holder took the first five sixths of any large fragment for the low band. Now the encoder says where that band ends, and the writer
+sends the parts within it by a method of their own. A field in the header would have made every write fail at a holder of 0.2.0. Such a holder refuses
+only that method, and a write's later tries don't use it: five nodes upgraded one at a time took ten loads, and moved four writes.
+A repair knows no layout, so its copies now go through the cache.
