@@ -26,7 +26,7 @@ jemalloc's settings, in million entries a second for each core of `./dev bench l
 | 4 arenas; all blocks kept | 2.3 | 2.4 | 31 one-core machines peaked at 1.8 to 2.8 GB in a load of 32 MB batches |
 | 4 arenas; huge pages for everything | 2.4 | 2.5 | Not taken: a huge page's fault can take milliseconds in a virtual machine |
 
-The choice is four arenas, and blocks of 32 MB returned at once, as the C library did.
+The choice is four arenas, or one for each core if that is fewer, and blocks of 32 MB returned at once, as the C library did.
 
 ## What it gains and costs
 
@@ -65,7 +65,7 @@ A gateway that stays on one core takes two loads of 14 million entries with 4-by
 | The C library, [earlier](loading.md#where-a-loads-time-went) | 1,480 to 1,553 | 2,089 |
 | Four arenas | 1,898 to 2,681, median 2,269 of nine | 2,562 to 2,784 |
 | The same, after the [last changes to loading](loading.md#the-end-of-a-load-is-the-disks) | 1,769 to 2,481, median 2,233 of nine | 2,533 to 2,985 |
-| [No more arenas than cores](../experiments/allocator/arena-for-each-core.patch) | 1,512 to 2,226, median 1,620 of eight | 2,015 to 2,920 |
+| No more arenas than cores (chosen) | 1,512 to 2,226, median 1,620 of eight | 2,015 to 2,920 |
 
 So jemalloc raised the peak by about 700 MiB, since each arena keeps its own freed memory. Returning it after 1 s gave 1,638 and 1,657 with four arenas.
 With five nodes on a core each, a flooded search's p99 was 23 and 36 ms with four arenas, and 27 and 30 with one.

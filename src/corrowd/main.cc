@@ -5,23 +5,36 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <charconv>
 #include <csignal>
+#include <cstdio>
 
 #include "base/exit.h"
 #include "base/pages.h"
+#include "base/threads.h"
 #include "corrowd/daemon.h"
 #include "net/grpc_threads.h"
 
 // Freed memory is kept for some seconds, since fresh pages cost more than filling them. A thread of
 // jemalloc's then gives it back to the kernel, a little at a time, and holds no lock that a search needs
 // meanwhile.
-constexpr auto kAllocatorSettings = [] {
-  std::array<char, 128> text{"background_thread:true,max_background_threads:1,narenas:4,oversize_threshold:"};
-  std::to_chars(std::ranges::find(text, '\0'), text.end(), corrow::kMappedApart);
-  return text;
-}();
-constinit const char* malloc_conf = kAllocatorSettings.data();
+const char* malloc_conf;
+
+namespace {
+
+// Each arena keeps its own freed memory, so a machine with one core gets one.
+void configure_allocator() {
+  constexpr unsigned kMostArenas = 4;
+  static std::array<char, 128> text;
+  std::snprintf(text.data(), text.size(),
+                "background_thread:true,max_background_threads:1,narenas:%u,oversize_threshold:%zu",
+                std::min(corrow::core_count(), kMostArenas), corrow::kMappedApart);
+  malloc_conf = text.data();
+}
+
+// jemalloc reads its settings at the first allocation, which the libraries make before main().
+[[gnu::used, gnu::section(".preinit_array")]] void (*const kBeforeLibraries)() = configure_allocator;
+
+}  // namespace
 
 // conda-forge's jemalloc lacks this one, and would be given the C library's blocks to free.
 extern "C" void* aligned_alloc(size_t alignment, size_t size) noexcept { return memalign(alignment, size); }
