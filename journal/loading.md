@@ -328,6 +328,5 @@ and the floor would be chosen before the rows are known, so it changes the store
 ## Who says what is cached
 
 The holder took the first five sixths of any large fragment for the low band. Now the encoder says where that band ends, and the writer
-sends the parts within it by a method of their own. A field in the header would have made every write fail at a holder of 0.2.0. Such a holder refuses
-only that method, and a write's later tries don't use it: five nodes upgraded one at a time took ten loads, and moved four writes.
+sends the parts within it by a method of their own.
 A repair knows no layout, so its copies now go through the cache.

@@ -51,10 +51,8 @@ Code Writer::raw_code() const {
 ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) {
   check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
   if (bytes.size() < kLeastUncachedSegment) seldom_read = 0;
-  return persist(persistence, [&](int tries) {
-    // A holder of release 0.2.0 refuses uncached parts, so later tries have none.
-    return write(segments_, Code(), {&bytes, 1}, tries == 1 ? seldom_read : 0, tries);
-  });
+  return persist(persistence,
+                 [&](int tries) { return write(segments_, Code(), {&bytes, 1}, seldom_read, tries); });
 }
 
 ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
