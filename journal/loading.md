@@ -301,7 +301,6 @@ encoded, were not built: they could save at most the 15 to 40 ms that writing th
 | Change | Gain |
 |---|---|
 | The layers are chosen in ranges of 131,072 rows, on all free threads, and each thread copies its own pieces into the segment. The bytes are the same | A Parquet segment took 60 to 63 ms, and now 34 to 45; on cold memory still 55 |
-| TLS between nodes makes one system call for each frame, not for each record. The cipher runs at 20 GB/s, and a connection carried 1.5 | The holders' kernel time for CSV fell from 0.8-1.2 s to 0.4-1.0. One pair of fetches gave 2.2 and 3.1 GB/s, on a drifting machine |
 | No second buffer of rows. With the faster encoder, its fresh pages again cost more than the overlap gives | CSV 1.04 s against 1.18; 32 million from Parquet 1.11 against 1.12 |
 
 Seconds for 8 million events, the servers before and after in random order: median (worst) of four. The machine was slower than for the figures above.
@@ -314,6 +313,11 @@ Seconds for 8 million events, the servers before and after in random order: medi
 
 For 32 million from Parquet it was 1.26 against 1.11 s apart, and 1.82 against 1.82 on shared cores. There no step has over a twentieth of
 the samples, except clearing fresh pages, with an eighth to a quarter.
+
+The later servers in that table also had a TLS stream of our own, which made one system call for each frame instead of each record. It seemed
+to halve the holders' kernel time, and one pair of fetches gave 2.2 and 3.1 GB/s. Timed alternately three times, it did not hold up: fetches gave 2.67, 2.24 and 2.13 GB/s
+without it and 2.82, 2.24 and 2.17 with it, and loads of raw records were no quicker. So Asio's stream stays, and ours is
+`experiments/gateway/tls-records-in-bulk.patch`.
 
 These gained nothing beyond the spread: parts of 2 or 4 MiB, although they spare the holders three quarters of their page faults; huge pages for the
 parts; no huge pages at all; and a larger first window and larger frames in gRPC. A new cluster's connections and volumes cost about 20 ms, so nodes prepare nothing.

@@ -4,7 +4,9 @@
 
 #include <asio/co_spawn.hpp>
 #include <asio/connect.hpp>
+#include <asio/read.hpp>
 #include <asio/thread_pool.hpp>
+#include <asio/write.hpp>
 
 #include "base/plain.h"
 
@@ -15,6 +17,8 @@ constexpr Duration kConnectTime = 3s;
 constexpr Duration kHandshakeTime = 5s;
 constexpr size_t kFrameBytes = 128 << 10;
 constexpr size_t kTlsRecordBytes = 16 << 10;
+// AES-GCM allows 390 GB under one key, and OpenSSL does not count.
+constexpr size_t kBytesForEachKey = 128 << 20;
 
 struct Frame {
   Message::Head head;
@@ -52,7 +56,7 @@ asio::awaitable<asio::ip::tcp::resolver::results_type> look_up(std::string host,
 }  // namespace
 
 Connection::Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls, const std::stop_token& closing)
-    : stream_(std::move(socket), tls), deadline_(stream_.socket().get_executor()), closing_(closing) {}
+    : stream_(std::move(socket), tls), deadline_(stream_.get_executor()), closing_(closing) {}
 
 void Connection::dial(std::string host, uint16_t port, Owner owner) {
   owner_ = std::move(owner);
@@ -61,18 +65,18 @@ void Connection::dial(std::string host, uint16_t port, Owner owner) {
 
 void Connection::answer(Owner owner) {
   owner_ = std::move(owner);
-  spawn(converse());
+  spawn(converse(asio::ssl::stream_base::server));
 }
 
 void Connection::spawn(asio::awaitable<void> work) {
   if (!on_closing_) {
-    on_closing_.emplace(closing_, [weak = weak_from_this(), executor = stream_.socket().get_executor()] {
+    on_closing_.emplace(closing_, [weak = weak_from_this(), executor = stream_.get_executor()] {
       asio::post(executor, [weak] {
         if (auto self = weak.lock()) self->close("this node is stopping");
       });
     });
   }
-  asio::co_spawn(stream_.socket().get_executor(), std::move(work),
+  asio::co_spawn(stream_.get_executor(), std::move(work),
                  [self = shared_from_this()](const std::exception_ptr& failure) {
                    try {
                      if (failure) std::rethrow_exception(failure);
@@ -94,16 +98,16 @@ asio::awaitable<void> Connection::connect(std::string host, uint16_t port) {
   const auto endpoints = co_await look_up(host, port);
   if (closed_) co_return;
   allow(kConnectTime);
-  co_await asio::async_connect(stream_.socket(), endpoints);
-  stream_.be_client_of(host);
-  co_await converse();
+  co_await asio::async_connect(stream_.next_layer(), endpoints);
+  stream_.set_verify_callback(asio::ssl::host_name_verification(host));
+  co_await converse(asio::ssl::stream_base::client);
 }
 
-asio::awaitable<void> Connection::converse() {
+asio::awaitable<void> Connection::converse(asio::ssl::stream_base::handshake_type side) {
   if (closed_) co_return;
   allow(kHandshakeTime);
-  tune(stream_.socket());
-  co_await stream_.handshake();
+  tune(stream_.next_layer());
+  co_await stream_.async_handshake(side);
   deadline_.cancel();
   ready_ = true;
   start_writing();
@@ -113,7 +117,7 @@ asio::awaitable<void> Connection::converse() {
 asio::awaitable<void> Connection::read() {
   while (!closed_) {
     Frame frame;
-    co_await stream_.read(room_in(std::span(&frame, 1)));
+    co_await asio::async_read(stream_, asio::buffer(&frame, sizeof(frame)));
     check(frame.version == Frame().version && frame.total <= Message::kMostBytes &&
               frame.offset <= frame.total && frame.length <= frame.total - frame.offset &&
               frame.head.method.back() == 0,
@@ -123,13 +127,13 @@ asio::awaitable<void> Connection::read() {
     Bytes& body = partial.message.body;
     if (partial.done == 0) body.resize_and_overwrite(frame.total, [](char*, size_t size) { return size; });
     check(frame.offset == partial.done && frame.total == body.size(), "frames come in order");
-    co_await stream_.read(std::span(body).subspan(frame.offset, frame.length));
+    co_await asio::async_read(stream_, asio::buffer(body.data() + frame.offset, frame.length));
     partial.done += frame.length;
     if (partial.done < body.size()) {
       incoming_[frame.head.call] = std::move(partial);
     } else if (!closed_) {
       // BBR would take the 40 ms of a delayed acknowledgement for the link's speed, and pace what follows.
-      if (body.size() > kTlsRecordBytes) set_option(stream_.socket(), IPPROTO_TCP, TCP_QUICKACK, 1);
+      if (body.size() > kTlsRecordBytes) set_option(stream_.next_layer(), IPPROTO_TCP, TCP_QUICKACK, 1);
       if (frame.head.kind == Message::Kind::kCancel && queued(frame.head.call) != outgoing_.end())
         cancel(frame.head.call);
       owner_.on_message(std::move(partial.message));
@@ -164,12 +168,18 @@ asio::awaitable<void> Connection::write() {
       next.done += frame.length;
       if (next.done < body.size()) outgoing_.push_back(std::move(next));
     }
-    // The end of each write would be a short packet of its own.
+    // Each TLS record is a write of its own, and would be a packet of its own.
     if (frames.size() > kTlsRecordBytes && !std::exchange(corked, true))
-      set_option(stream_.socket(), IPPROTO_TCP, TCP_CORK, 1);
-    co_await stream_.write(frames);
+      set_option(stream_.next_layer(), IPPROTO_TCP, TCP_CORK, 1);
+    bytes_under_key_ += frames.size();
+    // Just before a write, and for this direction alone, so that a read never has anything to send.
+    if (bytes_under_key_ > kBytesForEachKey) {
+      check(SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1, "the key changes");
+      bytes_under_key_ = 0;
+    }
+    co_await asio::async_write(stream_, asio::buffer(frames));
   }
-  if (corked) set_option(stream_.socket(), IPPROTO_TCP, TCP_CORK, 0);
+  if (corked) set_option(stream_.next_layer(), IPPROTO_TCP, TCP_CORK, 0);
   writing_ = false;
 }
 
@@ -189,7 +199,7 @@ void Connection::cancel(uint64_t call) {
 void Connection::close(const std::string& reason) {
   if (std::exchange(closed_, true)) return;
   std::error_code ignored;
-  std::ignore = stream_.socket().close(ignored);
+  std::ignore = stream_.next_layer().close(ignored);
   deadline_.cancel();
   outgoing_.clear();
   incoming_.clear();

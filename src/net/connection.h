@@ -1,6 +1,8 @@
 #pragma once
 
-#include <asio/steady_timer.hpp>
+#include <asio/awaitable.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/ssl.hpp>
 #include <deque>
 #include <functional>
 #include <stop_token>
@@ -8,7 +10,6 @@
 
 #include "base/error.h"
 #include "base/types.h"
-#include "net/tls_stream.h"
 
 namespace corrow {
 
@@ -60,19 +61,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void spawn(asio::awaitable<void> work);
   void allow(Duration time);
   asio::awaitable<void> connect(std::string host, uint16_t port);
-  asio::awaitable<void> converse();
+  asio::awaitable<void> converse(asio::ssl::stream_base::handshake_type side);
   asio::awaitable<void> read();
   asio::awaitable<void> write();
   void start_writing();
   std::deque<Partial>::iterator queued(uint64_t call);
 
-  TlsStream stream_;
+  asio::ssl::stream<asio::ip::tcp::socket> stream_;
   asio::steady_timer deadline_;
   std::stop_token closing_;
   std::optional<std::stop_callback<std::function<void()>>> on_closing_;
   Owner owner_;
   std::deque<Partial> outgoing_;
   std::unordered_map<uint64_t, Partial> incoming_;
+  size_t bytes_under_key_ = 0;
   bool ready_ = false;
   bool writing_ = false;
   bool closed_ = false;

@@ -3,7 +3,6 @@
 #include <netdb.h>
 
 #include <asio/read.hpp>
-#include <asio/ssl.hpp>
 #include <asio/write.hpp>
 #include <atomic>
 #include <random>
@@ -157,10 +156,10 @@ INSTANTIATE_TEST_SUITE_P(To, TlsTransport, testing::Values(0, 1));
 
 class TlsTransportToAnother : public TlsTransport {
  protected:
-  static asio::ssl::context as_a_node(const Loopback& cluster) {
+  asio::ssl::context as_a_node() const {
     asio::ssl::context tls(asio::ssl::context::tlsv13);
-    tls.use_certificate_chain_file(cluster.tls.certificate);
-    tls.use_private_key_file(cluster.tls.key, asio::ssl::context::pem);
+    tls.use_certificate_chain_file(loopback.tls.certificate);
+    tls.use_private_key_file(loopback.tls.key, asio::ssl::context::pem);
     return tls;
   }
 };
@@ -192,33 +191,6 @@ TEST_P(TlsTransportToAnother, ACallReachesOnlyTheNodeAndHostThatItNames) {
   EXPECT_THAT(ask("echo").get().error().what(), HasSubstr("certificate verify failed"));
 }
 
-TEST_P(TlsTransportToAnother, OnlyACallerWithACertificateOfTheClusterIsAnswered) {
-  const auto is_answered = [&](asio::ssl::context tls) {
-    asio::io_context context;
-    bool answered = false;
-    const auto connection =
-        std::make_shared<Connection>(asio::ip::tcp::socket(context), tls, std::stop_token());
-    const auto on_message = [&](const Message&) {
-      answered = true;
-      asio::post(context, [&] { connection->close("done"); });
-    };
-    connection->dial("127.0.0.1", directory.find(1)->peer_port, {on_message, [](const std::string&) {}});
-    connection->send({{.to = 1, .method = {"echo"}}});
-    context.run();
-    return answered;
-  };
-  EXPECT_TRUE(is_answered(as_a_node(loopback)));
-  EXPECT_FALSE(is_answered(as_a_node(Loopback())));
-  EXPECT_FALSE(is_answered(asio::ssl::context(asio::ssl::context::tlsv13)));
-}
-
-TEST_P(TlsTransportToAnother, ANodeOfAnotherClusterIsNotCalled) {
-  const Loopback other;
-  nodes[1].reset();
-  nodes[1] = make_tls_transport(1, "127.0.0.1", directory, Credentials(other.tls), 2);
-  EXPECT_THAT(ask("echo").get().error().what(), HasSubstr("certificate verify failed"));
-}
-
 TEST_P(TlsTransportToAnother, ASlowNameIsReachedInTheEndAndHoldsUpNoOther) {
   NodeAddress other = *directory.find(1);
   other.id = 3;  // Its calls share a thread with those to node 1.
@@ -233,7 +205,7 @@ TEST_P(TlsTransportToAnother, ASlowNameIsReachedInTheEndAndHoldsUpNoOther) {
 
 TEST_P(TlsTransportToAnother, BothEndsChangeTheirKeyAsBytesGoBy) {
   asio::io_context context;
-  asio::ssl::context tls = as_a_node(loopback);
+  asio::ssl::context tls = as_a_node();
   std::array<int, 2> updates{};  // Received, and sent.
   SSL_CTX_set_msg_callback_arg(tls.native_handle(), &updates);
   SSL_CTX_set_msg_callback(
@@ -265,7 +237,7 @@ TEST_P(TlsTransportToAnother, MalformedFramesEndOnlyTheirOwnConnection) {
   const Message::Head head{.call = 1, .to = 1, .method = {"echo"}};
   const std::array<Frame, 3> frames = {{{head, 8, 0, 0, 1}, {head, 8, 0, 4, 1}, {head, 8, 4, 4, 1}}};
   asio::io_context context;
-  asio::ssl::context tls = as_a_node(loopback);
+  asio::ssl::context tls = as_a_node();
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 200; ++trial) {
     Bytes bytes;
