@@ -30,7 +30,7 @@ The choice is four arenas, or one for each core if that is fewer, and blocks of 
 
 ## What it gains and costs
 
-The [C library](../experiments/allocator/glibc.patch) and jemalloc in turn, on 100 million entries, in milliseconds. The first two
+The C library ([a patch](../experiments/allocator/glibc.patch) on `40d2155`) and jemalloc in turn, on 100 million entries, in milliseconds. The first two
 rows are of the three pairs of runs that kept all blocks, and the rest of three with the chosen settings.
 
 | | C library | jemalloc |

@@ -14,7 +14,18 @@ showed two that were out of line by a factor of a hundred. Both were quadratic, 
 | Ranges in a tenth of those | 3,198 ms | 66 ms; the first search 181 |
 | Three ISO ranges in each | 8,192 ms | 124 ms; the first 500 |
 
-`./dev bench scopes` now times both; [performance.md](../docs/performance.md#good-run-lists) has it with old and new in turn.
+`./dev bench scopes` now times both. On a slower machine that ran nothing else, old (`49108b3`) and new (`eaf0177`) in turn, in milliseconds:
+
+| | Old | New |
+|---|---|---|
+| Fetch around 4,500 pairs | 5,085; 5,619; 5,322 | 173; 175; 207 |
+| 24,000 runs, a plain list, searched again | 104; 114; 128 | 55; 67; 66 |
+| Ranges in a tenth | 9,677; 10,537; 9,020 | 106; 119; 123 |
+| Ranges in all | 26,320; 22,850; 21,566 | 219; 220; 320 |
+| The same, the first time | 25,134; 26,926; 21,841 | 945; 992; 1,220 |
+| What it might have cost: the search with vetoes and no list | 4.8; 3.3; 4.7 | 3.8; 3.9; 4.2 |
+| Skims off | 20; 17; 19 | 15; 18; 18 |
+| `late-and-low` | 210; 208; 201 | 175; 199; 244 |
 
 On 24 one-core machines with 3.8 billion entries in 960 runs, mostly not in memory, three turns each: no list 19 to 26 ms (once 74); ranges in
 every run 120 to 187 ms the first time, and 22 to 29 after that; fetching the members of 2,700 pairs 33 to 56 ms, and 1 ms around them 182 to 208.
@@ -56,3 +67,4 @@ everything from 824 to 591.
 
 The rest have flat profiles, and were left. In the densest pair searches, merging took 12 to 16% and locating windows 10 to 20%.
 `late-and-low` and 200,000 scattered picks need a few rows of nearly every block, and a piece must be read whole for its checksum.
+A histogram of a million filled bins takes 2 s, probably in merging its tallies, which are trees.
