@@ -128,3 +128,15 @@ patience by that. The head start ends after 0.75 s.
 | After | 8 of 9, in 56 to 73 s. The ninth had a leader, but not all its nodes were ready |
 
 Beside 30 spinning processes all three now get a leader, and none gets ready: calls to the members keep timing out.
+
+## A learner that names a dead leader
+
+A random storm in [the check](checking.md) left the catalog without a quorum for nine minutes, with every node running. A cold start begins only
+when no member knows a leader. A voter forgets its leader when it campaigns, but a learner never campaigns. So if the quorum was lost in the half
+second in which some node was a learner, that node held up every cold start, and `declare-lost` too. We had assumed that etcd's `leader` means
+the same for both.
+
+| Option | |
+|---|---|
+| Ignore what learners say about the leader | Dropped on paper. A report that names a leader has no log, and a learner may already be a voter in the others' logs. It would count as a lost disk. Reading its log for every report would slow its catching up. |
+| A learner's node believes it only while a read through the voters works | Chosen. Everything that uses reports is then right without knowing of learners. The cold start begins 4 s later than it otherwise would. |

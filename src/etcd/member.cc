@@ -19,6 +19,15 @@ namespace fs = std::filesystem;
 constexpr int kMarksVersion = 1;
 constexpr Duration kUnusableFor = 30s;
 
+bool has_quorum(Client& client) {
+  try {
+    client.call([&](Link& voter, Context& context) { client.read_current(voter, std::move(context)); });
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Member::Member(const EtcdOptions& options, const Directory& directory, Client& client)
@@ -68,6 +77,8 @@ bool Member::poll() {
   Context context(1s);
   api::StatusResponse status;
   const bool answered = client_.link(options_.self).maintenance.Status(&context, {}, &status).ok();
+  // A learner never campaigns, so it would name a dead leader for ever, and so prevent a cold start.
+  if (answered && status.is_learner() && status.leader() != 0 && !has_quorum(client_)) status.clear_leader();
 
   lock.lock();
   if (ticket != ticket_) return false;
