@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from itertools import accumulate
 
+import numpy as np
 import pyarrow as pa
 
 from tests import reference
@@ -15,7 +16,8 @@ from .record import Record
 DURABLE, EXACT, RAW, ATOMIC, HONEST = range(1, 6)
 ACCESS = "about users"
 MUST_CONFLICT = {"fenced_append", "altered_resend", "spoiled_append"}
-MAY_BE_REFUSED = {"snapshot", "search", "count", "fetch", "status", "abandoned_swap", "use_token"}
+QUESTIONS = ["search", "count", "histogram", "fetch_around"]
+MAY_BE_REFUSED = {*QUESTIONS, "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
 
 
 @dataclass
@@ -40,6 +42,13 @@ def rows_of(table, *names):
 def completed(table, expected):
     """A result of chosen columns, with the others as they should be. So its addresses have their events."""
     return pa.table({name: each[name] for each in [expected, table] for name in each.column_names})
+
+
+def histogram(pairs, axis):
+    """With the underflow, and the overflow that also takes NaN."""
+    values = pairs.table()[axis["of"].replace(".", "_")].to_numpy().astype(np.float64)
+    bins = np.searchsorted(axis["edges"], values, "right")
+    return np.bincount(bins, minlength=len(axis["edges"]) + 1).tolist()
 
 
 class Checker:
@@ -170,9 +179,10 @@ class Checker:
                 yield Violation(EXACT, call, f"the snapshot {answer['id']} has changed")
 
     def searches(self):
-        for call in self.record.answered("search", "count"):
+        for call in self.record.answered(*QUESTIONS):
             snapshot, spec = call["request"]["snapshot"], call["request"]["search"]
-            ((start, end),) = spec.get("times", [[0, 2**62]])
+            times = call["request"].get("span") or spec.get("times", [0, 2**62])
+            start, end = int(np.min(times)), int(np.max(times))
             reach = call["request"]["reach"]
             try:
                 events = self.model.events(snapshot, start - reach, end + reach)
@@ -184,6 +194,13 @@ class Checker:
                 if call["answer"]["count"] != len(expected):
                     yield Violation(EXACT, call, f"counted {call['answer']['count']}, not {len(expected)}")
                 continue
+            if call["op"] == "histogram":
+                if call["answer"]["counts"] != (counts := histogram(expected, call["request"]["axis"])):
+                    yield Violation(EXACT, call, f"counted {call['answer']['counts']}, not {counts}")
+                continue
+            if call["op"] == "fetch_around":
+                yield from self.records_around(call, expected, events)
+                continue
             table, expected = self.record.table(call["answer"]["table"]), expected.table()
             if "columns" in spec:
                 if (got := (table.column_names, len(table))) != (spec["columns"], len(expected)):
@@ -194,6 +211,18 @@ class Checker:
                 yield Violation(ATOMIC if self.is_torn(table, events) else EXACT, call, problem)
             else:
                 yield from self.learn_addresses(call, table, events, self.model.snapshots[snapshot]["runs"])
+
+    def records_around(self, call, pairs, events):
+        """Every event that is near enough to a member comes once, in event order, with its own record."""
+        members = np.sort(np.concatenate([pairs.events.time[rows] for rows in pairs.rows.values()]))
+        events = events.sort_by([(name, "ascending") for name in ["time", "run", "event"]])
+        time, around = events["time"].to_numpy(), call["request"]["around"]
+        near = np.searchsorted(members, time - around) < np.searchsorted(members, time + around, "right")
+        got, expected = self.record.table(call["answer"]["table"]), events.filter(near)
+        if any(got[name].to_pylist() != expected[name].to_pylist() for name in ["run", "event", "time"]):
+            yield Violation(EXACT, call, f"got {len(got)} events, which are not the {len(expected)} near")
+        elif got["raw"].to_pylist() != expected["raw"].to_pylist():
+            yield Violation(RAW, call, "a record's bytes are not those written")
 
     def is_torn(self, table, events):
         """Some row comes from another version of its run than the snapshot's."""

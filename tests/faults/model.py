@@ -66,7 +66,7 @@ class Model:
     def _kept_records(self, run, events):
         """Each event keeps its record of the current version, or else of the last current one that had it."""
         order = [*(version for _, version in reversed(self.swaps[run])), 1]
-        old = pa.concat_tables([self.versions[run, version] for version in order], promote_options="default")
+        old = pa.concat_tables([self.versions[run, version] for version in order], promote_options="permissive")
         if "raw" not in old.column_names:
             return pa.nulls(len(events), pa.string())
         return old["raw"].take(pc.index_in(events, old["event"]))
@@ -83,5 +83,5 @@ class Model:
                 raise UnknownVersion(f"nobody wrote version {key[1]} of run {key[0]}")
             if self.spans[key]["max"] >= start and self.spans[key]["min"] < end:
                 tables.append(self.versions[key])
-        table = pa.concat_tables(tables, promote_options="default")
+        table = pa.concat_tables(tables, promote_options="permissive")
         return table.filter(pc.and_(pc.greater_equal(table["time"], start), pc.less(table["time"], end)))

@@ -6,6 +6,7 @@ import pyarrow as pa
 MS = 10**6
 ORIGIN = 1_700_000_000_000_000_001  # Live runs go forward from here, and loaded ones backward.
 SPACING = 400_000  # The mean time between events.
+TICK = 50_000  # Times are whole steps from their batch's start, so that many are equal.
 REACH = 100 * MS  # No search looks further from its prompt.
 BATCH_SPAN, RUN_SPAN = 20 * MS, 150 * MS
 FIRST_LIVE_RUN = 1_000_000
@@ -16,9 +17,9 @@ NEVER_SAVED = 2**32 - 1  # The edition of rows that no snapshot may hold.
 def events(rng, run, numbers, start, end, edition, raw_bytes):
     """Events in [start, end), in no order. With `raw_bytes` of 0 there is no raw column."""
     size = len(numbers)
-    ticks = rng.integers((end - start) // 50_000, size=size)
+    ticks = rng.integers((end - start) // TICK, size=size)
     columns = {
-        "time": start + ticks * 50_000,
+        "time": start + ticks * TICK,
         "run": np.full(size, run, dtype=np.uint32),
         "event": np.asarray(numbers, dtype=np.uint64),
         "energy": rng.choice([0.25, 0.7, 2.25, 2.25, 4, 12, np.nan], size).astype(np.float32),

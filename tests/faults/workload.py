@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from corrow.wire import encode
 
-from . import lane_loads, large_runs, removed_users, saved_fetches, traffic
+from . import lane_loads, large_runs, long_scopes, removed_users, saved_fetches, traffic
 from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
@@ -40,7 +40,9 @@ class Workload:
         if self.large:
             clients += [partial(each, self) for each in [large_runs.write, large_runs.read, lane_loads.write]]
             clients.append(partial(saved_fetches.save, self))
-        clients.append(partial(removed_users.come_and_go, self))
+        clients += [partial(each, self) for each in [removed_users.come_and_go, long_scopes.read]]
+        if self.large:
+            clients.append(partial(long_scopes.write, self))
         with ThreadPoolExecutor(len(clients)) as pool:
             running = [pool.submit(self.client, each, number) for number, each in enumerate(clients)]
             try:
