@@ -66,7 +66,9 @@ class Model:
     def _kept_records(self, run, events):
         """Each event keeps its record of the current version, or else of the last current one that had it."""
         order = [*(version for _, version in reversed(self.swaps[run])), 1]
-        old = pa.concat_tables([self.versions[run, version] for version in order], promote_options="permissive")
+        old = pa.concat_tables(
+            [self.versions[run, version] for version in order], promote_options="permissive"
+        )
         if "raw" not in old.column_names:
             return pa.nulls(len(events), pa.string())
         return old["raw"].take(pc.index_in(events, old["event"]))

@@ -67,6 +67,22 @@ def add_a_column(record):
     alter_table(record, call, lambda table: table.append_column("unasked", table[0]))
 
 
+def overfill_a_bin(record):
+    record.answered("histogram")[0]["answer"]["counts"][-1] += 1
+
+
+def around_call(record):
+    return max(record.answered("fetch_around"), key=lambda call: len(record.table(call["answer"]["table"])))
+
+
+def lose_a_neighbour(record):
+    alter_table(record, around_call(record), lambda table: table[1:])
+
+
+def swap_neighbours_records(record):
+    alter_table(record, around_call(record), lambda table: reverse(table, "raw"))
+
+
 def serve_a_removed_user(record):
     for call in record.sent("use_token"):
         if call.pop("error", None):
@@ -88,8 +104,8 @@ def write_off_unasked(record):
 FALSIFICATIONS = {
     ACCESS: [serve_a_removed_user, deny_a_user],
     DURABLE: [lose_a_batch, resume_too_late, save_after_a_failure, claim_a_batch_too_soon],
-    EXACT: [double_a_row, add_a_column],
-    RAW: [swap_records],
+    EXACT: [double_a_row, add_a_column, overfill_a_bin, lose_a_neighbour],
+    RAW: [swap_records, swap_neighbours_records],
     ATOMIC: [mix_versions],
     HONEST: [refuse_for_good, conflict_unfenced, write_off_unasked],
 }
@@ -97,7 +113,19 @@ FALSIFICATIONS = {
 
 def test_each_promise_is_checked(cluster, tmp_path):
     workload = Workload(cluster.config, tmp_path, seed=0)
-    workload.run(lambda: workload.await_batches(60))
+
+    def has_all_to_falsify():
+        with workload.record.lock:
+            record = Record(tmp_path)
+            fetched = [len(record.table(call["answer"]["table"])) for call in record.answered("fetch_around")]
+        return record.answered("histogram") and max(fetched, default=0) > 1
+
+    def wait():
+        workload.await_batches(60)
+        while not has_all_to_falsify():
+            workload.await_batches(10)
+
+    workload.run(wait)
     assert not list(Checker(Record(tmp_path)).violations())
     for promise, falsifications in FALSIFICATIONS.items():
         for falsify in falsifications:
