@@ -181,7 +181,7 @@ outage included.
 | etcd panicked twice: `failed to find local ID in cluster members` | Both times in a call to a member whose node had been cut off. It seems to have lost its seat meanwhile | `corrowd` started a new member within a second, and no client's call failed. Left as it is |
 | `tolerates` read -4 for a second after a power loss of the whole cluster | Seven nodes were still listed as down | The manual now says that it can be negative |
 
-## The final code
+## Direct writes and floods
 
 Since `0d224ac` came a new allocator, a lane for floods, direct writes of large segments, encoding while rows arrive, a
 new fetch in the client and key changes between nodes. The workload's segments are too small for the direct writes. Its
@@ -189,8 +189,8 @@ checker holds every row in memory, so `full_runs.py` is separate, and asks the g
 Encoding overlaps only where `load_bytes` is 6 GiB, which by default takes eight cores. Three nodes got them.
 
 **Real machines,** on commit `2d4ee1c`: 30 listed faults, then two machines destroyed. There was **no violation** in
-90,646 calls, 35 full-size writes and 58,335 scans of a flood. [docs/testing.md](../docs/testing.md#on-real-machines) has
-the figures. etcd again panicked twice with `failed to find local ID in cluster members`. No second pair was destroyed.
+90,646 calls, 35 full-size writes and 58,335 scans of a flood. The longest ingest stall after one or two failed was 1.4 s.
+etcd again panicked twice with `failed to find local ID in cluster members`. No second pair was destroyed.
 
 **Planted bugs:** all seven were caught.
 
@@ -264,6 +264,46 @@ under way, or once that node has answered `latest` since the removal.
 Faults broke off 25 loads in their lanes, and 273 fetches to a file resumed. The longest ingest stall was 18 s, in a run with faults
 of the whole cluster, and 2.0 s under firewalls alone. Full redundancy was back within 25 s. All twelve planted bugs were caught.
 
+## Long scopes, and a learner that blocked a cold start
+
+Since `2d4ee1c` came cached rows for `times`, long scopes across runs of different types, unordered tallies and the leader's handing
+over. Every scope of the workload had one interval, so it reached few of these. `long_scopes.py` adds a reader and a writer. They come
+last among the clients, so no seed's faults changed.
+
+| Commit | Real machines | Calls | Violations | Longest stall after one or two failed | With two slow disks |
+|---|---|---|---|---|---|
+| `0caa070` | 26 faults, 21 full-size writes | 48,999 | 0 | 3.1 s | 4.0 s |
+| `a77580e`, [in full](../docs/testing.md#on-real-machines) | 25 faults, 18 full-size writes | 42,463 | 0 | 2.7 s | 5.8 s |
+
+In each run etcd panicked once with `failed to find local ID in cluster members`. We did not look for the cause of the stall with slow disks.
+
+Local schedules, on 16 cores at load averages of 30 to 80:
+
+| Commit | Seeds | Nodes | Kinds | Faults | Outcome |
+|---|---|---|---|---|---|
+| `0caa070` | 401, with the earlier workload | 12 | all, with `--large` | 102 | No violation |
+| | 602, 603, 604 | 12, 5, 5 | all; the last with `--large` | 115 | No violation |
+| | 601 | 7 | all, with `--large` | 4 | **Failed** in episode 3, a `storm`: no quorum for nine minutes, until the clients gave up. No answer was wrong |
+| `a77580e` | 601 | 7 | the same | 41 | No violation |
+| | 401, with the earlier workload | 12 | the same | 102 | No violation |
+| | 611, 612, 613 | 7, 5, 12 | `storm` | 30 storms | No violation |
+
+Faults of the whole cluster stalled ingest for up to 24 s, the outage included. Full redundancy was back within 46 s.
+
+In seed 601 a bare quorum had resumed after a power cut, and one node had just joined as a learner, when the leader was restarted. The three
+voters that still ran knew no leader. The learner went on naming the old one, so no node began a cold start.
+`test_learner.py` holds a node as a learner by freezing the leader's `corrowd`. It failed at its first try, and passes since
+[the fix](catalog-restarts.md#a-learner-that-names-a-dead-leader). A seed does not fix the timing, so that test is better evidence than seed 601's second run.
+
+**Planted bugs:** 11 of 12 were caught on `0caa070`, and 10 of 12 on `a77580e`. The records of the three misses hold no violation.
+
+| Missed | Why |
+|---|---|
+| The trusted token, on both | A node must have seen the token and then miss the removal's broadcast. In 107 removals a node took a removed token once, which the manual allows, and refused it the next time. A separate run of 40 episodes, in place of 8, had 12 violations |
+| The skipped batch, on `a77580e` | The bug lies in a load's second try. Both loads that the faults broke ended without lanes, as a third try does, and had all their rows |
+
+Both trials are left as they were.
+
 ## Not covered
 
 - No run under faults is known to have had lanes at full speed.
@@ -273,3 +313,5 @@ of the whole cluster, and 2.0 s under firewalls alone. Full redundancy was back 
 - No run under faults has a full cache, or enough nodes for many stragglers.
 - The schedules' segments are too small for direct writes, so only `test_full_runs.py` drops any. We did not count the full-size loads whose gateway had
   eight cores, and `full` reads back only each run's last version.
+- The real machines had no firewall faults. A leader there gave up its lead once, and the rest of that evidence is from the local relays.
+- In the workload, runs differ in their columns' types, but none lacks a column. Write-off and NumPy times were not tried on real machines.
