@@ -148,6 +148,15 @@ The benchmark, with old code (`40d2155`) and new in turn. Each has its own harne
 The old server with the first two cures of the harness still gave 2.9x, in one run (9 to 27 ms). The new one
 gave 2.5x (10 to 24 ms), before the last two cures and with big fetches in shared interpreters.
 
+To part the two, both servers then ran under the mended harness, in turn, on a second machine:
+
+| | Flood: quiet and flooded p99 | Ratio | Slow reader: ratio |
+|---|---|---|---|
+| Old (`40d2155`) | 22 to 36, 18 to 56, 19 to 38 | 1.7, 3.1, 2.0 | 1.0, 0.9, 1.1 |
+| New (`0caa070`) | 26 to 45, 20 to 23, 19 to 36 | 1.7, 1.1, 1.9 | 0.9, 1.1, 1.1 |
+
+So the slow reader's miss was the harness's, and so was most of the flood's. The server's own gain is real but small, and the ranges overlap.
+
 One user's sweep of off-time counts, twelve at a time, ran at 61, 59 and 53 a second on an idle cluster, against 58, 54 and 52 before.
 Beside an analyst it fell to 42, 41 and 40, from 55, 49 and 48.
 
