@@ -319,6 +319,17 @@ to halve the holders' kernel time, and one pair of fetches gave 2.2 and 3.1 GB/s
 without it and 2.82, 2.24 and 2.17 with it, and loads of raw records were no quicker. So Asio's stream stays, and ours is
 `experiments/gateway/tls-records-in-bulk.patch`.
 
+**The gain in that table did not hold up either.** On a second machine that ran nothing else, the code before (`40d2155`) and after (`a77580e`) took
+three turns each of `files --entries 6e6`. In millions of events a second:
+
+| | Same cores: before | After | Apart: before | After |
+|---|---|---|---|---|
+| Parquet | 7.6, 6.5, 7.0 | 6.2, 8.2, 6.9 | 8.7, 7.5, 9.0 | 7.9, 9.6, 8.6 |
+| Arrow | 9.4, 8.5, 9.0 | 8.9, 8.5, 8.6 | 10.2, 9.4, 9.4 | 9.8, 10.2, 9.9 |
+| CSV | 3.8, 4.1, 4.2 | 4.3, 4.0, 4.3 | 5.1, 5.1, 5.7 | 5.5, 5.5, 4.9 |
+
+So a whole load is no faster. The changes stay because they need one buffer less, and a segment is encoded sooner.
+
 These gained nothing beyond the spread: parts of 2 or 4 MiB, although they spare the holders three quarters of their page faults; huge pages for the
 parts; no huge pages at all; and a larger first window and larger frames in gRPC. A new cluster's connections and volumes cost about 20 ms, so nodes prepare nothing.
 
