@@ -6,7 +6,7 @@
 // drop most prompts before pairing. Pairs are still formed from the prompt's side, in the result's order.
 namespace corrow {
 
-// The prompts of some rows, in event order, and the row before which they lie.
+// The prompts of some rows, and the row before which they lie. In event order, unless only_tallies_singles().
 struct PromptChunk {
   Events prompts;
   uint64_t end;
