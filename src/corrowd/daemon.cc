@@ -68,6 +68,7 @@ Json Daemon::status(Node* node, bool activity) {
                  {"ready", node && etcd_.settled()},
                  {"catalog", etcd_.status()}};
   if (!node) return status;
+  node->catch_up(status["catalog"]["revision"]);
   status.update(node->status(activity));
   limit_to_catalog(status);
   return status;

@@ -80,14 +80,23 @@ struct Etcd::State {
 
   bool has_settled(const std::vector<Seat>& seats, const Report& report) const {
     auto own = std::ranges::find(seats, options.self, &Seat::node);
-    if (own != seats.end()) return !own->learner() && report.running();
+    if (own != seats.end()) {
+      // The status counts the votes that the leader's node has seen, and must not lag behind "ready".
+      auto leader = std::ranges::find(seats, report.leader(), &Seat::member);
+      return !own->learner() && leader != seats.end() &&
+             std::ranges::contains(voters_following(leader->node()), options.self);
+    }
     return report.leaving() ||
            std::cmp_greater_equal(std::ranges::count(seats, false, &Seat::learner), options.founders.size());
   }
 
+  google::protobuf::RepeatedField<NodeId> voters_following(NodeId leader) const {
+    return survey(transport, {leader})[leader].voters_following();
+  }
+
   // Throws kRetry unless `voter` is part of a quorum.
   Json describe(Link& voter) {
-    client.read_current(voter, Context(kStatusTimeout));
+    const Kv::Revision revision = client.read_current(voter, Context(kStatusTimeout)).revision();
     const std::vector<Seat> seats = client.read_seats(voter, kStatusTimeout);
     Context context(kStatusTimeout);
     api::StatusResponse status;
@@ -98,13 +107,12 @@ struct Etcd::State {
       json[seat.learner() ? "learners" : "voters"].push_back(seat.node());
       if (seat.member() == status.leader()) json["leader"] = seat.node();
     }
+    json["revision"] = revision;
     json["bytes"] = status.bytes();
     json["tolerates"] = 0;
     if (json["leader"].is_null()) return json;
-    const NodeId leader = json["leader"];
     const size_t needed = quorum(json["voters"].size());
-    json["tolerates"] =
-        std::max<size_t>(survey(transport, {leader})[leader].voters_following(), needed) - needed;
+    json["tolerates"] = std::max<size_t>(voters_following(json["leader"]).size(), needed) - needed;
     return json;
   }
 
@@ -130,7 +138,7 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
     Order order;
     check(order.ParseFromString(request), "an order parses");
     Report report = state->member.obey(order);
-    report.set_voters_following(state->steward.voters_following());
+    for (const NodeId voter : state->steward.voters_following()) report.add_voters_following(voter);
     if (report.running()) state->start_supervising();
     return report.SerializeAsString();
   });
@@ -174,6 +182,7 @@ Json Etcd::status() {
           {"voters", Json::array()},
           {"learners", Json::array()},
           {"leader", nullptr},
+          {"revision", 0},
           {"bytes", 0},
           {"tolerates", nullptr},
           {"waiting", state_->starter.obstacle()}};

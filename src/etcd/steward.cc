@@ -61,16 +61,14 @@ bool Steward::step(const Report& own) {
   }
   const bool all_following = following.size() == seats_.size();
   all_staying_ = all_following && std::ranges::none_of(health, &SeatHealth::leaving);
-  voters_following_ = std::ranges::count_if(health, [](const SeatHealth& each) {
-    return !each.seat.learner() && (each.state == State::kFollowing || each.state == State::kStarting);
-  });
+  note_voters(health);
   if (loses_renewals(following)) {
     spdlog::warn("catalog: heartbeats don't reach this node, so it gives up the lead");
     hand_over(own.member());
     return true;
   }
   if (!all_staying_ && !wants_spares) return true;  // Look for spares before deciding.
-  if (voters_following_ >= fewest_voters(options_.founders.size()))
+  if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
@@ -129,6 +127,20 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
   }
   following_at_ = std::move(following_at);
   return health;
+}
+
+void Steward::note_voters(const std::vector<SeatHealth>& health) {
+  std::lock_guard lock(mutex_);
+  voters_following_.clear();
+  for (const SeatHealth& each : health) {
+    if (!each.seat.learner() && (each.state == State::kFollowing || each.state == State::kStarting))
+      voters_following_.insert(each.seat.node());
+  }
+}
+
+std::set<NodeId> Steward::voters_following() const {
+  std::lock_guard lock(mutex_);
+  return voters_following_;
 }
 
 bool Steward::loses_renewals(const Reports& following) {
@@ -194,8 +206,9 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat) {
     const grpc::Status status = cluster.MemberPromote(&context, naming(seat.member()), &response);
     if (status.error_code() == grpc::FAILED_PRECONDITION) return;  // It has not caught up yet.
     expect_ok(status);
-    ++voters_following_;  // The node now calls itself ready, and the status must not lag behind that.
     spdlog::info("catalog: node {} votes", seat.node());
+    std::lock_guard lock(mutex_);
+    voters_following_.insert(seat.node());  // Its node waits for this, and the next step may be slow.
     return;
   }
   expect_ok(cluster.MemberRemove(&context, naming(seat.member()), &response));
@@ -235,7 +248,7 @@ void Steward::rest() {
   following_at_.clear();
   compared_ = {};
   probe_.reset();
-  voters_following_ = 0;
+  note_voters({});
 }
 
 void Steward::hand_over(uint64_t own_member) {

@@ -18,8 +18,8 @@ class Steward {
   bool step(const Report& own);
   // This node's member does not lead.
   void rest();
-  // As of the last step; 0 while resting. Safe to call from any thread.
-  uint32_t voters_following() const { return voters_following_; }
+  // As of the last step; none while resting. Safe to call from any thread.
+  std::set<NodeId> voters_following() const;
   // Passes the lead to another voter, which spares the catalog an election.
   void hand_over(uint64_t own_member);
 
@@ -28,6 +28,7 @@ class Steward {
   Reports hear_from(std::vector<NodeId>& spares);
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
+  void note_voters(const std::vector<SeatHealth>& health);
   bool loses_renewals(const Reports& following);
   void refresh_eligible();
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
@@ -42,15 +43,17 @@ class Steward {
   Client& client_;
   RenewalProbe probe_;
   std::vector<NodeAddress> eligible_;
-  std::vector<Seat> seats_;   // As of the last step.
-  bool all_staying_ = false;  // Every seat follows, and none is leaving.
-  std::atomic<uint32_t> voters_following_ = 0;
+  std::vector<Seat> seats_;                             // As of the last step.
+  bool all_staying_ = false;                            // Every seat follows, and none is leaving.
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;
   std::map<NodeId, Clock::time_point> next_defragment_;  // No sooner.
   Clock::time_point compared_at_;
   Comparison compared_;
+
+  mutable std::mutex mutex_;
+  std::set<NodeId> voters_following_;
 };
 
 }  // namespace corrow::etcd

@@ -6,6 +6,7 @@ namespace corrow {
 namespace {
 
 constexpr Duration kTrustInOldAccounts = 5min;
+constexpr Duration kLongestCatchUp = 1s;
 
 DatasetOptions with_clock(DatasetOptions options, std::function<Nanos()> clock) {
   options.cluster_clock = std::move(clock);
@@ -38,6 +39,10 @@ void Node::add_operations(Api& api) {
   fetches_.add_operations(api);
   users_.add_operations(api);
   monitor_.add_operations(api);
+}
+
+void Node::catch_up(Kv::Revision revision) {
+  catalog_.wait_past(revision - 1, Clock::now() + kLongestCatchUp);
 }
 
 Json Node::status(bool activity) {

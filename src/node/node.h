@@ -33,6 +33,8 @@ class Node {
   Caller authenticate(std::string_view token) { return users_.authenticate(token); }
   // With `activity`, asks every node for its counters and searches.
   Json status(bool activity);
+  // Gives this node's copy of the catalog a moment to reach `revision`.
+  void catch_up(Kv::Revision revision);
   // That key of the status, if the nodes `silent` are lost.
   Json redundancy(const std::set<NodeId>& silent) const { return storage_.status(silent)["redundancy"]; }
 

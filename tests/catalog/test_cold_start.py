@@ -23,6 +23,15 @@ def test_a_commit_on_a_bare_quorum_survives_a_power_cut_and_two_old_disks(make_c
     probes.wait_for_voters(cluster, range(7))
 
 
+def test_the_status_counts_every_vote_as_soon_as_all_nodes_are_ready(make_cluster):
+    cluster = make_cluster(5)
+    with cluster.connect() as db:
+        for _ in range(12):
+            cluster.down()
+            cluster.start()
+            assert db.status(counters=False)["catalog"]["tolerates"] == 2
+
+
 def test_five_nodes_come_back_with_one_disk_wiped_and_one_log_damaged(make_cluster):
     cluster = make_cluster(5)
     probes.commit(cluster, "before")

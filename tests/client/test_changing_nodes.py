@@ -114,8 +114,13 @@ def test_wait_outlasts_a_slow_return_to_the_catalog(cluster, monkeypatch):
     """A node calls itself ready after 30 s, even if its member is still catching up."""
     with cluster.connect() as db:
         healthy = db.status()
-    troubles = [{"learners": [0]}, {"quorum": False}, {}]
-    answers = (healthy | {"catalog": healthy["catalog"] | trouble} for trouble in troubles)
+    troubles = [
+        ("catalog", {"learners": [0]}),
+        ("catalog", {"quorum": False}),
+        ("redundancy", {"tolerates": 1}),
+        ("catalog", {}),
+    ]
+    answers = (healthy | {key: healthy[key] | trouble} for key, trouble in troubles)
     monkeypatch.setattr(corrow.Database, "status", lambda *_, **__: next(answers))
     assert operate(cluster, "wait", 0) == 0
     assert not list(answers)

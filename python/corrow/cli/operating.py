@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from corrow.wire import Json
 
 _POLL_SECONDS = 0.5
+_TOLERATED = 2
 
 
 def register(commands: Commands) -> None:
@@ -63,10 +64,13 @@ def cancel(options: Options) -> None:
 
 
 def wait(options: Options) -> None:
-    """Return once a node is ready and nothing is left to repair, so that the next may be restarted."""
+    """Return once a node is ready and the cluster can lose two machines, so that the next may restart."""
     db = connect(options).through(options.node)
     for answer in _current_statuses(db, counters=True):
-        if not answer["redundancy"]["degraded_volumes"] and options.node not in answer["catalog"]["learners"]:
+        whole = (
+            answer["redundancy"]["tolerates"] >= _TOLERATED and not answer["redundancy"]["degraded_volumes"]
+        )
+        if whole and options.node not in answer["catalog"]["learners"]:
             return
 
 
