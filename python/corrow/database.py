@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 DEFAULT_TIMEOUT = 60.0
 # A second node may race the first at these. Not so `add_user`, whose loser could undo a later removal.
 _HARMLESS_IF_LATE = ("open_run", "close_run", "revert", "tag")
+# These say when they were ordered, so that a late try can't overrule the opposite order.
+_UNDOABLE = ("drain", "write_off")
 
 
 def connect(
@@ -145,6 +147,8 @@ class Database:
 
     def action(self, name: str, /, **request: Any) -> Json:
         """Any action of docs/protocol.md, on this dataset."""
+        if name in _UNDOABLE:
+            request = self.read("revision") | request
         patience = 1.0 if name in _HARMLESS_IF_LATE else math.inf
         return self.gateways.write(name, {"dataset": self.dataset, **request}, patience)
 

@@ -128,14 +128,17 @@ Json storage_status(Context context, const Directory& directory, const std::set<
 }
 
 void add_node_operations(Context context, Api& api) {
+  api.actions["revision"] = {Role::kAdmin, [context](const Caller&, const Json&) {
+                               return Json{{"revision", current_revision(context.catalog)}};
+                             }};
   api.actions["drain"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
                             const NodeId node = node_in(request);
-                            const bool draining = !request.value("undo", false);
-                            context.catalog.transact([&](Transaction& in) { drain(in, node, draining); });
+                            const Order order(context.catalog, request, "drain/" + std::to_string(node));
+                            order.carry_out([&](Transaction& in) { drain(in, node, !order.undoes()); });
                             return Json::object();
                           }};
   api.actions["write_off"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
-                                request.value("undo", false) ? undo_write_offs(context) : write_off(context);
+                                write_off(context, Order(context.catalog, request, "write_off"));
                                 return Json::object();
                               }};
   api.actions["remove_node"] = {Role::kAdmin, [context](const Caller&, const Json& request) {

@@ -6,19 +6,17 @@ namespace {
 constexpr size_t kVolumesAtOnce = 64;
 const std::string kLastWriteOff = "write_off/last";
 
-// Gives each volume the written-off objects that `choose` names. That sees all volumes before any changes.
-void revise(Context context, const std::function<NumberSet(const VolumePtr&)>& choose) {
-  std::vector<std::pair<uint64_t, NumberSet>> changes;
-  context.map.volumes()([&](uint64_t id, const VolumePtr& volume) {
-    NumberSet objects = choose(volume);
-    if (!std::ranges::equal(objects.bounds(), volume->written_off().bounds()))
-      changes.emplace_back(id, std::move(objects));
-  });
+using Changes = std::map<uint64_t, NumberSet>;  // By volume.
+
+// Adds the objects to their volumes' written-off ones, or takes them out.
+void revise(const Order& order, const Changes& changes) {
   for (const auto some : changes | std::views::chunk(kVolumesAtOnce)) {
-    context.catalog.transact([&](Transaction& transaction) {
+    order.carry_out([&](Transaction& transaction) {
+      if (!order.undoes()) transaction.put(kLastWriteOff, Mark());
       for (const auto& [id, objects] : some) {
         edit_volume(transaction, id, [&](Volume& volume) {
-          *volume.mutable_written_off() = objects;
+          const NumberSet& before = volume.written_off();
+          *volume.mutable_written_off() = order.undoes() ? before - objects : before | objects;
           return true;
         });
       }
@@ -33,30 +31,34 @@ void require_gone(const Roster& roster, NodeId node) {
        node);
 }
 
-}  // namespace
-
-void write_off(Context context) {
-  context.catalog.sync();
+void declare(Context context, const Order& order) {
   const auto roster = context.map.roster();
-  bool any = false;
-  revise(context, [&](const VolumePtr& volume) {
-    const NumberSet lost = roster->stranded(*without_written_off(volume));
-    any |= !is_empty(lost | volume->written_off());
-    if (is_empty(lost)) return volume->written_off();
+  Changes changes;
+  context.map.volumes()([&](uint64_t id, const VolumePtr& volume) {
+    NumberSet lost = roster->stranded(*without_written_off(volume));
+    if (is_empty(lost)) return;
     for (const Slot& slot : volume->slots()) {
       require_gone(*roster, slot.node());
       if (needs_former(*volume, slot)) require_gone(*roster, slot.former());
     }
-    return volume->written_off() | lost;
+    changes[id] = std::move(lost);
   });
-  if (any) context.catalog.transact([](Transaction& in) { in.put(kLastWriteOff, WriteOff()); });
+  revise(order, changes);
+  order.carry_out([](Transaction&) {});  // It holds off a late undo even if nothing new was lost.
 }
 
-void undo_write_offs(Context context) {
-  context.catalog.sync();
-  revise(context, [](const VolumePtr&) { return NumberSet(); });
-  context.catalog.transact([](Transaction& in) { in.erase(kLastWriteOff); });
+void undo(Context context, const Order& order) {
+  Changes changes;
+  context.map.volumes()([&](uint64_t id, const VolumePtr& volume) {
+    if (!is_empty(volume->written_off())) changes[id] = volume->written_off();
+  });
+  revise(order, changes);
+  order.carry_out([](Transaction& in) { in.erase(kLastWriteOff); });
 }
+
+}  // namespace
+
+void write_off(Context context, const Order& order) { (order.undoes() ? undo : declare)(context, order); }
 
 }  // namespace corrow::cluster
 

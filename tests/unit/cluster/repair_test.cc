@@ -223,7 +223,9 @@ TEST(WriteOff, SettlesTheStatusAndFreesDeadNodesButKeepsWhatIsLeft) {
   // A disk turns up after all, and has time to sweep.
   cluster.start(nodes[0]);
   std::this_thread::sleep_for(3s);
+  const Json late = act(cluster, "revision", {});
   act(cluster, "write_off", {{"undo", true}});
+  EXPECT_EQ(fault_of([&] { act(cluster, "write_off", late); }), Fault::kConflict);
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
   EXPECT_EQ(cluster.status()["redundancy"]["written_off_objects"], 0);
   cluster.destroy(nodes[0]);
@@ -291,6 +293,28 @@ TEST(Growth, ANewNodeTakesItsShareWhileWritesAndReadsGoOn) {
            cluster[5].counters["index_bytes_stored"] > cluster.total("index_bytes_stored") / 12;
   }));
   EXPECT_EQ(cluster[0].directory.all().size(), 6U);
+}
+
+TEST(Growth, ALateOrderDoesNotOverruleItsOpposite) {
+  TestCluster cluster(7);
+  const auto order = [&](NodeId node, bool undo) {
+    Json request = act(cluster, "revision", {});
+    request.update({{"node", node}, {"undo", undo}});
+    return request;
+  };
+  const auto outcome = [&](const Json& request) { return fault_of([&] { act(cluster, "drain", request); }); };
+  const Json late = order(3, false);
+  const Json other = order(4, false);
+  EXPECT_EQ(outcome(order(3, true)), std::nullopt);  // Though there is nothing to undo yet.
+  EXPECT_EQ(outcome(late), Fault::kConflict);
+
+  const Json late_undo = order(4, true);
+  EXPECT_EQ(outcome(other), std::nullopt);
+  EXPECT_EQ(outcome(other), std::nullopt);
+  EXPECT_EQ(outcome(late_undo), Fault::kConflict);
+  EXPECT_EQ(cluster.status()["nodes"][3]["state"], "up");
+  EXPECT_EQ(cluster.status()["nodes"][4]["state"], "draining");
+  EXPECT_EQ(outcome({{"node", 3}, {"revision", 1'000'000'000}}), Fault::kInput);
 }
 
 TEST(Growth, ADrainedNodeCanBeRemovedWithNoLossOfRedundancy) {
