@@ -2,7 +2,7 @@
 
 import os
 import re
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections.abc import Callable, Iterable
 from numbers import Number
 from operator import itemgetter
@@ -11,10 +11,10 @@ from typing import Any
 from corrow import times
 from corrow.atomic import PathLike
 from corrow.errors import InputError
+from corrow.spans import Span, intersection, united
 from corrow.text_files import parse_json, read_text
 from corrow.wire import Json
 
-_Span = tuple[int, int]  # Of runs or of times; the end is excluded.
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
 
 
@@ -39,9 +39,10 @@ class GoodRuns:
             search["runs"] = list(self._run_names)
         else:
             own = _run_spans([own] if isinstance(own, str | Number) else own, "runs")
-            search["runs"] = _names(_intersection(self._runs, _united(own, touching=False)))
+            # Runs that only touch stay apart, since a single run must exist.
+            search["runs"] = _names(intersection(self._runs, united(own, touching=False)))
         if self._times is not None and search.get("times") is not None:
-            search["times"] = _intersection(times.intervals(search["times"], "times"), self._times)
+            search["times"] = intersection(times.intervals(search["times"], "times"), self._times)
         elif self._times is not None:
             search["times"] = list(self._times)
         return search
@@ -65,7 +66,7 @@ def _entries(text: str, path: PathLike) -> list[str]:
     return entries[1:] if entries and entries[0].lower() in ("run", "runs") else entries
 
 
-def _run_spans(entries: Iterable[Any], where: str) -> list[_Span]:
+def _run_spans(entries: Iterable[Any], where: str) -> list[Span]:
     spans = []
     for entry in entries:
         match = re.fullmatch(r"\s*([0-9]+)(?:\s*-\s*([0-9]+))?\s*", str(entry))
@@ -75,11 +76,11 @@ def _run_spans(entries: Iterable[Any], where: str) -> list[_Span]:
     return spans
 
 
-def _names(runs: list[_Span]) -> list[int | str]:
+def _names(runs: list[Span]) -> list[int | str]:
     return [start if end == start + 1 else f"{start}-{end - 1}" for start, end in runs]
 
 
-def _time_spans(ranges_by_run: Json, keys: list[_Span], path: PathLike, runs: list[Json]) -> list[_Span]:
+def _time_spans(ranges_by_run: Json, keys: list[Span], path: PathLike, runs: list[Json]) -> list[Span]:
     """A run's ranges count only within that run; null stands for all of it."""
     runs = sorted((run for run in runs if run["start"] is not None), key=itemgetter("run"))
     numbers, extents = [run["run"] for run in runs], [(run["start"], run["end"]) for run in runs]
@@ -91,35 +92,11 @@ def _time_spans(ranges_by_run: Json, keys: list[_Span], path: PathLike, runs: li
             spans += within
             continue
         for span in times.intervals(ranges, f"{path}: a range of run {key}", known):
-            if not (inside := _intersection([span], within)):
+            if not (inside := intersection([span], within)):
                 raise InputError(
                     f"{path}: {list(span)} is outside run {key}, which lasts from "
                     f"{times.iso(within[0][0])} to {times.iso(within[-1][1])}; "
                     "a range is [start, end), in ISO 8601 or nanoseconds since 1970"
                 )
             spans += inside
-    return _united(spans, touching=True)
-
-
-def _united(spans: list[_Span], touching: bool) -> list[_Span]:
-    """Ascending and disjoint. Runs that only touch are not joined, since a single run must exist."""
-    united: list[_Span] = []
-    for start, end in sorted(spans):
-        if united and start < united[-1][1] + touching:
-            united[-1] = (united[-1][0], max(united[-1][1], end))
-        else:
-            united.append((start, end))
-    return united
-
-
-def _intersection(these: list[_Span], disjoint: list[_Span]) -> list[_Span]:
-    """`disjoint` ascend."""
-    start_of, end_of = itemgetter(0), itemgetter(1)
-    return [
-        (max(start, other[0]), min(end, other[1]))
-        for start, end in these
-        for other in disjoint[
-            bisect_right(disjoint, start, key=end_of) : bisect_left(disjoint, end, key=start_of)
-        ]
-        if start < end
-    ]
+    return united(spans, touching=True)

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from corrow import fetch, times
 from corrow.atomic import PathLike
 from corrow.result import Result
+from corrow.spans import Span, united
 
 if TYPE_CHECKING:
     from corrow.database import Database
@@ -93,14 +94,11 @@ def _one_batch(tables: list[pa.Table]) -> pa.RecordBatch:
     return pa.concat_batches(batches) if batches else Result.no_rows(_EVENTS)
 
 
-def _windows(sorted_times: NDArray[np.int64], reach: int) -> list[list[int]]:
+def _windows(sorted_times: NDArray[np.int64], reach: int) -> list[Span]:
     """Disjoint `[start, end)` that cover all within `reach` of each time, both ends included."""
     limits = np.iinfo(np.int64)
-    windows: list[list[int]] = []
-    for time in sorted_times.tolist():
-        start, end = max(time - reach, limits.min), min(time + reach + 1, limits.max)
-        if windows and start <= windows[-1][1]:
-            windows[-1][1] = end
-        else:
-            windows.append([start, end])
-    return windows
+    first, last = limits.min, limits.max
+    return united(
+        ((max(time - reach, first), min(time + reach + 1, last)) for time in sorted_times.tolist()),
+        touching=True,
+    )

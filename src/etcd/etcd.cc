@@ -27,7 +27,7 @@ struct Etcd::State {
         transport(transport),
         client(options, directory),
         kv(client),
-        member(options, directory, client),
+        member(options, directory, client, kv),
         starter(options, directory, transport),
         steward(options, directory, transport, client) {}
 

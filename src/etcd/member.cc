@@ -19,9 +19,9 @@ namespace fs = std::filesystem;
 constexpr int kMarksVersion = 1;
 constexpr Duration kUnusableFor = 30s;
 
-bool has_quorum(Client& client) {
+bool has_quorum(Kv& kv) {
   try {
-    client.call([&](Link& voter, Context& context) { client.read_current(voter, std::move(context)); });
+    kv.revision();
     return true;
   } catch (const Error&) {
     return false;
@@ -30,10 +30,11 @@ bool has_quorum(Client& client) {
 
 }  // namespace
 
-Member::Member(const EtcdOptions& options, const Directory& directory, Client& client)
+Member::Member(const EtcdOptions& options, const Directory& directory, Client& client, Kv& kv)
     : options_(options),
       directory_(directory),
       client_(client),
+      kv_(kv),
       data_(fs::path(options.directory) / "data"),
       marks_(fs::path(options.directory) / "marks"),
       backup_(fs::path(options.directory) / "restore.db") {
@@ -78,7 +79,7 @@ bool Member::poll() {
   api::StatusResponse status;
   const bool answered = client_.link(options_.self).maintenance.Status(&context, {}, &status).ok();
   // A learner never campaigns, so it would name a dead leader for ever, and so prevent a cold start.
-  if (answered && status.is_learner() && status.leader() != 0 && !has_quorum(client_)) status.clear_leader();
+  if (answered && status.is_learner() && status.leader() != 0 && !has_quorum(kv_)) status.clear_leader();
 
   lock.lock();
   if (ticket != ticket_) return false;

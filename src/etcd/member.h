@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "catalog/kv.h"
 #include "etcd/client.h"
 #include "etcd/process.h"
 
@@ -12,7 +13,7 @@ namespace corrow::etcd {
 class Member {
  public:
   // Throws kInput if the folder belongs to another cluster.
-  Member(const EtcdOptions& options, const Directory& directory, Client& client);
+  Member(const EtcdOptions& options, const Directory& directory, Client& client, Kv& kv);
 
   // Returns the report after the order. Throws kRetry if the order's ticket is stale, or if it failed.
   Report obey(const Order& order);
@@ -37,6 +38,7 @@ class Member {
   const EtcdOptions& options_;
   const Directory& directory_;
   Client& client_;
+  Kv& kv_;
   const std::filesystem::path data_;
   const std::filesystem::path marks_;
   const std::filesystem::path backup_;
