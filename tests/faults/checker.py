@@ -17,6 +17,7 @@ DURABLE, EXACT, RAW, ATOMIC, HONEST = range(1, 6)
 ACCESS = "about users"
 MUST_CONFLICT = {"fenced_append", "altered_resend", "spoiled_append"}
 QUESTIONS = ["search", "count", "histogram", "fetch_around"]
+EVENT_ORDER = [(name, "ascending") for name in ["time", "run", "event"]]
 MAY_BE_REFUSED = {*QUESTIONS, "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
 
 
@@ -44,6 +45,29 @@ def completed(table, expected):
     return pa.table({name: each[name] for each in [expected, table] for name in each.column_names})
 
 
+def without_nulls(events):
+    """For the reference. A run that lacks a column gets NaN or 0, which no answered search may depend on."""
+    for place, field in enumerate(events.schema):
+        if pa.types.is_integer(field.type) and events[place].null_count:
+            events = events.set_column(place, field, events[place].fill_null(0))
+    return events
+
+
+def expected_rows(pairs, events, got):
+    """A column is null for a run that lacks it, and may be left out if all are null, as may `distance`."""
+    table = pairs.table()
+    if not (lacked := [name for name in events.column_names if name != "raw" and events[name].null_count]):
+        return table
+    events = events.sort_by(EVENT_ORDER)
+    columns = {name: table[name] for name in table.column_names}
+    for member, rows in pairs.rows.items():
+        columns |= {f"{member}_{name}": events[name].take(rows) for name in lacked}
+    empty = {name for name, values in columns.items() if values.null_count == len(table)}
+    if empty & {"prompt_x", "prompt_y", "prompt_z"}:
+        empty.add("distance")
+    return pa.table(columns).drop_columns((empty & columns.keys()) - set(got.column_names))
+
+
 def histogram(pairs, axis):
     """With the underflow, and the overflow that also takes NaN."""
     values = pairs.table()[axis["of"].replace(".", "_")].to_numpy().astype(np.float64)
@@ -61,7 +85,8 @@ class Checker:
 
     def violations(self):
         writes = [self.watermarks, self.resumptions, self.answers, self.versions]
-        for part in [self.errors, *writes, self.names, self.searches, self.fetches, self.tokens]:
+        reads = [self.names, self.searches, self.lacked_columns, self.fetches]
+        for part in [self.errors, *writes, *reads, self.tokens]:
             yield from part()
 
     def errors(self):
@@ -70,6 +95,8 @@ class Checker:
             error = call.get("error", {})
             if self.needed_lost_data(call) or (call["op"], error.get("kind")) == ("use_token", "DeniedError"):
                 continue
+            if error.get("kind") == "InputError" and "needs" in call["request"]:
+                continue  # For `lacked_columns` to judge.
             if call["op"] in MUST_CONFLICT:
                 if error.get("kind") != "ConflictError":
                     yield Violation(DURABLE, call, f"no conflict, but {error or 'an acknowledgement'}")
@@ -189,7 +216,7 @@ class Checker:
             except UnknownVersion as error:
                 yield Violation(ATOMIC, call, str(error))
                 continue
-            expected = reference.Pairs(events, spec)
+            expected = reference.Pairs(without_nulls(events), spec)
             if call["op"] == "count":
                 if call["answer"]["count"] != len(expected):
                     yield Violation(EXACT, call, f"counted {call['answer']['count']}, not {len(expected)}")
@@ -201,7 +228,8 @@ class Checker:
             if call["op"] == "fetch_around":
                 yield from self.records_around(call, expected, events)
                 continue
-            table, expected = self.record.table(call["answer"]["table"]), expected.table()
+            table = self.record.table(call["answer"]["table"])
+            expected = expected_rows(expected, events, table)
             if "columns" in spec:
                 if (got := (table.column_names, len(table))) != (spec["columns"], len(expected)):
                     yield Violation(EXACT, call, f"got {got}, not {spec['columns'], len(expected)}")
@@ -212,10 +240,29 @@ class Checker:
             else:
                 yield from self.learn_addresses(call, table, events, self.model.snapshots[snapshot]["runs"])
 
+    def lacked_columns(self):
+        """A search is refused just if a run in its reach lacks a column that it needs."""
+        for call in self.record.sent(*QUESTIONS):
+            request, refused = call["request"], call.get("error", {}).get("kind") == "InputError"
+            if "needs" not in request or not (refused or "answer" in call):
+                continue
+            ((start, end),), (low, high) = request["search"]["times"], request["looks"]
+            if not refused:  # An answer may rest on the prompts that there are.
+                prompts = self.model.events(request["snapshot"], start, end)["time"].to_numpy()
+                start, end = int(prompts.min()), int(prompts.max()) + 1
+            seen = self.model.events(request["snapshot"], start + low, end + high)
+            lacked = [
+                name for name in request["needs"] if name not in seen.column_names or seen[name].null_count
+            ]
+            if refused and not lacked:
+                yield Violation(HONEST, call, f"refused, though no column is lacking: {call['error']}")
+            elif lacked and not refused:
+                yield Violation(HONEST, call, f"answered, though a run in reach lacks {lacked}")
+
     def records_around(self, call, pairs, events):
         """Every event that is near enough to a member comes once, in event order, with its own record."""
         members = np.sort(np.concatenate([pairs.events.time[rows] for rows in pairs.rows.values()]))
-        events = events.sort_by([(name, "ascending") for name in ["time", "run", "event"]])
+        events = events.sort_by(EVENT_ORDER)
         time, around = events["time"].to_numpy(), call["request"]["around"]
         near = np.searchsorted(members, time - around) < np.searchsorted(members, time + around, "right")
         got, expected = self.record.table(call["answer"]["table"]), events.filter(near)

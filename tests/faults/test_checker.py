@@ -2,7 +2,10 @@
 
 import pyarrow as pa
 
-from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker
+from tests import reference
+
+from . import uneven_runs
+from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker, without_nulls
 from .record import Record
 from .workload import Workload
 
@@ -111,6 +114,15 @@ FALSIFICATIONS = {
 }
 
 
+def assert_noticed(folder, by_promise):
+    assert not list(Checker(Record(folder)).violations())
+    for promise, falsifications in by_promise.items():
+        for falsify in falsifications:
+            record = Record(folder)
+            falsify(record)
+            assert {violation.promise for violation in Checker(record).violations()} == {promise}, falsify
+
+
 def test_each_promise_is_checked(cluster, tmp_path):
     workload = Workload(cluster.config, tmp_path, seed=0)
 
@@ -126,9 +138,63 @@ def test_each_promise_is_checked(cluster, tmp_path):
             workload.await_batches(10)
 
     workload.run(wait)
-    assert not list(Checker(Record(tmp_path)).violations())
-    for promise, falsifications in FALSIFICATIONS.items():
-        for falsify in falsifications:
+    assert_noticed(tmp_path, FALSIFICATIONS)
+
+
+def refusals(record):
+    return [call for call in record.sent("count") if call.get("error", {}).get("kind") == "InputError"]
+
+
+def searches_with_nulls(record):
+    tables = [(call, record.table(call["answer"]["table"])) for call in record.answered("search")]
+    return [
+        call
+        for call, table in tables
+        if "prompt_flags" in table.column_names and table["prompt_flags"].null_count
+    ]
+
+
+def count_without_the_column(record):
+    call = refusals(record)[0]
+    del call["error"]
+    events = Checker(record).model.events(call["request"]["snapshot"], 0, 2**62)
+    call["answer"] = {"count": len(reference.Pairs(without_nulls(events), call["request"]["search"]))}
+
+
+def refuse_with_every_column(record):
+    call = next(call for call in record.answered("search") if call["request"].get("needs") == [])
+    del call["answer"]
+    call["error"] = {"kind": "InputError", "message": "run 1 has no column `flags`"}
+
+
+def fill_the_nulls(record):
+    alter_table(record, searches_with_nulls(record)[0], without_nulls)
+
+
+def leave_out_a_column(record):
+    audit = record.sent("audit")[0]
+    call = next(call for call in record.answered("search") if call["start"] > audit["start"])
+    alter_table(record, call, lambda table: table.drop_columns("prompt_flags"))
+
+
+def test_lacking_columns_are_checked(cluster, tmp_path):
+    workload = Workload(cluster.config, tmp_path, seed=0)
+
+    def has_all_to_falsify():
+        with workload.record.lock:
             record = Record(tmp_path)
-            falsify(record)
-            assert {violation.promise for violation in Checker(record).violations()} == {promise}, falsify
+            plain = any(call["request"]["needs"] == [] for call in record.answered("search"))
+            return plain and refusals(record) and searches_with_nulls(record)
+
+    def wait():
+        while not has_all_to_falsify():
+            workload.await_batches(10)
+
+    workload.run(wait, only=[uneven_runs.write, uneven_runs.read])
+    assert_noticed(
+        tmp_path,
+        {
+            HONEST: [count_without_the_column, refuse_with_every_column],
+            EXACT: [fill_the_nulls, leave_out_a_column],
+        },
+    )

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from corrow.wire import encode
 
-from . import lane_loads, large_runs, long_scopes, removed_users, saved_fetches, traffic
+from . import lane_loads, large_runs, long_scopes, removed_users, saved_fetches, traffic, uneven_runs
 from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
@@ -33,8 +33,8 @@ class Workload:
         self.in_lanes = {}  # By the call of each upload in its lanes: the batches that they have taken.
         self.whole_runs = {}  # By run: its span, and how many event numbers it may use.
 
-    def run(self, during):
-        """Keeps the cluster busy until `during` returns, then reads everything back."""
+    def all_clients(self):
+        """A client's place in the list seeds its draws, so new ones go last."""
         clients = [self.write_live, self.write_whole_runs, self.watch, *[self.read] * self.readers]
         clients.append(self.abandon_swaps)
         if self.large:
@@ -42,7 +42,17 @@ class Workload:
             clients.append(partial(saved_fetches.save, self))
         clients += [partial(each, self) for each in [removed_users.come_and_go, long_scopes.read]]
         if self.large:
-            clients.append(partial(long_scopes.write, self))
+            clients += [
+                partial(each, self) for each in [long_scopes.write, uneven_runs.write, uneven_runs.read]
+            ]
+        return clients
+
+    def run(self, during, only=None):
+        """Keeps the cluster busy until `during` returns, then reads everything back.
+
+        With `only`, just those clients run beside the live writer.
+        """
+        clients = self.all_clients() if only is None else [self.write_live, *(partial(c, self) for c in only)]
         with ThreadPoolExecutor(len(clients)) as pool:
             running = [pool.submit(self.client, each, number) for number, each in enumerate(clients)]
             try:
@@ -215,7 +225,7 @@ class Workload:
         db = self.connect(self.patience)
         with self.record.call("audit"):
             fetched = set()
-            for name in [None, *(str(name) for name in rng.choice(self.names, 3) if self.names)]:
+            for name in [None, *map(str, rng.choice(self.names, 3) if self.names else [])]:
                 column = self.search(self.describe(db, name), {})["prompt_address"]
                 if fresh := sorted(set(column.drop_null().to_pylist()) - fetched):
                     self.fetch(db, pa.array(fresh, column.type))
