@@ -1,7 +1,7 @@
 """A client whose loads go through lanes, on any network, and so slowly that faults find them under way."""
 
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from unittest import mock
 
@@ -27,7 +27,7 @@ def events(rng, run, edition):
     return pa.Table.from_batches(table.to_batches(BATCH_ROWS))
 
 
-def slowed(workload, send_in_lanes):
+def slowed(workload, send_in_lanes, after_batch):
     """Also notes how far each try got. A node with under 4 cores offers no lanes, and takes no batch so."""
 
     def send(call, *arguments):
@@ -37,7 +37,7 @@ def slowed(workload, send_in_lanes):
             for _ in steps:
                 batches += 1
                 workload.in_lanes[call] = batches
-                time.sleep(SECONDS_A_BATCH)
+                after_batch(call, batches)
                 yield
             whole = True
         finally:
@@ -48,11 +48,19 @@ def slowed(workload, send_in_lanes):
     return send
 
 
-def write(workload, rng):
+@contextmanager
+def early_lanes(workload, after_batch):
     with (
         mock.patch.multiple(wire, _LANES_AFTER_BYTES=LANES_AFTER_BYTES, _LANES_FROM_BYTES_A_SECOND=0),
-        mock.patch.object(wire.Call, "_send_in_lanes", slowed(workload, wire.Call._send_in_lanes)),
+        mock.patch.object(
+            wire.Call, "_send_in_lanes", slowed(workload, wire.Call._send_in_lanes, after_batch)
+        ),
     ):
+        yield
+
+
+def write(workload, rng):
+    with early_lanes(workload, lambda *_: time.sleep(SECONDS_A_BATCH)):
         unsaved = list(RUNS)
         while not workload.stopping.wait(0.3):
             with workload.connect(workload.patience) as db:  # Anew, for another gateway.

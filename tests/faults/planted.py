@@ -14,7 +14,7 @@ from unittest import mock
 
 import corrow
 
-from . import full_runs, schedule, write_off
+from . import arranged, full_runs, schedule, write_off
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, RAW, Violation
 
 ROOT = Path(__file__).parents[2]
@@ -23,6 +23,10 @@ ROOT = Path(__file__).parents[2]
 def under_faults(folder, bug):
     problems = schedule.run(folder, 1, bug.episodes, bug.kinds, hold=(3,), patience=30, **bug.options)
     return breaches(problems, bug)
+
+
+def when_arranged(folder, bug):
+    return breaches(arranged.run(folder, **bug.options), bug)
 
 
 def under_a_write_off(folder, bug):
@@ -52,7 +56,7 @@ class Bug:
     replaces: bool = False
     also: dict = field(default_factory=dict)  # Further replacements, where a second guard would hide it.
     episodes: int = 3
-    options: dict = field(default_factory=dict)  # For the schedule.
+    options: dict = field(default_factory=dict)  # For the trial.
     trial: Callable = under_faults
 
 
@@ -80,7 +84,9 @@ BUGS = {
         "auto table = std::make_shared<const Table>(std::move(reply.rows));",
         "if (!asked[0]->tried.empty()) add(tally_, reply.tally);",
         EXACT,
-        ["kill", "isolate"],
+        [],
+        options={"situation": arranged.retried_slices},
+        trial=when_arranged,
     ),
     "tears_a_swap": Bug(
         "src/dataset/timelines.cc",
@@ -161,8 +167,9 @@ BUGS = {
              return seen[key].second;
            }""",
         ACCESS,
-        ["cut_some_links"],
-        episodes=8,
+        [],
+        options={"situation": arranged.missed_removals},
+        trial=when_arranged,
     ),
     "sweeps_what_is_written_off": Bug(
         "src/cluster/sweeper.cc",
@@ -179,20 +186,20 @@ BUGS = {
         "if not fetch.Wanted.of(asked).met_by(present):",
         "if len(asked) != len(records):",
         RAW,
-        ["pause"],
+        [],
         replaces=True,
-        episodes=6,
-        options={"large": True},
+        options={"situation": arranged.damaged_drafts},
+        trial=when_arranged,
     ),
     "skips_a_batch_after_its_lanes_broke": Bug(
         "python/corrow/loading.py",
         "next(tries) < _TRIES_WITH_LANES",
         "next(tries) < _TRIES_WITH_LANES and not (800 < furthest < 1400 and next(reading) is None)",
         EXACT,
-        ["kill", "crash"],
+        [],
         replaces=True,
-        episodes=0,
-        options={"large": True, "aimed": 2},
+        options={"situation": arranged.broken_lanes},
+        trial=when_arranged,
     ),
 }
 

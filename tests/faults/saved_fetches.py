@@ -1,6 +1,7 @@
 """A client that fetches a run's records into a file, is interrupted, and resumes."""
 
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from functools import partial
 from unittest import mock
 
 import corrow
@@ -13,6 +14,7 @@ from . import lane_loads, traffic
 
 RUN, ROWS, RAW_BYTES = 4_000_000, 200, 300_000  # A draft is written 32 MiB at a time.
 SPAN = (lane_loads.START - 10**12, lane_loads.START - 10**12 + 1000 * traffic.MS)
+FORMATS = ["parquet", "arrow", "root"]
 TIMEOUT = 1  # So short that faults interrupt it too.
 
 
@@ -24,7 +26,9 @@ def read(path):
     return pq.read_table(path) if path.suffix == ".parquet" else pa.ipc.open_file(path).read_all()
 
 
-def save(workload, rng):
+@contextmanager
+def saver(workload, rng, interrupts):
+    """Loads the run, and yields a function that tries to save it. `interrupts` is asked about a fresh try."""
     table = traffic.events(rng, RUN, range(ROWS), *SPAN, next(workload.editions), raw_bytes=0)
     table = table.append_column("raw", traffic.records(rng, rng.integers(1, 2 * RAW_BYTES, ROWS)))
     admin, db, whole = workload.connect(workload.patience), workload.connect(TIMEOUT), fetch.fetch_batches
@@ -34,21 +38,35 @@ def save(workload, rng):
     def interrupted(through, addresses):
         if through is db:
             workload.note("records_saved", kept=ROWS - len(addresses))
-            if len(addresses) == ROWS and rng.random() < 0.8:
+            if len(addresses) == ROWS and interrupts():
                 yield from whole(db, addresses[:-10])
                 raise corrow.RetryableError("interrupted on purpose")
         yield from whole(through, addresses)
 
     with mock.patch.object(fetch, "fetch_batches", interrupted):
-        while not workload.stopping.wait(1):
-            path = workload.record.directory / f"records.{rng.choice(['parquet', 'arrow', 'root'])}"
-            while not workload.stopping.wait(0.2) and not try_to_save(workload, db, snapshot.id, rows, path):
-                if (draft := path.with_name(f".{path.name}.resume")).exists() and rng.random() < 0.5:
-                    with draft.open("r+b") as file:  # What a crash may leave.
-                        file.seek(rng.integers(draft.stat().st_size))
-                        file.write(bytes(4096))
+        yield partial(try_to_save, workload, db, snapshot.id, rows)
     for draft in workload.record.directory.glob(".records.*"):
         draft.unlink()
+
+
+def draft_of(path):
+    return path.with_name(f".{path.name}.resume")
+
+
+def damage(draft, place):
+    """What a crash may leave."""
+    with draft.open("r+b") as file:
+        file.seek(place)
+        file.write(bytes(4096))
+
+
+def save(workload, rng):
+    with saver(workload, rng, interrupts=lambda: rng.random() < 0.8) as saved:
+        while not workload.stopping.wait(1):
+            path = workload.record.directory / f"records.{rng.choice(FORMATS)}"
+            while not workload.stopping.wait(0.2) and not saved(path):
+                if (draft := draft_of(path)).exists() and rng.random() < 0.5:
+                    damage(draft, rng.integers(draft.stat().st_size))
 
 
 def try_to_save(workload, db, snapshot, rows, path):
