@@ -1,14 +1,16 @@
 """The long fault runs: `./dev run python -m tests.faults COMMAND`."""
 
 import argparse
+import itertools
 import re
 import sys
 import time
 import warnings
 from collections import Counter
 from pathlib import Path
+from random import Random
 
-from . import checker, planted, report, schedule
+from . import checker, planted, report, schedule, statuses, write_off
 from .full_runs import FullRuns
 from .workload import Workload
 
@@ -38,6 +40,22 @@ def full(arguments):
     """Load runs of full size into any cluster while faults come from outside, and read them back."""
     problems = FullRuns(arguments.config, arguments.folder, arguments.seed).run(arguments.seconds)
     print(*problems, f"{len(problems)} violations", sep="\n")
+    return bool(problems)
+
+
+def lose(arguments):
+    """Write off three machines of any cluster under load, undo that, and check the record."""
+    site = write_off.OtherSite(arguments.config, arguments.folder)
+    return judge(arguments, write_off.run(site, arguments.folder, patience=300))
+
+
+def status(arguments):
+    """Hold each node's status, and `corrow wait`, against the truth while local machines fail."""
+    hands = list(itertools.product(arguments.kinds, repeat=2))
+    hands = Random(arguments.seed).sample(hands, len(hands))
+    hands = itertools.islice(itertools.cycle(hands), arguments.episodes)
+    problems, tally = statuses.run(arguments.folder, arguments.seed, hands, arguments.nodes)
+    print(*problems, dict(sorted(tally.items())), f"{len(problems)} violations", sep="\n")
     return bool(problems)
 
 
@@ -75,17 +93,19 @@ def parse():
         options.set_defaults(run=run)
         return options.add_argument
 
-    option = command(local)
-    option("--seed", type=int, default=1)
-    option("--episodes", type=int, default=60)
-    option("--nodes", type=int, default=7)
+    for run, kinds in [(status, statuses.KINDS), (local, schedule.KINDS)]:
+        option = command(run)
+        option("--seed", type=int, default=1)
+        option("--episodes", type=int, default=60)
+        option("--nodes", type=int, default=7)
+        option("--kinds", nargs="+", choices=kinds, default=kinds)
     option("--large", action="store_true", help="large runs and segments too, instead of many small segments")
-    option("--kinds", nargs="+", choices=schedule.KINDS, default=schedule.KINDS)
     for option in [command(full), command(workload)]:
         option("--config", type=Path, required=True, help="the cluster's client.toml")
         option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")
         option("--seed", type=int, default=1)
     option("--raw-bytes", type=int, default=300, help="the mean size of a raw record")
+    command(lose)("--config", type=Path, required=True, help="the cluster's client.toml")
     command(check)
     command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=list(planted.BUGS))
     return parser.parse_args()

@@ -3,9 +3,11 @@
 import time
 from collections import Counter, defaultdict
 from contextlib import suppress
+from functools import partial
 
 import corrow
 import numpy as np
+from corrow import cli
 
 from . import checker, large_runs
 from .machines import SETTINGS, NoRecovery, faulty_cluster, wait_for_redundancy
@@ -24,16 +26,76 @@ def holders_of_fullest_volume(machines, tier):
     ]
 
 
-def write_off(machines, db, lost):
+class LocalSite:
+    def __init__(self, machines, tier):
+        self.machines, self.tier, self.lost = machines, tier, []
+        self.config, self.connect = machines.cluster.config, machines.cluster.connect
+
+    def lose_three(self):
+        self.lost = holders_of_fullest_volume(self.machines, self.tier)
+        self.machines.cut_power(self.lost)
+        return [machine.id for machine in self.lost]
+
+    def restart_the_rest(self):
+        rest = [machine for machine in self.machines if machine not in self.lost]
+        self.machines.cut_power(rest)
+        for machine in rest:
+            machine.start()
+
+    def find_them(self):
+        for machine in self.lost:
+            machine.start()
+        time.sleep(SETTINGS["sweep_grace_seconds"] + 2)  # Time to delete what they must keep.
+
+    def recover(self, seconds):
+        self.machines.recover(seconds)
+
+
+class OtherSite:
+    """Any cluster. Prints each step for its operator, who answers by making a file in `folder`."""
+
+    def __init__(self, config, folder):
+        self.config, self.folder, self.connect = config, folder, partial(corrow.connect, config)
+
+    def ask(self, step, name):
+        print(f"{step} Then make the file {self.folder / name}", flush=True)
+        while not (self.folder / name).exists():
+            time.sleep(0.2)
+
+    def nodes(self):
+        with self.connect() as db:
+            return db.status(counters=False)["nodes"]
+
+    def lose_three(self):
+        self.ask("Cut the power of the three nodes that have the same folder in data/objects/*/.", "lost")
+        while len(down := [node["id"] for node in self.nodes() if node["state"] == "down"]) < 3:
+            time.sleep(0.2)
+        return down
+
+    def restart_the_rest(self):
+        self.ask("Cut the power of the others, and start those again.", "restarted")
+
+    def find_them(self):
+        self.ask("Start the three, and wait for longer than sweep_grace_seconds.", "found")
+
+    def recover(self, seconds):
+        wait_for_redundancy(self, [node["id"] for node in self.nodes()], seconds)
+
+
+def command(site, *words):
+    assert cli.run(["--config", str(site.config), *map(str, words)]) == 0, words
+
+
+def write_off(site, db, lost):
     """As the runbook says. Returns once the rest has its full redundancy."""
-    for machine in lost:
-        db.action("drain", node=machine.id)
+    for node in lost:
+        command(site, "drain", node)
     deadline = time.monotonic() + 60
-    while not db.status()["redundancy"]["written_off_objects"]:
+    while not (status := db.status())["redundancy"]["written_off_objects"]:
         assert time.monotonic() < deadline, "nothing was written off"
         time.sleep(1)
-        db.action("write_off")
-    wait_for_redundancy(machines.cluster, [machine.id for machine in machines if machine not in lost])
+        command(site, "write-off")
+    wait_for_redundancy(site, [node["id"] for node in status["nodes"] if node["id"] not in lost])
 
 
 def misreported_losses(db):
@@ -51,38 +113,36 @@ def misreported_losses(db):
     return [] if said == found else [f"the losses are {found}, but are reported as {said}"]
 
 
-def lose_and_find(folder, tier="index", patience=120):
+def run(site, folder, patience):
     """Returns the problems. Records in folder/record."""
-    problems = []
-    with faulty_cluster(folder / "cluster", 9) as machines, machines.cluster.connect() as admin:
-        workload = Workload(machines.cluster.config, folder / "record", seed=0, patience=patience)
+    problems, workload = [], Workload(site.config, folder / "record", seed=0, patience=patience)
 
-        def strike():
-            db, run = workload.connect(patience), large_runs.RUNS[0]
-            workload.await_batches(20)
-            table = large_runs.events(np.random.default_rng(0), run, next(workload.editions), True)
-            workload.describe(db, workload.upload(db, "load", run, table).id)  # It makes the fullest volumes.
-            lost = holders_of_fullest_volume(machines, tier)
-            rest = [machine for machine in machines if machine not in lost]
-            machines.cut_power(lost)
-            with workload.record.call("written_off"):
-                write_off(machines, admin, lost)
-                machines.cut_power(rest)
-                for machine in rest:
-                    machine.start()
-                with suppress(corrow.ConflictError):
-                    workload.fetch(db, workload.search(workload.describe(db), {})["prompt_address"])
-                problems.extend(misreported_losses(db))
-                for machine in lost:
-                    machine.start()
-                time.sleep(SETTINGS["sweep_grace_seconds"] + 2)  # Time to delete what they must keep.
-                admin.action("write_off", undo=True)
-                for machine in lost:
-                    admin.action("drain", node=machine.id, undo=True)
-                try:
-                    machines.recover(patience)
-                except NoRecovery as error:
-                    problems.append(f"no recovery from the write-off: {error}")
+    def strike():
+        db, run = workload.connect(patience), large_runs.RUNS[0]
+        workload.await_batches(20)
+        table = large_runs.events(np.random.default_rng(0), run, next(workload.editions), True)
+        workload.describe(db, workload.upload(db, "load", run, table).id)  # It makes the fullest volumes.
+        lost = site.lose_three()
+        with workload.record.call("written_off"):
+            write_off(site, db, lost)
+            site.restart_the_rest()
+            with suppress(corrow.ConflictError):
+                workload.fetch(db, workload.search(workload.describe(db), {})["prompt_address"])
+            problems.extend(misreported_losses(db))
+            site.find_them()
+            command(site, "write-off", "--undo")
+            for node in lost:
+                command(site, "drain", node, "--undo")
+            try:
+                site.recover(patience)
+            except NoRecovery as error:
+                problems.append(f"no recovery from the write-off: {error}")
 
-        workload.run(strike)
+    workload.run(strike)
     return problems + checker.check(folder / "record")
+
+
+def lose_and_find(folder, tier="index", patience=120):
+    """On a new local cluster."""
+    with faulty_cluster(folder / "cluster", 9) as machines:
+        return run(LocalSite(machines, tier), folder, patience)
