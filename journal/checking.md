@@ -302,7 +302,32 @@ voters that still ran knew no leader. The learner went on naming the old one, so
 | The trusted token, on both | A node must have seen the token and then miss the removal's broadcast. In 107 removals a node took a removed token once, which the manual allows, and refused it the next time. A separate run of 40 episodes, in place of 8, had 12 violations |
 | The skipped batch, on `a77580e` | The bug lies in a load's second try. Both loads that the faults broke ended without lanes, as a third try does, and had all their rows |
 
-Both trials are left as they were.
+## Arranged trials, lacking columns, and the status
+
+**Trials.** More episodes would only have made a miss rarer. So each of those two trials now arranges its situation, and the bugs and the checker's
+rules for them are unchanged. Two more trials had passed by as little as one or two violations, and got the same treatment.
+
+| Bug | The situation | Violations |
+|---|---|---|
+| The trusted token | Only the nodes' own port is blocked, between the removing gateway and one that took the token. No other client adds or removes users, since that makes a node reread them | 3 of 3 removals |
+| The skipped batch | The gateway loses power at the tenth batch in lanes, and the client goes on only after the cluster has recovered | 7, from 3 loads |
+| A retried page counted twice | Each node in turn loses power just before a count. We first paused it, and missed the bug: a hedged slice is no retried one | 6 and 7 of 7 counts |
+| A resumed fetch that checks no checksum | A draft in each format gets a hole at 10 MiB | 2 of 3 files |
+
+**Lacking columns.** The reference has no nulls, so the checker gives it zeros, and puts the nulls back into the expected rows. A search
+that could depend on those zeros must have been refused, which is checked apart.
+
+**The status.** The truth is taken from the disks and processes before and after each call, and the better of the two counts.
+A first version flagged an answer whose learner had been promoted during the call. Learners now count as voters where that helps the answer.
+
+**Late orders.** `test_late_orders.py` first shows that a held-up order does land if nothing opposes it. With `CORROW_ROUNDS=6`, none of 120
+overruled its opposite, from gateways that were paused, cut off or both, or whose commit was held in the network.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| The first status after a fault said "can lose 2" where the truth was 1 or 0 | Silent nodes counted as lost for the volumes, but the catalog's margin was that of the leader's last step. It shows if the failed voters share no volume | Open |
+| `corrow wait` neither gave up at `--timeout` nor said what it waited for | | Open |
+| The manual did not say what a result holds for a run that lacks a column | | Open |
 
 ## Not covered
 
@@ -314,4 +339,4 @@ Both trials are left as they were.
 - The schedules' segments are too small for direct writes, so only `test_full_runs.py` drops any. We did not count the full-size loads whose gateway had
   eight cores, and `full` reads back only each run's last version.
 - The real machines had no firewall faults. A leader there gave up its lead once, and the rest of that evidence is from the local relays.
-- In the workload, runs differ in their columns' types, but none lacks a column. Write-off and NumPy times were not tried on real machines.
+- Write-off and NumPy times were not tried on real machines.

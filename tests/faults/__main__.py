@@ -54,7 +54,7 @@ def status(arguments):
     hands = list(itertools.product(arguments.kinds, repeat=2))
     hands = Random(arguments.seed).sample(hands, len(hands))
     hands = itertools.islice(itertools.cycle(hands), arguments.episodes)
-    problems, tally = statuses.run(arguments.folder, arguments.seed, hands, arguments.nodes)
+    problems, tally = statuses.run(arguments.folder, arguments.seed, hands, arguments.nodes, arguments.empty)
     print(*problems, dict(sorted(tally.items())), f"{len(problems)} violations", sep="\n")
     return bool(problems)
 
@@ -93,13 +93,16 @@ def parse():
         options.set_defaults(run=run)
         return options.add_argument
 
-    for run, kinds in [(status, statuses.KINDS), (local, schedule.KINDS)]:
+    for run, kinds, flag, meaning in [
+        (local, schedule.KINDS, "--large", "large runs and segments too, instead of many small segments"),
+        (status, statuses.KINDS, "--empty", "no data, so that only the catalog sets the limit"),
+    ]:
         option = command(run)
         option("--seed", type=int, default=1)
         option("--episodes", type=int, default=60)
         option("--nodes", type=int, default=7)
         option("--kinds", nargs="+", choices=kinds, default=kinds)
-    option("--large", action="store_true", help="large runs and segments too, instead of many small segments")
+        option(flag, action="store_true", help=meaning)
     for option in [command(full), command(workload)]:
         option("--config", type=Path, required=True, help="the cluster's client.toml")
         option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")

@@ -1,11 +1,13 @@
 """Short runs that each bring about a situation which a schedule meets only by luck."""
 
+from contextlib import suppress
 from functools import partial
 
+import corrow
 import numpy as np
 from corrow.database import Database
 
-from . import checker, lane_loads, large_runs, removed_users, saved_fetches
+from . import checker, lane_loads, large_runs, removed_users, saved_fetches, uneven_runs
 from .faults import both_ways
 from .machines import faulty_cluster
 from .record import Record
@@ -100,4 +102,15 @@ def damaged_drafts(machines, workload, rng):
             assert damaged and not draft.exists()
 
 
-SITUATIONS = [missed_removals, broken_lanes, retried_slices, damaged_drafts]
+def lacking_columns(machines, workload, rng):
+    """Many searches of runs that each lack other columns."""
+    db = workload.connect(PATIENCE)
+    for run in uneven_runs.RUNS:
+        name = workload.upload(db, "load", run, uneven_runs.events(rng, run, 1, raw_bytes=40)).id
+    snapshot = workload.describe(db, name)
+    for _ in range(200):
+        with suppress(corrow.InputError):
+            uneven_runs.ask(workload, rng, snapshot)
+
+
+SITUATIONS = [missed_removals, broken_lanes, retried_slices, damaged_drafts, lacking_columns]

@@ -14,8 +14,8 @@ from unittest import mock
 
 import corrow
 
-from . import arranged, full_runs, schedule, write_off
-from .checker import ACCESS, ATOMIC, DURABLE, EXACT, RAW, Violation
+from . import arranged, full_runs, schedule, statuses, write_off
+from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Violation
 
 ROOT = Path(__file__).parents[2]
 
@@ -31,6 +31,10 @@ def when_arranged(folder, bug):
 
 def under_a_write_off(folder, bug):
     return breaches(write_off.lose_and_find(folder, patience=30), bug)
+
+
+def against_the_disks(folder, bug):
+    return statuses.run(folder, 0, [bug.kinds])[0]
 
 
 def with_a_full_run(folder, bug):
@@ -200,6 +204,25 @@ BUGS = {
         replaces=True,
         options={"situation": arranged.broken_lanes},
         trial=when_arranged,
+    ),
+    "searches_a_run_that_lacks_a_column": Bug(
+        "src/search/plan.cc",
+        "for (const Timeline::Run* run : columns.variants) in_run(run);",
+        "",
+        HONEST,
+        [],
+        replaces=True,
+        options={"situation": arranged.lacking_columns},
+        trial=when_arranged,
+    ),
+    "counts_a_silent_node_as_sound": Bug(
+        "src/node/node.cc",
+        'if (!silent.empty()) status["redundancy"] = redundancy(silent);',
+        "",
+        "about the status",
+        ["pause", "kill"],
+        replaces=True,
+        trial=against_the_disks,
     ),
 }
 

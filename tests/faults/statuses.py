@@ -17,6 +17,7 @@ import numpy as np
 from corrow import cli
 
 from . import large_runs, schedule, traffic
+from .checker import EVENT_ORDER
 from .faults import FAULTS
 from .machines import faulty_cluster
 from .network import GONE, processes
@@ -68,11 +69,12 @@ class Truth:
             needed, all_of_them = (DATA_FRAGMENTS, FRAGMENTS) if coded else (1, COPIES)
             yield len(sight.holders[name] - away) - needed, all_of_them - needed
 
-    def tolerates(self, sight, voters):
-        """Without a quorum a node lists no voters, and may say 0."""
-        away = {node for node, kind, _ in sight.away if kind != "crash"}
-        catalog = max(len(set(voters) & sight.members - away) - (len(voters) // 2 + 1), 0)
-        return min(catalog, *(spare for spare, _ in self.spare_fragments(sight)))
+    def tolerates(self, sight, catalog):
+        """A learner may have been promoted meanwhile. A node without a quorum may say 0."""
+        able = sight.members - {node for node, kind, _ in sight.away if kind != "crash"}
+        seats = [set(catalog["voters"]), {*catalog["voters"], *catalog["learners"]}]
+        spare_votes = max(0, *(len(voters & able) - (len(voters) // 2 + 1) for voters in seats))
+        return min([spare_votes, *(spare for spare, _ in self.spare_fragments(sight))])
 
     @contextmanager
     def fault(self, kind, victim, episode, rng):
@@ -86,21 +88,23 @@ def ask_for_statuses(truth, node, stopping, tally):
     problems = []
     with truth.machines.cluster.connect(timeout=5).through(node) as db:
         while not stopping.wait(0.05):
-            before = truth.look()
-            with suppress(corrow.RetryableError):
+            before, start = truth.look(), time.monotonic()
+            try:
                 status = db.status()
-                sight = before | truth.look()
-                if status["ready"]:
-                    said, true = (
-                        status["redundancy"]["tolerates"],
-                        truth.tolerates(sight, status["catalog"]["voters"]),
-                    )
-                    tally[f"statuses while {true} more could fail"] += 1
-                    if said > true:
-                        problems.append(
-                            f"{time.strftime('%T')}: node {node} said that {said} more can fail, not {true},"
-                            f" under {sorted(sight.away)}: {status['catalog']} {status['redundancy']}"
-                        )
+            except corrow.RetryableError:
+                continue
+            took, sight = time.monotonic() - start, before | truth.look()
+            if not status["ready"]:
+                continue
+            said, true = status["redundancy"]["tolerates"], truth.tolerates(sight, status["catalog"])
+            tally[f"statuses while {true} more could fail"] += 1
+            if said > true:
+                states = [(each["state"], each["counters"] is not None) for each in status["nodes"]]
+                problems.append(
+                    f"{time.strftime('%T')}: node {node} said after {took:.3f} s that {said} more can fail,"
+                    f" not {true}, under {sorted(sight.away)}:"
+                    f" {status['catalog']} {status['redundancy']} {states}"
+                )
     return problems
 
 
@@ -123,17 +127,14 @@ def wait_for(truth, node, kind):
     return [f"{time.strftime('%T')}: `wait {node}` returned after {kind}, though {each}" for each in problems]
 
 
-def load(machines):
-    """In event order, so that no object is replaced later. The old disks hold the first two runs."""
-    rng = np.random.default_rng(0)
+def load(machines, runs):
+    """Through several gateways, and in event order, so that no object is replaced later."""
     with machines.cluster.connect() as db:
-        for node, run in enumerate(large_runs.RUNS):
-            table = large_runs.events(rng, run, 1, with_records=False)
-            table = table.append_column("raw", traffic.records(rng, np.full(len(table), 60)))
-            db.through(node).load(table.sort_by([("time", "ascending"), ("event", "ascending")]))
-            if node == 1:
-                for machine in machines:
-                    machine.copy_disk()
+        for run in runs:
+            rng = np.random.default_rng(run)
+            table = large_runs.events(rng, run, 1, with_records=False).sort_by(EVENT_ORDER)
+            records = traffic.records(rng, np.full(len(table), 60))
+            db.through(large_runs.RUNS.index(run)).load(table.append_column("raw", records))
 
 
 def run_episode(truth, pool, number, kinds, rng):
@@ -152,15 +153,21 @@ def run_episode(truth, pool, number, kinds, rng):
     return problems
 
 
-def run(folder, seed, hands, nodes=7):
-    """Each hand is two kinds, of which the second is mended first. Returns the problems, and a tally."""
+def run(folder, seed, hands, nodes=7, empty=False):
+    """Each hand is two kinds, of which the second is mended first. Returns the problems, and a tally.
+
+    In an `empty` cluster only the catalog sets the limit.
+    """
     rng, stopping, problems = Random(seed), threading.Event(), []
     tallies = [Counter() for _ in range(nodes)]
     with (
         faulty_cluster(folder / "cluster", nodes, **SETTINGS) as machines,
         ThreadPoolExecutor(nodes + 2) as pool,
     ):
-        load(machines)
+        load(machines, [] if empty else large_runs.RUNS[:2])
+        for machine in machines:
+            machine.copy_disk()
+        load(machines, [] if empty else large_runs.RUNS[2:])
         truth = Truth(machines)
         askers = [
             pool.submit(ask_for_statuses, truth, node, stopping, tallies[node]) for node in range(nodes)

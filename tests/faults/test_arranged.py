@@ -1,4 +1,4 @@
-"""The trials of four planted bugs, on a build without them."""
+"""The trials of some planted bugs, on a build without them."""
 
 import os
 

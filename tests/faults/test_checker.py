@@ -1,10 +1,13 @@
 """The checker notices a falsified record. `python -m tests.faults plant` tries it on real bugs."""
 
+from functools import partial
+
+import numpy as np
 import pyarrow as pa
 
 from tests import reference
 
-from . import uneven_runs
+from . import arranged
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker, without_nulls
 from .record import Record
 from .workload import Workload
@@ -179,18 +182,7 @@ def leave_out_a_column(record):
 
 def test_lacking_columns_are_checked(cluster, tmp_path):
     workload = Workload(cluster.config, tmp_path, seed=0)
-
-    def has_all_to_falsify():
-        with workload.record.lock:
-            record = Record(tmp_path)
-            plain = any(call["request"]["needs"] == [] for call in record.answered("search"))
-            return plain and refusals(record) and searches_with_nulls(record)
-
-    def wait():
-        while not has_all_to_falsify():
-            workload.await_batches(10)
-
-    workload.run(wait, only=[uneven_runs.write, uneven_runs.read])
+    workload.run(partial(arranged.lacking_columns, None, workload, np.random.default_rng(0)), only=[])
     assert_noticed(
         tmp_path,
         {
