@@ -98,6 +98,9 @@ OpenVolumes::Place OpenVolumes::reserve(Code code, size_t bytes) {
     fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
          nodes.size());
   }
+  std::vector<NodeId> quick = nodes;
+  std::erase_if(quick, std::bind_front(&WritePace::lags, &pace_));
+  if (quick.size() >= code.width()) nodes = std::move(quick);
   std::unique_lock lock(mutex_);
   if (auto place = reuse(code, bytes, nodes)) return *std::move(place);
   nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width());

@@ -6,6 +6,7 @@
 #include "cluster/pack.h"
 #include "cluster/placement.h"
 #include "cluster/shunned.h"
+#include "cluster/write_pace.h"
 
 namespace corrow::cluster {
 
@@ -18,8 +19,8 @@ class OpenVolumes {
     std::vector<NodeId> nodes;  // By slot.
   };
 
-  OpenVolumes(Context context, Tier tier, const Shunned& shunned)
-      : context_(context), tier_(tier), shunned_(shunned) {}
+  OpenVolumes(Context context, Tier tier, const Shunned& shunned, const WritePace& pace)
+      : context_(context), tier_(tier), shunned_(shunned), pace_(pace) {}
 
   // The nodes to write to now: those that seem well, and all that take data if fewer than `needed` do.
   std::vector<NodeId> candidates(size_t needed) const;
@@ -42,6 +43,7 @@ class OpenVolumes {
   Context context_;
   const Tier tier_;
   const Shunned& shunned_;
+  const WritePace& pace_;
 
   std::mutex mutex_;
   std::list<Open> open_;  // The least lately used first.

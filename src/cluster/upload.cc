@@ -1,6 +1,7 @@
 #include "cluster/upload.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/plain.h"
 #include "cluster/calls.h"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr size_t kPartsAtOnce = 3;
 constexpr Duration kTick = 10ms;
+constexpr int kTriesThatLeaveLaggards = 3;  // Enough to get round two.
 
 // One fragment on its way to one node.
 struct Stream {
@@ -20,6 +22,7 @@ struct Stream {
   size_t sent = 0;  // Parts.
   size_t synced = 0;
   Clock::time_point last_alive = Clock::now();
+  Duration took{};  // Until it was done, or so far.
 
   size_t parts() const { return std::max<size_t>(1, (bytes.size() + kCallBytes - 1) / kCallBytes); }
   bool done() const { return synced == parts(); }
@@ -35,6 +38,20 @@ struct Stream {
   }
 };
 
+// Tells `pace` of the nodes that the others wait for, and returns one of which that is news.
+std::optional<NodeId> find_laggard(std::span<const Stream> streams, WritePace& pace,
+                                   const WritePace::Patience& patience) {
+  const Duration limit =
+      patience.behind(streams | std::views::transform(&Stream::took) | std::ranges::to<std::vector>());
+  std::optional<NodeId> found;
+  for (const Stream& stream : streams) {
+    if (stream.done() || stream.took <= limit || pace.lags(stream.node)) continue;
+    pace.add_laggard(stream.node);
+    found = stream.node;
+  }
+  return found;
+}
+
 }  // namespace
 
 std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
@@ -47,6 +64,8 @@ std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<con
     streams.push_back({nodes[slot], {object.volume, object.number, index}, fragments[index]});
   }
   std::vector<std::pair<Stream*, Clock::time_point>> parts;  // By tag, with the time of sending.
+  const bool may_leave = tries <= kTriesThatLeaveLaggards && fragments.back().size() <= kCallBytes;
+  const auto start = Clock::now();
   Calls calls(peers);
   while (!std::ranges::all_of(streams, &Stream::done)) {
     for (Stream& stream : streams) {
@@ -59,7 +78,10 @@ std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<con
       if (stream.done() || !peers.stalled(stream.node)) stream.last_alive = Clock::now();
       if (Clock::now() - stream.last_alive > patience.stalled)
         return UploadFailure{stream.node, "it does not answer"};
+      if (!stream.done()) stream.took = Clock::now() - start;
     }
+    if (const auto laggard = find_laggard(streams, pace, patience); laggard && may_leave)
+      return UploadFailure{*laggard, "it is far slower than the others"};
     for (const Calls::Answer& answer : calls.wait(kTick)) {
       const auto [stream, sent] = parts[answer.tag];
       if (!answer.reply) return UploadFailure{stream->node, answer.reply.error().what()};

@@ -13,7 +13,8 @@ struct UploadFailure {
 
 // Sends each node its fragment, or all of them the only one, in parts of bounded size. Returns nullopt once
 // all have synced. Gives up as soon as one fails, or outlasts the patience that `pace` has with
-// the write's try number `tries`. The nodes don't cache the parts that lie within the first `uncached` bytes.
+// the write's try number `tries`; a small write also as soon as one turns out to lag. The nodes don't cache
+// the parts that lie within the first `uncached` bytes.
 std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
                                     std::span<const std::string_view> fragments, size_t uncached,
                                     WritePace& pace, int tries);

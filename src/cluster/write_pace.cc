@@ -12,6 +12,7 @@ constexpr int kMostTriesCounted = 8;
 constexpr Duration kMostLearnt = 5s;
 // About what a part costs to send to three nodes again, on a slow and busy network.
 constexpr Duration kForEachFurtherPart = 500ms;
+constexpr Duration kLaggardsRest = 30s;
 
 }  // namespace
 
@@ -32,5 +33,13 @@ WritePace::Patience WritePace::patience(int tries, size_t fragment_bytes) const 
                            static_cast<int>(fragment_bytes / (kCallBytes + 1)) * kForEachFurtherPart;
   return {.stalled = stalled, .part = std::max(10 * least, 3 * stalled)};
 }
+
+// Two nodes may be slow at once, so the third slowest is the measure.
+Duration WritePace::Patience::behind(std::vector<Duration> took) const {
+  std::ranges::sort(took, std::greater());
+  return std::max(stalled, 4 * took.at(2));
+}
+
+void WritePace::add_laggard(NodeId node) { laggards_.add(node, kLaggardsRest); }
 
 }  // namespace corrow::cluster

@@ -2,8 +2,9 @@
 
 #include <array>
 #include <mutex>
+#include <vector>
 
-#include "base/types.h"
+#include "cluster/shunned.h"
 
 namespace corrow::cluster {
 
@@ -14,6 +15,9 @@ class WritePace {
   struct Patience {
     Duration stalled;  // For a node that answers no ping.
     Duration part;     // For one part to be synced.
+
+    // For a node that is behind the others. `took` is the time that each of the write's nodes has taken.
+    Duration behind(std::vector<Duration> took) const;
   };
 
   // A node took this long to sync one part.
@@ -21,7 +25,12 @@ class WritePace {
   // `tries` counts from 1. Patience grows with it, so that a write gets through when every node is slow.
   Patience patience(int tries, size_t fragment_bytes) const;
 
+  // The node keeps a write waiting that others have long synced, as one with a slow disk does.
+  void add_laggard(NodeId node);
+  bool lags(NodeId node) const { return laggards_.contains(node); }
+
  private:
+  Shunned laggards_;
   mutable std::mutex mutex_;
   std::array<Duration, 31> latest_{};
   size_t observed_ = 0;

@@ -21,8 +21,8 @@ class Writer : public ObjectWriter {
   Context context_;
   Shunned shunned_;
   WritePace pace_;
-  OpenVolumes segments_{context_, kIndex, shunned_};
-  OpenVolumes packs_{context_, kRaw, shunned_};
+  OpenVolumes segments_{context_, kIndex, shunned_, pace_};
+  OpenVolumes packs_{context_, kRaw, shunned_, pace_};
 };
 
 }  // namespace corrow::cluster

@@ -24,5 +24,13 @@ TEST(WritePace, FollowsABusyClusterButNotOneSlowNode) {
   EXPECT_EQ(pace.patience(1, 1000).stalled, 300ms);
 }
 
+TEST(WritePace, UpToTwoNodesCanBeBehindTheOthers) {
+  const WritePace::Patience patience = WritePace().patience(1, 1000);
+  EXPECT_EQ(patience.behind({5ms, 400ms, 5ms}), 300ms);
+  EXPECT_EQ(patience.behind({2s, 400ms, 5ms}), 300ms);
+  EXPECT_EQ(patience.behind({2s, 1s, 1s}), 4s);
+  EXPECT_EQ(patience.behind({1s, 1s, 1s, 5ms, 5ms, 5ms}), 4s);
+}
+
 }  // namespace
 }  // namespace corrow::cluster
