@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "corrowd/metrics.h"
+#include "etcd/quorum.h"
 #include "net/tls_transport.h"
 
 namespace corrow {
@@ -10,8 +11,18 @@ namespace {
 
 constexpr Duration kLongestWaitInScrape = 100ms;
 
-// The data is only as available as the catalog that says where it is.
-void limit_to_catalog(Json& status) {
+// Adds how many more voters can fail. The leader's node may not yet know of the `silent` ones.
+void count_spare_voters(Json& catalog, const std::set<NodeId>& silent) {
+  const int64_t answering =
+      std::ranges::count_if(catalog["following"], [&](NodeId node) { return !silent.contains(node); });
+  const int64_t spare = answering - static_cast<int64_t>(etcd::quorum(catalog["voters"].size()));
+  catalog["tolerates"] = catalog["quorum"] ? Json(std::max<int64_t>(spare, 0)) : Json();
+}
+
+void count_as_lost(Json& status, const Node& node, const std::set<NodeId>& silent) {
+  if (!silent.empty()) status["redundancy"] = node.redundancy(silent);
+  count_spare_voters(status["catalog"], silent);
+  // The data is only as available as the catalog that says where it is.
   const Json& spare_voters = status["catalog"]["tolerates"];
   Json& tolerates = status["redundancy"]["tolerates"];
   tolerates = std::min(tolerates.get<int>(), spare_voters.is_null() ? 0 : spare_voters.get<int>());
@@ -67,10 +78,15 @@ Json Daemon::status(Node* node, bool activity) {
                  {"node", config_.etcd.self},
                  {"ready", node && etcd_.settled()},
                  {"catalog", etcd_.status()}};
+  count_spare_voters(status["catalog"], {});
   if (!node) return status;
   node->catch_up(status["catalog"]["revision"]);
   status.update(node->status(activity));
-  limit_to_catalog(status);
+  std::set<NodeId> silent;
+  for (const Json& each : status["nodes"]) {
+    if (activity && is_silent(each)) silent.insert(each["id"].get<NodeId>());
+  }
+  count_as_lost(status, *node, silent);
   return status;
 }
 
@@ -89,9 +105,8 @@ Json Daemon::status_for_metrics() {
     silent.insert(node["id"].get<NodeId>());
     node["state"] = "silent";
   }
-  if (!silent.empty()) status["redundancy"] = node_->redundancy(silent);
   status["catalog"] = survey.catalog;
-  limit_to_catalog(status);
+  count_as_lost(status, *node_, silent);
   return status;
 }
 

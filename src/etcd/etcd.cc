@@ -15,6 +15,7 @@ using namespace etcd;
 
 constexpr Duration kBusyPeriod = 50ms;  // While members start or change.
 constexpr Duration kCalmPeriod = 250ms;
+constexpr Duration kDiskProbePeriod = 500ms;
 constexpr Duration kDiscoveryPeriod = 10s;
 constexpr Duration kLongestSettling = 30s;  // A node with a full disk, say, never gets its vote.
 constexpr Duration kStatusTimeout = 500ms;
@@ -35,6 +36,9 @@ struct Etcd::State {
   void start_supervising() {
     std::call_once(supervising, [this] {
       poller = run_periodically("catalog member", kBusyPeriod, std::bind_front(&State::poll, this));
+      prober = run_periodically("catalog disk", kBusyPeriod, [this](const std::stop_token& stop) {
+        sleep_for(kDiskProbePeriod - member.probe_disk(), stop);
+      });
       supervisor = run_periodically("catalog", kBusyPeriod, std::bind_front(&State::supervise, this));
     });
   }
@@ -109,10 +113,10 @@ struct Etcd::State {
     }
     json["revision"] = revision;
     json["bytes"] = status.bytes();
-    json["tolerates"] = 0;
-    if (json["leader"].is_null()) return json;
-    const size_t needed = quorum(json["voters"].size());
-    json["tolerates"] = std::max<size_t>(voters_following(json["leader"]).size(), needed) - needed;
+    json["following"] = Json::array();
+    if (!json["leader"].is_null()) {
+      for (const NodeId node : voters_following(json["leader"])) json["following"].push_back(node);
+    }
     return json;
   }
 
@@ -127,6 +131,7 @@ struct Etcd::State {
   std::atomic<bool> settled = false;
   std::once_flag supervising;
   std::jthread poller;
+  std::jthread prober;
   std::jthread supervisor;
   std::jthread discoverer;
 };
@@ -184,7 +189,7 @@ Json Etcd::status() {
           {"leader", nullptr},
           {"revision", 0},
           {"bytes", 0},
-          {"tolerates", nullptr},
+          {"following", Json::array()},
           {"waiting", state_->starter.obstacle()}};
 }
 

@@ -28,7 +28,7 @@ class Etcd {
 
   // Adds the operators' actions. They work without a quorum where that makes sense.
   void add_operations(Api& api);
-  // The key "catalog" of the status in docs/protocol.md. Needs no quorum.
+  // The key "catalog" of the status in docs/protocol.md, but for `tolerates`. Needs no quorum.
   Json status();
 
  private:

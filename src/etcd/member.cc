@@ -37,7 +37,8 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
       kv_(kv),
       data_(fs::path(options.directory) / "data"),
       marks_(fs::path(options.directory) / "marks"),
-      backup_(fs::path(options.directory) / "restore.db") {
+      backup_(fs::path(options.directory) / "restore.db"),
+      disk_(fs::path(options.directory) / "probe") {
   fs::create_directories(options.directory);
   if (fs::exists(marks_)) load_marks();
   if (!fs::exists(backup_)) return;
@@ -89,7 +90,7 @@ bool Member::poll() {
   led_at_ = Clock::now();
   starts_ = 0;
   log_is_current_ = false;
-  if (!status_.is_learner()) client_.favour_local();
+  if (!status_.is_learner() && disk_.verdict() != Report::SLOW) client_.favour_local();
   return true;
 }
 
@@ -167,6 +168,7 @@ Report Member::make_report() {
   report.set_starting(process_ && !has_answered_);
   report.set_starts(starts_);
   report.set_leaving(leaving_);
+  report.set_disk(disk_.verdict());
   report.set_alarmed(!status_.errors().empty());
   report.set_member(status_.header().member_id());
   report.set_leader(status_.leader());

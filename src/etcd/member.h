@@ -4,6 +4,7 @@
 
 #include "catalog/kv.h"
 #include "etcd/client.h"
+#include "etcd/disk_probe.h"
 #include "etcd/process.h"
 
 namespace corrow::etcd {
@@ -22,6 +23,8 @@ class Member {
   // Asks the running member how it is, for later reports, and notices its end. False while it
   // runs without a leader.
   bool poll();
+  // Times a sync, for later reports, and returns how long it took. Call from one thread.
+  Duration probe_disk() { return disk_.sample(); }
   // Records that the catalog has worked, after which this node objects to founding it again.
   void mark_founded();
   void set_leaving(bool leaving) { leaving_ = leaving; }
@@ -42,6 +45,7 @@ class Member {
   const std::filesystem::path data_;
   const std::filesystem::path marks_;
   const std::filesystem::path backup_;
+  DiskProbe disk_;
 
   std::mutex mutex_;
   uint64_t ticket_ = random_id();

@@ -55,15 +55,21 @@ bool Steward::step(const Report& own) {
   if (!std::ranges::equal(before, seats_, {}, &Seat::member, &Seat::member)) return true;
 
   const std::vector<SeatHealth> health = assess(seats_, reports);
-  Reports following;
+  following_.clear();
   for (const SeatHealth& each : health) {
-    if (each.state == State::kFollowing) following[each.seat.node()] = reports.at(each.seat.node());
+    if (each.state == State::kFollowing) following_[each.seat.node()] = reports.at(each.seat.node());
   }
-  const bool all_following = following.size() == seats_.size();
+  const bool all_following = following_.size() == seats_.size();
   all_staying_ = all_following && std::ranges::none_of(health, &SeatHealth::leaving);
   note_voters(health);
-  if (loses_renewals(following)) {
+  if (loses_renewals()) {
     spdlog::warn("catalog: heartbeats don't reach this node, so it gives up the lead");
+    hand_over(own.member());
+    return true;
+  }
+  if (own.disk() == Report::SLOW &&
+      std::ranges::any_of(seats_, std::bind_front(&Steward::is_quick_voter, this))) {
+    spdlog::warn("catalog: this node's disk is slow, so it gives up the lead");
     hand_over(own.member());
     return true;
   }
@@ -73,7 +79,7 @@ bool Steward::step(const Report& own) {
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
-  if (admitting || !change) compare_databases(following, admitting);
+  if (admitting || !change) compare_databases(admitting);
   if (compared_.diverged.contains(own.member()) ||
       change == MemberChange{MemberChange::Kind::kRemove, options_.self}) {
     hand_over(own.member());
@@ -82,7 +88,7 @@ bool Steward::step(const Report& own) {
   } else if (change) {
     carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node));
   } else if (all_following) {
-    free_space(following, own);
+    free_space(own);
   }
   if (change) seats_ = read_seats();
   return change || probe_.in_doubt() || std::ranges::any_of(seats_, &Seat::learner);
@@ -143,10 +149,15 @@ std::set<NodeId> Steward::voters_following() const {
   return voters_following_;
 }
 
-bool Steward::loses_renewals(const Reports& following) {
+bool Steward::is_quick_voter(const Seat& seat) const {
+  const auto report = following_.find(seat.node());
+  return !seat.learner() && report != following_.end() && report->second.disk() == Report::QUICK;
+}
+
+bool Steward::loses_renewals() {
   std::vector<NodeId> followers;
   for (const Seat& seat : seats_) {
-    if (!seat.learner() && seat.node() != options_.self && following.contains(seat.node()))
+    if (!seat.learner() && seat.node() != options_.self && following_.contains(seat.node()))
       followers.push_back(seat.node());
   }
   return probe_.blames_leader(followers);
@@ -220,27 +231,27 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat) {
 }
 
 // Before a learner copies this member's database, soon after a member is first seen, and now and again.
-void Steward::compare_databases(const Reports& following, bool admitting) {
+void Steward::compare_databases(bool admitting) {
   auto members =
-      following | std::views::values | std::views::transform(&Report::member) | std::ranges::to<std::set>();
+      following_ | std::views::values | std::views::transform(&Report::member) | std::ranges::to<std::set>();
   const Duration period =
       std::ranges::includes(compared_.answered, members) ? kComparisonPeriod : kComparisonPause;
   if (!admitting && Clock::now() < compared_at_ + period) return;
-  compared_ = compare_hashes(client_, following);
+  compared_ = compare_hashes(client_, following_);
   compared_at_ = Clock::now();
 }
 
 // etcd counts pages as free only as it goes on writing. So under an alarm, only trying tells if there are
 // any.
-void Steward::free_space(const Reports& following, const Report& own) {
-  const auto crowded = own.alarmed() ? find_full(following, options_.quota_bytes) : find_bloated(following);
+void Steward::free_space(const Report& own) {
+  const auto crowded = own.alarmed() ? find_full(following_, options_.quota_bytes) : find_bloated(following_);
   if (!crowded) {
     if (own.alarmed()) lift_alarms(client_.link(options_.self));
-  } else if (crowded == options_.self && following.size() > 1) {
+  } else if (crowded == options_.self && following_.size() > 1) {
     hand_over(own.member());
   } else if (Clock::now() > next_defragment_[*crowded]) {
-    defragment(client_.link(*crowded), following.at(*crowded));
-    next_defragment_[*crowded] = Clock::now() + time_to_read(following.at(*crowded));
+    defragment(client_.link(*crowded), following_.at(*crowded));
+    next_defragment_[*crowded] = Clock::now() + time_to_read(following_.at(*crowded));
   }
 }
 
@@ -257,7 +268,7 @@ void Steward::hand_over(uint64_t own_member) {
                 });
   // Among equals the next in turn, so that two unfit members can't pass the lead back and forth.
   auto heir = std::ranges::max_element(others, {}, [&](const Seat& seat) {
-    return std::pair(following_at_[seat.member()], seat.node() > options_.self);
+    return std::tuple(following_at_[seat.member()], is_quick_voter(seat), seat.node() > options_.self);
   });
   if (heir == others.end()) return;
   Context context(options_.election_timeout);

@@ -29,13 +29,14 @@ class Steward {
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   void note_voters(const std::vector<SeatHealth>& health);
-  bool loses_renewals(const Reports& following);
+  bool is_quick_voter(const Seat& seat) const;
+  bool loses_renewals();
   void refresh_eligible();
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
   void admit(NodeId node, const Report& report, uint32_t generation);
   void carry_out(const MemberChange& change, const Seat& seat);
-  void free_space(const Reports& following, const Report& own);
-  void compare_databases(const Reports& following, bool admitting);
+  void free_space(const Report& own);
+  void compare_databases(bool admitting);
 
   const EtcdOptions& options_;
   const Directory& directory_;
@@ -44,6 +45,7 @@ class Steward {
   RenewalProbe probe_;
   std::vector<NodeAddress> eligible_;
   std::vector<Seat> seats_;                             // As of the last step.
+  Reports following_;                                   // Likewise.
   bool all_staying_ = false;                            // Every seat follows, and none is leaving.
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.

@@ -19,11 +19,15 @@ void sync(const std::filesystem::path& path) {
 
 }  // namespace
 
+void overwrite_file(const std::filesystem::path& path, std::string_view content) {
+  if (!(std::ofstream(path, std::ios::binary) << content << std::flush))
+    fail(Fault::kRetry, "can't write {}", path.string());
+  sync(path);
+}
+
 void write_file(const std::filesystem::path& path, std::string_view content) {
   auto draft = std::filesystem::path(path) += ".new";
-  if (!(std::ofstream(draft, std::ios::binary) << content << std::flush))
-    fail(Fault::kRetry, "can't write {}", draft.string());
-  sync(draft);
+  overwrite_file(draft, content);
   std::filesystem::rename(draft, path);
   sync(path.parent_path());
 }

@@ -7,5 +7,7 @@ namespace corrow::etcd {
 
 // Replaces the file in one step, which survives a power cut once this returns.
 void write_file(const std::filesystem::path& path, std::string_view content);
+// In place, with one sync, so a crash may leave anything. Throws kRetry.
+void overwrite_file(const std::filesystem::path& path, std::string_view content);
 
 }  // namespace corrow::etcd

@@ -50,13 +50,7 @@ Json Node::status(bool activity) {
   status["datasets"] = datasets_.status();
   status["searches"] = Json::array();
   for (Json& node : status["nodes"]) node["counters"] = nullptr;
-  if (!activity) return status;
-  monitor_.add_activity(status);
-  std::set<NodeId> silent;
-  for (const Json& node : status["nodes"]) {
-    if (is_silent(node)) silent.insert(node["id"].get<NodeId>());
-  }
-  if (!silent.empty()) status["redundancy"] = redundancy(silent);
+  if (activity) monitor_.add_activity(status);
   return status;
 }
 

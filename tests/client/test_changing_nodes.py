@@ -126,6 +126,17 @@ def test_wait_outlasts_a_slow_return_to_the_catalog(cluster, monkeypatch):
     assert not list(answers)
 
 
+def test_a_dead_voter_without_data_counts_at_once_and_holds_up_wait(make_cluster, capsys):
+    cluster = make_cluster(5)
+    with cluster.connect() as db:
+        victim = (probes.catalog(cluster)["leader"] + 1) % 5
+        cluster.nodes[victim].kill()
+        status = db.status()
+    assert status["redundancy"]["tolerates"] == status["catalog"]["tolerates"] == 1
+    assert operate(cluster, "wait", (victim + 1) % 5, "--timeout", 7) == 75
+    assert "Waiting for the catalog to have two voters to spare" in capsys.readouterr().err
+
+
 def test_lost_runs_are_written_off_and_loaded_again(make_cluster, capsys):
     cluster = make_cluster(5)
     runs = {run: events(run, (run - 1) * BATCH, BATCH) for run in range(1, 6)}

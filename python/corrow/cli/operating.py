@@ -2,21 +2,17 @@
 
 import json
 import sys
-import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from corrow.atomic import PRIVATE, replacing
 from corrow.cli.commands import Commands, Options, connect
+from corrow.cli.waiting import await_status
 from corrow.errors import InputError
-from corrow.progress import Progress
 
 if TYPE_CHECKING:
-    from corrow.database import Database
     from corrow.wire import Json
 
-_POLL_SECONDS = 0.5
 _TOLERATED = 2
 
 
@@ -65,57 +61,43 @@ def cancel(options: Options) -> None:
 
 def wait(options: Options) -> None:
     """Return once a node is ready and the cluster can lose two machines, so that the next may restart."""
-    db = connect(options).through(options.node)
-    for answer in _current_statuses(db, counters=True):
-        whole = (
-            answer["redundancy"]["tolerates"] >= _TOLERATED and not answer["redundancy"]["degraded_volumes"]
-        )
-        if whole and options.node not in answer["catalog"]["learners"]:
-            return
+
+    def obstacle(answer: "Json") -> str | None:
+        if volumes := answer["redundancy"]["degraded_volumes"]:
+            return f"{volumes:,} volumes to be repaired"
+        if options.node in answer["catalog"]["learners"]:
+            return f"node {options.node} to get its vote back"
+        if answer["redundancy"]["tolerates"] < _TOLERATED:
+            return "the catalog to have two voters to spare"
+        return None
+
+    await_status(connect(options).through(options.node), obstacle, options.timeout, counters=True)
 
 
 def drain(options: Options) -> None:
     """Move a node's data to the others."""
     db = connect(options)
     db.action("drain", node=options.node, undo=options.undo)
-    if not options.wait:
-        return
 
-    def volumes_in(answer: "Json") -> int:
-        return sum(node["volumes"] for node in answer["nodes"] if node["id"] == options.node)
+    def obstacle(answer: "Json") -> str | None:
+        if volumes := sum(node["volumes"] for node in answer["nodes"] if node["id"] == options.node):
+            return f"{volumes:,} volumes to leave node {options.node}"
+        if options.node in answer["catalog"]["voters"] + answer["catalog"]["learners"]:
+            return (
+                f"node {options.node} to give up its seat in the catalog. For that all voters must"
+                " run, and five must stay, of the nodes in their nodes.toml"
+            )
+        return None
 
-    def is_seated(answer: "Json") -> bool:
-        return options.node in answer["catalog"]["voters"] + answer["catalog"]["learners"]
-
-    answers = _current_statuses(db)
-    left = volumes_in(answer := next(answers))
-    with Progress("draining", " volumes", left) as progress:
-        while left:
-            before, left = left, volumes_in(answer := next(answers))
-            progress.add(before - left)
-    if is_seated(answer):
-        print(
-            f"Waiting for node {options.node} to give up its seat in the catalog. For that all voters must"
-            " run, and five must stay, of the nodes in their nodes.toml.",
-            file=sys.stderr,
-        )
-    while is_seated(answer):
-        answer = next(answers)
-
-
-def _current_statuses(db: "Database", *, counters: bool = False) -> Iterator["Json"]:
-    """Passes over those of a node that is starting, or has no quorum."""
-    while True:
-        if (answer := db.status(counters=counters))["ready"] and answer["catalog"]["quorum"]:
-            yield answer
-        time.sleep(_POLL_SECONDS)
+    if options.wait:
+        await_status(db, obstacle, options.timeout)
 
 
 def write_off(options: Options) -> None:
     """Declare the unreadable data lost, so that repair and the status no longer wait for it."""
     db = connect(options)
     db.action("write_off", undo=options.undo)
-    count = next(_current_statuses(db))["redundancy"]["written_off_objects"]
+    count = await_status(db, lambda _: None, options.timeout)["redundancy"]["written_off_objects"]
     print(f"Objects written off: {count:,}", file=sys.stderr)
     if count:
         print("`corrow runs --lost --dataset NAME` lists the runs to reprocess.", file=sys.stderr)

@@ -1,0 +1,33 @@
+#include "etcd/disk_probe.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "etcd/write_file.h"
+
+namespace corrow::etcd {
+namespace {
+
+constexpr Duration kQuick = 50ms;
+constexpr Duration kSlow = 100ms;
+
+}  // namespace
+
+Duration DiskProbe::sample() {
+  const auto start = Clock::now();
+  bool synced = true;
+  try {
+    overwrite_file(file_, "probe");
+  } catch (const Error&) {
+    synced = false;
+  }
+  const Duration took = Clock::now() - start;
+  const Report::Disk disk = !synced || took > kSlow ? Report::SLOW
+                            : took < kQuick         ? Report::QUICK
+                                                    : Report::UNSURE;
+  latest_[samples_++ % latest_.size()] = disk;
+  verdict_ = std::ranges::count(latest_, disk) == std::ssize(latest_) ? disk : Report::UNSURE;
+  return took;
+}
+
+}  // namespace corrow::etcd

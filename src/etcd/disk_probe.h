@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <filesystem>
+
+#include "base/types.h"
+#include "etcd_supervisor.pb.h"
+
+namespace corrow::etcd {
+
+// Times syncs beside a member's log. Every commit and every read waits for the leader's syncs, and etcd keeps
+// a leader whose disk is merely slow.
+class DiskProbe {
+ public:
+  explicit DiskProbe(std::filesystem::path file) : file_(std::move(file)) {}
+
+  // Takes one sample, and returns how long that took. Call from one thread.
+  Duration sample();
+  // The latest samples must agree, so that a stall which all disks share singles out none.
+  Report::Disk verdict() const { return verdict_; }
+
+ private:
+  const std::filesystem::path file_;
+  std::array<Report::Disk, 3> latest_{};
+  size_t samples_ = 0;
+  std::atomic<Report::Disk> verdict_ = Report::UNSURE;
+};
+
+}  // namespace corrow::etcd
