@@ -129,6 +129,17 @@ patience by that. The head start ends after 0.75 s.
 
 Beside 30 spinning processes all three now get a leader, and none gets ready: calls to the members keep timing out.
 
+## Ready before the vote was counted
+
+A test failed once in many runs: `corrow wait` had returned, and the status did not say that two machines could be lost. The
+status takes the number of working voters from the leader's node, which looks four times a second and knows of none before its first look.
+A loop of cold starts showed "can lose 0" after `wait` in 9 of 60, for up to 0.2 s.
+
+Asking every voter for each status would cost a paused one's timeout, and seven calls for each scrape. So a voter's node now calls
+itself ready only once the leader's has counted it: 0 of 60. `wait` also needs two machines to spare, as the runbook always did.
+
+The same count erred the other way. For a second after a voter without data died, the status still gave two. Silent nodes are now taken out of it.
+
 ## A learner that names a dead leader
 
 A random storm in [the check](checking.md) left the catalog without a quorum for nine minutes, with every node running. A cold start begins only
