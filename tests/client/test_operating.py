@@ -155,6 +155,16 @@ def test_clusters_that_start_together_get_different_ports():
     assert len(set(claimed)) == len(claimed) and max(claimed) < 32768
 
 
+def test_a_stopped_cluster_keeps_its_ports_from_other_clusters(tmp_path, monkeypatch):
+    with LocalCluster(tmp_path) as cluster:
+        cluster.configure(5)
+        first = int(cluster.nodes[0].address.rpartition(":")[2])
+        monkeypatch.setattr(ports, "_BLOCKS", [first - 1])
+        cluster.down()
+        with ExitStack() as holder, pytest.raises(corrow.RetryableError, match="ports for only 0"):
+            ports.claim(5, holder, set())
+
+
 def test_init_writes_a_folder_for_each_machine_and_adds_more_later(tmp_path):
     hosts, folder = tmp_path / "hosts", tmp_path / "cluster"
     hosts.write_text("# site\n" + "".join(f"n{index}.example {'abc'[index // 4]}\n" for index in range(12)))

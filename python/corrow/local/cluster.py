@@ -3,6 +3,7 @@
 import fcntl
 import signal
 import time
+import weakref
 from collections.abc import Iterable, Mapping
 from concurrent.futures import Future, wait
 from contextlib import ExitStack
@@ -33,6 +34,7 @@ class LocalCluster:
         self.folder = Path(folder).resolve()
         self._files = ClusterFolder(self.folder)
         self._claims = ExitStack()
+        weakref.finalize(self, self._claims.close)
         self.config = self._files.client_config
         self.nodes: list[LocalNode] = []
         self._list_nodes()
@@ -88,9 +90,8 @@ class LocalCluster:
         return connect(self.config, dataset, **options)
 
     def down(self) -> None:
-        """Stops every node. Their data stays."""
+        """Stops every node. Their data stays, and so does this object's claim on their ports."""
         end_all(self.nodes, signal.SIGTERM)
-        self._claims.close()
 
     def __enter__(self) -> Self:
         return self
