@@ -18,7 +18,9 @@ def counted(db, name):
     return sum(node["counters"][name] for node in db.status()["nodes"])
 
 
-def test_a_search_reads_no_raw_byte_and_a_fetch_reads_each_record_once(make_cluster):
+def test_a_search_reads_no_raw_byte_and_a_fetch_reads_each_record_once(make_cluster, monkeypatch):
+    # After half a second the client would ask a second gateway, whose reads no node counts as hedges.
+    monkeypatch.setattr("corrow.fetch._LEAST_PATIENCE_SECONDS", 60)
     rng = np.random.default_rng(0)
     sample = random_events.dense(rng, 3000)
     table = with_raw(rng, sample.table)
