@@ -13,6 +13,7 @@ import pytest
 from bench.harness.answers import check_records
 from bench.harness.detector import SECOND, Detector
 from bench.harness.searches import CHECKOUT
+from tests.counters import by_node
 
 DETECTOR = Detector(seed=3, run_seconds=3, gap_seconds=1, raw_bytes=101)
 
@@ -76,8 +77,7 @@ def test_uploads_go_to_the_gateway_that_is_named(make_cluster):
     cluster = make_cluster()
     command = ["corrow-sim", f"--config={cluster.config}", "--run-seconds=3", "--runs=4"]
     subprocess.run([*command, f"--gateway={cluster.nodes[2].address}"], check=True)
-    nodes = cluster.connect().status()["nodes"]
-    assert [node["id"] for node in nodes if node["counters"].get("rows_loaded")] == [2]
+    assert [node for node, rows in by_node(cluster.connect(), "rows_loaded").items() if rows] == [2]
     done = subprocess.run([*command, "--gateway=elsewhere"], capture_output=True, text=True)
     assert done.returncode == 2 and "lists no node elsewhere" in done.stderr
 

@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 
 from tests import reference
+from tests.counters import total
 
 from . import random_events
 from .random_searches import Searches, duration
@@ -12,10 +13,6 @@ from .random_searches import Searches, duration
 def with_raw(rng, table):
     records = [rng.bytes(size) for size in rng.integers(1, 20_000, len(table))]
     return table.append_column("raw", pa.array(records, pa.binary()))
-
-
-def counted(db, name):
-    return sum(node["counters"][name] for node in db.status()["nodes"])
 
 
 def test_a_search_reads_no_raw_byte_and_a_fetch_reads_each_record_once(make_cluster, monkeypatch):
@@ -29,16 +26,16 @@ def test_a_search_reads_no_raw_byte_and_a_fetch_reads_each_record_once(make_clus
     for number in range(20):
         snapshot.search(**Searches(number, sample).draw())
     found = snapshot.search(prompt="energy > 10").table
-    assert counted(db, "index_bytes_read") > 0
-    assert counted(db, "raw_bytes_read") == 0
+    assert total(db, "index_bytes_read") > 0
+    assert total(db, "raw_bytes_read") == 0
 
     written = dict(zip(table["event"].to_pylist(), table["raw"].to_pylist(), strict=True))
     records = pa.Table.from_batches(db.fetch(found["prompt_address"]))["raw"].to_pylist()
     assert records == [written[event] for event in found["prompt_event"].to_pylist()]
     # On a busy machine a slow read is hedged, and may then be made twice.
-    size, hedged = sum(map(len, records)), counted(db, "hedged_bytes")
-    assert size <= counted(db, "raw_bytes_read") <= size + hedged
-    assert hedged or counted(db, "raw_records_read") == len(records)
+    size, hedged = sum(map(len, records)), total(db, "hedged_bytes")
+    assert size <= total(db, "raw_bytes_read") <= size + hedged
+    assert hedged or total(db, "raw_records_read") == len(records)
 
 
 def test_fetch_around_gives_each_near_event_once_in_order(db):

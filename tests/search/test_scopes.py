@@ -7,6 +7,8 @@ import pyarrow as pa
 from corrow import times
 from corrow.good_runs import GoodRuns
 
+from tests.counters import total
+
 from .random_events import EPOCH, MS
 
 ROWS = 200_000
@@ -20,15 +22,12 @@ def test_many_windows_in_one_segment(db):
     edges = np.sort(rng.choice(np.unique(time), 10_000, replace=False))
     inside = np.flatnonzero(np.searchsorted(edges, time, "right") % 2)
 
-    def counter(name):
-        return sum(node["counters"][name] for node in db.status()["nodes"])
-
-    before = counter("index_bytes_searched")
+    before = total(db, "index_bytes_searched")
     result = snapshot.search(times=edges.reshape(-1, 2).tolist())
     assert result.table["prompt_event"].to_pylist() == inside.tolist()
     assert result.report["entries"] == len(inside)
     # A block for each window would be two hundred times the segment, of which three copies are stored.
-    assert counter("index_bytes_searched") - before < 30 * counter("index_bytes_stored") / 3
+    assert total(db, "index_bytes_searched") - before < 30 * total(db, "index_bytes_stored") / 3
 
 
 def test_a_list_of_ten_years_of_runs():

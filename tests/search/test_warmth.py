@@ -5,6 +5,7 @@ import time
 import numpy as np
 import pyarrow as pa
 
+from tests.counters import total
 from tests.waiting import eventually
 
 from . import random_events
@@ -33,7 +34,7 @@ def test_the_first_search_reads_no_disk_and_borrows_from_no_node(make_cluster):
         snapshot = db.load(table)
 
         def bytes_read():
-            return sum(node["counters"]["index_bytes_searched"] for node in db.status()["nodes"])
+            return total(db, "index_bytes_searched")
 
         def settled():
             before = bytes_read()
