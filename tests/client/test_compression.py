@@ -13,9 +13,10 @@ PAIRS = 20_000
 def download(db, **request):
     """The table, and the bytes that Arrow had to allocate to unpack it."""
     ticket = encode({"op": "search", "dataset": db.dataset, "search": SEARCH, **request})
-    before = pa.total_allocated_bytes()
+    pool = pa.default_memory_pool()
+    before = pool.total_bytes_allocated()
     batches = [batch for batch, _ in Call(db.gateways.responsive()).download(ticket)]
-    return pa.Table.from_batches(batches), pa.total_allocated_bytes() - before
+    return pa.Table.from_batches(batches), pool.total_bytes_allocated() - before
 
 
 @pytest.mark.parametrize("codec", ["lz4", "zstd"])
