@@ -60,7 +60,9 @@ def test_a_long_search_can_be_ended(db, cli, cluster, dataset, tmp_path, how):
     )
     name = f"slow-{dataset}"
     db.add_user(name).write(tmp_path / "user.toml")
-    command = [sys.executable, "-m", "corrow", "search", "slow.toml", "-o", "pairs.parquet"]
+    # A shell's background job ignores SIGINT, and passes that on.
+    command = ["env", "--default-signal=INT", sys.executable, "-m", "corrow"]
+    command += ["search", "slow.toml", "-o", "pairs.parquet"]
 
     def searches():
         return [search for search in db.status()["searches"] if search["user"] == name]
