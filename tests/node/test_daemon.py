@@ -120,7 +120,7 @@ def test_paused_nodes_do_not_hold_up_a_scrape(make_cluster):
     assert max(seconds) < 0.9  # A call to either takes a second to fail.
     shown = ['corrow_nodes{state="silent"} 2', "corrow_catalog_quorum 1"]
     eventually(lambda: set(shown) <= set(scrape().splitlines()))
-    for node in cluster.nodes[3:5]:
+    for node in cluster.nodes[3:6]:  # Three, as the first two lose their seats after 5 s.
         node.pause()
     eventually(lambda: "corrow_catalog_quorum 0" in scrape())
 
