@@ -120,8 +120,15 @@ def test_a_fetch_asks_another_node_for_the_rest(scripted, fault):
     assert len(set(script.callers)) in ((3, 4) if fault == "silence" else (3,))
 
 
-def test_a_record_that_never_matches_its_checksum_is_never_returned(scripted):
-    snapshot, _ = scripted([("corrupt", 0)] * 10_000, timeout=0.5)
+def let_each_call_take_a_while(script, monkeypatch):
+    """The timeout then runs out after a few calls, however late the first is answered."""
+    clock = time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + 5 * len(script.callers))
+
+
+def test_a_record_that_never_matches_its_checksum_is_never_returned(scripted, monkeypatch):
+    snapshot, script = scripted([("corrupt", 0)] * 10_000)
+    let_each_call_take_a_while(script, monkeypatch)
     with pytest.raises(corrow.RetryableError, match="checksum"):
         next(snapshot.db.fetch(ADDRESSES))
 
@@ -189,10 +196,17 @@ def test_a_silent_gateway_is_not_asked_next_time(scripted):
     assert script.callers[0] != script.callers[-1]
 
 
-@pytest.mark.parametrize(("fault", "cause"), [("retry", "scripted retry"), ("silence", "no node answers")])
-def test_no_progress_ends_in_a_retryable_error(scripted, fault, cause):
-    snapshot, _ = scripted([(fault, 0)] * 10_000, timeout=0.5)
-    with pytest.raises(corrow.RetryableError, match=cause):
+def test_refusals_without_end_give_a_retryable_error(scripted, monkeypatch):
+    snapshot, script = scripted([("retry", 0)] * 10_000)
+    let_each_call_take_a_while(script, monkeypatch)
+    with pytest.raises(corrow.RetryableError, match="scripted retry"):
+        snapshot.search()
+    assert len(script.callers) <= 7
+
+
+def test_silence_without_end_gives_a_retryable_error(scripted):
+    snapshot, _ = scripted([("silence", 0)] * 10_000, timeout=0.5)
+    with pytest.raises(corrow.RetryableError, match="no node answers"):
         snapshot.search()
 
 
