@@ -125,9 +125,8 @@ TEST(Repair, ASlotIsNotTakenFromANodeThatMayHoldTheLastCopy) {
   const Saved segment = cluster.saved[0];
   const auto nodes = cluster.nodes_of(segment.address.volume);
   const std::string path = *cluster.file_of(nodes[0], segment.object());
-  cluster.crash(nodes[1]);
-  cluster.crash(nodes[2]);
   cluster.disks[nodes[0]].damage(path, [](Bytes& file) { file.clear(); });
+  cluster.crash_together({nodes[1], nodes[2]});
   ASSERT_TRUE(eventually([&] { return cluster.volume(segment.address.volume)->sealed(); }));
   ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") > 0; }));
   EXPECT_EQ(cluster.nodes_of(segment.address.volume), nodes);
@@ -153,10 +152,9 @@ void strand_one_object(NodeId cluster_size) {
   }
   const uint64_t id = other[0].address.volume;
   const auto nodes = cluster.nodes_of(id);
-  cluster.crash(nodes[1]);
-  cluster.crash(nodes[2]);
   cluster.disks[nodes[0]].damage(*cluster.file_of(nodes[0], stranded[0].object()),
                                  [](Bytes& file) { file.clear(); });
+  cluster.crash_together({nodes[1], nodes[2]});
   ASSERT_TRUE(eventually([&] {
     const auto now = cluster.nodes_of(id);
     return now[1] != nodes[1] && now[2] != nodes[2];
@@ -200,7 +198,7 @@ TEST(WriteOff, SettlesTheStatusAndFreesDeadNodesButKeepsWhatIsLeft) {
   cluster.fill(0, 8);
   const Saved lost = cluster.saved[0];
   const auto nodes = cluster.nodes_of(lost.address.volume);
-  for (const NodeId node : nodes) cluster.crash(node);
+  cluster.crash_together(nodes);
   ASSERT_TRUE(eventually([&] {
     return std::ranges::all_of(
         nodes, [&](NodeId node) { return cluster.status()["nodes"][node]["state"] == "down"; });

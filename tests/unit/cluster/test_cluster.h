@@ -75,6 +75,11 @@ class TestCluster {
     processes_.erase(node);
     disks[node].cut_power();
   }
+  // A process takes time to end. Meanwhile no repair may copy from those whose turn has not come.
+  void crash_together(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) network.unplug(node);
+    for (const NodeId node : nodes) crash(node);
+  }
   void destroy(NodeId node) {
     crash(node);
     disks[node].wipe();
