@@ -96,6 +96,10 @@ TEST_F(Flood, WhatItQueuedEarlierGivesWayToo) {
   for (int i = 0; i < kThreads; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
   flood();
   EXPECT_TRUE(analyst_is_served(/*long_running=*/false));
+  // The scheduler forgets a user after a second, and the flood's threads may wait longer for a core.
+  const std::jthread analyst = run_periodically("analyst", 10ms, [this](const std::stop_token&) {
+    scheduler_.post("analyst", false, Clock::now(), [] {});
+  });
   first_release_.count_down();
   for (int i = 0; i < kCores / 2; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
   EXPECT_FALSE(started_.try_acquire_for(100ms));
