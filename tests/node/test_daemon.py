@@ -8,11 +8,13 @@ import subprocess
 import timeit
 import tomllib
 import urllib.request
+from contextlib import ExitStack
 
 import pyarrow as pa
 import pytest
 import tomli_w
 from corrow.config import Config
+from corrow.local import ports
 
 from tests.waiting import eventually
 
@@ -84,18 +86,23 @@ def test_the_peer_port_answers_only_this_clusters_nodes(cluster, make_cluster):
     assert refusal(make_cluster().nodes[1]) == b""
 
 
-def serve_metrics(cluster):
-    """Returns a function that reads node 0's."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    node = cluster.nodes[0]
-    node.stop()
-    edit_config(node.folder, metrics=address)
-    cluster.start()
-    return lambda: urllib.request.urlopen(f"http://{address}/metrics", timeout=30).read().decode()
+@pytest.fixture
+def serve_metrics():
+    """`serve_metrics(cluster)` returns a function that reads node 0's."""
+
+    def serve(cluster):
+        node = cluster.nodes[0]
+        node.stop()
+        edit_config(node.folder, metrics=address)
+        cluster.start()
+        return lambda: urllib.request.urlopen(f"http://{address}/metrics", timeout=30).read().decode()
+
+    with ExitStack() as claim:
+        address = f"{ports.LOOPBACK}:{ports.claim(1, claim, set())[0]}"
+        yield serve
 
 
-def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster):
+def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster, serve_metrics):
     cluster = make_cluster(8, down_after_seconds=600)
     scrape = serve_metrics(cluster)
     with cluster.connect() as db:
@@ -110,7 +117,7 @@ def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster):
     eventually(lambda: set(shown) <= set(scrape().splitlines()))
 
 
-def test_paused_nodes_do_not_hold_up_a_scrape(make_cluster):
+def test_paused_nodes_do_not_hold_up_a_scrape(make_cluster, serve_metrics):
     cluster = make_cluster(7, down_after_seconds=600)
     scrape = serve_metrics(cluster)
     scrape()
@@ -125,7 +132,7 @@ def test_paused_nodes_do_not_hold_up_a_scrape(make_cluster):
     eventually(lambda: "corrow_catalog_quorum 0" in scrape())
 
 
-def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster):
+def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster, serve_metrics):
     cluster = make_cluster()
     scrape = serve_metrics(cluster)
     cluster.connect().load(pa.table({"time": [1, 2], "run": [1, 1], "event": [0, 1]}))
