@@ -191,9 +191,10 @@ def test_a_client_that_was_itself_held_up_asks_no_second_node():
 
 def test_a_silent_gateway_is_not_asked_next_time(scripted):
     snapshot, script = scripted([("silence", 0)])
-    for _ in range(2):
-        assert len(snapshot.search()) == ROWS
-    assert script.callers[0] != script.callers[-1]
+    assert len(snapshot.search()) == ROWS
+    snapshot.db.gateways.patience("search").observe(60)  # Hedges would come round to every gateway.
+    assert len(snapshot.search()) == ROWS
+    assert script.callers.count(script.callers[0]) == 1
 
 
 def test_refusals_without_end_give_a_retryable_error(scripted, monkeypatch):
