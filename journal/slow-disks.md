@@ -43,7 +43,15 @@ Each voter's node times one sync twice a second. The leader hands over if three 
 each took under 50 ms. So nodes that share a stalled disk don't pass the lead around. etcd's own figures for its syncs would need an HTTP client and
 a parser, and the time of a commit does not say whose disk is slow.
 
+A second reader broke the first version in two ways, on local clusters:
+
+| Fault | First version | Now |
+|---|---|---|
+| The leader is slow and the next voter's disk hangs | A hung disk ends no sample, so it stayed quick. 52 hand-overs to it failed, and commits fell from 1,102 to 90 in 30 s | A sample that is late takes back the verdict, and tries come ever more seldom |
+| The only quick voter is draining | It handed over to be removed, and got the lead straight back: 275 times in 40 s | A draining voter is no heir |
+
 ## What remains
 
 The first two or three seconds of such a fault are still slow. Every 30 s each gateway tries a laggard again, which costs one append 0.4 s.
-A holder that takes under 0.3 s is not avoided.
+A holder that takes under 0.3 s is not avoided, nor is one that a coded pack needs: with one of twelve nodes dead and two
+at 1 s a sync, appends took 2 s.

@@ -81,7 +81,7 @@ std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<con
       if (!stream.done()) stream.took = Clock::now() - start;
     }
     if (const auto laggard = find_laggard(streams, pace, patience); laggard && may_leave)
-      return UploadFailure{*laggard, "it is far slower than the others"};
+      return UploadFailure{*laggard, "it is far slower than the others", true};
     for (const Calls::Answer& answer : calls.wait(kTick)) {
       const auto [stream, sent] = parts[answer.tag];
       if (!answer.reply) return UploadFailure{stream->node, answer.reply.error().what()};

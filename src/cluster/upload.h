@@ -9,6 +9,7 @@ namespace corrow::cluster {
 struct UploadFailure {
   NodeId node;
   std::string reason;
+  bool only_slow = false;
 };
 
 // Sends each node its fragment, or all of them the only one, in parts of bounded size. Returns nullopt once

@@ -33,7 +33,7 @@ ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::str
                        size_t uncached, int tries) {
   const auto [object, nodes] = volumes.reserve(code, fragments.back().size() * code.data);
   if (const auto failure = upload(context_.peers, object, nodes, fragments, uncached, pace_, tries)) {
-    shunned_.add(failure->node, kShunFor);
+    if (!failure->only_slow) shunned_.add(failure->node, kShunFor);
     ++context_.counters["writes_moved"];
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
   }

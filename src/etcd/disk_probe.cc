@@ -15,6 +15,7 @@ constexpr Duration kSlow = 100ms;
 
 Duration DiskProbe::sample() {
   const auto start = Clock::now();
+  late_at_ = start + kSlow;
   bool synced = true;
   try {
     overwrite_file(file_, "probe");
@@ -27,7 +28,15 @@ Duration DiskProbe::sample() {
                                                     : Report::UNSURE;
   latest_[samples_++ % latest_.size()] = disk;
   verdict_ = std::ranges::count(latest_, disk) == std::ssize(latest_) ? disk : Report::UNSURE;
+  late_at_ = Clock::time_point::max();
   return took;
+}
+
+// A disk that hangs ends no sample.
+Report::Disk DiskProbe::verdict() const {
+  const bool late = Clock::now() > late_at_.load();
+  const Report::Disk verdict = verdict_;
+  return late && verdict == Report::QUICK ? Report::UNSURE : verdict;
 }
 
 }  // namespace corrow::etcd

@@ -18,12 +18,13 @@ class DiskProbe {
   // Takes one sample, and returns how long that took. Call from one thread.
   Duration sample();
   // The latest samples must agree, so that a stall which all disks share singles out none.
-  Report::Disk verdict() const { return verdict_; }
+  Report::Disk verdict() const;
 
  private:
   const std::filesystem::path file_;
   std::array<Report::Disk, 3> latest_{};
   size_t samples_ = 0;
+  std::atomic<Clock::time_point> late_at_ = Clock::time_point::max();  // Of the sample under way.
   std::atomic<Report::Disk> verdict_ = Report::UNSURE;
 };
 

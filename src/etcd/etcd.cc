@@ -115,7 +115,9 @@ struct Etcd::State {
     json["bytes"] = status.bytes();
     json["following"] = Json::array();
     if (!json["leader"].is_null()) {
-      for (const NodeId node : voters_following(json["leader"])) json["following"].push_back(node);
+      for (const NodeId node : voters_following(json["leader"])) {
+        if (std::ranges::contains(json["voters"], Json(node))) json["following"].push_back(node);
+      }
     }
     return json;
   }

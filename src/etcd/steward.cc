@@ -12,6 +12,8 @@ using State = SeatHealth::State;
 
 constexpr Duration kChangeTimeout = 2s;
 constexpr Duration kShunnedFor = 3s;
+constexpr Duration kShortestSlowDiskPause = 1s;
+constexpr Duration kLongestSlowDiskPause = 60s;
 constexpr size_t kCandidatesPerStep = 8;
 constexpr Duration kComparisonPeriod = 10min;
 constexpr Duration kComparisonPause = 2s;
@@ -67,12 +69,7 @@ bool Steward::step(const Report& own) {
     hand_over(own.member());
     return true;
   }
-  if (own.disk() == Report::SLOW &&
-      std::ranges::any_of(seats_, std::bind_front(&Steward::is_quick_voter, this))) {
-    spdlog::warn("catalog: this node's disk is slow, so it gives up the lead");
-    hand_over(own.member());
-    return true;
-  }
+  if (leave_slow_disk(own)) return true;
   if (!all_staying_ && !wants_spares) return true;  // Look for spares before deciding.
   if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
@@ -149,9 +146,22 @@ std::set<NodeId> Steward::voters_following() const {
   return voters_following_;
 }
 
-bool Steward::is_quick_voter(const Seat& seat) const {
-  const auto report = following_.find(seat.node());
-  return !seat.learner() && report != following_.end() && report->second.disk() == Report::QUICK;
+// Ever more seldom, since a try holds up commits, and the lead may come straight back for another reason.
+bool Steward::leave_slow_disk(const Report& own) {
+  if (own.disk() == Report::QUICK) slow_disk_pause_ = {};
+  if (own.disk() != Report::SLOW || Clock::now() < left_slow_disk_at_ + slow_disk_pause_) return false;
+  std::vector<Seat> heirs = seats_;
+  std::erase_if(heirs, [this](const Seat& seat) {
+    const auto report = following_.find(seat.node());
+    return seat.learner() || report == following_.end() || report->second.disk() != Report::QUICK ||
+           report->second.leaving();
+  });
+  if (heirs.empty()) return false;
+  spdlog::warn("catalog: this node's disk is slow, so it gives up the lead");
+  hand_over_among(heirs, own.member());
+  left_slow_disk_at_ = Clock::now();
+  slow_disk_pause_ = std::clamp(2 * slow_disk_pause_, kShortestSlowDiskPause, kLongestSlowDiskPause);
+  return true;
 }
 
 bool Steward::loses_renewals() {
@@ -262,13 +272,12 @@ void Steward::rest() {
   note_voters({});
 }
 
-void Steward::hand_over(uint64_t own_member) {
-  auto others = seats_ | std::views::filter([&](const Seat& seat) {
-                  return !seat.learner() && seat.member() != own_member;
-                });
+void Steward::hand_over_among(const std::vector<Seat>& seats, uint64_t own_member) {
+  auto others = seats | std::views::filter(
+                            [&](const Seat& seat) { return !seat.learner() && seat.member() != own_member; });
   // Among equals the next in turn, so that two unfit members can't pass the lead back and forth.
   auto heir = std::ranges::max_element(others, {}, [&](const Seat& seat) {
-    return std::tuple(following_at_[seat.member()], is_quick_voter(seat), seat.node() > options_.self);
+    return std::pair(following_at_[seat.member()], seat.node() > options_.self);
   });
   if (heir == others.end()) return;
   Context context(options_.election_timeout);

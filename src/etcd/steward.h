@@ -21,7 +21,7 @@ class Steward {
   // As of the last step; none while resting. Safe to call from any thread.
   std::set<NodeId> voters_following() const;
   // Passes the lead to another voter, which spares the catalog an election.
-  void hand_over(uint64_t own_member);
+  void hand_over(uint64_t own_member) { hand_over_among(seats_, own_member); }
 
  private:
   std::vector<Seat> read_seats();
@@ -29,7 +29,8 @@ class Steward {
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   void note_voters(const std::vector<SeatHealth>& health);
-  bool is_quick_voter(const Seat& seat) const;
+  void hand_over_among(const std::vector<Seat>& seats, uint64_t own_member);
+  bool leave_slow_disk(const Report& own);
   bool loses_renewals();
   void refresh_eligible();
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
@@ -51,6 +52,8 @@ class Steward {
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;
   std::map<NodeId, Clock::time_point> next_defragment_;  // No sooner.
+  Clock::time_point left_slow_disk_at_;
+  Duration slow_disk_pause_{};
   Clock::time_point compared_at_;
   Comparison compared_;
 

@@ -73,6 +73,11 @@ def operate(cluster, *arguments):
     return run(["--config", str(cluster.config), *map(str, arguments)])
 
 
+def status_with_a_whole_catalog(db):
+    """All members share one disk here, and a stall of it takes their quorum for a moment."""
+    return eventually(lambda: ((status := db.status())["catalog"]["tolerates"] or 0) >= 2 and status)
+
+
 def nodes_of(cluster):
     with cluster.connect() as db:
         return {node["id"]: node for node in db.status(counters=False)["nodes"]}
@@ -113,7 +118,7 @@ def test_a_drained_node_has_no_seat_once_the_command_returns(make_cluster):
 def test_wait_outlasts_a_slow_return_to_the_catalog(cluster, monkeypatch):
     """A node calls itself ready after 30 s, even if its member is still catching up."""
     with cluster.connect() as db:
-        healthy = db.status()
+        healthy = status_with_a_whole_catalog(db)
     troubles = [
         ("catalog", {"learners": [0]}),
         ("catalog", {"quorum": False}),
@@ -131,7 +136,7 @@ def test_a_dead_voter_without_data_counts_at_once_and_holds_up_wait(make_cluster
     with cluster.connect() as db:
         victim = (probes.catalog(cluster)["leader"] + 1) % 5
         cluster.nodes[victim].kill()
-        status = db.status()
+        status = eventually(lambda: (status := db.status())["catalog"]["tolerates"] and status)
     assert status["redundancy"]["tolerates"] == status["catalog"]["tolerates"] == 1
     assert operate(cluster, "wait", (victim + 1) % 5, "--timeout", 7) == 75
     assert "Waiting for the catalog to have two voters to spare" in capsys.readouterr().err
@@ -209,7 +214,8 @@ def test_the_status_counts_a_failed_machine_before_it_is_down(make_cluster, caps
         # The node without a vote, so that the catalog's own count does not hide the data's.
         assert nodes_of(cluster)[7]["volumes"] > 0
         cluster.nodes[7].kill()
-        assert (db.status()["redundancy"]["tolerates"], nodes_of(cluster)[7]["state"]) == (1, "up")
+        tolerates = status_with_a_whole_catalog(db)["redundancy"]["tolerates"]
+        assert (tolerates, nodes_of(cluster)[7]["state"]) == (1, "up")
     assert operate(cluster, "status") == 0
     assert "7 up, 1 silent" in capsys.readouterr().out
 

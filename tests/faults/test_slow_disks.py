@@ -11,12 +11,15 @@ from .machines import faulty_cluster
 SYNC_SECONDS = 2
 
 
-def test_a_leader_with_a_slow_disk_passes_the_lead_on(tmp_path):
-    with faulty_cluster(tmp_path / "cluster", 5) as machines:
-        slow = probes.catalog(machines.cluster)["leader"]
-        machines[slow].control("sync_delay_ms", 200)
-        probes.wait_for(machines.cluster, lambda status: status["leader"] not in (slow, None))
-        assert "disk is slow" in machines[slow].node.log.read_text()
+def test_the_lead_goes_to_the_quick_disk_unless_that_is_drained(tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 6) as machines, machines.cluster.connect() as db:
+        quick = (probes.catalog(machines.cluster)["leader"] + 3) % 6
+        slow = [node for node in range(6) if node != quick]
+        for node in slow:
+            machines[node].control("sync_delay_ms", 200)
+        probes.wait_for(machines.cluster, lambda status: status["leader"] == quick)
+        db.action("drain", node=quick)
+        probes.wait_for_voters(machines.cluster, slow)
 
 
 def test_appends_go_round_two_slow_disks(tmp_path):
