@@ -247,6 +247,8 @@ class Checker:
             if "needs" not in request or not (refused or "answer" in call):
                 continue
             ((start, end),), (low, high) = request["search"]["times"], request["looks"]
+            if "table" in call.get("answer", {}):
+                yield from self.columns_of_no_run(call, start + low, end + high)
             if not refused:  # An answer may rest on the prompts that there are.
                 prompts = self.model.events(request["snapshot"], start, end)["time"].to_numpy()
                 start, end = int(prompts.min()), int(prompts.max()) + 1
@@ -258,6 +260,13 @@ class Checker:
                 yield Violation(HONEST, call, f"refused, though no column is lacking: {call['error']}")
             elif lacked and not refused:
                 yield Violation(HONEST, call, f"answered, though a run in reach lacks {lacked}")
+
+    def columns_of_no_run(self, call, start, end):
+        seen = self.model.events(call["request"]["snapshot"], start, end)
+        had = {"address", *(name for name in seen.column_names if seen[name].null_count < len(seen))}
+        names = self.record.table(call["answer"]["table"]).column_names
+        if extra := {name.removeprefix("prompt_") for name in names if name.startswith("prompt_")} - had:
+            yield Violation(EXACT, call, f"no run in reach has the columns {extra}")
 
     def records_around(self, call, pairs, events):
         """Every event that is near enough to a member comes once, in event order, with its own record."""

@@ -216,8 +216,8 @@ BUGS = {
         trial=when_arranged,
     ),
     "counts_a_silent_node_as_sound": Bug(
-        "src/node/node.cc",
-        'if (!silent.empty()) status["redundancy"] = redundancy(silent);',
+        "src/corrowd/daemon.cc",
+        'if (!silent.empty()) status["redundancy"] = node.redundancy(silent);',
         "",
         "about the status",
         ["pause", "kill"],

@@ -180,6 +180,11 @@ def leave_out_a_column(record):
     alter_table(record, call, lambda table: table.drop_columns("prompt_flags"))
 
 
+def add_a_column_of_nulls(record):
+    call = searches_with_nulls(record)[0]
+    alter_table(record, call, lambda table: table.append_column("prompt_other", pa.nulls(len(table))))
+
+
 def test_lacking_columns_are_checked(cluster, tmp_path):
     workload = Workload(cluster.config, tmp_path, seed=0)
     workload.run(partial(arranged.lacking_columns, None, workload, np.random.default_rng(0)), only=[])
@@ -187,6 +192,6 @@ def test_lacking_columns_are_checked(cluster, tmp_path):
         tmp_path,
         {
             HONEST: [count_without_the_column, refuse_with_every_column],
-            EXACT: [fill_the_nulls, leave_out_a_column],
+            EXACT: [fill_the_nulls, leave_out_a_column, add_a_column_of_nulls],
         },
     )
