@@ -9,16 +9,28 @@ import time
 from corrow import RetryableError
 from corrow.local.node import end_all, start_all
 
+from tests.waiting import eventually
+
+
+def _catalog_now(cluster):
+    with cluster.connect() as db:
+        return db.status(counters=False)["catalog"]
+
+
+def status_with_leader(db, **options):
+    """The first that names one. A status waits 1.5 s for the catalog, and a busy disk can take longer."""
+    return eventually(lambda: (status := db.status(**options))["catalog"]["leader"] is not None and status)
+
 
 def catalog(cluster):
     with cluster.connect() as db:
-        return db.status(counters=False)["catalog"]
+        return status_with_leader(db, counters=False)["catalog"]
 
 
 def wait_for(cluster, holds):
     """Returns the catalog's status, once `holds` accepts it."""
     deadline = time.monotonic() + 90
-    while not holds(status := catalog(cluster)):
+    while not holds(status := _catalog_now(cluster)):
         assert time.monotonic() < deadline, status
         time.sleep(0.1)
     return status

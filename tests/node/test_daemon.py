@@ -16,6 +16,7 @@ import tomli_w
 from corrow.config import Config
 from corrow.local import ports
 
+from tests.catalog import probes
 from tests.waiting import eventually
 
 
@@ -108,7 +109,7 @@ def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster, serve_me
     with cluster.connect() as db:
         for run in range(1, 12):
             db.load(pa.table({"time": [run], "run": [run], "event": [0]}))
-        status = db.status()
+        status = probes.status_with_leader(db)
     # The node without a vote, so that the catalog's own count does not hide the data's.
     (spare,) = set(range(8)) - set(status["catalog"]["voters"])
     assert status["nodes"][spare]["volumes"] > 0
