@@ -46,8 +46,9 @@ def test_a_users_role_holds_and_removal_is_at_once(db, cli, cluster, dataset, tm
 def test_status(db, cli, dataset):
     with db.open_run(1) as live:
         live.append(events(), until=T0 + 10**9)
-        text = cli("status").stdout
-    assert "Nodes: 5 up" in text and "can lose 2 more machines" in text and dataset in text
+        # While the catalog waits for a busy disk, and just after, the status rightly promises less.
+        text = eventually(lambda: "can lose 2 more machines" in (shown := cli("status").stdout) and shown)
+    assert "Nodes: 5 up" in text and dataset in text
     assert len(json.loads(cli("status", "--json").stdout)["nodes"]) == 5
 
 

@@ -138,10 +138,10 @@ def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster, se
     scrape = serve_metrics(cluster)
     cluster.connect().load(pa.table({"time": [1, 2], "run": [1, 1], "event": [0, 1]}))
 
-    text = scrape()
+    # While the catalog waits for a busy disk, and just after, the metrics rightly promise less.
+    text = eventually(lambda: "corrow_redundancy_tolerates 2" in (shown := scrape()) and shown)
     assert 'corrow_nodes{state="up"} 5' in text
     assert "corrow_catalog_quorum 1" in text
-    assert "corrow_redundancy_tolerates 2" in text
     assert "corrow_raw_bytes_read 0" in text
     token = Config.read(cluster.config).token
     assert all(token not in shown for shown in [text, *(node.log.read_text() for node in cluster.nodes)])
