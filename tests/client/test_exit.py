@@ -87,5 +87,5 @@ for _ in range(12):
 rows = snapshot.stream(window=["0 ns", "10 s"])
 next(rows)
 """
-    handler = "import atexit; atexit.register(lambda: print(db.snapshot().count()))"
+    handler = "import atexit; atexit.register(lambda: print(snapshot.count()))"
     assert run_to_exit(body, cluster.config, dataset, handler) == ["3000"]
