@@ -198,6 +198,12 @@ TEST(WriteOff, SettlesTheStatusAndFreesDeadNodesButKeepsWhatIsLeft) {
   cluster.fill(0, 8);
   const Saved lost = cluster.saved[0];
   const auto nodes = cluster.nodes_of(lost.address.volume);
+  // Noted now, since a repair that was planned in time may still pass a slot on, with nothing in it.
+  std::set<uint64_t> doomed;
+  for (const Saved& one : cluster.saved) {
+    if (std::ranges::is_permutation(cluster.nodes_of(one.address.volume), nodes))
+      doomed.insert(one.address.volume);
+  }
   cluster.crash_together(nodes);
   ASSERT_TRUE(eventually([&] {
     return std::ranges::all_of(
@@ -213,7 +219,7 @@ TEST(WriteOff, SettlesTheStatusAndFreesDeadNodesButKeepsWhatIsLeft) {
   EXPECT_GT(cluster.status()["redundancy"]["written_off_objects"], 0);
   for (const NodeId node : nodes) act(cluster, "remove_node", {{"node", node}});
   for (const Saved& one : cluster.saved) {
-    const bool gone = std::ranges::is_permutation(cluster.nodes_of(one.address.volume), nodes);
+    const bool gone = doomed.contains(one.address.volume);
     EXPECT_EQ(fault_of([&] { EXPECT_TRUE(cluster.read_back(cluster.any(), {one})); }),
               gone ? std::optional(Fault::kConflict) : std::nullopt);
   }
