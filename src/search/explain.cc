@@ -25,15 +25,17 @@ class Explain : public Output {
     auto footer = reader.cache().footer(segment.stored);
     PromptRows scope(reader, {slice.from.prompt, slice.end});
     while (const std::optional<RowRange> range = scope.next()) {
-      page.tally[kEntriesKey] += range->end - range->first;
+      page.count(kEntriesKey, range->end - range->first);
       // Shares of the layer that add up to the whole, however the segment is sliced.
       auto before = [&](const Layer* layer, uint64_t row) {
         return (row - segment.first_row) * layer->rows / segment.stored.rows;
       };
       for (size_t role = 0; role < plan_.roles.size(); ++role)
-        for (const Layer* layer : layers_for(plan_, role, *footer))
-          page.tally[key(role, std::to_underlying(layer->kind))] +=
-              before(layer, range->end) - before(layer, range->first);
+        for (const Layer* layer : layers_for(plan_, role, *footer)) {
+          const uint64_t rows_key = key(role, std::to_underlying(layer->kind));
+          page.count(rows_key, before(layer, range->end) - before(layer, range->first));
+          page.count(rows_key + kChosen, 1);
+        }
     }
     return page;
   }
@@ -49,6 +51,8 @@ class Explain : public Output {
   }
 
  private:
+  // Added to a key, it counts how often the layer was chosen, since its share of rows may be 0.
+  static constexpr uint64_t kChosen = kFirstOutputKey;
   static uint64_t key(size_t role, size_t kind) { return kFirstOutputKey + role * kLayerKinds + kind; }
 
   Json describe(size_t role, const Tally& total) const {
@@ -57,13 +61,13 @@ class Explain : public Output {
     int64_t rows = 0;
     int64_t most = -1;
     for (size_t kind = 0; kind < kLayerKinds; ++kind) {
-      auto found = total.find(key(role, kind));
-      if (found == total.end()) continue;
-      layers[kLayerNames[kind]] = found->second;
-      rows += found->second;
-      if (is_band(static_cast<LayerKind>(kind)) || found->second <= most) continue;
+      if (total.at(key(role, kind) + kChosen) == 0) continue;
+      const int64_t share = total.at(key(role, kind));
+      layers[kLayerNames[kind]] = share;
+      rows += share;
+      if (is_band(static_cast<LayerKind>(kind)) || share <= most) continue;
       skim = kLayerNames[kind];
-      most = found->second;
+      most = share;
     }
     return {{"role", plan_.roles[role].name},
             {"skim", skim},

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "search/output.h"
 
@@ -47,8 +48,7 @@ class Axis {
   double bins_per_unit_;
 };
 
-// Takes one page's pairs. They come in small batches, and a Tally is slow to update, so their cells are saved
-// up.
+// Takes one page's pairs. Their cells are saved up, since those that repeat can then be counted together.
 class PageFiller : public Output {
  public:
   PageFiller(const std::vector<Axis>& axes, size_t cells) : axes_(axes), cells_(cells) {}
@@ -58,25 +58,24 @@ class PageFiller : public Output {
   void add(const Tuples& pairs, Page& page) const override {
     saved_.resize(saved_.size() + pairs.size());
     for (const Axis& axis : axes_) axis.refine(pairs, std::span(saved_).last(pairs.size()));
-    if (saved_.size() >= kMostSaved) flush(page.tally);
+    if (saved_.size() >= kMostSaved) flush(page);
   }
 
-  void flush(Tally& tally) const {
-    if (saved_.size() * kCellsPerLookUp < cells_) {
-      for (uint32_t cell : saved_) ++tally[kFirstOutputKey + cell];
+  void flush(Page& page) const {
+    if (saved_.size() < cells_) {
+      page.tally.append_range(
+          saved_ | std::views::transform([](uint32_t cell) { return Increment{kFirstOutputKey + cell, 1}; }));
     } else {
       std::vector<uint32_t> counts(cells_);
       for (uint32_t cell : saved_) ++counts[cell];
       for (size_t cell = 0; cell < cells_; ++cell)
-        if (counts[cell] > 0) tally[kFirstOutputKey + cell] += counts[cell];
+        if (counts[cell] > 0) page.count(kFirstOutputKey + cell, counts[cell]);
     }
     saved_.clear();
   }
 
  private:
-  static constexpr size_t kMostSaved = 1 << 18;
-  // About how many cells can be cleared and scanned in the time of one look-up in a Tally.
-  static constexpr size_t kCellsPerLookUp = 16;
+  static constexpr size_t kMostSaved = 1 << 22;
 
   const std::vector<Axis>& axes_;
   size_t cells_;
@@ -92,14 +91,14 @@ class Histogram : public Output {
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
     PageFiller filler(axes_, cells_);
     Page page = filler.run(slice, limits, reader);
-    filler.flush(page.tally);
+    filler.flush(page);
     return page;
   }
 
   void report(const Tally& total, Json& report) const override {
     std::vector<int64_t> counts(cells_);
-    for (auto cell = total.lower_bound(kFirstOutputKey); cell != total.end(); ++cell)
-      counts.at(cell->first - kFirstOutputKey) = cell->second;
+    for (const auto& [key, count] : total)
+      if (key >= kFirstOutputKey) counts.at(key - kFirstOutputKey) = count;
     for (const Axis& axis : axes_) report["histogram"]["axes"].push_back(axis.describe());
     report["histogram"]["counts"] = counts;
   }

@@ -68,7 +68,7 @@ class LiveTime : public Output {
     for (uint64_t row = slice.from.prompt; row < slice.end && !page.resume;) {
       row = std::min(row + kRowsPerStep, slice.end);
       owned = {owned.end, first_owned(row, reader)};
-      for (const RunTime& run : runs_within(owned)) measure(run, owned, reader, page.tally);
+      for (const RunTime& run : runs_within(owned)) measure(run, owned, reader, page);
       if (row < slice.end && Clock::now() >= limits.until) page.resume = Cursor{row};
     }
     return page;
@@ -77,11 +77,10 @@ class LiveTime : public Output {
   void report(const Tally& total, Json& report) const override {
     Json& rows = report["live_time"] = Json::array();
     for (const RunTime& run : runs_) {
-      Nanos live = run.total - tallied(total, run.key(kDeadTime));
+      Nanos live = run.total - total.at(run.key(kDeadTime));
       double error = 0;
       if (!probed_.empty()) {
-        int64_t tried = tallied(total, run.key(kProbesTried)),
-                vetoed = tallied(total, run.key(kProbesVetoed));
+        int64_t tried = total.at(run.key(kProbesTried)), vetoed = total.at(run.key(kProbesVetoed));
         // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
         double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
         error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
@@ -126,12 +125,12 @@ class LiveTime : public Output {
     return time_of_row(reader.cache(), segment.stored, row - segment.first_row);
   }
 
-  void measure(const RunTime& run, Interval owned, Reader& reader, Tally& tally) const {
+  void measure(const RunTime& run, Interval owned, Reader& reader, Page& page) const {
     TimeSet times = common_times({&owned, 1}, run.times);
     TimeSet live = times;
     for (const Look* look : exact_)
       if (!live.empty()) live = times_without(live, vetoed_times(reader, *look, times));
-    tally[run.key(kDeadTime)] += total_time(times) - total_time(live);
+    page.count(run.key(kDeadTime), total_time(times) - total_time(live));
     if (probed_.empty() || live.empty()) return;
 
     Interval earlier{kAllTime.start, owned.start};
@@ -141,9 +140,9 @@ class LiveTime : public Output {
       while (stretch != live.end() && stretch->end <= probe.time) ++stretch;
       return stretch == live.end() || probe.time < stretch->start;
     });
-    tally[run.key(kProbesTried)] += std::ssize(placed);
+    page.count(run.key(kProbesTried), std::ssize(placed));
     for (auto batch : placed | std::views::chunk(kProbesAtOnce))
-      tally[run.key(kProbesVetoed)] += count_vetoed(batch, reader);
+      page.count(run.key(kProbesVetoed), count_vetoed(batch, reader));
   }
 
   struct Placed {

@@ -13,7 +13,7 @@ class CutFlow : public Output {
   void report(const Tally& total, Json& report) const override {
     Json& steps = report["cut_flow"];
     auto add_step = [&](const std::string& name, uint64_t key) {
-      steps.push_back({{"step", name}, {"count", tallied(total, key)}});
+      steps.push_back({{"step", name}, {"count", total.at(key)}});
     };
     add_step(plan_.search().window ? "window" : "prompt", kWindowStepKey);
     if (!plan_.search().where.passes_everything()) add_step("where", kWhereStepKey);

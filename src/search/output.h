@@ -42,9 +42,4 @@ std::unique_ptr<Output> explain_output(const Plan& plan);
 std::unique_ptr<Output> histogram_output(const Plan& plan);
 std::unique_ptr<Output> live_time_output(const Plan& plan);
 
-inline int64_t tallied(const Tally& tally, uint64_t key) {
-  auto found = tally.find(key);
-  return found == tally.end() ? 0 : found->second;
-}
-
 }  // namespace corrow

@@ -58,7 +58,7 @@ class PairFinder {
                          delayed_is_rarer(reader_, {cursor_.prompt, unlisted_end});
         while (cursor_.prompt < unlisted_end && !full()) step(unlisted_end, look_back);
       }
-      page_.tally[kEntriesKey] += cursor_.prompt - range.first;
+      page_.count(kEntriesKey, cursor_.prompt - range.first);
       if (cursor_.prompt < range.end) {
         page_.resume = cursor_;
         break;
@@ -119,7 +119,7 @@ class PairFinder {
   size_t take_singles(Tuples singles) {
     auto began = Clock::now();
     size_t count = singles.size();
-    page_.tally[kWindowStepKey] += count;
+    page_.count(kWindowStepKey, count);
     if (const auto& where = plan_.pair_condition.program) singles = singles.take(singles.select(*where));
     deliver(std::move(singles));
     if (count == batch_) pace(began);
@@ -162,11 +162,11 @@ class PairFinder {
       pace(began);
       cursor_ = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
       if (!full()) continue;
-      page_.tally[kWindowStepKey] +=
-          spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()];
+      page_.count(kWindowStepKey,
+                  spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()]);
       return false;
     }
-    page_.tally[kWindowStepKey] += spans.total(spans.first.size());
+    page_.count(kWindowStepKey, spans.total(spans.first.size()));
     return true;
   }
 
@@ -216,16 +216,16 @@ class PairFinder {
       pairs.near = near_columns(pairs, plan_);
       pairs = pairs.take(pairs.select(*plan_.near_where));
     }
-    page_.tally[kWhereStepKey] += pairs.size();
+    page_.count(kWhereStepKey, pairs.size());
     for (size_t veto = 0; veto < plan_.vetoes.size(); ++veto) {
       auto sees_any = [&](const Look& look) { return !anchors_where(*crowded, look, true).empty(); };
       if (!crowded || std::ranges::any_of(plan_.vetoes[veto].possibly, sees_any))
         pairs = apply_veto(std::move(pairs), plan_.vetoes[veto]);
-      page_.tally[kFirstVetoStepKey + veto] += pairs.size();
+      page_.count(kFirstVetoStepKey + veto, pairs.size());
     }
     if (pairs.size() == 0) return;
     if (output_.needs_near() && !plan_.near_where) pairs.near = near_columns(pairs, plan_);
-    page_.tally[kCountKey] += pairs.size();
+    page_.count(kCountKey, pairs.size());
     output_.add(pairs, page_);
   }
 

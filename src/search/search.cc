@@ -66,8 +66,8 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
 Json Search::report(const Tally& total) const {
   const Plan& plan = state_->plan;
   const auto& picks = plan.search().events;
-  Json report = {{"count", tallied(total, kCountKey)},
-                 {"entries", picks ? std::ssize(*picks) : tallied(total, kEntriesKey)},
+  Json report = {{"count", total.at(kCountKey)},
+                 {"entries", picks ? std::ssize(*picks) : total.at(kEntriesKey)},
                  {"watermark", plan.timeline->watermark},
                  {"final_until", shifted(plan.timeline->watermark, -plan.reach.high)},
                  {"warnings", plan.search().warnings}};

@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "index/segment_cache.h"
 #include "index/timeline.h"
+#include "search/tally.h"
 
 namespace corrow {
 
@@ -25,14 +26,12 @@ struct Slice {
   uint64_t end = 0;
 };
 
-// Counts that add up over slices: pairs, steps of a cut flow, bins of a histogram. Search gives the keys
-// meaning.
-using Tally = std::map<uint64_t, int64_t>;
-
 struct Page {
-  Table rows;  // In result order; none unless the search returns rows.
-  Tally tally;
+  Table rows;                    // In result order; none unless the search returns rows.
+  std::vector<Increment> tally;  // A key may come many times.
   std::optional<Cursor> resume;  // Where the slice goes on, if it is not finished.
+
+  void count(uint64_t key, int64_t number) { tally.emplace_back(key, number); }
 };
 
 // A page ends soon after either limit is reached, but always makes progress.

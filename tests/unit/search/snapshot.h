@@ -48,7 +48,7 @@ class TestSnapshot {
           Page page = search.run({*from, std::min(first + step, whole.end)}, limits, cache_);
           check(!page.resume || *page.resume > *from, "a page makes progress");
           answer.rows.append(page.rows);
-          for (auto [key, count] : page.tally) total[key] += count;
+          add(total, page.tally);
           from = page.resume;
         }
       }

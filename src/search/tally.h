@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <vector>
+
+namespace corrow {
+
+// A key, and a number to add to its count. Search gives the keys meaning.
+using Increment = std::pair<uint64_t, int64_t>;
+
+// Counts that add up over slices: pairs, steps of a cut flow, bins of a histogram. Neighbouring keys share an
+// array, so a million bins cost about what a plain array would, and a few of them next to nothing.
+class Tally {
+  static constexpr size_t kGroupKeys = 128;
+  using Groups = absl::flat_hash_map<uint64_t, std::vector<int64_t>>;
+
+ public:
+  // Visits the counts that are not 0, in no order.
+  class Iterator {
+   public:
+    Iterator(Groups::const_iterator group, Groups::const_iterator end) : group_(group), end_(end) {
+      settle();
+    }
+
+    Increment operator*() const { return {group_->first * kGroupKeys + index_, group_->second[index_]}; }
+    Iterator& operator++() {
+      ++index_;
+      settle();
+      return *this;
+    }
+    bool operator==(const Iterator&) const = default;
+
+   private:
+    void settle() {
+      for (; group_ != end_; ++group_, index_ = 0)
+        for (; index_ < kGroupKeys; ++index_)
+          if (group_->second[index_] != 0) return;
+    }
+
+    Groups::const_iterator group_;
+    Groups::const_iterator end_;
+    size_t index_ = 0;
+  };
+
+  Tally() = default;
+  Tally(std::initializer_list<Increment> counts) : Tally(counts.begin(), counts.end()) {}
+  template <std::input_iterator Pairs>
+  Tally(Pairs first, Pairs end) {
+    for (; first != end; ++first) (*this)[first->first] += first->second;
+  }
+
+  int64_t& operator[](uint64_t key) {
+    return groups_.try_emplace(key / kGroupKeys, kGroupKeys).first->second[key % kGroupKeys];
+  }
+  // 0 for a key that was never counted.
+  int64_t at(uint64_t key) const {
+    auto group = groups_.find(key / kGroupKeys);
+    return group == groups_.end() ? 0 : group->second[key % kGroupKeys];
+  }
+
+  Iterator begin() const { return {groups_.begin(), groups_.end()}; }
+  Iterator end() const { return {groups_.end(), groups_.end()}; }
+
+ private:
+  Groups groups_;
+};
+
+inline void add(Tally& total, const std::vector<Increment>& increments) {
+  for (const auto& [key, count] : increments) total[key] += count;
+}
+
+}  // namespace corrow
