@@ -44,9 +44,14 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
   return table;
 }
 
-uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time) {
+std::optional<uint32_t> rows_before_by_ends(const SegmentInfo& segment, Nanos time) {
   if (time <= segment.first_time) return 0;
   if (time > segment.last_time) return segment.rows;
+  return std::nullopt;
+}
+
+uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time) {
+  if (const auto rows = rows_before_by_ends(segment, time)) return *rows;
   return rows_before(read_footer(source, segment), time, [&](const PieceId& piece) {
     return std::make_shared<const Buffer>(read_piece(source, piece));
   });

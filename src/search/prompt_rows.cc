@@ -47,8 +47,7 @@ std::optional<RowRange> PromptRows::next() {
 
 uint64_t PromptRows::row_at(Nanos time) {
   const SegmentInfo& stored = segment_.stored;
-  if (time <= stored.first_time) return segment_.first_row;
-  if (time > stored.last_time) return segment_.first_row + stored.rows;
+  if (const auto rows = rows_before_by_ends(stored, time)) return segment_.first_row + *rows;
   return segment_.first_row + reader_.cache().rows_before(stored, time, [&] {
     return rows_before(*reader_.footer(segment_), time, std::bind_front(&Reader::piece, &reader_));
   });
