@@ -53,14 +53,21 @@ class LiveTime : public Output {
   }
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
-    const auto& segments = plan.timeline->segments;
-    const size_t next = plan.timeline->segment_of(segment.first_row) + 1;
-    Interval owned{segment.first_row == 0 ? kAllTime.start : segment.stored.first_time,
-                   next == segments.size() ? kAllTime.end : segments[next].stored.first_time};
+    const Interval owned = owned_by(segment);
     return !plan.vetoes.empty() && std::ranges::any_of(runs_within(owned), [&](const RunTime& run) {
       return !common_times({&owned, 1}, run.times).empty();
     });
   }
+
+  // Whole runs, since a probe's place depends on all of its run's time.
+  std::vector<ScopePart> scope_used(const Plan& /*plan*/, const Timeline::Segment& segment) const override {
+    std::vector<ScopePart> parts;
+    for (const RunTime& run : runs_within(owned_by(segment)))
+      parts.push_back({run.number, {run.times.front().start, run.times.back().end}});
+    return parts;
+  }
+
+  void complete_narrowed(Json& request) const override { request["options"][kScopeTimeKey] = scope_time_; }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
     Page page;
@@ -94,18 +101,18 @@ class LiveTime : public Output {
 
  private:
   void list_runs() {
-    Wide all = 0;
     for (size_t index = 0; index < plan_.timeline->runs.size(); ++index) {
       const Timeline::Run& run = plan_.timeline->runs[index];
       TimeSet times = common_times(run.recorded, plan_.scope.times_in(run));
       if (times.empty()) continue;
       Nanos total = total_time(times);
       runs_.push_back({index, run.number, std::move(times), total});
-      all += total;
+      scope_time_ += total;
     }
+    scope_time_ = plan_.request.probes.scope_time.value_or(scope_time_);
     for (RunTime& run : runs_)
-      run.probes =
-          std::max(kFewestProbes, static_cast<uint64_t>(Wide{run.total} * plan_.request.probes.count / all));
+      run.probes = std::max(
+          kFewestProbes, static_cast<uint64_t>(Wide{run.total} * plan_.request.probes.count / scope_time_));
   }
 
   std::span<const RunTime> runs_within(Interval times) const {
@@ -114,6 +121,13 @@ class LiveTime : public Output {
     return {first, std::ranges::partition_point(first, runs_.end(), [&](const RunTime& run) {
               return run.times.front().start < times.end;
             })};
+  }
+
+  Interval owned_by(const Timeline::Segment& segment) const {
+    const auto& segments = plan_.timeline->segments;
+    const size_t next = plan_.timeline->segment_of(segment.first_row) + 1;
+    return {segment.first_row == 0 ? kAllTime.start : segment.stored.first_time,
+            next == segments.size() ? kAllTime.end : segments[next].stored.first_time};
   }
 
   Nanos first_owned(uint64_t row, Reader& reader) const {
@@ -186,6 +200,7 @@ class LiveTime : public Output {
   std::vector<const Look*> probed_;
   std::optional<ProbeVolume> volume_;
   std::vector<RunTime> runs_;  // In time order.
+  uint64_t scope_time_ = 0;    // Of all runs, among which the probes are shared out.
 };
 
 }  // namespace

@@ -11,15 +11,13 @@ constexpr size_t kShortScope = 64;
 
 }  // namespace
 
-// Live time shares out its probes by the whole scope.
 bool narrowing_pays(const Plan& plan) {
   const SearchSpec& search = plan.search();
   auto size = [](const auto& list) { return list ? list->size() : 0; };
-  return size(search.runs) + size(search.times) + size(search.events) > kShortScope &&
-         plan.request.output != SearchOutput::kLiveTime;
+  return size(search.runs) + size(search.times) + size(search.events) > kShortScope;
 }
 
-Json scope_of(const Plan& plan, std::span<const Slice> slices) {
+Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> slices) {
   const SearchSpec& search = plan.search();
   const Timeline& timeline = *plan.timeline;
   std::vector<Interval> spans;
@@ -27,13 +25,14 @@ Json scope_of(const Plan& plan, std::span<const Slice> slices) {
   for (const Slice& slice : slices) {
     const Timeline::Segment& segment = timeline.segments[timeline.segment_of(slice.from.prompt)];
     check(slice.end <= segment.first_row + segment.rows, "a slice's prompts lie in one segment");
-    spans.push_back({segment.stored.first_time, shifted(segment.stored.last_time, 1)});
-    const uint32_t run = timeline.runs[segment.run].number;
-    std::vector<Interval>& indices = picked[run];
-    if (!search.events) continue;
-    auto picks = picks_within(*search.events, run, segment.stored.min_event, segment.stored.max_event);
-    const Nanos first = picks.data() - search.events->data();
-    indices.push_back({first, first + std::ssize(picks)});
+    for (const auto& [run, times] : output.scope_used(plan, segment)) {
+      spans.push_back(times);
+      std::vector<Interval>& indices = picked[run];
+      if (!search.events) continue;
+      auto picks = picks_within(*search.events, run, segment.stored.min_event, segment.stored.max_event);
+      const Nanos first = picks.data() - search.events->data();
+      indices.push_back({first, first + std::ssize(picks)});
+    }
   }
 
   Json scope = Json::object();
@@ -56,7 +55,9 @@ Json scope_of(const Plan& plan, std::span<const Slice> slices) {
   // A narrower scope may reach fewer runs, and must not change the columns.
   Json variants = Json::array();
   for (const Timeline::Run* run : plan.columns.variants) variants.push_back(run->number);
-  return {{"search", std::move(scope)}, {kVariantsKey, std::move(variants)}};
+  Json request = {{"search", std::move(scope)}, {kVariantsKey, std::move(variants)}};
+  output.complete_narrowed(request);
+  return request;
 }
 
 }  // namespace corrow

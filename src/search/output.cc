@@ -36,6 +36,11 @@ bool Output::has_work(const Plan& plan, const Timeline::Segment& segment) const 
   return may_hold_prompts(plan, segment);
 }
 
+std::vector<ScopePart> Output::scope_used(const Plan& plan, const Timeline::Segment& segment) const {
+  return {{plan.timeline->runs[segment.run].number,
+           {segment.stored.first_time, shifted(segment.stored.last_time, 1)}}};
+}
+
 Page Output::run(const Slice& slice, const PageLimits& limits, Reader& reader) const {
   return find_pairs(slice, limits, reader, *this);
 }

@@ -13,6 +13,12 @@ inline constexpr uint64_t kWhereStepKey = 3;
 inline constexpr uint64_t kFirstVetoStepKey = 4;
 inline constexpr uint64_t kFirstOutputKey = uint64_t{1} << 32;  // From here on, each Output's own.
 
+// The part of a search's scope that lies in one run, between two times.
+struct ScopePart {
+  uint32_t run;
+  Interval times;
+};
+
 // What a search makes of its pairs: one for each `output` of the request. Safe to use from many threads.
 class Output {
  public:
@@ -25,6 +31,11 @@ class Output {
 
   // False if the segment's rows need no slice.
   virtual bool has_work(const Plan& plan, const Timeline::Segment& segment) const;
+
+  // What run() needs to know of the scope, for slices in this segment.
+  virtual std::vector<ScopePart> scope_used(const Plan& plan, const Timeline::Segment& segment) const;
+  // Adds to a request with only such parts whatever else run() takes from the whole scope.
+  virtual void complete_narrowed(Json& /*request*/) const {}
 
   // Adds pairs of the result to a page. They are in order, and already counted.
   virtual void add(const Tuples& /*pairs*/, Page& /*page*/) const {}

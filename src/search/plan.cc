@@ -5,7 +5,6 @@
 
 #include "index/layers.h"
 #include "search/reach.h"
-#include "search/search.h"
 
 namespace corrow {
 namespace {

@@ -54,7 +54,9 @@ std::vector<Slice> Search::slices(Cursor from) const {
 
 bool Search::has_long_scope() const { return narrowing_pays(state_->plan); }
 
-Json Search::scope_of(std::span<const Slice> slices) const { return corrow::scope_of(state_->plan, slices); }
+Json Search::scope_of(std::span<const Slice> slices) const {
+  return corrow::scope_of(state_->plan, *state_->output, slices);
+}
 
 Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};

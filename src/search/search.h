@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "index/segment_cache.h"
 #include "index/timeline.h"
+#include "search/spec.h"
 #include "search/tally.h"
 
 namespace corrow {
@@ -40,9 +41,6 @@ struct PageLimits {
   Clock::time_point until;
   std::stop_token abandoned;  // Ends even a page whose few pairs look through vast windows, with kRetry.
 };
-
-// The key by which a narrowed request keeps the columns of the whole. It is not for users to give.
-inline constexpr const char* kVariantsKey = "variants";
 
 // One search on one snapshot. Knows nothing of the network. Safe to use from many threads.
 class Search {

@@ -108,6 +108,7 @@ class SearchReader {
     ProbeSpec probes{.volume = options["volume"].cut(scope(Context::kEvent))};
     if (options["probes"].given()) probes.count = options["probes"].whole(1, kMaxProbes);
     if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
+    probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
     Offsets window = spec_.window.value_or(Offsets{});
     probes.dt = options["dt"].given() ? options["dt"].offset() : window.low;
     if (probes.dt < window.low || probes.dt > window.high)
@@ -251,7 +252,9 @@ SearchRequest parse_search_request(const Json& json) {
     request.skims = skims.json().get<bool>();
   }
   SpecEntry options = entry["options"];
-  if (options.given()) options.allow({"axes", "probes", "seed", "dt", "volume"});
+  // The gateway has checked the options of a request that it narrowed.
+  if (options.given() && !json.contains(kVariantsKey))
+    options.allow({"axes", "probes", "seed", "dt", "volume"});
   if (request.output == SearchOutput::kHistogram) request.axes = reader.read_axes(options["axes"]);
   request.probes = reader.read_probes(options);
   request.search = std::move(reader).spec();

@@ -108,8 +108,9 @@ struct AxisSpec {
 struct ProbeSpec {
   uint64_t count = 100'000;  // Over the whole scope.
   uint64_t seed = 0;
-  Nanos dt = 0;             // Within the search's window; by default its start.
-  expr::Expression volume;  // Where they may lie, within the cuts on position.
+  Nanos dt = 0;                        // Within the search's window; by default its start.
+  expr::Expression volume;             // Where they may lie, within the cuts on position.
+  std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
 };
 
 struct SearchRequest {
@@ -119,6 +120,11 @@ struct SearchRequest {
   std::vector<AxisSpec> axes;  // Of a histogram: one or two.
   ProbeSpec probes;
 };
+
+// The key by which a narrowed request keeps the columns of the whole. It is not for users to give.
+inline constexpr const char* kVariantsKey = "variants";
+// The option, of a narrowed request only, that holds ProbeSpec::scope_time.
+inline constexpr const char* kScopeTimeKey = "scope_time";
 
 // Throws kInput with the place, the cause and the fix. Columns are checked later, against each run in
 // reach, by making an expr::Program.
