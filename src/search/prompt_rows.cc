@@ -8,10 +8,8 @@ namespace corrow {
 namespace {
 
 std::span<const Interval> times_within(const Plan& plan, const Timeline::Segment& segment) {
-  std::span<const Interval> times = plan.scope.times_in(plan.timeline->runs[segment.run]);
-  auto first = std::ranges::upper_bound(times, segment.stored.first_time, {}, &Interval::end);
-  return {first,
-          std::ranges::upper_bound(first, times.end(), segment.stored.last_time, {}, &Interval::start)};
+  return reaching(plan.scope.times_in(plan.timeline->runs[segment.run]), segment.stored.first_time,
+                  segment.stored.last_time);
 }
 
 }  // namespace

@@ -9,8 +9,10 @@
 namespace corrow {
 namespace {
 
-// Finding a window in a block costs about as much as testing this many rows.
+// Finding a window in a block costs about as much as testing this many rows, or merging this many with
+// those of the other band.
 constexpr size_t kRowsPerLookup = 16;
+constexpr size_t kMergedRowsPerLookup = 4;
 // And gathering one row's position, as much as reading this many in order.
 constexpr size_t kRowsPerGather = 12;
 
@@ -23,6 +25,11 @@ uint32_t first_at_least(const T* values, uint32_t first, uint32_t end, T key) {
 }
 
 }  // namespace
+
+std::span<const Interval> reaching(std::span<const Interval> times, Nanos first, Nanos last) {
+  auto from = std::ranges::upper_bound(times, first, {}, &Interval::end);
+  return {from, std::ranges::upper_bound(from, times.end(), last, {}, &Interval::start)};
+}
 
 std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_t run, uint64_t min_event,
                                       uint64_t max_event) {
@@ -192,9 +199,7 @@ void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, 
 
 // Narrows `stretch` to the wanted times. Where those leave wide gaps in it, also returns the rows in them.
 Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& stretch) {
-  auto first = std::ranges::upper_bound(times_, bounds.first_time, {}, &Interval::end);
-  std::span wanted(first,
-                   std::ranges::upper_bound(first, times_.end(), bounds.last_time, {}, &Interval::start));
+  std::span wanted = reaching(times_, bounds.first_time, bounds.last_time);
   if (wanted.empty()) {
     stretch.end = stretch.first;
     return {};
@@ -216,10 +221,16 @@ Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& 
     stretch = {ends[0], ends[1]};
   }
   size_t rows = stretch.end - stretch.first;
-  if (wanted.size() == 1 || wanted.size() * kRowsPerLookup > rows) return {};
+  if (wanted.size() == 1 || rows == 0) return {};
+  const bool merged = tracks_.size() > 1;
+  if (merged) {  // The other band's blocks cut this one into many stretches.
+    const auto* times = reader_.values<Nanos>(block, kTimeColumn);
+    wanted = reaching(wanted, times[stretch.first], times[stretch.end - 1]);
+  }
+  if (wanted.size() * (merged ? kMergedRowsPerLookup : kRowsPerLookup) > rows) return {};
 
   std::vector<Nanos> edges(2 * wanted.size());
-  std::memcpy(edges.data(), wanted.data(), wanted.size_bytes());
+  std::ranges::copy(std::as_bytes(wanted), std::as_writable_bytes(std::span(edges)).begin());
   Indices found(edges.size());
   find(edges, found.data());
   size_t count = 0;

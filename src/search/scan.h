@@ -76,6 +76,9 @@ class Scan {
   std::vector<Track> tracks_;  // The chosen layers that have blocks left.
 };
 
+// Those of `times`, which are ascending and disjoint, that hold any time from `first` to `last`.
+std::span<const Interval> reaching(std::span<const Interval> times, Nanos first, Nanos last);
+
 // Those of a search's event picks that lie in `run`, from `min_event` to `max_event`.
 std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_t run, uint64_t min_event,
                                       uint64_t max_event);
