@@ -2,7 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
+#include <ranges>
+#include <span>
 #include <vector>
 
 namespace corrow {
@@ -51,6 +54,7 @@ class Tally {
     for (; first != end; ++first) (*this)[first->first] += first->second;
   }
 
+  // Stays valid while other keys are added.
   int64_t& operator[](uint64_t key) {
     return groups_.try_emplace(key / kGroupKeys, kGroupKeys).first->second[key % kGroupKeys];
   }
@@ -67,8 +71,13 @@ class Tally {
   Groups groups_;
 };
 
-inline void add(Tally& total, const std::vector<Increment>& increments) {
-  for (const auto& [key, count] : increments) total[key] += count;
+// Finds many counts before it adds to any, so that the processor overlaps their cache misses.
+inline void add(Tally& total, std::span<const Increment> increments) {
+  std::array<int64_t*, 64> counts;
+  for (const auto some : increments | std::views::chunk(counts.size())) {
+    for (size_t i = 0; i < some.size(); ++i) __builtin_prefetch(counts[i] = &total[some[i].first]);
+    for (size_t i = 0; i < some.size(); ++i) *counts[i] += some[i].second;
+  }
 }
 
 }  // namespace corrow
