@@ -43,5 +43,20 @@ TEST(Histogram, BinsThePairsOfTheResult) {
   }
 }
 
+TEST(Histogram, HasMoreBinsThanAPageHasEvents) {
+  std::vector<TestEvent> events;
+  std::vector<int64_t> expected(302 * 302);
+  for (uint64_t i = 0; i < 20'000; ++i) {
+    const uint64_t x = i * i % 300, y = i * 7 % 291;
+    events.push_back(
+        {.time = static_cast<Nanos>(i), .event = i, .x = static_cast<float>(x), .y = static_cast<float>(y)});
+    ++expected[(x + 1) * 302 + y + 1];
+  }
+  const Json request = Json::parse(R"({"search": {}, "output": "histogram", "options": {"axes": [
+    {"of": "prompt.x", "bins": 300, "range": [0, 300]}, {"of": "prompt.y", "bins": 300, "range": [0, 300]}]}})");
+  EXPECT_EQ(TestSnapshot(runs_of(events), [] { return 3000; }).search(request).report["histogram"]["counts"],
+            Json(expected));
+}
+
 }  // namespace
 }  // namespace corrow

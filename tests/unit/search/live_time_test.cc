@@ -90,6 +90,24 @@ TEST(LiveTime, ProbesDoNotDependOnHowRowsAreSplit) {
   EXPECT_EQ(TestSnapshot(steady_run(), [] { return 7; }).search(request, {.slice_rows = 2}).report, whole);
 }
 
+TEST(LiveTime, APartOfTheScopeGivesTheSameProbes) {
+  Json request = live_time_request(R"({"prompt": "r < 2 m", "window": [0, 10], "gap_margin": 15,
+    "vetoes": [{"events": "flags", "window": ["prompt - 9 ns", "prompt"]},
+               {"window": ["prompt - 20 ns", "prompt"], "where": "distance(prompt) < 1 m"}]})",
+                                   R"({"probes": 5000})");
+  for (Nanos start = -50; start < 8800; start += 90)
+    request["search"]["times"].push_back({start, start + 70});
+  for (const Json& runs : {Json(), Json({1, 3})}) {
+    request["search"]["runs"] = runs;
+    for (size_t segment_rows : {1, 13, 1000}) {
+      TestSnapshot snapshot(runs_of(three_runs()), [&] { return segment_rows; });
+      Json whole = snapshot.search(request).report;
+      EXPECT_GT(whole["live_time"][0]["error"], 0);
+      EXPECT_EQ(snapshot.search(request, {.narrowed = true}).report, whole);
+    }
+  }
+}
+
 // Events so far apart that a neighbour skim holds next to none of them.
 TEST(LiveTime, SeesLoneEvents) {
   std::vector<TestEvent> events;

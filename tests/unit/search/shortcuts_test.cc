@@ -45,6 +45,13 @@ TEST_F(Shortcuts, NeighbourSkimServesUpToItsLimitsAndNoFurther) {
   EXPECT_EQ(skims(pairs("1 ms", "not (distance > 1.5 m)")), unserved);
 }
 
+TEST_F(Shortcuts, ExplainNamesASkimThatHasNoRowInScope) {
+  const std::vector<TestEvent> events = random_events({100'000, 1e6, 40000}, 5);
+  const Json search = {{"prompt", "(flags & 1) != 0"}, {"times", {{events[0].time, events[0].time + 1}}}};
+  const Json report = quiet().search({{"search", search}, {"output", "explain"}}).report;
+  EXPECT_EQ(report["explain"]["roles"][0]["layers"], Json({{"flagged", 0}}));
+}
+
 TEST_F(Shortcuts, EachRoleHasItsOwnProof) {
   Json search = Json::parse(R"json({
       "prompt": "energy > 0.7", "delayed": "energy > 1", "window": ["0 ns", "1 ms"], "where": "distance <= 1.5 m",

@@ -18,6 +18,7 @@ struct Driving {
   uint64_t slice_rows = 0;  // Splits the slices into parts of this many rows, unless 0.
   std::stop_token abandoned;
   size_t slice_step = 1;  // Searches only every so many slices.
+  bool narrowed = false;  // Each slice is run with only its own part of the scope.
 };
 
 struct Answer {
@@ -40,12 +41,15 @@ class TestSnapshot {
     Answer answer{Table::zeros(search.schema())};
     Tally total;
     for (Slice whole : search.slices() | std::views::stride(driving.slice_step)) {
+      std::optional<Search> own;
+      if (driving.narrowed) own.emplace(narrowed(request, search.scope_of({&whole, 1})), timeline_);
+      const Search& runner = own ? *own : search;
       uint64_t step = driving.slice_rows > 0 ? driving.slice_rows : whole.end;
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {
         for (std::optional<Cursor> from = Cursor{first}; from;) {
           PageLimits limits{driving.page_bytes, driving.hurried ? Clock::now() : Clock::time_point::max(),
                             driving.abandoned};
-          Page page = search.run({*from, std::min(first + step, whole.end)}, limits, cache_);
+          Page page = runner.run({*from, std::min(first + step, whole.end)}, limits, cache_);
           check(!page.resume || *page.resume > *from, "a page makes progress");
           answer.rows.append(page.rows);
           add(total, page.tally);
@@ -74,6 +78,12 @@ class TestSnapshot {
   Counters counters;
 
  private:
+  static Json narrowed(Json request, const Json& scope) {
+    for (const char* key : {"runs", "times", "events"}) request["search"].erase(key);
+    request.update(scope, /*merge_objects=*/true);
+    return request;
+  }
+
   void add_run(const Table& rows, const std::function<size_t()>& segment_rows) {
     std::span<const Nanos> times = rows.columns[0].values<Nanos>();
     size_t visible = std::ranges::lower_bound(times, timeline_->watermark) - times.begin();

@@ -1,0 +1,30 @@
+"""Nodes that hear only of their own part of a long scope give the live time of the whole."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow import InputError
+from corrow.query import Query
+
+from .random_events import EPOCH, MS
+
+RUNS = 90
+
+
+def test_a_long_list_of_runs_gives_what_their_range_gives(make_cluster):
+    db = make_cluster(segment_rows=7).connect()
+    rng = np.random.default_rng(0)
+    run = np.repeat(np.arange(1, RUNS + 1), rng.integers(2, 30, RUNS))
+    columns = {"time": EPOCH + np.cumsum(rng.integers(1, MS, len(run))), "run": run, "event": range(len(run))}
+    snapshot = db.load(pa.table(columns | {axis: rng.normal(0, 1000, len(run)) for axis in "xyz"}))
+    spec = {
+        "prompt": "r < 2 m",
+        "vetoes": [{"window": ["prompt - 1 ms", "prompt"], "where": "distance(prompt) < 1.5 m"}],
+        "times": [[EPOCH + start * MS, EPOCH + (start + 9) * MS] for start in range(0, 600, 10)],
+    }
+    short = snapshot.live_time(**spec, runs=[f"3-{RUNS}"])
+    assert len(short) > RUNS / 2 and all(short["error"].to_pylist())
+    assert snapshot.live_time(**spec, runs=list(range(3, RUNS + 1))).equals(short)
+
+    with pytest.raises(InputError, match="unknown key"):
+        Query(db, snapshot.id, spec, "live_time", scope_time=1).finish()
