@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <cstdint>
 #include <ranges>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 namespace corrow {
@@ -17,7 +16,7 @@ using Increment = std::pair<uint64_t, int64_t>;
 // array, so a million bins cost about what a plain array would, and a few of them next to nothing.
 class Tally {
   static constexpr size_t kGroupKeys = 128;
-  using Groups = absl::flat_hash_map<uint64_t, std::vector<int64_t>>;
+  using Groups = std::unordered_map<uint64_t, std::vector<int64_t>>;
 
  public:
   // Visits the counts that are not 0, in no order.
