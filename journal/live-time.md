@@ -57,7 +57,7 @@ shared machine. The axes are `dt` in 50 bins, and then also `prompt.energy` in 1
 
 **Wrong guess:** that batches would be large enough to hide the tally, a sorted map. Merging each batch in one walk
 of the map looked good against the untuned scan (1.10 and 1.30 on the first row), but against the tuned one that walk
-was 9% of the profile. Saving up cells removed it.
+was 9% of the profile. Saving up cells removed it. The map has [since gone](large-histograms.md).
 
 **The aim is missed where there are about as many pairs as events,** chiefly in two dimensions: each axis has to
 gather and bin a value for every pair, and a count never reads it.

@@ -56,8 +56,26 @@ asks for the runs' extents without their columns.
 
 Each node gets only its own part of a long scope, but that was switched off where runs differ in their columns, since a narrower
 scope may reach other schemas. Over ten years they will differ, and then a list of 2.6 MB would have gone to each of 300 nodes. The
-gateway now names the runs whose schemas count, and the nodes use those. This was reasoned, not measured. Live time still
-sends the whole scope, because it shares out its probes by it.
+gateway now names the runs whose schemas count, and the nodes use those. This was reasoned, not measured.
+
+## Live time
+
+Live time shares out its probes by the whole scope, so at first every node got all of it. A node needs only the runs in which its
+slices own time, and one number: the recorded time of the whole scope. Each output now says which parts of the scope it uses. The number
+travels as an option, which a node of 0.3.0 refuses; any other key it would have ignored, and placed other probes.
+
+With ranges in each of 21,600 runs, old (`8a8ef91`) and new in turn, in milliseconds, the median and worst of seven:
+
+| | Old | New |
+|---|---|---|
+| 7 nodes on 8 cores | 403 (431); 451 (461); 572 (644) | 368 (425); 607 (2,411); 315 (359) |
+| 50 nodes on 32 cores | 2,241 (7,492); 564 (706); 757 (875) | 314 (326); 788 (915); 332 (346) |
+| The same with no list | 165; 171; 198 | 141; 451; 226 |
+
+The host starved the first old run and the second new one. Without those the gain is about two on 50 nodes, and under a third on seven.
+
+A fifth of such a search is spent finding pieces in the cache. Abseil's flat table there seemed to save a tenth in a profile, but
+in turn the search with vetoes took 37, 33 and 65 ms before and 31, 35 and 35 after. It was taken out.
 
 ## The other slow searches
 
@@ -67,4 +85,4 @@ everything from 824 to 591.
 
 The rest have flat profiles, and were left. In the densest pair searches, merging took 12 to 16% and locating windows 10 to 20%.
 `late-and-low` and 200,000 scattered picks need a few rows of nearly every block, and a piece must be read whole for its checksum.
-A histogram of a million filled bins takes 2 s, probably in merging its tallies, which are trees.
+Large histograms have [a page of their own](large-histograms.md).
