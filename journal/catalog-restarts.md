@@ -139,6 +139,8 @@ Asking every voter for each status would cost a paused one's timeout, and seven 
 itself ready only once the leader's has counted it: 0 of 60. `wait` also needs two machines to spare, as the runbook always did.
 
 The same count erred the other way. For a second after a voter without data died, the status still gave two. Silent nodes are now taken out of it.
+That left one in 6,863 statuses wrong: a node that restarted between two looks answered, but ran no member. A status with counters now asks those
+that answered, which costs no timeout.
 
 ## A learner that names a dead leader
 

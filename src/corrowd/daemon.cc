@@ -11,17 +11,18 @@ namespace {
 
 constexpr Duration kLongestWaitInScrape = 100ms;
 
-// Adds how many more voters can fail. The leader's node may not yet know of the `silent` ones.
-void count_spare_voters(Json& catalog, const std::set<NodeId>& silent) {
-  const int64_t answering =
-      std::ranges::count_if(catalog["following"], [&](NodeId node) { return !silent.contains(node); });
-  const int64_t spare = answering - static_cast<int64_t>(etcd::quorum(catalog["voters"].size()));
+// The leader's node may not yet know that `nodes` have failed. Also sets how many more may.
+void discount_voters(Json& catalog, const std::set<NodeId>& nodes) {
+  std::erase_if(catalog["following"].get_ref<Json::array_t&>(),
+                [&](NodeId node) { return nodes.contains(node); });
+  const int64_t spare =
+      std::ssize(catalog["following"]) - static_cast<int64_t>(etcd::quorum(catalog["voters"].size()));
   catalog["tolerates"] = catalog["quorum"] ? Json(std::max<int64_t>(spare, 0)) : Json();
 }
 
 void count_as_lost(Json& status, const Node& node, const std::set<NodeId>& silent) {
   if (!silent.empty()) status["redundancy"] = node.redundancy(silent);
-  count_spare_voters(status["catalog"], silent);
+  discount_voters(status["catalog"], silent);
   // The data is only as available as the catalog that says where it is.
   const Json& spare_voters = status["catalog"]["tolerates"];
   Json& tolerates = status["redundancy"]["tolerates"];
@@ -78,13 +79,18 @@ Json Daemon::status(Node* node, bool activity) {
                  {"node", config_.etcd.self},
                  {"ready", node && etcd_.settled()},
                  {"catalog", etcd_.status()}};
-  count_spare_voters(status["catalog"], {});
+  discount_voters(status["catalog"], {});
   if (!node) return status;
   node->catch_up(status["catalog"]["revision"]);
   status.update(node->status(activity));
   std::set<NodeId> silent;
   for (const Json& each : status["nodes"]) {
     if (activity && is_silent(each)) silent.insert(each["id"].get<NodeId>());
+  }
+  if (activity) {
+    // A node that has just restarted answers, but has no vote yet.
+    discount_voters(status["catalog"], silent);
+    discount_voters(status["catalog"], etcd_.without_member(status["catalog"]["following"]));
   }
   count_as_lost(status, *node, silent);
   return status;

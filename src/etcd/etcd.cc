@@ -175,6 +175,13 @@ void Etcd::add_operations(Api& api) {
                              [this](const Caller&, const Json&) { return download_backup(state_->client); }};
 }
 
+std::set<NodeId> Etcd::without_member(std::set<NodeId> nodes) {
+  for (const auto& [node, report] : survey(state_->transport, nodes)) {
+    if (report.running()) nodes.erase(node);
+  }
+  return nodes;
+}
+
 Json Etcd::status() {
   const auto give_up = Clock::now() + 3 * kStatusTimeout;
   for (size_t tries = 0; tries < state_->options.founders.size() && Clock::now() < give_up; ++tries) {

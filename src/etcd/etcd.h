@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/api.h"
 #include "base/directory.h"
@@ -30,6 +31,8 @@ class Etcd {
   void add_operations(Api& api);
   // The key "catalog" of the status in docs/protocol.md, but for `tolerates`. Needs no quorum.
   Json status();
+  // Asks `nodes`, and returns those that do not say that they run a member.
+  std::set<NodeId> without_member(std::set<NodeId> nodes);
 
  private:
   struct State;
