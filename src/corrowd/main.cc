@@ -21,12 +21,15 @@ const char* malloc_conf;
 
 namespace {
 
-// Each arena keeps its own freed memory, so a machine with one core gets one.
+// Each arena keeps its own freed memory, so a machine with one core gets one. By default freed
+// memory serves no block of under a 64th its size, so the pieces of a scan, once merged, were never used
+// again.
 void configure_allocator() {
   constexpr unsigned kMostArenas = 4;
   static std::array<char, 128> text;
   std::snprintf(text.data(), text.size(),
-                "background_thread:true,max_background_threads:1,narenas:%u,oversize_threshold:%zu",
+                "background_thread:true,max_background_threads:1,narenas:%u,oversize_threshold:%zu,"
+                "lg_extent_max_active_fit:16",
                 std::min(corrow::core_count(), kMostArenas), corrow::kMappedApart);
   malloc_conf = text.data();
 }
