@@ -51,6 +51,7 @@ void CacheShard::pin(const Address& address, std::shared_ptr<const void> value) 
 }
 
 CacheShard::Tier CacheShard::giving_way(size_t capacity) const {
+  if (bytes_[kThinned] > 0) return kThinned;
   return bytes_[kBand] > capacity / 8 ? kBand : bytes_[kLargeSkim] > capacity / 8 ? kLargeSkim : kSmallSkim;
 }
 

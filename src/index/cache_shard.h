@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <memory>
@@ -19,10 +20,11 @@ struct AddressHash {
 };
 
 // A part of the segment cache. Each tier is a queue, from which a value used since it last came round gets a
-// second chance. A tier gives way to those above it until it is down to an eighth of the room.
+// second chance. A tier gives way to those above it until it is down to an eighth of the room; the lowest,
+// altogether.
 class CacheShard {
  public:
-  enum Tier : uint8_t { kBand, kLargeSkim, kSmallSkim, kTiers };
+  enum Tier : uint8_t { kThinned, kBand, kLargeSkim, kSmallSkim, kTiers };
 
   // A pinned value if there is one, or else a kept one, or else null.
   std::shared_ptr<const void> find(const Address& address);
@@ -42,7 +44,7 @@ class CacheShard {
     bool used = true;
   };
 
-  size_t held() const { return bytes_[kBand] + bytes_[kLargeSkim] + bytes_[kSmallSkim]; }
+  size_t held() const { return std::ranges::fold_left(bytes_, size_t{0}, std::plus()); }
   Tier giving_way(size_t capacity) const;
   void make_fit(size_t capacity);
 

@@ -1,5 +1,6 @@
 #include "index/segment_cache.h"
 
+#include <bit>
 #include <map>
 #include <ranges>
 #include <set>
@@ -128,6 +129,16 @@ std::shared_ptr<const Buffer> SegmentCache::piece(const PieceId& piece, Use use,
   auto values = std::make_shared<const Buffer>(piece.is_guide() ? make_guide(piece, beside)
                                                                 : read_piece(source, piece));
   if (tier) state_->keep(address, values, values->size(), *tier);
+  return values;
+}
+
+std::shared_ptr<const Buffer> SegmentCache::thinned(const PieceId& piece, float floor,
+                                                    const std::function<Buffer()>& make) {
+  Address key = piece.address();
+  key.seal |= std::bit_cast<uint32_t>(floor);
+  if (auto found = state_->find<Buffer>(key)) return found;
+  auto values = std::make_shared<const Buffer>(make());
+  state_->keep(key, values, values->size(), CacheShard::kThinned);
   return values;
 }
 

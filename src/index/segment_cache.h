@@ -16,7 +16,8 @@ namespace corrow {
 //
 // What keep_resident() loads, no search can push out. In the rest of the room, footers and small skims are
 // kept ahead of large skims, and those ahead of the high band. Of the low band, and of the high band's
-// addresses, only the blocks at a segment's ends are kept, which its neighbours borrow.
+// addresses, only the blocks at a segment's ends are kept, which its neighbours borrow. Thinned pieces take
+// only room that nothing else wants.
 class SegmentCache {
  public:
   SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
@@ -30,6 +31,11 @@ class SegmentCache {
   enum class Use : uint8_t { kSearch, kResult };
   std::shared_ptr<const Buffer> piece(const PieceId& piece, Use use = Use::kSearch,
                                       ByteSource* session = nullptr);
+  // The piece, in those of its rows that have at least the energy `floor`: from `make` unless it is
+  // remembered. The last kThinningBits of `floor` are 0.
+  static constexpr int kThinningBits = 21;
+  std::shared_ptr<const Buffer> thinned(const PieceId& piece, float floor,
+                                        const std::function<Buffer()>& make);
   // For piece(): see ByteSource::session().
   std::unique_ptr<ByteSource> session();
 

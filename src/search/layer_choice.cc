@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "index/layers.h"
+#include "index/segment_cache.h"
 
 namespace corrow {
 namespace {
@@ -106,6 +107,21 @@ Layers layers_for(const Plan& plan, size_t role, const Footer& footer, Interval 
   for (LayerKind kind : kBands)
     if (may_pass_in(plan.roles[role], footer, kind)) bands.push_back(footer.layer(kind));
   return bands;
+}
+
+float thinning_floor(const Plan& plan, size_t role, const Footer& footer, const Layer& layer) {
+  const auto& filter = plan.roles[role].energy_filter;
+  // The first and last block are kept whole.
+  if (layer.kind != LayerKind::kLowBand || layer.blocks.size() <= 2 || !plan.request.skims || !filter ||
+      filter->ranges.empty())
+    return 0;
+  const size_t energy =
+      std::ranges::find(footer.schema, plan.schema()[filter->column]) - footer.schema.begin();
+  if (energy == footer.schema.size()) return 0;
+  constexpr int kBits = SegmentCache::kThinningBits;
+  const auto floor =
+      std::bit_cast<float>(std::bit_cast<uint32_t>(filter->ranges.front().low) >> kBits << kBits);
+  return floor > 0 && 2 * floor >= std::bit_cast<double>(layer.summary[energy].high) ? floor : 0;
 }
 
 }  // namespace corrow

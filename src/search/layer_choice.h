@@ -12,4 +12,8 @@ using Layers = std::vector<const Layer*>;
 // an edge that do not cover `times`.
 Layers layers_for(const Plan& plan, size_t role, const Footer& footer, Interval times = kAllTime);
 
+// A cut that passes only the top of the low band needs a small part of each block, which is worth keeping in
+// memory. Returns the least energy of that part, rounded down so that like cuts share it; or 0, for all rows.
+float thinning_floor(const Plan& plan, size_t role, const Footer& footer, const Layer& layer);
+
 }  // namespace corrow

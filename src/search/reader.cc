@@ -1,6 +1,7 @@
 #include "search/reader.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "search/events.h"
@@ -15,6 +16,15 @@ Buffer absent_values(Type type, size_t rows) {
     std::ranges::fill(values.as<T>(), zero);
   });
   return values;
+}
+
+Buffer take(const Buffer& values, Type type, std::span<const uint16_t> indices) {
+  Buffer taken(indices.size() * width(type));
+  visit_type(type, [&]<class T>(T) {
+    std::ranges::transform(indices, taken.as<T>().begin(),
+                           [all = values.as<T>()](size_t i) { return all[i]; });
+  });
+  return taken;
 }
 
 }  // namespace
@@ -34,16 +44,36 @@ std::shared_ptr<const Footer> Reader::footer(const Timeline::Segment& segment) {
 }
 
 uint32_t Reader::open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
-                      const Layer& layer, size_t block) {
+                      const Layer& layer, size_t block, float floor) {
   auto found = std::ranges::find_if(blocks_, [&](const Block& open) {
     return open.index == block && open.segment == &segment && open.layer->kind == layer.kind &&
-           open.layer->covers == layer.covers;
+           open.layer->covers == layer.covers && open.floor == floor;
   });
   if (found != blocks_.end()) return found - blocks_.begin();
-  blocks_.push_back({&segment, footer, &layer, block, footer->schema == plan_.schema(),
-                     layer.resident.empty() ? nullptr : &layer.resident[block * footer->block_columns()]});
+  blocks_.push_back(
+      {&segment,
+       footer,
+       &layer,
+       block,
+       footer->schema == plan_.schema(),
+       layer.resident.empty() ? nullptr : &layer.resident[block * footer->block_columns()],
+       {},
+       floor,
+       floor > 0 ? rows_from(floor, {*footer, layer, block, index_of(footer->schema, "energy")}) : nullptr});
   data_.resize(blocks_.size() * stride_);
   return blocks_.size() - 1;
+}
+
+// A band has no pair list, so the indices are kept under that name.
+std::shared_ptr<const Buffer> Reader::rows_from(float floor, const PieceId& energies) {
+  return cache_.thinned(energies.beside(energies.footer.pairs_column()), floor, [&] {
+    std::array<uint32_t, kBlockRows + kernels::kSlack> found;
+    const size_t count =
+        kernels::select_in_ranges(piece(energies)->as<float>(), {{{floor, INFINITY}}}, 0, found.data());
+    Buffer indices(count * sizeof(uint16_t));
+    std::copy_n(found.begin(), count, indices.as<uint16_t>().begin());
+    return indices;
+  });
 }
 
 void Reader::close_from(size_t block) {
@@ -83,7 +113,9 @@ const void* Reader::load(uint32_t block, size_t column) {
 
 const void* Reader::stored_values(Block& block, size_t stored_column) {
   if (block.resident && block.resident[stored_column]) return block.resident[stored_column];
-  return block.pieces.emplace_back(piece({*block.footer, *block.layer, block.index, stored_column}))->data();
+  const PieceId id{*block.footer, *block.layer, block.index, stored_column};
+  auto thin = [&] { return take(*piece(id), id.footer.type(stored_column), block.kept->as<uint16_t>()); };
+  return block.pieces.emplace_back(block.kept ? cache_.thinned(id, block.floor, thin) : piece(id))->data();
 }
 
 std::shared_ptr<const Buffer> Reader::piece(const PieceId& piece) {
@@ -97,7 +129,7 @@ std::shared_ptr<const Buffer> Reader::piece(const PieceId& piece) {
 
 const void* Reader::converted_values(Block& block, const Field& field) {
   const Schema& schema = block.footer->schema;
-  const size_t rows = block.layer->block_rows(block.index);
+  const size_t rows = block.rows();
   const size_t column = index_of(schema, field.name);
   const void* values = column < schema.size() ? stored_values(block, column) : nullptr;
   if (values && schema[column].type == field.type) return values;

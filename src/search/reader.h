@@ -72,9 +72,11 @@ class Reader {
   // Not for a resident piece.
   std::shared_ptr<const Buffer> piece(const PieceId& piece);
 
-  // Returns the block's number among the open ones.
+  // Returns the block's number among the open ones. With a thinning_floor(), it has only its rows from that
+  // energy up, which may be none.
   uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
-                const Layer& layer, size_t block);
+                const Layer& layer, size_t block, float floor = 0);
+  uint32_t rows(uint32_t block) const { return blocks_[block].rows(); }
   size_t open_blocks() const { return blocks_.size(); }
   void close_from(size_t block);
 
@@ -113,8 +115,13 @@ class Reader {
     bool has_plan_schema;
     const void* const* resident;  // By stored column; null if none is.
     std::vector<std::shared_ptr<const Buffer>> pieces;
+    float floor;
+    std::shared_ptr<const Buffer> kept;  // The indices of its rows among the stored ones, if it is thinned.
+
+    uint32_t rows() const { return kept ? kept->as<uint16_t>().size() : layer->block_rows(index); }
   };
 
+  std::shared_ptr<const Buffer> rows_from(float floor, const PieceId& energies);
   const void* load(uint32_t block, size_t column);
   const void* stored_values(Block& block, size_t stored_column);
   const void* converted_values(Block& block, const Field& field);

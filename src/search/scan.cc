@@ -100,7 +100,8 @@ void Scan::choose_tracks() {
     layers = layers_for(reader_.plan(), role_, *footer_);
   }
   tracks_.clear();
-  for (const Layer* layer : layers) tracks_.push_back({layer, 0});
+  for (const Layer* layer : layers)
+    tracks_.push_back({layer, 0, thinning_floor(reader_.plan(), role_, *footer_, *layer)});
 }
 
 bool Scan::seek_in_segment() {
@@ -184,8 +185,9 @@ void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, 
                          bounds.max_event);
     if (picks.empty()) return;
   }
-  uint32_t block = reader_.open(*segment_, footer_, *track.layer, track.block);
-  Stretch stretch{0, track.layer->block_rows(track.block)};
+  uint32_t block = reader_.open(*segment_, footer_, *track.layer, track.block, track.floor);
+  Stretch stretch{0, reader_.rows(block)};
+  if (stretch.end == 0) return;
   if (first_row > bounds.first_row)
     stretch.first = first_at_least(reader_.local_rows(block), 0, stretch.end, first_row);
   if (end_row <= bounds.last_row)

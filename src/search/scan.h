@@ -41,6 +41,7 @@ class Scan {
   struct Track {
     const Layer* layer;
     size_t block;
+    float floor;  // See thinning_floor().
     const BlockBounds& bounds() const { return layer->blocks[block]; }
   };
   // [first, end) of a block's indices.

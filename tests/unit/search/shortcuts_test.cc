@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+#include <random>
+
 #include "random_events.h"
 
 namespace corrow {
@@ -155,6 +158,38 @@ TEST_F(Shortcuts, LookingBackFromRareDelayedEventsLosesNoPair) {
     EXPECT_GT(looked_back.rows, 10);
     expect_same_rows(looked_back, quiet().search({{"search", search}}).rows);
   }
+}
+
+// Energies are skewed as a detector's are, and lie on the floors that cuts are rounded down to.
+TEST_F(Shortcuts, TheTopOfTheLowBandIsReadOnce) {
+  std::vector<TestEvent> events = random_events({200'000, 1e6, 12000}, 9);
+  std::mt19937 random(9);
+  for (TestEvent& event : events) {
+    event.energy = std::round(std::exponential_distribution<float>(4)(random) * 64) / 64;
+    if (event.event % 1000 == 0) event.energy = NAN;
+  }
+  for (size_t row = 30'000; row < 55'000; ++row) events[row].energy = 0.125;  // Thins a block to nothing.
+  TestSnapshot snapshot(runs_of(events), [] { return 90'000; });
+  for (const char* cut : {"energy >= 0.4375", "energy > 0.4375", "0.37 < energy < 0.4 or energy > 0.5",
+                          "not (energy < 0.45)", "energy > 0.1"}) {
+    Json search =
+        Json::parse(R"json({"delayed": "energy > 1", "window": ["0 ns", "3 ms"], "where": "distance < 6 m",
+        "near": {"any": {"events": "energy >= 0.5", "window": ["prompt - 9 ms", "delayed"], "columns": {"at": "event"}}}})json");
+    search["prompt"] = cut;
+    Table plain = snapshot.search({{"search", search}, {"skims", false}}).rows;
+    EXPECT_GT(plain.rows, 50) << cut;
+    expect_same_rows(snapshot.search({{"search", search}}).rows, plain);
+    expect_same_rows(snapshot.search({{"search", search}}, {.hurried = true, .slice_rows = 7001}).rows,
+                     plain);
+  }
+  auto bytes_read = [&](const char* cut) {
+    const int64_t before = snapshot.counters["index_bytes_searched"];
+    snapshot.search({{"search", {{"prompt", cut}}}, {"output", "count"}});
+    return snapshot.counters["index_bytes_searched"] - before;
+  };
+  EXPECT_GT(bytes_read("energy > 0.38 and flags == 0"), 0);
+  EXPECT_EQ(bytes_read("energy > 0.42 and flags == 0"), 0);
+  EXPECT_GT(bytes_read("energy > 0.1 and flags == 0"), 0);
 }
 
 TEST_F(Shortcuts, TheGridFindsWhatTheEvaluatorFinds) {
