@@ -52,7 +52,10 @@ Bytes encode(SliceReply reply) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
       message.add_spans(number);
   }
-  message.mutable_tally()->insert(reply.tally.begin(), reply.tally.end());
+  for (uint64_t last = 0; const auto& [key, count] : reply.tally) {
+    message.add_tally(static_cast<int64_t>(key - std::exchange(last, key)));
+    message.add_tally(count);
+  }
   for (Column& column : reply.rows.columns) {
     proto::SliceReply::Column& sent = *message.add_columns();
     if (reply.rows.rows > 0) encode_piece(column.field.type, column.data, *sent.mutable_data());
@@ -63,8 +66,12 @@ Bytes encode(SliceReply reply) {
 
 SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   proto::SliceReply message;
-  check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0, "a slice reply parses");
-  SliceReply reply{.tally = {message.tally().begin(), message.tally().end()}, .rows = Table::zeros(schema)};
+  check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0 && message.tally_size() % 2 == 0,
+        "a slice reply parses");
+  SliceReply reply{.rows = Table::zeros(schema)};
+  uint64_t key = 0;
+  for (int i = 0; i < message.tally_size(); i += 2)
+    reply.tally[key += message.tally(i)] = message.tally(i + 1);
   size_t row_bytes = 0;
   for (const Field& field : schema) row_bytes += width(field.type);
   const size_t most_rows = kMostRowsBytes / std::max<size_t>(row_bytes, 1);
