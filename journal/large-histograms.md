@@ -34,4 +34,9 @@ the median of each run. The old figures of the last row are from an earlier seri
 | All events in a million bins | 46,216; 40,757; 109,705 | 6,998; 17,746; 9,731 |
 
 A million bins take 0.13 s even when nearly all are empty, since the report is JSON.
-About two thirds of the rest is Protobuf's map, in which a tally travels.
+
+## On the wire
+
+About two thirds of the rest was Protobuf's map, in which a tally travelled. It is now packed numbers. In the same series the last two
+rows took 257, 399 and 319 ms, and 1,437, 1,427 and 1,069. The spans got a new field number too, since a gateway of 0.3.0 would
+otherwise take a reply without its old tally for a count of 0.

@@ -84,5 +84,6 @@ merge the two bands. Over 100 million entries that took a count above 0.3 MeV fr
 everything from 824 to 591.
 
 The rest have flat profiles, and were left. In the densest pair searches, merging took 12 to 16% and locating windows 10 to 20%.
-`late-and-low` and 200,000 scattered picks need a few rows of nearly every block, and a piece must be read whole for its checksum.
+200,000 scattered picks need a few rows of nearly every block, and a piece must be read whole for its checksum. So does
+`late-and-low`, [the first time](energy-bands.md#the-top-of-the-low-band).
 Large histograms have [a page of their own](large-histograms.md).
