@@ -122,7 +122,7 @@ CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> v
     check(run != timeline.runs.end(), "a variant is a run of the snapshot");
     runs.push_back(&*run);
   }
-  return {schema_of(runs), runs};
+  return {schema_of(runs.empty() ? all_variants(timeline) : runs), runs};
 }
 
 Buffer convert_values(const void* values, size_t rows, Type from, const Field& to) {

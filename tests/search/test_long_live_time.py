@@ -6,7 +6,7 @@ import pytest
 from corrow import InputError
 from corrow.query import Query
 
-from .random_events import EPOCH, MS
+from .random_events import EPOCH, MS, SECOND
 
 RUNS = 90
 
@@ -28,3 +28,15 @@ def test_a_long_list_of_runs_gives_what_their_range_gives(make_cluster):
 
     with pytest.raises(InputError, match="unknown key"):
         Query(db, snapshot.id, spec, "live_time", scope_time=1).finish()
+
+
+def test_a_long_scope_that_reaches_no_event_has_every_runs_columns(db):
+    for run, more in (1, {}), (2, {"extra": [1.0]}):
+        start = EPOCH + run * 2000 * SECOND
+        events = pa.table({"time": [start], "run": [run], "event": [0], "flags": [1]} | more)
+        snapshot = db.load(events, live=[[start, start + 1000 * SECOND]])
+    vetoes = [{"events": "flags == 1", "window": ["prompt - 1 s", "prompt"]}]
+    for count in 64, 65:
+        starts = [EPOCH + (2100 + 2 * i) * SECOND for i in range(count)]
+        live = snapshot.live_time(vetoes=vetoes, times=[[start, start + SECOND] for start in starts])["live"]
+        assert live.to_pylist() == [count * SECOND]
