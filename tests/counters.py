@@ -2,6 +2,8 @@
 
 from tests.waiting import eventually
 
+LATE_COUNTERS = {"rows_loaded"}  # A node shows these from their first use.
+
 
 def by_node(db, name):
     """A status has no counters for a node that takes over a second, so this waits for one that has all."""
@@ -10,7 +12,9 @@ def by_node(db, name):
         nodes = db.status()["nodes"]
         return all(node["counters"] for node in nodes) and nodes
 
-    return {node["id"]: node["counters"].get(name, 0) for node in eventually(read)}
+    counters = {node["id"]: node["counters"] for node in eventually(read)}
+    assert name in LATE_COUNTERS or all(name in each for each in counters.values())
+    return {node: each.get(name, 0) for node, each in counters.items()}
 
 
 def total(db, name):

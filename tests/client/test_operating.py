@@ -47,6 +47,8 @@ def test_status(db, cli, dataset):
     with db.open_run(1) as live:
         live.append(events(), until=T0 + 10**9)
         # While the catalog waits for a busy disk, and just after, the status rightly promises less.
+        status = eventually(lambda: (status := db.status())["catalog"]["tolerates"] == 2 and status)
+        assert status["redundancy"]["tolerates"] == 2
         text = eventually(lambda: "can lose 2 more machines" in (shown := cli("status").stdout) and shown)
     assert "Nodes: 5 up" in text and dataset in text
     assert len(json.loads(cli("status", "--json").stdout)["nodes"]) == 5

@@ -11,6 +11,11 @@ from .machines import faulty_cluster
 SYNC_SECONDS = 2
 
 
+def hand_overs(machines):
+    counts = {machine.id: machine.node.log.read_text().count("disk is slow") for machine in machines}
+    return {node: count for node, count in counts.items() if count}
+
+
 def test_the_lead_goes_to_the_quick_disk_unless_that_is_drained(tmp_path):
     with faulty_cluster(tmp_path / "cluster", 6) as machines, machines.cluster.connect() as db:
         quick = (probes.catalog(machines.cluster)["leader"] + 3) % 6
@@ -18,8 +23,11 @@ def test_the_lead_goes_to_the_quick_disk_unless_that_is_drained(tmp_path):
         for node in slow:
             machines[node].control("sync_delay_ms", 200)
         probes.wait_for(machines.cluster, lambda status: status["leader"] == quick)
+        before = hand_overs(machines)
+        assert len(before) < 3  # Passed on in turn, it would have gone through three.
         db.action("drain", node=quick)
         probes.wait_for_voters(machines.cluster, slow)
+        assert hand_overs(machines) == before
 
 
 def test_appends_go_round_two_slow_disks(tmp_path):
