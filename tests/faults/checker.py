@@ -18,7 +18,7 @@ ACCESS = "about users"
 MUST_CONFLICT = {"fenced_append", "altered_resend", "spoiled_append"}
 QUESTIONS = ["search", "count", "histogram", "fetch_around"]
 EVENT_ORDER = [(name, "ascending") for name in ["time", "run", "event"]]
-MAY_BE_REFUSED = {*QUESTIONS, "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
+MAY_BE_REFUSED = {*QUESTIONS, "live_time", "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
 
 
 @dataclass
@@ -75,6 +75,10 @@ def histogram(pairs, axis):
     return np.bincount(bins, minlength=len(axis["edges"]) + 1).tolist()
 
 
+def is_within(times, intervals):
+    return ((intervals[:, :1] <= times) & (times < intervals[:, 1:])).any(axis=0)
+
+
 class Checker:
     def __init__(self, record):
         self.record = record
@@ -85,7 +89,7 @@ class Checker:
 
     def violations(self):
         writes = [self.watermarks, self.resumptions, self.answers, self.versions]
-        reads = [self.names, self.searches, self.lacked_columns, self.fetches]
+        reads = [self.names, self.searches, self.lacked_columns, self.live_times, self.fetches]
         for part in [self.errors, *writes, *reads, self.tokens]:
             yield from part()
 
@@ -267,6 +271,29 @@ class Checker:
         names = self.record.table(call["answer"]["table"]).column_names
         if extra := {name.removeprefix("prompt_") for name in names if name.startswith("prompt_")} - had:
             yield Violation(EXACT, call, f"no run in reach has the columns {extra}")
+
+    def live_times(self):
+        """Each run is recorded from its first event to its last, and each muon blinds it for `dead_time`."""
+        for call in self.record.answered("live_time"):
+            request = call["request"]
+            times, versions = np.array(request["times"]), self.model.snapshots[request["snapshot"]]["runs"]
+            spans = {run: self.model.spans[run, versions[run]] for run in request["runs"]}
+            start = min(span["min"] for span in spans.values()) - request["dead_time"]
+            events = self.model.events(request["snapshot"], start, int(times.max()))
+            muons = events["time"].to_numpy()[events["flags"].to_numpy() & 1 == 1]
+            blind = np.stack([muons, muons + request["dead_time"] + 1], axis=1)
+            ends = [[span["min"], span["max"] + 1] for span in spans.values()]
+            edges = np.unique(np.concatenate([times, blind, ends]))
+            pieces, expected = edges[:-1], {}
+            recorded = np.diff(edges) * is_within(pieces, times)
+            live = recorded * ~is_within(pieces, blind)
+            for run, span in spans.items():
+                if recorded[own := (span["min"] <= pieces) & (pieces <= span["max"])].any():
+                    expected[run] = (recorded[own].sum(), live[own].sum(), 0)
+            got = {row["run"]: (row["recorded"], row["live"], row["error"]) for row in call["answer"]["runs"]}
+            if wrong := [run for run in got.keys() | expected.keys() if got.get(run) != expected.get(run)]:
+                run = wrong[0]
+                yield Violation(EXACT, call, f"run {run} has {got.get(run)}, not {expected.get(run)}")
 
     def records_around(self, call, pairs, events):
         """Every event that is near enough to a member comes once, in event order, with its own record."""

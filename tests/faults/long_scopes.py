@@ -24,6 +24,7 @@ SINGLES = [
     {"prompt": "energy <= 0.7 and r < 10 m"},
     {"prompt": "energy > 0.2", "vetoes": [{"events": MUON, "window": ["-20 ms", "0 ns"]}]},
 ]
+OPS = ["search", "count", "histogram", "fetch_around"]
 AXIS = {"of": "prompt.energy", "edges": [0.25, 0.5, 0.7, 2.25, 12]}
 
 
@@ -107,10 +108,10 @@ def read(workload, rng):
             ask(workload, rng, snapshot, spec | sent, request | {"good_runs": "good_runs" in sent})
 
 
-def ask(workload, rng, snapshot, search, request):
-    record, op = workload.record, str(rng.choice(["search", "count", "histogram", "fetch_around"]))
+def ask(workload, rng, snapshot, search, request, ops=OPS, axis=AXIS):
+    record, op = workload.record, str(rng.choice(ops))
     request |= {
-        "histogram": {"axis": AXIS},
+        "histogram": {"axis": axis},
         "fetch_around": {"around": int(rng.choice([0, TICK, MS]))},
     }.get(op, {})
     with record.call(op, **request) as answer:
@@ -119,7 +120,7 @@ def ask(workload, rng, snapshot, search, request):
         elif op == "count":
             answer["count"] = snapshot.count(**search)
         elif op == "histogram":  # The public method needs the extra `plot`.
-            found = snapshot._query(search, "histogram", axes=[AXIS]).finish()
+            found = snapshot._query(search, "histogram", axes=[axis]).finish()
             answer["counts"] = found["histogram"]["counts"]
         else:
             batches = snapshot.search(**search).fetch(around=request["around"])

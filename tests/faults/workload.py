@@ -13,7 +13,17 @@ import numpy as np
 import pyarrow as pa
 from corrow.wire import encode
 
-from . import lane_loads, large_runs, long_scopes, removed_users, saved_fetches, traffic, uneven_runs
+from . import (
+    lane_loads,
+    large_runs,
+    live_times,
+    long_scopes,
+    low_band,
+    removed_users,
+    saved_fetches,
+    traffic,
+    uneven_runs,
+)
 from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
@@ -45,6 +55,7 @@ class Workload:
             clients += [
                 partial(each, self) for each in [long_scopes.write, uneven_runs.write, uneven_runs.read]
             ]
+            clients += [partial(each, self) for each in [low_band.read, live_times.read]]
         return clients
 
     def run(self, during, only=None):
