@@ -34,7 +34,8 @@ def under_a_write_off(folder, bug):
 
 
 def against_the_disks(folder, bug):
-    return statuses.run(folder, 0, [bug.kinds])[0]
+    """One machine at a time, since with two the catalog's margin gives the right figure by itself."""
+    return statuses.run(folder, 0, [[kind] for kind in bug.kinds])[0]
 
 
 def with_a_full_run(folder, bug):
@@ -220,7 +221,7 @@ BUGS = {
         'if (!silent.empty()) status["redundancy"] = node.redundancy(silent);',
         "",
         "about the status",
-        ["pause", "kill"],
+        ["kill", "pause", "kill", "pause"],
         replaces=True,
         trial=against_the_disks,
     ),

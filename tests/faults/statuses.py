@@ -139,7 +139,7 @@ def load(machines, runs):
 
 def run_episode(truth, pool, number, kinds, rng):
     machines = truth.machines
-    victims, mends = schedule.victims(machines, rng), [ExitStack() for _ in kinds]
+    victims, mends = schedule.victims(machines, rng)[: len(kinds)], [ExitStack() for _ in kinds]
     for kind, victim, mend in zip(kinds, victims, mends, strict=True):
         mend.enter_context(truth.fault(kind, victim, number, rng))
     waits = [
@@ -154,7 +154,7 @@ def run_episode(truth, pool, number, kinds, rng):
 
 
 def run(folder, seed, hands, nodes=7, empty=False):
-    """Each hand is two kinds, of which the second is mended first. Returns the problems, and a tally.
+    """Each hand is one or two kinds, and the last is mended first. Returns the problems, and a tally.
 
     In an `empty` cluster only the catalog sets the limit.
     """
