@@ -325,12 +325,37 @@ overruled its opposite, from gateways that were paused, cut off or both, or whos
 
 | Finding | Cause | Outcome |
 |---|---|---|
-| The first status after a fault said "can lose 2" where the truth was 1 or 0 | Silent nodes counted as lost for the volumes, but the catalog's margin was that of the leader's last step. It shows if the failed voters share no volume | Open |
-| `corrow wait` neither gave up at `--timeout` nor said what it waited for | | Open |
-| The manual did not say what a result holds for a run that lacks a column | | Open |
+| The first status after a fault said "can lose 2" where the truth was 1 or 0 | Silent nodes counted as lost for the volumes, but the catalog's margin was that of the leader's last step. It shows if the failed voters share no volume | Fixed: silent voters are left out |
+| `corrow wait` neither gave up at `--timeout` nor said what it waited for | | Fixed: it does both |
+| After that fix, one status of 5,060 said 2 for 1 | A voter had restarted between two steps of the leader. It answered, but had no member yet | Fixed: it has no vote until the leader has seen it again |
+| The manual did not say what a result holds for a run that lacks a column | | It now does |
+
+Since `a77580e` also came a cached top of the low band, and long scopes for live time. `low_band.py` and `live_times.py` reach for them. We did not count
+how often the first is served from that cache.
+
+**No run on real machines.** None could be had for this check. Firewall faults and `lose` were ready for it, and have run only
+locally. So the final check is local, on 20 shared cores:
+
+| Commit | Seeds | Nodes | Faults | Calls | Violations | Longest stall after one or two failed |
+|---|---|---|---|---|---|---|
+| `fe38c6e` | 401, 601, 701, 702, 703 | 12, 7, 7, 5, 12 | 297 | 173,608 | 0 | 4.3 s |
+| | `status`: 3 (`--empty`), 4, 6 | 7, 5, 12 | 100 | 7,973 statuses | 0 | |
+| `2a54f84`, [in full](../docs/testing.md#on-one-machine) | 401, 601, 704, 705 | 12, 7, 7, 12 | 219 | 120,769 | 0 | 2.3 s |
+| | `status`: 7 | 7 | 32 | 2,882 statuses | 0 | |
+
+The two commits differ in one line. A reading of the code found that live time in a long scope which reaches no event was refused, if runs differ in their columns.
+The workload has no such scope. Faults of the whole cluster stalled ingest for up to 29 s, the outage included, and full redundancy was back within 51 s.
+etcd panicked twice with `failed to find local ID in cluster members`. On `2a54f84` too, none of 120 late orders overruled its opposite.
+
+**Planted bugs:** the twelve were caught in each of three runs. So was the search of a run that lacks a column. The other new one, a status that counts a silent node
+as sound, was missed on `fe38c6e`. Its trial failed two machines at once, and since the fix above the catalog's margin then gives the right figure by itself.
+It now fails one at a time, and was caught in both runs since.
 
 ## Not covered
 
+- No commit after `a77580e` has been checked on real machines.
+- The truth for the status knows nothing of rot that no node has found, and takes no data that is being written.
+- Live time under faults has no veto by distance.
 - No run under faults is known to have had lanes at full speed.
 - From 20 nodes on, nodes dial a lost catalog less often. None of the runs here had so many; [the one on 300
   machines](../docs/scale.md) never lost its quorum on purpose.
