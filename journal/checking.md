@@ -314,6 +314,9 @@ rules for them are unchanged. Two more trials had passed by as little as one or 
 | A retried page counted twice | Each node in turn loses power just before a count. We first paused it, and missed the bug: a hedged slice is no retried one | 6 and 7 of 7 counts |
 | A resumed fetch that checks no checksum | A draft in each format gets a hole at 10 MiB | 2 of 3 files |
 
+A second reader objected that a script fitted to a bug shows that the checker sees it, but not that the schedules would find it. So the four
+seeded trials stay beside the arranged ones, unchanged. In one run on `2a54f84` they caught three, with 3, 2 and 3 violations, and missed the trusted token.
+
 **Lacking columns.** The reference has no nulls, so the checker gives it zeros, and puts the nulls back into the expected rows. A search
 that could depend on those zeros must have been refused, which is checked apart.
 

@@ -110,7 +110,8 @@ def parse():
     option("--raw-bytes", type=int, default=300, help="the mean size of a raw record")
     command(lose)("--config", type=Path, required=True, help="the cluster's client.toml")
     command(check)
-    command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=list(planted.BUGS))
+    usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]
+    command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=usual)
     return parser.parse_args()
 
 

@@ -62,7 +62,8 @@ def expected_rows(pairs, events, got):
     columns = {name: table[name] for name in table.column_names}
     for member, rows in pairs.rows.items():
         columns |= {f"{member}_{name}": events[name].take(rows) for name in lacked}
-    empty = {name for name, values in columns.items() if values.null_count == len(table)}
+    optional = {f"{member}_{name}" for member in pairs.rows for name in lacked}
+    empty = {name for name in optional if columns[name].null_count == len(table)}
     if empty & {"prompt_x", "prompt_y", "prompt_z"}:
         empty.add("distance")
     return pa.table(columns).drop_columns((empty & columns.keys()) - set(got.column_names))

@@ -8,7 +8,7 @@ import sys
 import warnings
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from unittest import mock
 
@@ -226,6 +226,21 @@ BUGS = {
         trial=against_the_disks,
     ),
 }
+
+
+def by_schedule(name, kinds, episodes=3, **options):
+    """The same bug, where the seeded faults must bring about its situation by themselves."""
+    bug = replace(BUGS[name], kinds=kinds, episodes=episodes, options=options, trial=under_faults)
+    return {f"{name}_by_schedule": bug}
+
+
+BUGS |= by_schedule("counts_a_retried_page_twice", ["kill", "isolate"])
+BUGS |= by_schedule("resumes_a_damaged_file", ["pause"], 6, large=True)
+# These are caught only if a fault falls well, so they run only when they are named.
+BY_CHANCE = by_schedule("trusts_a_token_until_told", ["cut_some_links"], 8) | by_schedule(
+    "skips_a_batch_after_its_lanes_broke", ["kill", "crash"], 0, large=True, aimed=2
+)
+BUGS |= BY_CHANCE
 
 
 def with_bug(bug):

@@ -31,6 +31,9 @@ class LocalSite:
         self.machines, self.tier, self.lost = machines, tier, []
         self.config, self.connect = machines.cluster.config, machines.cluster.connect
 
+    def ids(self):
+        return [machine.id for machine in self.machines]
+
     def lose_three(self):
         self.lost = holders_of_fullest_volume(self.machines, self.tier)
         self.machines.cut_power(self.lost)
@@ -66,6 +69,9 @@ class OtherSite:
         with self.connect() as db:
             return db.status(counters=False)["nodes"]
 
+    def ids(self):
+        return [node["id"] for node in self.nodes()]
+
     def lose_three(self):
         self.ask("Cut the power of the three nodes that have the same folder in data/objects/*/.", "lost")
         while len(down := [node["id"] for node in self.nodes() if node["state"] == "down"]) < 3:
@@ -79,7 +85,7 @@ class OtherSite:
         self.ask("Start the three, and wait for longer than sweep_grace_seconds.", "found")
 
     def recover(self, seconds):
-        wait_for_redundancy(self, [node["id"] for node in self.nodes()], seconds)
+        wait_for_redundancy(self, self.ids(), seconds)
 
 
 def command(site, *words):
@@ -91,11 +97,11 @@ def write_off(site, db, lost):
     for node in lost:
         command(site, "drain", node)
     deadline = time.monotonic() + 60
-    while not (status := db.status())["redundancy"]["written_off_objects"]:
+    while not db.status()["redundancy"]["written_off_objects"]:
         assert time.monotonic() < deadline, "nothing was written off"
         time.sleep(1)
         command(site, "write-off")
-    wait_for_redundancy(site, [node["id"] for node in status["nodes"] if node["id"] not in lost])
+    wait_for_redundancy(site, [node for node in site.ids() if node not in lost])
 
 
 def misreported_losses(db):
