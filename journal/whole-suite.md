@@ -63,3 +63,10 @@ took 1.6 s in both builds, so `fail` does that. 65 files call it.
 
 libstdc++ has a prebuilt instantiation, but declares it only for C++20. Declaring it for C++23 would rest on an
 internal name, so that was not tried. Nor were precompiled headers, which clang-tidy can't share with GCC.
+
+## A crash in the fault harness
+
+Once, a test process died of SIGSEGV while one thread opened a Flight connection and another was starting nodes. The harness gave
+each node its preloaded library by patching `os.environ`, and undoing such a patch clears and refills the whole environment, which gRPC reads without a lock.
+A script that does only those two things crashed in 8 of 8 runs, and in none of 8 without the patch. A first version, with Python's usual
+switching of threads and no other allocations, never crashed. The harness now passes the variables to the new process alone.

@@ -8,6 +8,7 @@ import subprocess
 import time
 import tomllib
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -58,7 +59,9 @@ class Machine:
             "FAULT_CONTROLS": self.controls,
             "FAULT_SYNC_LOG": self.sync_log.path,
         }
-        with mock.patch.dict(os.environ, {name: str(path) for name, path in faults.items()}):
+        # Not through os.environ: changing that crashes gRPC's threads, which read it.
+        spawn = partial(subprocess.Popen, env=os.environ | faults)
+        with mock.patch("corrow.local.node.subprocess", Popen=spawn, DEVNULL=subprocess.DEVNULL):
             self.node.start()
 
     def control(self, name, value):
