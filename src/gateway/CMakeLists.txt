@@ -1,2 +1,1 @@
-corrow_library(gateway PROTOS gateway.proto
-               LINKS corrow_dataset corrow_cluster corrow_search OpenSSL::Crypto PkgConfig::xxhash)
+corrow_library(gateway LINKS corrow_worker)

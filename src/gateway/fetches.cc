@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "gateway/hex.h"
+#include "base/hex.h"
 
 namespace corrow {
 namespace {

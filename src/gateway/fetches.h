@@ -3,8 +3,8 @@
 #include "base/api.h"
 #include "base/threads.h"
 #include "cluster/objects.h"
-#include "gateway/admission.h"
-#include "gateway/seal.h"
+#include "worker/admission.h"
+#include "worker/seal.h"
 
 namespace corrow {
 

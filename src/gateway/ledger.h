@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "gateway/slice_call.h"
+#include "worker/slice_call.h"
 
 namespace corrow {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/broadcast.h"
 #include "base/text.h"
 #include "dataset/datasets.h"
-#include "gateway/broadcast.h"
 
 namespace corrow {
 namespace {

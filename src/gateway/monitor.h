@@ -4,7 +4,7 @@
 #include "base/counters.h"
 #include "base/directory.h"
 #include "base/transport.h"
-#include "gateway/admission.h"
+#include "worker/admission.h"
 
 namespace corrow {
 

@@ -1,7 +1,7 @@
 #include "gateway/roll_call.h"
 
+#include "base/broadcast.h"
 #include "base/json.h"
-#include "gateway/broadcast.h"
 
 namespace corrow {
 namespace {

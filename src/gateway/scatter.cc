@@ -4,7 +4,7 @@
 #include <ranges>
 #include <set>
 
-#include "gateway/slice_job.h"
+#include "worker/slice_job.h"
 
 namespace corrow {
 namespace {

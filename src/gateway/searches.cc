@@ -4,7 +4,6 @@
 #include <charconv>
 
 #include "gateway/scatter.h"
-#include "gateway/slice_job.h"
 
 namespace corrow {
 namespace {
@@ -95,20 +94,15 @@ class Searches::Result : public Download {
   bool done_ = false;
 };
 
-Searches::Searches(Datasets& datasets, ObjectReader& reader, SegmentCache& cache, Peers& peers, Seal seal,
-                   unsigned cores, Counters& counters)
+Searches::Searches(Datasets& datasets, ObjectReader& reader, Peers& peers, const Worker& worker,
+                   Counters& counters)
     : datasets_(datasets),
       reader_(reader),
-      cache_(cache),
       peers_(peers),
-      seal_(seal),
+      worker_(worker),
       searches_(counters["searches"]),
       refused_(counters["searches_refused"]),
-      slice_calls_(counters["slice_calls"]),
-      hedged_(counters["slice_calls_hedged"]),
-      scheduler_(cores, backlog_) {
-  peers.serve(std::string(kSliceMethod), std::bind_front(&Searches::work, this));
-}
+      hedged_(counters["slice_calls_hedged"]) {}
 
 void Searches::add_operations(Api& api) {
   api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};
@@ -117,11 +111,11 @@ void Searches::add_operations(Api& api) {
 // Most searches visit most nodes, so this node's backlog stands for the cluster's. Refusing here wastes no
 // work, where refusing slices would waste what the other nodes had done.
 void Searches::refuse_if_overloaded(const std::string& user) {
-  const size_t limit = kBacklog + kBacklogForEachCore * scheduler_.cores();
+  const size_t limit = kBacklog + kBacklogForEachCore * worker_.cores();
   const size_t share = limit / 4;
-  const size_t own = backlog_.count(user);
+  const size_t own = worker_.backlog().count(user);
   // A burst gets in before its backlog shows. What one user has beyond a share must not shut the others out.
-  if (own >= share || backlog_.count_up_to(share) >= (own > 0 ? limit : 2 * limit)) {
+  if (own >= share || worker_.backlog().count_up_to(share) >= (own > 0 ? limit : 2 * limit)) {
     ++refused_;
     fail(Fault::kRetry, "the cluster is overloaded, with {} searches of user '{}' under way", own, user);
   }
@@ -146,16 +140,6 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   Query query{caller.user, dataset, timeline->snapshot};
   return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
                                   from);
-}
-
-Bytes Searches::work(const Bytes& request, const std::stop_token& abandoned) {
-  ++slice_calls_;
-  const SliceCall call = decode_call(request);
-  const Admission::Ticket counted = backlog_.admit(call.query.user);
-  auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
-  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, abandoned);
-  seal_.apply(reply.rows);
-  return encode(std::move(reply));
 }
 
 }  // namespace corrow

@@ -3,20 +3,14 @@
 #include "base/api.h"
 #include "cluster/peers.h"
 #include "dataset/datasets.h"
-#include "gateway/admission.h"
-#include "gateway/scheduler.h"
-#include "gateway/seal.h"
+#include "worker/worker.h"
 
 namespace corrow {
 
-class SegmentCache;
-
-// One node's two parts in searches: the gateway of its clients' searches, and a worker on every gateway's
-// slices. Close `peers` before destroying it.
+// The gateway of this node's clients' searches.
 class Searches {
  public:
-  Searches(Datasets& datasets, ObjectReader& reader, SegmentCache& cache, Peers& peers, Seal seal,
-           unsigned cores, Counters& counters);
+  Searches(Datasets& datasets, ObjectReader& reader, Peers& peers, const Worker& worker, Counters& counters);
 
   void add_operations(Api& api);
 
@@ -28,20 +22,15 @@ class Searches {
 
   void refuse_if_overloaded(const std::string& user);
   std::unique_ptr<Download> start(const Caller& caller, Json request);
-  Bytes work(const Bytes& request, const std::stop_token& abandoned);
 
   Datasets& datasets_;
   ObjectReader& reader_;
-  SegmentCache& cache_;
   Peers& peers_;
-  const Seal seal_;
+  const Worker& worker_;
   Counter& searches_;
   Counter& refused_;
-  Counter& slice_calls_;
   Counter& hedged_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
-  Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
-  Scheduler scheduler_;
 };
 
 }  // namespace corrow

@@ -1,1 +1,1 @@
-corrow_library(node LINKS corrow_gateway)
+corrow_library(node LINKS corrow_gateway corrow_accounts)

@@ -1,6 +1,6 @@
 #include "node/node.h"
 
-#include "gateway/warmer.h"
+#include "worker/warmer.h"
 
 namespace corrow {
 namespace {
@@ -23,8 +23,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       datasets_(with_clock(options.datasets, [this] { return monitor_.cluster_clock(); }), catalog_,
                 storage_.writer(), storage_.reader(), counters),
       cache_(storage_.reader(), options.cache_bytes, counters),
-      searches_(datasets_, storage_.reader(), cache_, peers, Seal(options.storage.cluster_id), options.cores,
-                counters),
+      worker_(datasets_, cache_, peers, Seal(options.storage.cluster_id), options.cores, counters),
+      searches_(datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
       monitor_(peers.self(), searches_.running(), counters, peers, directory),

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "accounts/users.h"
 #include "cluster/storage.h"
 #include "dataset/datasets.h"
 #include "gateway/fetches.h"
 #include "gateway/monitor.h"
 #include "gateway/searches.h"
-#include "gateway/users.h"
 #include "index/segment_cache.h"
 
 namespace corrow {
@@ -44,6 +44,7 @@ class Node {
   Storage storage_;
   Datasets datasets_;
   SegmentCache cache_;
+  Worker worker_;
   Searches searches_;
   Fetches fetches_;
   Users users_;

@@ -162,7 +162,7 @@ BUGS = {
         trial=with_a_full_run,
     ),
     "trusts_a_token_until_told": Bug(
-        "src/gateway/users.cc",
+        "src/accounts/users.cc",
         "auto user = catalog_.view().get<proto::User>(key);",
         """static std::mutex guard;
            static std::map<std::string, std::pair<Clock::time_point, Caller>> seen;

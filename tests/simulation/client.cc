@@ -1,6 +1,6 @@
 #include "simulation/client.h"
 
-#include "gateway/hex.h"
+#include "base/hex.h"
 
 namespace corrow {
 

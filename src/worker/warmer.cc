@@ -1,4 +1,4 @@
-#include "gateway/warmer.h"
+#include "worker/warmer.h"
 
 #include <algorithm>
 #include <ranges>

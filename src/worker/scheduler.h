@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/threads.h"
-#include "gateway/admission.h"
+#include "worker/admission.h"
 
 namespace corrow {
 

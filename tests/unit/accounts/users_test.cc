@@ -1,4 +1,4 @@
-#include "gateway/users.h"
+#include "accounts/users.h"
 
 #include <gtest/gtest.h>
 

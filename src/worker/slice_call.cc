@@ -1,8 +1,8 @@
-#include "gateway/slice_call.h"
+#include "worker/slice_call.h"
 
 #include "base/error.h"
-#include "gateway.pb.h"
 #include "index/column_codec.h"
+#include "worker.pb.h"
 
 namespace corrow {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/slice_job.h"
+#include "worker/slice_job.h"
 
 #include <algorithm>
 

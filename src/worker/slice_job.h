@@ -1,7 +1,7 @@
 #pragma once
 
-#include "gateway/scheduler.h"
-#include "gateway/slice_call.h"
+#include "worker/scheduler.h"
+#include "worker/slice_call.h"
 
 namespace corrow {
 

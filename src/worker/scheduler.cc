@@ -1,4 +1,4 @@
-#include "gateway/scheduler.h"
+#include "worker/scheduler.h"
 
 #include <sys/resource.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "gateway/scheduler.h"
+#include "worker/scheduler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/slice_call.h"
+#include "worker/slice_call.h"
 
 #include <gtest/gtest.h>
 

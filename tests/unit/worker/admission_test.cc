@@ -1,4 +1,4 @@
-#include "gateway/admission.h"
+#include "worker/admission.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/admission.h"
+#include "worker/admission.h"
 
 #include <algorithm>
 #include <ranges>

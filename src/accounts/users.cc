@@ -1,13 +1,13 @@
-#include "gateway/users.h"
+#include "accounts/users.h"
 
 #include <openssl/sha.h>
 
 #include <regex>
 
+#include "accounts.pb.h"
+#include "base/broadcast.h"
+#include "base/hex.h"
 #include "base/threads.h"
-#include "gateway.pb.h"
-#include "gateway/broadcast.h"
-#include "gateway/hex.h"
 
 namespace corrow {
 namespace {

@@ -1,0 +1,1 @@
+corrow_library(accounts PROTOS accounts.proto LINKS corrow_catalog OpenSSL::Crypto)
