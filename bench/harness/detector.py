@@ -20,10 +20,11 @@ REACTOR, LITHIUM = 0, 1  # Values of the truth's `kind`.
 class Detector:
     """Each field is the option of that name, which docs/detector.md describes."""
 
+    detector: str = "juno"
     seed: int = 1
     run_seconds: int = 4000
     gap_seconds: int = 0
-    low_energy_hz: float = 935
+    low_energy_hz: float | None = None
     dirt: float = 1
     reactor_per_day: float = 83
     source_burst: int | None = None

@@ -1,6 +1,8 @@
 #include "sim/detector.h"
 
 #include <algorithm>
+#include <bit>
+#include <set>
 
 #include "base/error.h"
 #include "sim/physics.h"
@@ -8,9 +10,12 @@
 namespace corrow::sim {
 namespace {
 
+// Does nothing if the table has no such column.
 template <class T>
 void append_column(Table& table, std::string_view name, std::span<const Event> events, auto value_of) {
-  Bytes& data = table.find(name)->data;
+  Column* column = table.find(name);
+  if (column == nullptr) return;
+  Bytes& data = column->data;
   const size_t old_size = data.size();
   data.resize(old_size + events.size() * sizeof(T));
   std::ranges::transform(events, reinterpret_cast<T*>(data.data() + old_size), value_of);
@@ -20,6 +25,42 @@ void append_column(Table& table, std::string_view name, std::span<const Event> e
 uint64_t cleaning_mask(const Event& event) {
   const uint64_t bits = Random(event.time).bits();
   return bits % 250 == 0 ? uint64_t{1} << (bits >> 58) : 0;
+}
+
+// Each module stands for a slice of the sphere, so that what happens at one place happens in one module.
+uint8_t module_of(const Detector& detector, const Event& event) {
+  if (detector.modules == 0) return (event.at.x > 0) + 2 * (event.at.y > 0);
+  if (std::isnan(event.at.x)) return Random(event.time).fork(1).bits() % detector.modules;
+  const double turn = 0.5 + std::atan2(event.at.y, event.at.x) / (2 * std::numbers::pi);
+  return static_cast<unsigned>(turn * detector.modules) % detector.modules;
+}
+
+// Tubes that fired. They are counted even when the fit fails.
+uint16_t hits_of(const Detector& detector, const Event& event) {
+  Random random = Random(event.time).fork(2);
+  const double energy = std::isnan(event.energy) ? random.uniform(0.1, 0.5) : std::abs(event.energy);
+  const double mean = energy * detector.hits_per_mev;
+  return static_cast<uint16_t>(std::clamp(mean + 0.5 * std::sqrt(mean) * random.normal(), 1.0, 18'000.0));
+}
+
+// The share of the light that comes late.
+float shape_of(const Event& event) {
+  return static_cast<float>((event.heavy ? 0.3 : 0.15) + 0.035 * Random(event.time).fork(3).normal());
+}
+
+void append_flags(Table& table, const Detector& detector, const Field& column,
+                  std::span<const Event> events) {
+  const bool first = column.name == "flags";
+  const auto bits_of = [&](const Event& event) {
+    uint64_t bits = first ? event.flags : 0;
+    for (uint64_t left = event.quality; left != 0; left &= left - 1)
+      if (const QualityFlag& flag = detector.quality_flags[std::countr_zero(left)]; flag.column == column)
+        bits |= uint64_t{1} << flag.bit;
+    return bits;
+  };
+  visit_type(column.type, [&]<class T>(T) {
+    if constexpr (std::unsigned_integral<T>) append_column<T>(table, column.name, events, bits_of);
+  });
 }
 
 }  // namespace
@@ -34,11 +75,20 @@ bool Detector::is_on(Nanos time) const {
 }
 
 Schema Detector::schema() const {
-  Schema schema = {{"time", Type::kInt64},     {"run", Type::kUInt32},   {"event", Type::kUInt64},
-                   {"energy", Type::kFloat32}, {"x", Type::kFloat32},    {"y", Type::kFloat32},
-                   {"z", Type::kFloat32},      {"flags", Type::kUInt32}, {"ux", Type::kFloat32},
-                   {"uy", Type::kFloat32},     {"uz", Type::kFloat32}};
-  if (user_columns) schema.insert(schema.end(), {{"module", Type::kUInt8}, {"cleaning", Type::kUInt64}});
+  Schema schema = {
+      {"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}, {"energy", Type::kFloat32}};
+  const auto add_vector = [&](const std::string& prefix) {
+    for (const char axis : {'x', 'y', 'z'}) schema.push_back({prefix + axis, Type::kFloat32});
+  };
+  if (modules == 0) add_vector("");
+  schema.push_back({"flags", Type::kUInt32});
+  if (modules == 0) add_vector("u");
+  if (modules > 0 || user_columns) schema.push_back({"module", Type::kUInt8});
+  if (user_columns) schema.push_back({"cleaning", Type::kUInt64});
+  if (hits_per_mev > 0) schema.push_back({"hits", Type::kUInt16});
+  if (pulse_shape) schema.push_back({"shape", Type::kFloat32});
+  for (const QualityFlag& flag : quality_flags)
+    if (!std::ranges::contains(schema, flag.column)) schema.push_back(flag.column);
   return schema;
 }
 
@@ -56,6 +106,8 @@ Table RunGenerator::next(int64_t seconds) {
   Table table = Table::zeros(detector_.schema());
   const auto expected_rows = static_cast<size_t>(1.05 * steady_hz(detector_) * seconds);
   for (Column& column : table.columns) column.data.reserve(expected_rows * width(column.field.type));
+  std::set<Field> flag_columns = {{"flags", Type::kUInt32}};
+  for (const QualityFlag& flag : detector_.quality_flags) flag_columns.insert(flag.column);
 
   for (const int64_t end = second_ + seconds; second_ < end; ++second_) {
     const std::vector<Event> events = events_in(detector_, second_);
@@ -66,15 +118,14 @@ Table RunGenerator::next(int64_t seconds) {
     append_column<float>(table, "x", events, [](const Event& e) { return e.at.x; });
     append_column<float>(table, "y", events, [](const Event& e) { return e.at.y; });
     append_column<float>(table, "z", events, [](const Event& e) { return e.at.z; });
-    append_column<uint32_t>(table, "flags", events, [](const Event& e) { return e.flags; });
     append_column<float>(table, "ux", events, [](const Event& e) { return e.direction.x; });
     append_column<float>(table, "uy", events, [](const Event& e) { return e.direction.y; });
     append_column<float>(table, "uz", events, [](const Event& e) { return e.direction.z; });
-    if (detector_.user_columns) {
-      append_column<uint8_t>(table, "module", events,
-                             [](const Event& e) { return (e.at.x > 0) + 2 * (e.at.y > 0); });
-      append_column<uint64_t>(table, "cleaning", events, cleaning_mask);
-    }
+    append_column<uint8_t>(table, "module", events, [&](const Event& e) { return module_of(detector_, e); });
+    append_column<uint64_t>(table, "cleaning", events, cleaning_mask);
+    append_column<uint16_t>(table, "hits", events, [&](const Event& e) { return hits_of(detector_, e); });
+    append_column<float>(table, "shape", events, shape_of);
+    for (const Field& column : flag_columns) append_flags(table, detector_, column, events);
     table.rows += events.size();
   }
   return table;

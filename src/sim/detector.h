@@ -1,11 +1,14 @@
 #pragma once
 
-// A seeded synthetic detector, modelled on JUNO; docs/detector.md gives the physics. What happens in any
-// second depends only on the Detector and that second, so any run can be made alone, on any machine.
+// A seeded synthetic detector, by default modelled on JUNO; docs/detector.md gives the physics. What happens
+// in any second depends only on the Detector and that second, so any run can be made alone, on any machine.
 
+#include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/table.h"
+#include "sim/random.h"
 
 namespace corrow::sim {
 
@@ -20,6 +23,33 @@ enum Flag : uint32_t {
   kSource = 16,  // From a calibration source.
 };
 
+// A further flag, of data quality.
+struct QualityFlag {
+  enum class Kind {
+    kMark,   // Set on events of every sort.
+    kNoise,  // Events of its own, with a low energy and no position.
+    kNoFit,  // Events of its own, with neither energy nor position.
+  };
+  Field column;
+  unsigned bit = 0;
+  double share = 0;  // Of all events.
+  Kind kind = Kind::kMark;
+};
+
+struct HotSpot {
+  Vector at;
+  double hz = 0;
+  double mean_energy = 0;
+  std::optional<size_t> flag;  // The quality flag that nine in ten of its events have.
+};
+
+struct Range {
+  double least = 0;
+  double most = 0;
+};
+
+inline constexpr double kUsualHz = 1000;
+
 struct Detector {
   uint64_t seed = 1;
   Nanos start = 1'767'225'600 * kSecond;  // Of run 1: 2026-01-01.
@@ -30,7 +60,30 @@ struct Detector {
   double dirt = 1;             // Multiplies radioactivity above 0.7 MeV, Bi-Po and failed fits.
   double reactor_per_day = 83;
 
-  // When bursts begin, in seconds after `start`.
+  float radius = 17'700;
+  unsigned modules = 0;          // If any, an event has a `module` in place of a position.
+  double radioactivity_hz = 59;  // Above 0.7 MeV.
+  Range radon_hz{0.01, 0.01};    // Bi-Po 214. It drifts within this range from month to month.
+  std::vector<HotSpot> hot_spots;
+  std::vector<QualityFlag> quality_flags;  // At most 64.
+
+  double capture_energy = 2.223;
+  double capture_nanos = 200'000;
+  double hits_per_mev = 0;   // If any, adds `hits`.
+  bool pulse_shape = false;  // Adds `shape`, in which captures and alphas stand out.
+
+  double neutrons_per_muon = 1.8 / 3.9 / (1 - 0.08);  // Scattered along its track.
+  double showering_share = 0.005;                     // Of muons.
+  Range cluster_neutrons;                             // At one point of a showering muon's track.
+  double cluster_spread = 0;
+  double boron_per_neutron = 0;
+
+  // Bursts that come by themselves, throughout the history.
+  double bursts_per_day = 0;
+  Range burst_length;       // In seconds.
+  double source_share = 0;  // The rest are showers.
+
+  // When further bursts begin, in seconds after `start`.
   std::vector<int64_t> source_bursts;
   std::vector<int64_t> showers;
   int64_t burst_seconds = 10;
@@ -42,7 +95,8 @@ struct Detector {
   // When the detector is on in `run`. Runs count from 1.
   Interval recorded(uint32_t run) const;
   bool is_on(Nanos time) const;
-  // time, run, event, energy, x, y, z, flags, ux, uy, uz, and the user columns.
+  // Resolution and ranges shrink by this in a small detector.
+  double length_scale() const { return std::min(1.0, radius / 4000.0); }
   Schema schema() const;
 };
 

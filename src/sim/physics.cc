@@ -6,20 +6,33 @@
 namespace corrow::sim {
 namespace {
 
-constexpr float kRadius = 17'700;
 constexpr float kNaN = std::numeric_limits<float>::quiet_NaN();
 constexpr double kDay = 86'400;
-constexpr double kWallHz = 58;
-constexpr double kBulkHz = 1;
+constexpr int64_t kMonth = 30 * 86'400;
+constexpr double kWallShare = 58.0 / 59;
 constexpr double kMuonHz = 3.9;
 constexpr double kPoolOnlyShare = 0.08;
-constexpr double kNeutronHz = 1.8;
 constexpr double kLithiumHz = 84 / kDay;
-constexpr double kCaptureNanos = 200'000;
 constexpr double kFailedFitShare = 0.001;
 
 // The numbers key the random streams, so changing one changes the data.
-enum class Process { kLow, kRadioactivity, kMuon, kLithium, kReactor, kBiPo214, kBiPo212, kSource, kShower };
+enum class Process {
+  kLow,
+  kRadioactivity,
+  kMuon,
+  kLithium,
+  kReactor,
+  kBiPo214,
+  kBiPo212,
+  kSource,
+  kShower,
+  kCluster,
+  kRadonDrift,
+  kBurstPlan,
+  kHotSpot,
+  kNoise,
+  kMark
+};
 
 // A chord of the sphere.
 struct Track {
@@ -34,7 +47,9 @@ class Stream {
   Stream(const Detector& detector, Process process, int64_t second)
       : random(Random(detector.seed).fork(std::to_underlying(process)).fork(second)),
         detector_(detector),
-        start_(detector.start + second * kSecond) {}
+        start_(detector.start + second * kSecond),
+        radius_(detector.radius),
+        scale_(detector.length_scale()) {}
 
   // Calls `happen(time)`, in order, for each arrival of a Poisson process.
   void at_rate(double hz, auto happen) {
@@ -48,7 +63,7 @@ class Stream {
     Event event{time, static_cast<float>(energy), flags, at};
     if (detector_.calibration > 1) {
       const auto step = static_cast<float>(detector_.calibration - 1);
-      event.energy *= 1 + step * (0.005F + 0.01F * at.dot(at) / (kRadius * kRadius));
+      event.energy *= 1 + step * (0.005F + 0.01F * at.dot(at) / (radius_ * radius_));
       event.at = at * (1 - step * 0.002F);
     }
     if (random.chance(kFailedFitShare * detector_.dirt)) {
@@ -62,13 +77,19 @@ class Stream {
   Event deposit(Nanos time, double energy, Vector at, uint32_t flags = 0) {
     const double root = std::sqrt(energy);
     const double seen = energy + 0.03 * root * random.normal();
-    return fitted(time, seen, at + random.scatter(100 / root), flags);
+    return fitted(time, seen, at + scatter(100 / root), flags);
   }
 
   Event capture(Nanos born, Vector at) {
-    const Nanos time = born + delay(kCaptureNanos);
-    const double energy = random.chance(0.99) ? 2.223 : 4.95;
-    return deposit(time, energy, at + random.scatter(150));
+    const Nanos time = born + delay(detector_.capture_nanos);
+    const double energy = random.chance(0.99) ? detector_.capture_energy : 4.95;
+    return heavy(deposit(time, energy, at + scatter(150)));
+  }
+
+  Event boron_decay(Nanos born, Vector at) {
+    const Nanos time = born + delay(29.1e6);
+    const double energy = 6.7 * (random.uniform() + random.uniform());
+    return deposit(time, energy, at);
   }
 
   // Inverse beta decay, or the Li-9 decay that mimics it. The spectrum peaks near 3 MeV.
@@ -79,9 +100,10 @@ class Stream {
   }
 
   Pair bismuth_polonium(PairKind kind, Nanos time, double endpoint, double half_life, double alpha) {
-    const Vector at = random.in_ball() * kRadius;
+    const Vector at = anywhere();
     const double beta = endpoint * std::sqrt(random.uniform(0.02, 1));
-    return {kind, deposit(time, beta, at), deposit(time + delay(half_life / std::numbers::ln2), alpha, at)};
+    return {kind, deposit(time, beta, at),
+            heavy(deposit(time + delay(half_life / std::numbers::ln2), alpha, at))};
   }
 
   // Downwards, and uniform over the disc that the sphere shows to it.
@@ -91,9 +113,9 @@ class Stream {
     direction = direction * (1 / std::sqrt(direction.dot(direction)));
     Vector across = random.direction();
     across = across + direction * -across.dot(direction);
-    const auto miss = static_cast<float>(kRadius * std::sqrt(random.uniform(0, 0.999)));
+    const auto miss = static_cast<float>(radius_ * std::sqrt(random.uniform(0, 0.999)));
     return {across * (miss / std::sqrt(across.dot(across))), direction,
-            std::sqrt(kRadius * kRadius - miss * miss)};
+            std::sqrt(radius_ * radius_ - miss * miss)};
   }
 
   Event muon(Nanos time, const Track& track, bool shower) {
@@ -106,10 +128,13 @@ class Stream {
   Vector beside(const Track& track, double sigma) {
     while (true) {
       const Vector along = track.direction * static_cast<float>(track.half_length * random.uniform(-1, 1));
-      const Vector at = track.middle + along + random.scatter(sigma);
-      if (at.dot(at) <= kRadius * kRadius) return at;
+      const Vector at = track.middle + along + scatter(sigma);
+      if (at.dot(at) <= radius_ * radius_) return at;
     }
   }
+
+  Vector around(Vector point, double sigma) { return beside({.middle = point}, sigma); }
+  Vector anywhere() { return random.in_ball() * radius_; }
 
   // At least 1 ns, and under 19 lifetimes, which keeps Li-9 within kPairReach.
   Nanos delay(double lifetime) { return 1 + static_cast<Nanos>(random.falling(0, 19 * lifetime, lifetime)); }
@@ -117,39 +142,101 @@ class Stream {
   Random random;
 
  private:
+  Vector scatter(double sigma) { return random.scatter(sigma * scale_); }
+
+  static Event heavy(Event event) {
+    event.heavy = true;
+    return event;
+  }
+
   const Detector& detector_;
   Nanos start_;
+  float radius_;
+  double scale_;
 };
 
 void add_low_energy(const Detector& detector, int64_t second, std::vector<Event>& events) {
   Stream stream(detector, Process::kLow, second);
   stream.at_rate(detector.low_energy_hz, [&](Nanos time) {
     const double energy = stream.random.falling(0.1, 0.7, 0.22);
-    events.push_back(stream.fitted(time, energy, stream.random.in_ball() * kRadius));
+    events.push_back(stream.fitted(time, energy, stream.anywhere()));
   });
 }
 
 void add_radioactivity(const Detector& detector, int64_t second, std::vector<Event>& events) {
   Stream stream(detector, Process::kRadioactivity, second);
   Random& random = stream.random;
-  stream.at_rate((kWallHz + kBulkHz) * detector.dirt, [&](Nanos time) {
-    Vector at = random.in_ball() * kRadius;
-    if (random.chance(kWallHz / (kWallHz + kBulkHz)))
-      at = at * static_cast<float>((kRadius - random.exponential(225)) / std::sqrt(at.dot(at)));
+  const double depth = 225 * detector.length_scale();
+  stream.at_rate(detector.radioactivity_hz * detector.dirt, [&](Nanos time) {
+    Vector at = stream.anywhere();
+    if (random.chance(kWallShare))
+      at = at * static_cast<float>((detector.radius - random.exponential(depth)) / std::sqrt(at.dot(at)));
     const double energy = random.falling(0.7, 2.6, 0.61);
     events.push_back(stream.fitted(time, energy + 0.03 * (energy - 0.7) * random.normal(), at));
   });
 }
 
-// The neutrons may fall in the next second.
+void add_hot_spots(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  Stream stream(detector, Process::kHotSpot, second);
+  for (const HotSpot& spot : detector.hot_spots) {
+    stream.at_rate(spot.hz, [&](Nanos time) {
+      const double energy = stream.random.falling(0.1, 15, spot.mean_energy);
+      Event& event = events.emplace_back(stream.fitted(time, energy, stream.around(spot.at, 300)));
+      if (spot.flag && stream.random.chance(0.9)) event.quality = uint64_t{1} << *spot.flag;
+    });
+  }
+}
+
+void add_noise(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  Stream stream(detector, Process::kNoise, second);
+  for (uint64_t bit = 1; const QualityFlag& flag : detector.quality_flags) {
+    stream.at_rate(flag.kind == QualityFlag::Kind::kMark ? 0 : flag.share * kUsualHz, [&](Nanos time) {
+      const double energy = flag.kind == QualityFlag::Kind::kNoise ? stream.random.exponential(0.15) : kNaN;
+      events.push_back(
+          {.time = time, .energy = static_cast<float>(energy), .at = {kNaN, kNaN, kNaN}, .quality = bit});
+    });
+    bit <<= 1;
+  }
+}
+
+void set_marks(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  Stream stream(detector, Process::kMark, second);
+  for (uint64_t bit = 1; const QualityFlag& flag : detector.quality_flags) {
+    if (flag.kind == QualityFlag::Kind::kMark) {
+      double at = 0;
+      while ((at += stream.random.exponential(1 / flag.share)) < static_cast<double>(events.size()))
+        events[static_cast<size_t>(at)].quality |= bit;
+    }
+    bit <<= 1;
+  }
+}
+
+// A cluster of n neutrons is as rare as 1 / n^2.
+void add_cluster(const Detector& detector, const Event& muon, const Track& track,
+                 std::vector<Event>& events) {
+  const auto [least, most] = detector.cluster_neutrons;
+  if (most == 0) return;
+  Stream stream(detector, Process::kCluster, (muon.time - detector.start) / kSecond);
+  stream.random = stream.random.fork(muon.time);
+  const Vector centre = stream.beside(track, 0);
+  for (auto n = std::lround(1 / stream.random.uniform(1 / most, 1 / least)); n > 0; --n) {
+    events.push_back(stream.capture(muon.time, stream.around(centre, detector.cluster_spread)));
+    if (stream.random.chance(detector.boron_per_neutron))
+      events.push_back(stream.boron_decay(muon.time, stream.around(centre, detector.cluster_spread)));
+  }
+}
+
+// The neutrons and B-12 may fall in the next second.
 void add_muons_and_neutrons(const Detector& detector, int64_t second, std::vector<Event>& events) {
   Stream stream(detector, Process::kMuon, second);
   stream.at_rate(kMuonHz, [&](Nanos time) {
     if (stream.random.chance(kPoolOnlyShare)) return events.push_back({time, 0, kMuon, {kNaN, kNaN, kNaN}});
     const Track track = stream.track();
-    events.push_back(stream.muon(time, track, stream.random.chance(0.005)));
-    for (unsigned n = stream.random.poisson(kNeutronHz / kMuonHz / (1 - kPoolOnlyShare)); n > 0; --n)
+    const Event muon = stream.muon(time, track, stream.random.chance(detector.showering_share));
+    events.push_back(muon);
+    for (unsigned n = stream.random.poisson(detector.neutrons_per_muon); n > 0; --n)
       events.push_back(stream.capture(time, stream.beside(track, 600)));
+    if ((muon.flags & kShower) != 0) add_cluster(detector, muon, track, events);
   });
 }
 
@@ -164,46 +251,91 @@ void for_each_lithium(const Detector& detector, int64_t second, auto visit) {
   });
 }
 
-void add_bursts(const Detector& detector, int64_t second, std::vector<Event>& events) {
-  const auto covers = [&](int64_t first) {
-    return first <= second && second < first + detector.burst_seconds;
-  };
-  if (std::ranges::any_of(detector.source_bursts, covers)) {
+void add_burst(const Detector& detector, const Burst& burst, int64_t second, std::vector<Event>& events) {
+  const Nanos end = detector.start + burst.first_second * kSecond + std::llround(burst.seconds * kSecond);
+  if (burst.source) {
+    const Vector at{0, 0, std::min(5000.F, detector.radius / 2)};
     Stream stream(detector, Process::kSource, second);
-    stream.at_rate(detector.burst_hz, [&](Nanos time) {
-      events.push_back(stream.deposit(time, stream.random.chance(0.9) ? 2.223 : 4.44, {0, 0, 5000}, kSource));
+    return stream.at_rate(detector.burst_hz, [&](Nanos time) {
+      if (time < end)
+        events.push_back(stream.deposit(time, stream.random.chance(0.9) ? 2.223 : 4.44, at, kSource));
     });
   }
-  const auto shower = std::ranges::find_if(detector.showers, covers);
-  if (shower == detector.showers.end()) return;
   // A stream that no second uses, since all of the shower's seconds must agree on the track.
-  Stream cause(detector, Process::kShower, -1 - *shower);
+  Stream cause(detector, Process::kShower, -1 - burst.first_second);
   const Track track = cause.track();
-  if (second == *shower) events.push_back(cause.muon(detector.start + second * kSecond, track, true));
+  if (second == burst.first_second)
+    events.push_back(cause.muon(detector.start + second * kSecond, track, true));
   Stream stream(detector, Process::kShower, second);
   stream.at_rate(detector.burst_hz, [&](Nanos time) {
     const double energy = stream.random.falling(0.1, 15, 1);
-    events.push_back(stream.fitted(time, energy, stream.beside(track, 1000)));
+    if (time < end) events.push_back(stream.fitted(time, energy, stream.beside(track, 1000)));
   });
+}
+
+void add_bursts(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  for (const Burst& burst : bursts_in(detector, second)) add_burst(detector, burst, second, events);
 }
 
 // All but the low-energy background, with some events of the seconds around.
 void add_rarer_events(const Detector& detector, int64_t second, std::vector<Event>& events) {
   add_radioactivity(detector, second, events);
+  add_hot_spots(detector, second, events);
+  add_noise(detector, second, events);
   add_bursts(detector, second, events);
   add_muons_and_neutrons(detector, second - 1, events);
   add_muons_and_neutrons(detector, second, events);
   for_each_lithium(detector, second, [&](const Event& muon, const Pair&) { events.push_back(muon); });
   for (int64_t cause = second - kPairReach; cause <= second; ++cause)
-    for (const Pair& pair : pairs_from(detector, cause))
+    for (const Pair& pair : pairs_from(detector, cause, cause >= second - 1))
       events.insert(events.end(), {pair.prompt, pair.delayed});
 }
 
 }  // namespace
 
+std::vector<Burst> bursts_in(const Detector& detector, int64_t second) {
+  std::vector<Burst> bursts;
+  const auto consider = [&](const Burst& burst) {
+    const auto since = static_cast<double>(second - burst.first_second);
+    if (since >= 0 && since < burst.seconds && !std::ranges::contains(bursts, burst.source, &Burst::source))
+      bursts.push_back(burst);
+  };
+  const auto seconds = static_cast<double>(detector.burst_seconds);
+  for (const int64_t first : detector.source_bursts) consider({first, seconds, true});
+  for (const int64_t first : detector.showers) consider({first, seconds, false});
+  if (detector.bursts_per_day > 0 && second >= 0) {
+    // One lies somewhere within each period.
+    const int64_t period = std::lround(kDay / detector.bursts_per_day);
+    Random random = Stream(detector, Process::kBurstPlan, second / period).random;
+    const double length = random.log_uniform(detector.burst_length.least, detector.burst_length.most);
+    const auto offset = static_cast<int64_t>(random.uniform(0, static_cast<double>(period - 1) - length));
+    consider({second / period * period + offset, length, random.chance(detector.source_share)});
+  }
+  return bursts;
+}
+
+double radon_hz(const Detector& detector, int64_t second) {
+  const Range range = detector.radon_hz;
+  if (range.least == range.most) return range.least * detector.dirt;
+  const auto at_start_of = [&](int64_t month) {
+    return Stream(detector, Process::kRadonDrift, month).random.log_uniform(range.least, range.most);
+  };
+  const double first = at_start_of(second / kMonth);
+  const double part = static_cast<double>(second % kMonth) / kMonth;
+  return detector.dirt * first * std::pow(at_start_of(second / kMonth + 1) / first, part);
+}
+
 double steady_hz(const Detector& detector) {
-  return detector.low_energy_hz + (kWallHz + kBulkHz) * detector.dirt + kMuonHz + kNeutronHz +
-         2 * detector.reactor_per_day / kDay;
+  const auto [least, most] = detector.cluster_neutrons;
+  const double cluster = most > 0 ? std::log(most / least) / (1 / least - 1 / most) : 0;
+  const double neutrons = detector.neutrons_per_muon + detector.showering_share * cluster;
+  double hz = detector.low_energy_hz + detector.radioactivity_hz * detector.dirt +
+              kMuonHz * (1 + (1 - kPoolOnlyShare) * neutrons) + 2 * detector.reactor_per_day / kDay +
+              2 * radon_hz(detector, 0);
+  for (const HotSpot& spot : detector.hot_spots) hz += spot.hz;
+  for (const QualityFlag& flag : detector.quality_flags)
+    if (flag.kind != QualityFlag::Kind::kMark) hz += flag.share * kUsualHz;
+  return hz;
 }
 
 std::vector<Event> events_in(const Detector& detector, int64_t second) {
@@ -219,6 +351,7 @@ std::vector<Event> events_in(const Detector& detector, int64_t second) {
   add_low_energy(detector, second, events);
   const auto middle = events.insert(events.end(), rarer.begin(), rarer.end());
   std::ranges::inplace_merge(events, middle, {}, &Event::time);
+  set_marks(detector, second, events);
   return events;
 }
 
@@ -226,20 +359,22 @@ std::vector<Event> muons_in(const Detector& detector, int64_t second) {
   std::vector<Event> events;
   add_muons_and_neutrons(detector, second, events);
   for_each_lithium(detector, second, [&](const Event& muon, const Pair&) { events.push_back(muon); });
-  if (std::ranges::contains(detector.showers, second)) add_bursts(detector, second, events);
+  if (std::ranges::contains(bursts_in(detector, second), second, &Burst::first_second))
+    add_bursts(detector, second, events);
   std::erase_if(events, [](const Event& event) { return (event.flags & kMuon) == 0; });
   return events;
 }
 
-std::vector<Pair> pairs_from(const Detector& detector, int64_t second) {
+std::vector<Pair> pairs_from(const Detector& detector, int64_t second, bool with_bi_po) {
   std::vector<Pair> pairs;
   for_each_lithium(detector, second, [&](const Event&, const Pair& pair) { pairs.push_back(pair); });
   Stream reactor(detector, Process::kReactor, second);
   reactor.at_rate(detector.reactor_per_day / kDay, [&](Nanos time) {
-    pairs.push_back(reactor.with_neutron(PairKind::kReactor, time, reactor.random.in_ball() * kRadius));
+    pairs.push_back(reactor.with_neutron(PairKind::kReactor, time, reactor.anywhere()));
   });
+  if (!with_bi_po) return pairs;
   Stream radon(detector, Process::kBiPo214, second);
-  radon.at_rate(0.01 * detector.dirt, [&](Nanos time) {
+  radon.at_rate(radon_hz(detector, second), [&](Nanos time) {
     pairs.push_back(radon.bismuth_polonium(PairKind::kBiPo214, time, 3.27, 164'000, 0.85));
   });
   Stream thoron(detector, Process::kBiPo212, second);

@@ -16,6 +16,8 @@ struct Event {
   uint32_t flags = 0;
   Vector at;
   Vector direction;
+  bool heavy = false;    // An alpha or a capture, which a pulse shape can tell from the rest.
+  uint64_t quality = 0;  // A bit for each of Detector::quality_flags.
 };
 
 // The numbers appear in truth files.
@@ -27,7 +29,19 @@ struct Pair {
   Event delayed;
 };
 
-// The event rate outside bursts.
+struct Burst {
+  int64_t first_second = 0;
+  double seconds = 0;
+  bool source = false;  // Otherwise a shower.
+};
+
+// The bursts under way in `second`: at most one of each sort.
+std::vector<Burst> bursts_in(const Detector& detector, int64_t second);
+
+// Bi-Po 214 pairs a second.
+double radon_hz(const Detector& detector, int64_t second);
+
+// The event rate outside bursts, at the start.
 double steady_hz(const Detector& detector);
 
 // Everything seen in `second`, in time order.
@@ -36,8 +50,9 @@ std::vector<Event> events_in(const Detector& detector, int64_t second);
 // The muons seen in `second`, in no order.
 std::vector<Event> muons_in(const Detector& detector, int64_t second);
 
-// The correlated pairs whose cause lies in `second`. Both members come within kPairReach seconds after it.
-std::vector<Pair> pairs_from(const Detector& detector, int64_t second);
+// The correlated pairs whose cause lies in `second`. Both members come within kPairReach seconds after it,
+// and those of Bi-Po by the next second.
+std::vector<Pair> pairs_from(const Detector& detector, int64_t second, bool with_bi_po);
 inline constexpr int64_t kPairReach = 6;
 
 }  // namespace corrow::sim

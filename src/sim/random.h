@@ -31,6 +31,7 @@ class Random {
   // In (0, 1].
   double uniform() { return static_cast<double>(static_cast<int64_t>(bits() >> 11) + 1) * 0x1p-53; }
   double uniform(double low, double high) { return low + (high - low) * uniform(); }
+  double log_uniform(double low, double high) { return low * std::pow(high / low, uniform()); }
   bool chance(double probability) { return uniform() <= probability; }
   double exponential(double mean) { return -mean * std::log(uniform()); }
 

@@ -34,11 +34,11 @@ Nanos since_last_muon(const Detector& detector, Nanos time, auto counts) {
   return since;
 }
 
-std::vector<Pair> recorded_pairs(const Detector& detector, Interval run) {
+std::vector<Pair> recorded_pairs(const Detector& detector, Interval run, bool with_bi_po) {
   std::vector<Pair> pairs;
   const int64_t end = (run.end - detector.start) / kSecond;
   for (int64_t second = (run.start - detector.start) / kSecond - kPairReach; second < end; ++second)
-    for (const Pair& pair : pairs_from(detector, second))
+    for (const Pair& pair : pairs_from(detector, second, with_bi_po))
       if (pair.prompt.time >= run.start && pair.prompt.time < run.end && detector.is_on(pair.delayed.time))
         pairs.push_back(pair);
   std::ranges::stable_sort(pairs, {}, [](const Pair& pair) { return pair.prompt.time; });
@@ -47,8 +47,8 @@ std::vector<Pair> recorded_pairs(const Detector& detector, Interval run) {
 
 }  // namespace
 
-Table planted_pairs(const Detector& detector, uint32_t run) {
-  const std::vector<Pair> pairs = recorded_pairs(detector, detector.recorded(run));
+Table planted_pairs(const Detector& detector, uint32_t run, bool with_bi_po) {
+  const std::vector<Pair> pairs = recorded_pairs(detector, detector.recorded(run), with_bi_po);
   Table table{.rows = pairs.size()};
   const auto add = [&](std::string name, Type type, auto value_of) {
     Column& column =

@@ -44,8 +44,8 @@ Batches event_batches(Detector detector, uint32_t run, size_t raw_bytes, size_t 
   }
 }
 
-Batches truth_batches(Detector detector, std::vector<uint32_t> runs) {
-  for (const uint32_t run : runs) co_yield to_arrow(planted_pairs(detector, run), std::nullopt);
+Batches truth_batches(Detector detector, std::vector<uint32_t> runs, bool with_bi_po) {
+  for (const uint32_t run : runs) co_yield to_arrow(planted_pairs(detector, run, with_bi_po), std::nullopt);
 }
 
 }  // namespace corrow::sim

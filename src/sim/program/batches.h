@@ -17,7 +17,7 @@ using Batches = std::generator<std::shared_ptr<arrow::RecordBatch>>;
 Batches event_batches(Detector detector, uint32_t run, size_t raw_bytes, size_t batch_bytes);
 
 // One batch for each run.
-Batches truth_batches(Detector detector, std::vector<uint32_t> runs);
+Batches truth_batches(Detector detector, std::vector<uint32_t> runs, bool with_bi_po);
 
 // Turn Arrow's failures into exceptions.
 inline void require(const arrow::Status& status) {

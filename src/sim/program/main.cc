@@ -10,6 +10,8 @@
 
 #include "base/exit.h"
 #include "base/threads.h"
+#include "sim/draw.h"
+#include "sim/program/description.h"
 #include "sim/program/files.h"
 #include "sim/program/uploader.h"
 
@@ -26,6 +28,8 @@ struct Options {
   unsigned threads = core_count();
   std::filesystem::path parquet;
   std::filesystem::path truth;
+  bool without_bi_po = false;
+  bool describe = false;
   bool stream = false;
   std::filesystem::path config;
   std::string gateway;
@@ -42,6 +46,10 @@ struct Options {
 
 void declare_detector(CLI::App& app, Detector& detector) {
   app.option_defaults()->group("Detector");
+  // Options take effect in the order of their declaration, so the later ones change the detector named.
+  app.add_option_function<std::string>(
+      "--detector", [&](const std::string& name) { detector = detector_named(name); },
+      "juno (the default), harsh, or a number from which to draw one");
   app.add_option("--seed", detector.seed);
   app.add_option("--run-seconds", detector.run_seconds, "From one run's start to the next")
       ->check(CLI::Range(1, 10'000'000));
@@ -76,11 +84,13 @@ void declare(CLI::App& app, Options& options) {
       ->check(CLI::PositiveNumber);
   app.add_option("--batch-megabytes", options.batch_megabytes, "Of one message")->check(CLI::Range(1, 256));
   app.add_option("--timeout", options.timeout_seconds, "Seconds to go on retrying an upload");
+  app.add_flag("--truth-without-bi-po", options.without_bi_po, "Of which radon can make millions a day");
   auto* outputs = app.add_option_group("Outputs")->require_option();
   outputs->add_option("--parquet", options.parquet, "Write runNNNNNN.parquet files in this folder");
   outputs->add_option("--config", options.config, "Load into the cluster of this client.toml");
   outputs->add_flag("--stream", options.stream, "Write an Arrow IPC stream to standard output");
   outputs->add_option("--truth", options.truth, "Write the planted pairs to this Parquet file");
+  outputs->add_flag("--describe", options.describe, "Print the detector, and the runs' bursts, as JSON");
   declare_detector(app, options.detector);
 }
 
@@ -127,7 +137,9 @@ void generate(const Options& options) {
     fail(Fault::kInput, "the runs would end more than 200 years after the first: ask for fewer or shorter");
   if (detector.gap_seconds >= detector.run_seconds)
     fail(Fault::kInput, "--gap-seconds must be less than --run-seconds");
-  if (!options.truth.empty()) write_parquet(options.truth, truth_batches(detector, options.runs()));
+  if (options.describe) std::cout << description(detector, options.runs()).dump(2) << '\n' << std::flush;
+  if (!options.truth.empty())
+    write_parquet(options.truth, truth_batches(detector, options.runs(), !options.without_bi_po));
   if (options.stream) write_stream(batches_of(options, options.runs()));
   if (!options.parquet.empty()) {
     std::filesystem::create_directories(options.parquet);

@@ -3,8 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
+#include "base/error.h"
+#include "sim/draw.h"
+#include "sim/physics.h"
 #include "sim/raw.h"
 #include "sim/truth.h"
 
@@ -75,6 +79,64 @@ TEST(Detector, ABurstIsAHundredTimesTheRate) {
   EXPECT_NEAR(generate_run(detector, 2).rows, 101'000, 1500);
   EXPECT_NEAR(generate_run(detector, 3).rows, 101'000, 1500);
   EXPECT_NEAR(generate_run(detector, 4).rows, 1000, 150);
+}
+
+TEST(Drawn, AnyRunOfAnyDetectorCanBeMadeAlone) {
+  for (int number = 0; number < 40; ++number) {
+    Detector whole = detector_named(std::to_string(number));
+    whole.run_seconds = 20;
+    Detector halves = whole;
+    halves.run_seconds = 10;
+    const Table both = generate_run(whole, 1);
+    const Table second = generate_run(halves, 2);
+    EXPECT_NEAR(both.rows / 20.0, steady_hz(whole), 60) << number;
+    EXPECT_TRUE(std::ranges::is_sorted(values<Nanos>(both, "time")));
+    for (const Column& column : second.columns) {
+      const std::string& name = column.field.name;
+      EXPECT_TRUE(name == "run" || name == "event" || both.find(name)->data.ends_with(column.data)) << name;
+    }
+  }
+}
+
+TEST(Drawn, TheHarshDetectorHasADozenFlagsOnATenthOfItsEvents) {
+  Detector detector = detector_named("harsh");
+  detector.run_seconds = 1000;
+  const Table table = generate_run(detector, 1);
+  const auto flags = values<uint32_t>(table, "flags");
+  const auto checks = values<uint64_t>(table, "checks");
+  double flagged = 0;
+  uint32_t seen_flags = 0;
+  uint64_t seen_checks = 0;
+  for (size_t row = 0; row < table.rows; ++row) {
+    flagged += flags[row] >= 32 || checks[row] != 0;
+    seen_flags |= flags[row];
+    seen_checks |= checks[row];
+  }
+  EXPECT_NEAR(flagged / table.rows, 0.1, 0.005);
+  EXPECT_EQ(std::popcount(seen_flags >> 5) + std::popcount(seen_checks), 12);
+}
+
+TEST(Drawn, TheHarshDetectorHasAShowerADay) {
+  const Detector detector = detector_named("harsh");
+  std::vector<int64_t> seconds;
+  for (int64_t second = 0; second < 3 * 86'400; ++second)
+    if (!bursts_in(detector, second).empty()) seconds.push_back(second);
+  ASSERT_EQ(seconds.size(), 30U);
+  EXPECT_NEAR(events_in(detector, seconds.back()).size(), 101'000, 1500);
+  EXPECT_TRUE(std::ranges::any_of(muons_in(detector, seconds.front()),
+                                  [](const Event& muon) { return (muon.flags & kShower) != 0; }));
+}
+
+TEST(Drawn, NeutronsComeInClusters) {
+  const Detector detector = detector_named("harsh");
+  ptrdiff_t most = 0;
+  for (int64_t second = 0; second < 2000; ++second)
+    most = std::max(most, std::ranges::count_if(events_in(detector, second), &Event::heavy));
+  EXPECT_GT(most, 80);
+}
+
+TEST(Drawn, AnUnknownNameIsRefused) {
+  for (const char* name : {"", "kind", "12x", "-1"}) EXPECT_THROW(detector_named(name), Error) << name;
 }
 
 TEST(Truth, ListsPairsThatAreInTheData) {

@@ -1,0 +1,14 @@
+#pragma once
+
+// Whole detectors, less kind than the default one. docs/detector.md gives the ranges.
+
+#include <string_view>
+
+#include "sim/detector.h"
+
+namespace corrow::sim {
+
+// "juno", "harsh", or a number from which every parameter is drawn.
+Detector detector_named(std::string_view name);
+
+}  // namespace corrow::sim
