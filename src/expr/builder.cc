@@ -5,24 +5,18 @@
 #include <cmath>
 #include <format>
 
+#include "expr/mistakes.h"
 #include "expr/program.h"
 #include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
 
-bool is_condition(const Node& node) {
-  using enum Op;
-  return std::ranges::contains(std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual, kIsNan},
-                               node.op) ||
-         (node.op == kInput && node.input.source == Source::kClass);
-}
-
 bool is_bare_constant(const Node& node) { return node.op == Op::kNumber && node.kind == kPlain; }
 
 // On conditions, `&`, `|` and `~` are `and`, `or` and `not`, as in NumPy.
 Op logical_form(Op op, const std::vector<NodePtr>& operands) {
-  if (!std::ranges::all_of(operands, [](const NodePtr& operand) { return is_condition(*operand); }))
+  if (!std::ranges::all_of(operands, [](const NodePtr& operand) { return operand->is_condition(); }))
     return op;
   return op == Op::kBitAnd ? Op::kAnd : op == Op::kBitOr ? Op::kOr : op == Op::kBitNot ? Op::kNot : op;
 }
@@ -88,24 +82,31 @@ NodePtr Builder::input(Input input, const Kind& kind, Span span) const {
 }
 
 NodePtr Builder::condition(NodePtr node) const {
-  if (is_condition(*node)) return node;
+  if (node->is_condition()) return node;
   Span span = node->span;
   if (node->kind != kPlain && !node->kind.unknown)
     span.refuse(std::format("{} is {}, not true or false. Compare it with something.", quote(span.text()),
                             describe(node->kind)));
+  if (node->op == Op::kNumber && !(node->number.integer && (node->number.whole() & ~1) == 0))
+    span.refuse(
+        std::format("{} is a constant, so it is always true or always false. Compare a column with it.",
+                    quote(span.text())));
   auto zero = std::make_shared<Node>(Node{.op = Op::kNumber, .number = Number::of(Wide{0}), .span = span});
-  return apply(Op::kNotEqual, {std::move(node), zero}, span);
+  auto test = std::make_shared<Node>(*apply(Op::kNotEqual, {std::move(node), zero}, span));
+  test->implicit = true;
+  return test;
 }
 
 NodePtr Builder::apply(Op op, std::vector<NodePtr> operands, Span span) const {
   auto node = std::make_shared<Node>(Node{.op = logical_form(op, operands), .span = std::move(span)});
   bool logical = node->op == Op::kAnd || node->op == Op::kOr || node->op == Op::kNot;
-  for (NodePtr& operand : operands) {
+  node->operands = std::move(operands);
+  refuse_mistaken_operator(*node);
+  for (NodePtr& operand : node->operands) {
     if (logical) operand = condition(operand);
     node->size += operand->size;
     node->depth = std::max(node->depth, operand->depth + 1);
   }
-  node->operands = std::move(operands);
   if (node->size > kMaxNodes)
     node->span.refuse(std::format(
         "with classes written out, this is over the limit of {} numbers, names and operators.", kMaxNodes));
@@ -115,7 +116,7 @@ NodePtr Builder::apply(Op op, std::vector<NodePtr> operands, Span span) const {
 
   bool constant =
       std::ranges::all_of(node->operands, [](const NodePtr& operand) { return operand->op == Op::kNumber; });
-  if (!constant || loading_ || is_condition(*node)) return node;
+  if (!constant || loading_ || node->is_condition()) return node;
   Number value = Program::constant(Expression(node));
   if (std::isnan(value.real)) node->span.refuse(std::format("{} is not a number.", quote(node->span.text())));
   return std::make_shared<Node>(

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "expr/emitter.h"
+#include "expr/mistakes.h"
 #include "expr/suggest.h"
 
 namespace corrow::expr {
@@ -63,10 +64,12 @@ class Compiler {
             .value_or(Operand::truth(node.op == kAnd));
       case kNot:
         return logic(kNot, operands);
-      case kLess:
-      case kLessEqual:
       case kEqual:
       case kNotEqual:
+        if (!layout_.guessed) refuse_mistaken_equality(node, std::bind_front(&Compiler::sort_of, this));
+        [[fallthrough]];
+      case kLess:
+      case kLessEqual:
         return compare(node.op, operands[0], operands[1]);
       case kIsNan:
         return compare(kNotEqual, operands[0], operands[0]);
@@ -93,6 +96,11 @@ class Compiler {
       default:
         return on_reals(node.op, operands);
     }
+  }
+
+  Sort sort_of(const Node& node) const {
+    const Operand& known = values_.at(&node);
+    return known.real() ? Sort::kFloat : known.rep == Rep::kBool ? Sort::kTruth : Sort::kInteger;
   }
 
   Operand input(const Node& node) {

@@ -1,6 +1,7 @@
 #include "expr/expression.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/error.h"
@@ -36,7 +37,31 @@ NodePtr replace_subject(const Node& node, Subject from, Subject to) {
   return copy;
 }
 
+NodePtr replace_input(const Node& node, const Input& input, const Number& value) {
+  if (node.op == Op::kInput && node.input == input)
+    return std::make_shared<Node>(
+        Node{.op = Op::kNumber, .number = value, .kind = node.kind, .span = node.span});
+  auto copy = std::make_shared<Node>(node);
+  for (NodePtr& operand : copy->operands) operand = replace_input(*operand, input, value);
+  return copy;
+}
+
+NodePtr relax(const NodePtr& node, bool wanted, const std::function<bool(const Expression&)>& keep) {
+  if (node->op != Op::kAnd && node->op != Op::kOr && node->op != Op::kNot)
+    return keep(Expression(node)) ? node : std::make_shared<Node>(Node{.op = wanted ? Op::kAnd : Op::kOr});
+  auto copy = std::make_shared<Node>(*node);
+  for (NodePtr& operand : copy->operands) operand = relax(operand, wanted != (node->op == Op::kNot), keep);
+  return copy;
+}
+
 }  // namespace
+
+bool Node::is_condition() const {
+  using enum Op;
+  return std::ranges::contains(std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual, kIsNan},
+                               op) ||
+         (op == kInput && input.source == Source::kClass);
+}
 
 std::vector<Input> Input::supplied() const {
   switch (source) {
@@ -110,6 +135,22 @@ bool Expression::uses(Subject subject) const {
 
 Expression Expression::with_subject(Subject from, Subject to) const {
   return Expression(replace_subject(*root_, from, to));
+}
+
+Expression Expression::with_value(const Input& input, const Number& value) const {
+  return Expression(replace_input(*root_, input, value));
+}
+
+Expression Expression::negated() const {
+  return Expression(std::make_shared<Node>(Node{.op = Op::kNot,
+                                                .operands = {root_},
+                                                .span = root_->span,
+                                                .size = root_->size + 1,
+                                                .depth = root_->depth + 1}));
+}
+
+Expression Expression::relaxed(const std::function<bool(const Expression&)>& keep) const {
+  return Expression(relax(root_, true, keep));
 }
 
 }  // namespace corrow::expr

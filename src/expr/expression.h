@@ -98,6 +98,10 @@ struct Node {
   Span span;
   size_t size = 1;  // Nodes in this tree.
   int depth = 1;
+  bool implicit = false;  // Of the kNotEqual that makes a number true unless it is 0.
+
+  // Whether it is true or false by its form, whatever the columns' types.
+  bool is_condition() const;
 };
 
 // A parsed and checked expression, not yet tied to any column types. Immutable and cheap to copy.
@@ -120,6 +124,13 @@ class Expression {
   bool uses(Subject subject) const;
   // The same expression about `to` wherever it was about `from`.
   Expression with_subject(Subject from, Subject to) const;
+  // The same expression with a constant for `input`.
+  Expression with_value(const Input& input, const Number& value) const;
+  // Passes what this cut fails.
+  Expression negated() const;
+  // Passes whatever this cut could, if each test that `keep` rejects came out as suits it best. A test is an
+  // operand of `and`, `or` or `not` that is none of them.
+  Expression relaxed(const std::function<bool(const Expression& test)>& keep) const;
 
  private:
   NodePtr root_;

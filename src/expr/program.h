@@ -13,6 +13,7 @@ struct Layout {
   std::array<const Schema*, kSubjects> schemas{};  // By Subject; needed for those that the expression uses.
   const Schema* near = nullptr;                    // The near outputs.
   std::string origin = "the data";                 // For messages, such as "run 4100".
+  bool guessed = false;                            // There is no data, so the types are made up.
 
   // Every subject has this schema.
   static Layout of(const Schema& schema, std::string origin = "the data", const Schema* near = nullptr) {

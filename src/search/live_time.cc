@@ -8,6 +8,8 @@
 
 #include "index/segment_rows.h"
 #include "search/output.h"
+#include "search/place_check.h"
+#include "search/probe_times.h"
 #include "search/probes.h"
 #include "search/reach.h"
 
@@ -48,8 +50,11 @@ class LiveTime : public Output {
       require_probes_suffice(veto);
       for (const Look& look : veto.looks) (depends_on_pair(look) ? probed_ : exact_).push_back(&look);
     }
-    if (std::ranges::any_of(probed_, needs_position)) volume_.emplace(plan.request);
     list_runs();
+    if (!std::ranges::any_of(probed_, needs_position)) return;
+    volume_.emplace(volume_cut(plan.request));
+    place_check_.emplace(plan, *volume_, kFirstOutputKey + plan.timeline->runs.size() * kSums);
+    sample_end_ = plan.request.probes.sample_end.value_or(end_of_sample());
   }
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
@@ -67,7 +72,9 @@ class LiveTime : public Output {
     return parts;
   }
 
-  void complete_narrowed(Json& request) const override { request["options"][kScopeTimeKey] = scope_time_; }
+  void complete_narrowed(Json& request) const override {
+    request["options"] = {{kScopeTimeKey, scope_time_}, {kSampleEndKey, sample_end_}};
+  }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
     Page page;
@@ -82,6 +89,7 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
+    if (place_check_) place_check_->conclude(total);
     Json& rows = report["live_time"] = Json::array();
     for (const RunTime& run : runs_) {
       Nanos live = run.total - total.at(run.key(kDeadTime));
@@ -95,15 +103,15 @@ class LiveTime : public Output {
       }
       rows.push_back({{"run", run.number}, {"recorded", run.total}, {"live", live}, {"error", error}});
     }
-    if (plan_.near_where)
-      report["warnings"].push_back("Live time counts only vetoes, not the cut on a near column in `where`.");
   }
 
  private:
   void list_runs() {
+    const TimeSet allowed = probe_times(plan_);
     for (size_t index = 0; index < plan_.timeline->runs.size(); ++index) {
       const Timeline::Run& run = plan_.timeline->runs[index];
       TimeSet times = common_times(run.recorded, plan_.scope.times_in(run));
+      times = common_times(times, allowed);
       if (times.empty()) continue;
       Nanos total = total_time(times);
       runs_.push_back({index, run.number, std::move(times), total});
@@ -113,6 +121,21 @@ class LiveTime : public Output {
     for (RunTime& run : runs_)
       run.probes = std::max(
           kFewestProbes, static_cast<uint64_t>(Wide{run.total} * plan_.request.probes.count / scope_time_));
+  }
+
+  // Before it the scope holds about as many events as a PlaceCheck wants, or all that it has.
+  Nanos end_of_sample() const {
+    double wanted = PlaceCheck::kSampleEvents;
+    for (const RunTime& run : runs_) {
+      const Timeline::Run& whole = plan_.timeline->runs[run.index];
+      const double rate = static_cast<double>(whole.rows) / static_cast<double>(total_time(whole.recorded));
+      for (const auto& [start, end] : run.times) {
+        const double events = rate * static_cast<double>(end - start);
+        if (events > wanted) return start + static_cast<Nanos>(wanted / rate);
+        wanted -= events;
+      }
+    }
+    return kAllTime.end;
   }
 
   std::span<const RunTime> runs_within(Interval times) const {
@@ -141,6 +164,8 @@ class LiveTime : public Output {
 
   void measure(const RunTime& run, Interval owned, Reader& reader, Page& page) const {
     TimeSet times = common_times({&owned, 1}, run.times);
+    const Interval sample{kAllTime.start, sample_end_};
+    if (place_check_) place_check_->count(common_times({&sample, 1}, times), reader, page);
     TimeSet live = times;
     for (const Look* look : exact_)
       if (!live.empty()) live = times_without(live, vetoed_times(reader, *look, times));
@@ -199,6 +224,8 @@ class LiveTime : public Output {
   std::vector<const Look*> exact_;
   std::vector<const Look*> probed_;
   std::optional<ProbeVolume> volume_;
+  std::optional<PlaceCheck> place_check_;
+  Nanos sample_end_ = 0;
   std::vector<RunTime> runs_;  // In time order.
   uint64_t scope_time_ = 0;    // Of all runs, among which the probes are shared out.
 };

@@ -44,6 +44,8 @@ class Planner {
     for (const LookSpec& spec : search.vetoes) add_veto(spec);
     for (const NearSpec& spec : search.near) add_near(spec);
     add_where();
+    if (plan_.request.output == SearchOutput::kLiveTime)
+      plan_.roles[plan_.sample_role = add_role("sample", {})].needs_lone_events = "it samples all events";
   }
 
  private:
@@ -228,7 +230,9 @@ expr::Program Plan::compile(const Expression& expression) const {
     for (const expr::Input& input : expression.inputs())
       if (!std::ranges::contains(assumed, input.name, &Field::name))
         assumed.push_back({input.name, Type::kInt64});
-  return {expression, expr::Layout::of(assumed, "the runs in reach", &near_schema)};
+  auto layout = expr::Layout::of(assumed, "the runs in reach", &near_schema);
+  layout.guessed = timeline->segments.empty();
+  return {expression, layout};
 }
 
 std::optional<expr::Program> Plan::compile_cut(const Expression& cut) const {

@@ -85,6 +85,7 @@ struct Plan {
   std::optional<std::array<size_t, 3>> position_columns;
 
   std::vector<Role> roles;
+  size_t sample_role = 0;  // Of every event; only for live time.
   std::vector<ClassPlan> classes;
   std::vector<VetoPlan> vetoes;
   std::vector<NearPlan> near;

@@ -23,15 +23,6 @@ bool is_about_position(const Expression& cut) {
   });
 }
 
-Expression volume_cut(const SearchRequest& request) {
-  if (!is_about_position(request.probes.volume))
-    fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
-  std::vector<Expression> parts{request.probes.volume};
-  for (const Expression& cut : {request.search.prompt, request.search.delayed})
-    std::ranges::copy_if(cut.conjuncts(), std::back_inserter(parts), is_about_position);
-  return Expression::all_of(parts);
-}
-
 // A limit beyond which no point passes, along `axis` in `direction` (1 or -1), found by bisection.
 double edge(const Expression& cut, const std::string& axis, double direction) {
   auto passes_beyond = [&](double limit) {
@@ -67,7 +58,16 @@ uint64_t seeded_random(uint64_t seed, uint64_t index) {
   return bits ^ (bits >> 31);
 }
 
-ProbeVolume::ProbeVolume(const SearchRequest& request) : ProbeVolume(volume_cut(request)) {}
+Expression volume_cut(const SearchRequest& request) {
+  using enum expr::Subject;
+  if (!is_about_position(request.probes.volume))
+    fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
+  const Expression of_members = request.search.pair_cut().relaxed([](const Expression& test) {
+    return is_about_position(test) && !(test.uses(kPrompt) && test.uses(kDelayed));
+  });
+  return Expression::all_of(
+      {request.probes.volume, of_members.with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
+}
 
 ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
   for (size_t axis = 0; axis < box_.size(); ++axis)
@@ -96,6 +96,16 @@ std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seed
     missing.resize(left);
   }
   return points;
+}
+
+size_t ProbeVolume::cell_of(const Point& point) const {
+  size_t cell = 0;
+  for (size_t axis = 0; axis < point.size(); ++axis) {
+    const double along = (point[axis] - box_[axis].low) / (box_[axis].high - box_[axis].low) * kCellsAcross;
+    cell = cell * kCellsAcross +
+           (along > 0 ? static_cast<size_t>(std::min<double>(along, kCellsAcross - 1)) : 0);
+  }
+  return cell;
 }
 
 ProbeVolume::Point ProbeVolume::in_box(uint64_t seed) const {

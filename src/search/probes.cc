@@ -85,9 +85,11 @@ void require_probes_suffice(const VetoPlan& veto) {
     for (const Input& input : inputs_of(look))
       if (input.subject != Subject::kEvent && !std::ranges::contains(kKnown, input.name))
         fail(Fault::kInput,
-             "live time: the veto `{}` depends on `{}` of the pair, so it is an efficiency and no loss of "
-             "time. "
-             "Leave it out here, and take its cost from the cut flow.",
+             "live time: the veto `{0}` depends on `{1}` of the pair, so no one live time holds for all "
+             "pairs. "
+             "If `{1}` names a part of the detector, ask for one part at a time, with a cut such as `{1} == "
+             "1` on "
+             "each member. Otherwise leave the veto out here, and take its cost from the cut flow.",
              veto.name, input.name);
 }
 

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <format>
+#include <set>
 
 #include "expr/suggest.h"
 #include "search/spec_classes.h"
 #include "search/spec_scope.h"
+#include "search/spec_vetoes.h"
 
 namespace corrow {
 namespace {
@@ -70,6 +72,17 @@ std::vector<std::string> read_columns(const SpecEntry& entry) {
   return names;
 }
 
+// The second step of a cut flow to be called "muon" becomes "muon (2)".
+void name_steps_apart(SearchSpec& search) {
+  std::set<std::string> taken{search.window ? "window" : "prompt"};
+  if (!search.where.passes_everything()) taken.insert("where");
+  for (LookSpec& veto : search.vetoes) {
+    const std::string given = veto.name;
+    for (int repeat = 2; !taken.insert(veto.name).second; ++repeat)
+      veto.name = std::format("{} ({})", given, repeat);
+  }
+}
+
 class SearchReader {
  public:
   explicit SearchReader(const SpecEntry& search) : classes_(checked(search)["classes"], spec_) {
@@ -83,6 +96,7 @@ class SearchReader {
     for (const SpecEntry& veto : search["vetoes"].items(kMaxVetoes)) read_veto(veto);
     for (const auto& [name, near] : search["near"].members(kMaxNear)) read_near(name, near);
     spec_.where = search["where"].cut(scope(Context::kPair));
+    name_steps_apart(spec_);
     read_scope(search, spec_);
     if (search["columns"].given()) spec_.columns = read_columns(search["columns"]);
   }
@@ -109,6 +123,8 @@ class SearchReader {
     if (options["probes"].given()) probes.count = options["probes"].whole(1, kMaxProbes);
     if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
     probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
+    if (SpecEntry end = options[kSampleEndKey]; end.json().is_number_integer())
+      probes.sample_end = end.json().get<Nanos>();
     Offsets window = spec_.window.value_or(Offsets{});
     probes.dt = options["dt"].given() ? options["dt"].offset() : window.low;
     if (probes.dt < window.low || probes.dt > window.high)
@@ -240,6 +256,11 @@ class SearchReader {
 
 }  // namespace
 
+expr::Expression SearchSpec::pair_cut() const {
+  return expr::Expression::all_of({prompt.with_subject(Subject::kEvent, Subject::kPrompt),
+                                   delayed.with_subject(Subject::kEvent, Subject::kDelayed), where});
+}
+
 SearchRequest parse_search_request(const Json& json) {
   SpecEntry entry(json, "");
   SearchReader reader({entry["search"].json(), ""});
@@ -258,6 +279,7 @@ SearchRequest parse_search_request(const Json& json) {
   if (request.output == SearchOutput::kHistogram) request.axes = reader.read_axes(options["axes"]);
   request.probes = reader.read_probes(options);
   request.search = std::move(reader).spec();
+  if (request.output == SearchOutput::kLiveTime) spell_out_vetoes(request.search);
   return request;
 }
 

@@ -48,7 +48,7 @@ enum class Around { kNone, kEither, kBoth };
 // The events that a veto or a near looks at: all but the pair's own that pass `events`, lie from `from` to
 // `to`, both included, and pass `where` (on kEvent, kPrompt, kDelayed and, given `around`, kMember).
 struct LookSpec {
-  std::string name;  // A veto without one is called "veto N", from 1.
+  std::string name;  // A veto without one is called "veto N", from 1. No two steps of a cut flow share one.
   expr::Expression events;
   WindowEnd from;
   WindowEnd to;
@@ -95,6 +95,9 @@ struct SearchSpec {
 
   std::vector<std::string> columns;  // Of the rows: distinct, or empty for all.
   std::vector<std::string> warnings;
+
+  // `prompt`, `delayed` and `where` as one cut on kPrompt, kDelayed and near outputs.
+  expr::Expression pair_cut() const;
 };
 
 enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExplain };
@@ -111,6 +114,7 @@ struct ProbeSpec {
   Nanos dt = 0;                        // Within the search's window; by default its start.
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
+  std::optional<Nanos> sample_end;     // Likewise, where the whole scope's sample of events ends.
 };
 
 struct SearchRequest {
@@ -123,8 +127,9 @@ struct SearchRequest {
 
 // The key by which a narrowed request keeps the columns of the whole. It is not for users to give.
 inline constexpr const char* kVariantsKey = "variants";
-// The option, of a narrowed request only, that holds ProbeSpec::scope_time.
+// The options, of a narrowed request only, that hold ProbeSpec::scope_time and ProbeSpec::sample_end.
 inline constexpr const char* kScopeTimeKey = "scope_time";
+inline constexpr const char* kSampleEndKey = "sample_end";
 
 // Throws kInput with the place, the cause and the fix. Columns are checked later, against each run in
 // reach, by making an expr::Program.

@@ -1,10 +1,12 @@
 """Seeded searches in the whole language, with limits that fall exactly on a sample's values."""
 
 import random
+import re
 
 from .random_events import ENERGIES, MASKS
 
 COMPARISONS = ["<", "<=", ">", ">=", "==", "!="]
+NAME = re.compile(r"(?<![\d] )\b[a-z]\w*")  # Any word but a unit.
 
 
 def duration(ns):
@@ -56,6 +58,9 @@ class Searches:
         left, right = self.combine(test, depth - 1), self.combine(test, depth - 1)
         if self.chance(0.2):
             return f"{self.pick('not ', '!')}({left})"
+        # Written side by side, two limits on one value may be refused as a slip.
+        if set(NAME.findall(left)) == set(NAME.findall(right)):
+            left = f"not not ({left})"
         return f"({left}) {self.pick('and', '&&', 'and', 'or', '||')} ({right})"
 
     def cut(self):

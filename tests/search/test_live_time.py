@@ -1,6 +1,7 @@
 """Live time, against a count of nanoseconds and against geometry."""
 
 import json
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -41,6 +42,9 @@ def test_whole_detector_vetoes_cost_exactly_their_nanoseconds(make_cluster):
         for number in range(60):
             searches = Searches(f"{seed} {number}", sample)
             spec = searches.draw() | {"gap_margin": searches.pick(0, 0, 1, 4, 200)}
+            for key in ["prompt", "delayed", "where"]:  # test_cuts_in_live_time.py has those that cost time.
+                if re.search("run|time|event|class|one_|two_", spec.get(key, "")):
+                    del spec[key]
             for veto in spec.get("vetoes", []):
                 veto["where"] = searches.event_test()
             dt = searches.pick(*sample.spans) if "window" in spec else 0

@@ -1,0 +1,159 @@
+#include "expr/mistakes.h"
+
+#include <algorithm>
+#include <format>
+
+#include "expr/suggest.h"
+
+namespace corrow::expr {
+namespace {
+
+std::optional<Wide> integer_constant(const Node& node) {
+  if (node.op == Op::kAnd && node.operands.empty()) return 1;
+  return node.op == Op::kNumber && node.number.integer ? std::optional(node.number.whole()) : std::nullopt;
+}
+
+// The constant in `a & constant`, or all bits.
+Wide mask_of(const Node& node) {
+  Wide mask = -1;
+  if (node.op == Op::kBitAnd)
+    for (const NodePtr& operand : node.operands) mask &= integer_constant(*operand).value_or(-1);
+  return mask;
+}
+
+// The bits that may differ from one event to the next.
+Wide varying_bits(const Node& node) {
+  if (node.op == Op::kNumber) return 0;
+  if (node.is_condition()) return 1;
+  return node.op == Op::kBitNot ? varying_bits(*node.operands[0]) : mask_of(node);
+}
+
+// An input compared with a constant.
+struct Limit {
+  const Node* comparison;
+  const Input* input;
+  double value;
+  bool from_above;  // The input is on the left of `<` or `<=`.
+};
+
+std::optional<Limit> as_limit(const Node& node) {
+  if (!std::ranges::contains(std::array{Op::kLess, Op::kLessEqual, Op::kEqual, Op::kNotEqual}, node.op))
+    return std::nullopt;
+  for (size_t side : {0, 1}) {
+    const Node &input = *node.operands[side], &value = *node.operands[1 - side];
+    if (input.op == Op::kInput && value.op == Op::kNumber)
+      return Limit{&node, &input.input, value.number.real, side == 0};
+  }
+  return std::nullopt;
+}
+
+// Whether every number passes one of the two, or for `and`, fails one.
+bool leave_no_choice(Op list, const Limit& a, const Limit& b) {
+  const Op first = a.comparison->op, second = b.comparison->op;
+  if (first == Op::kEqual || first == Op::kNotEqual || second == Op::kEqual || second == Op::kNotEqual)
+    return first == second && first == (list == Op::kOr ? Op::kNotEqual : Op::kEqual) && a.value != b.value;
+  return list == Op::kOr && a.from_above != b.from_above &&
+         (a.from_above ? a.value > b.value : a.value < b.value);
+}
+
+void refuse_swapped_list(const Node& list) {
+  std::vector<Limit> earlier;
+  for (const NodePtr& operand : list.operands) {
+    std::optional<Limit> limit = as_limit(*operand);
+    if (!limit) continue;
+    for (const Limit& other : earlier) {
+      if (!leave_no_choice(list.op, other, *limit) || *other.input != *limit->input) continue;
+      list.span.refuse(std::format("every number {} {} or {}, so this is always {}. Join them with `{}`.",
+                                   list.op == Op::kOr ? "passes" : "fails",
+                                   quote(other.comparison->span.text()), quote(operand->span.text()),
+                                   list.op == Op::kOr, list.op == Op::kOr ? "and" : "or"));
+    }
+    earlier.push_back(*limit);
+  }
+}
+
+// Scripts join cuts onto a leading `1 and`.
+void refuse_constant_operand(const Node& node) {
+  for (const NodePtr& operand : node.operands) {
+    if (operand->op != Op::kNumber) continue;
+    if (node.op == Op::kAnd && &operand == &node.operands.front() && integer_constant(*operand) == 1)
+      continue;
+    operand->span.refuse(
+        std::format("{} stands alone, so it is always {}. Give each value its own comparison, as in "
+                    "`module == 1 or module == 2`, or test bits with a single `&`.",
+                    quote(operand->span.text()), operand->number.real != 0));
+  }
+}
+
+void refuse_bits_apart(const Node& node) {
+  const Node &left = *node.operands[0], &right = *node.operands[1];
+  const Wide a = varying_bits(left), b = varying_bits(right);
+  if (a != 0 && b != 0 && (a & b) == 0)
+    node.span.refuse(
+        std::format("{} and {} are about different bits, so `&` does not join them. Write `and` for `&`, and "
+                    "`not` for `~`.",
+                    quote(left.span.text()), quote(right.span.text())));
+}
+
+void refuse_value_outside_mask(const Node& node) {
+  for (size_t side : {0, 1}) {
+    const Node &masked = *node.operands[side], &value = *node.operands[1 - side];
+    if ((integer_constant(value).value_or(0) & ~mask_of(masked)) != 0)
+      node.span.refuse(std::format(
+          "{} keeps its bits in place and is never {}, so this is always {}. Compare it with 0, or with the "
+          "mask.",
+          quote(masked.span.text()), quote(value.span.text()), node.op == Op::kNotEqual));
+  }
+}
+
+// Whether `~` has given an integer endless ones to its left.
+bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_of) {
+  auto inverted = [&](const NodePtr& operand) { return is_inverted(*operand, sort_of); };
+  switch (node.op) {
+    case Op::kNumber:
+      return node.number.real < 0;
+    case Op::kBitNot:
+      return sort_of(node) == Sort::kInteger && !inverted(node.operands[0]);
+    case Op::kBitAnd:
+      return std::ranges::all_of(node.operands, inverted);
+    case Op::kBitOr:
+      return std::ranges::any_of(node.operands, inverted);
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void refuse_mistaken_operator(const Node& node) {
+  if (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot) refuse_constant_operand(node);
+  if (node.op == Op::kAnd || node.op == Op::kOr) refuse_swapped_list(node);
+  if (node.op == Op::kBitAnd) refuse_bits_apart(node);
+  if (node.op == Op::kEqual || node.op == Op::kNotEqual) refuse_value_outside_mask(node);
+}
+
+void refuse_mistaken_equality(const Node& node, const std::function<Sort(const Node&)>& sort_of) {
+  const Node &left = *node.operands[0], &right = *node.operands[1];
+  const std::string name = quote(left.span.text());
+  if (node.implicit && sort_of(left) == Sort::kFloat)
+    left.span.refuse(std::format(
+        "{} is a float, which is true unless it is exactly 0, even as NaN. Compare it with something.",
+        name));
+  if (sort_of(left) == Sort::kFloat) return;  // `x != x` is a test for NaN.
+
+  if (left.op == Op::kInput && left.input.source != Source::kNear && right.op == Op::kInput &&
+      left.span.text() == right.span.text())
+    node.span.refuse(std::format("{} is compared with itself, so this is always {}. Name the other event.",
+                                 name, node.op == Op::kEqual));
+  if (left.op == Op::kNumber || integer_constant(right) != 0) return;
+  if (left.op == Op::kBitOr && std::ranges::any_of(left.operands, [](const NodePtr& operand) {
+        return integer_constant(*operand).value_or(0) != 0;
+      }))
+    left.span.refuse(std::format("`|` sets bits, so {} is always true. Test them with `&`.", name));
+  if (is_inverted(left, sort_of))
+    left.span.refuse(std::format(
+        "`~` flips every bit of an integer, so {} is true whatever the bits were. Write `not` for `~`.",
+        name));
+}
+
+}  // namespace corrow::expr

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/time_set.h"
+#include "search/plan.h"
+
+namespace corrow {
+
+// The times at which a probe pair could pass the search's cuts, given what they say of `run` and `time`.
+// Throws kInput for a test of those, or of `event`, that marks out no stretches of time.
+TimeSet probe_times(const Plan& plan);
+
+}  // namespace corrow
