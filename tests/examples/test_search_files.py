@@ -55,6 +55,14 @@ def test_agrees_with_the_reference_and_the_peers(name, snapshot, events, peers):
         assert np.array_equal(times_of(table), peer.times(search)), peer.name
 
 
+@pytest.mark.parametrize("name", EXAMPLES)
+def test_gives_the_live_time_of_its_vetoes(name, snapshot):
+    search = corrow.read_search(CHECKOUT / "examples" / f"{name}.toml")
+    runs = snapshot.live_time(**search).to_pydict()
+    assert 0 < sum(runs["live"]) < sum(runs["recorded"])
+    assert runs == snapshot.live_time(**search | {"where": "true"}).to_pydict()
+
+
 @pytest.mark.parametrize("cuts", [STANDARD, LOOSE, OFF_TIME])
 def test_every_rival_of_the_benchmarks_counts_the_same(cuts, snapshot, events, peers):
     counts = {peer.answer(cuts.search(), True, way) for peer in peers for way in range(peer.formulations)}

@@ -6,7 +6,7 @@ import re
 from .random_events import ENERGIES, MASKS
 
 COMPARISONS = ["<", "<=", ">", ">=", "==", "!="]
-NAME = re.compile(r"(?<![\d] )\b[a-z]\w*")  # Any word but a unit.
+NAME = re.compile(r"(?<![\d] )\b(?!prompt|delayed|member)[a-z]\w*")  # Any word but a unit or a member.
 
 
 def duration(ns):
