@@ -105,7 +105,12 @@ class Database:
     @overload
     def reprocess(self, events: Any, **options: Any) -> Snapshot: ...
     def reprocess(self, events: Any, *, dry_run: bool = False, **options: Any) -> Snapshot | Json:
-        """As `load`, but swaps in a new version of each run. Without `raw`, events keep their records."""
+        """As `load`, but swaps in a new version of each run. Without `raw`, events keep their records.
+
+        A run loses no column unless `drop_columns` names it, nor over half of its events without
+        `drop_events`. `trust_numbers` passes records on by `event` even where the times speak against that.
+        A `dry_run` gives each run's `changes`, and its `refusal` if it would drop more than it may.
+        """
         return self._upload("reprocess", events, dry_run, options)
 
     def revert(self, run: int, version: int) -> Snapshot:

@@ -60,7 +60,8 @@ class LiveRun:
         """Saves a batch, which may be empty or None, and returns a snapshot that holds it.
 
         `until` is later than every time in it, and nothing earlier may follow. A `since` later than the last
-        `until` declares that the detector was off in between.
+        `until` declares that the detector was off in between. Without it, the first batch of a resumed run
+        starts at its first new event, unless that follows the watermark as closely as events do.
         """
         self.flush()
         return self._send(self._read(events, until, since, set), self.watermark, lane=0)

@@ -3,7 +3,7 @@
 import math
 import os
 import warnings
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing, contextmanager
 from itertools import count
 from typing import TYPE_CHECKING, Any
@@ -42,14 +42,21 @@ def load_runs(
     set: Steps = (),
     live: Any = None,
     future: bool = False,
+    drop_columns: str | Iterable[str] = (),
+    drop_events: bool = False,
+    trust_numbers: bool = False,
     **reading: Any,
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
     options = ReadOptions.of(set, **reading)
     events = rereadable(events)
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
-    if future:
-        request["future"] = True
+    request |= {
+        "future": bool(future),
+        "drop_columns": [drop_columns] if isinstance(drop_columns, str) else list(drop_columns),
+        "drop_events": bool(drop_events),
+        "trust_numbers": bool(trust_numbers),
+    }
     if live is not None:
         request["live"] = times.intervals(live, "live")
     while True:
@@ -76,6 +83,8 @@ def _upload_groups(db: "Database", request: Json, sources: list[Source]) -> Json
     if len(set(runs)) < len(runs):
         return _upload(db, request, sources)
     if not request["dry_run"]:
+        if refusals := [run["refusal"] for answer in answers for run in answer["runs"] if "refusal" in run]:
+            raise InputError(refusals[0])
         answers = [_upload(db, request, group) for group in groups.values()]
     lists = [key for key, value in answers[-1].items() if isinstance(value, list)]
     return answers[-1] | {key: [item for answer in answers for item in answer.get(key, ())] for key in lists}

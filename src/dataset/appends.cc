@@ -40,13 +40,30 @@ constexpr size_t kParallelWrites = 8;
 // A batch commits in one transaction, however small the setting makes segments.
 constexpr size_t kMostSegmentsInBatch = 1000;
 constexpr size_t kSegmentsInTask = 8;
+// In mean gaps between events. A steady detector is silent for longer once in 22,000 times.
+constexpr double kLongestUsualSilence = 10;
 
-// The time that the batch adds to the run.
-Interval step_of(const LiveBatch& batch, std::optional<Nanos> watermark) {
+uint64_t length_of(Interval span) {
+  return static_cast<uint64_t>(span.end) - static_cast<uint64_t>(span.start);
+}
+
+// Whether a silence of this length is no surprise at the run's rate so far.
+bool is_usual_silence(const pb::Version& version, uint64_t silence) {
+  double recorded = 0;
+  for (const Interval& on : recorded_of(version)) recorded += static_cast<double>(length_of(on));
+  return version.rows() > 0 && static_cast<double>(silence) * static_cast<double>(version.rows()) <=
+                                   kLongestUsualSilence * recorded;
+}
+
+// The time that the batch adds to the run. A writer vouches for the time since its own last batch, but not
+// for the time since another's.
+Interval step_of(const LiveBatch& batch, const pb::Version& version, std::optional<Nanos> watermark) {
   if (batch.since) return {std::max(*batch.since, watermark.value_or(*batch.since)), batch.until};
-  const Nanos start =
-      watermark.value_or(batch.events.rows > 0 ? times_of(batch.events).front() : batch.until);
-  if (static_cast<uint64_t>(batch.until) - static_cast<uint64_t>(start) > kLongestImpliedStep) {
+  const size_t saved_rows = watermark ? batch.rows_before(*watermark) : 0;
+  Nanos start = saved_rows < batch.events.rows ? times_of(batch.events)[saved_rows] : batch.until;
+  if (watermark && (!version.live().resumed() || is_usual_silence(version, length_of({*watermark, start}))))
+    start = *watermark;
+  if (length_of({start, batch.until}) > kLongestImpliedStep) {
     fail(
         Fault::kInput,
         "the batch would cover over an hour, from {} until {}; if 'until' is right, give 'since' to say when "
@@ -60,6 +77,7 @@ void add_step(pb::Version& version, Interval step, uint64_t process) {
   pb::Version::Live& live = *version.mutable_live();
   if (!live.has_span()) live.mutable_span()->set_start(step.start);
   live.mutable_span()->set_end(step.end);
+  live.clear_resumed();
   if (!version.recorded().empty() && version.recorded().rbegin()->end() == step.start) {
     version.mutable_recorded()->rbegin()->set_end(step.end);
   } else if (step.start < step.end) {
@@ -164,7 +182,7 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
 
 bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row,
                      std::optional<Stored> ahead) {
-  const Interval step = step_of(batch, saved.watermark());
+  const Interval step = step_of(batch, *saved.version, saved.watermark());
   if (!batch.future) {
     const Nanos of_closed_runs =
         context_.tables.latest(context_.catalog.view(), batch.who.dataset)->watermark;

@@ -74,7 +74,7 @@ std::optional<uint64_t> EventNumbers::find_any(ObjectReader& source,
 }
 
 void EventNumbers::take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments,
-                                  std::span<Address> to) {
+                                  std::span<Address> to, std::span<Nanos> times) {
   std::vector<SegmentInfo> nearest_first(std::from_range, segments);
   std::ranges::stable_sort(nearest_first, {}, [this](const SegmentInfo& segment) {
     const Nanos start = std::max(first_time_, segment.first_time);
@@ -86,6 +86,7 @@ void EventNumbers::take_addresses(ObjectReader& source, std::span<const SegmentI
     if (!meets(segment)) continue;
     match(source, {&segment, 1}, [&](uint32_t row, const Table& stored, uint32_t stored_row) {
       to[row] = stored.columns.back().values<Address>()[stored_row];
+      times[row] = times_of(stored)[stored_row];
       taken[row] = true;
     });
     std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.value]; });

@@ -23,9 +23,10 @@ class EventNumbers {
   // A number that the segments hold too, if there is one.
   std::optional<uint64_t> find_any(ObjectReader& source, std::span<const SegmentInfo> segments) const;
 
-  // Gives each row the address that the segments hold for its event, if they hold the event, and then forgets
-  // that row. It tries the segments nearest in time first, and so seldom reads the others.
-  void take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments, std::span<Address> to);
+  // Gives each row the address and time that the segments hold for its event, if they hold the event, and
+  // then forgets that row. It tries the segments nearest in time first, and so seldom reads the others.
+  void take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments, std::span<Address> to,
+                      std::span<Nanos> times);
 
  private:
   // Calls found(row, stored, stored_row) for each event that the segments hold too. Reads only the segments

@@ -15,6 +15,7 @@ struct UploadedRun {
   uint64_t fields_digest = 0;
   uint64_t raw_digest = 0;
   std::vector<SegmentInfo> segments;
+  std::optional<Inherited> inherited;  // If it took its raw records from saved versions.
 };
 
 struct Uploaded {

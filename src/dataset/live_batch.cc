@@ -55,7 +55,7 @@ Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t 
 }
 
 void LiveBatch::receive(const Json& request, const Upload& upload) {
-  expr::Derivation derivation(set_steps_of(request));
+  expr::Derivation derivation(texts_of(request, "set"));
   has_time_unit = derivation.states_time_unit();
   size_t bytes = 0;
   while (std::optional<Batch> batch = upload()) {

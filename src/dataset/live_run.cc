@@ -39,6 +39,7 @@ void take_over(Transaction& transaction, VersionId id, pb::Version version, cons
   if (live.fenced_size() == kRememberedWriters) live.mutable_fenced()->erase(live.fenced().begin());
   live.add_fenced(live.writer());
   live.set_writer(who.writer);
+  live.set_resumed(live.has_span());
   transaction.put(key::version(id), std::move(version));
 }
 

@@ -66,14 +66,15 @@ void Loads::upkeep() {
 
 Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess) {
   const std::string dataset = dataset_of(request);
-  expr::Derivation derivation(set_steps_of(request));
+  expr::Derivation derivation(texts_of(request, "set"));
   const LoadRequest load{dataset,
                          key::receipt(dataset, request_id_of(request)),
                          reprocess,
                          live_intervals_of(request),
                          flag_of(request, "future"),
                          derivation.states_time_unit(),
-                         derivation.numbers_events()};
+                         derivation.numbers_events(),
+                         Consent(request)};
   const bool dry_run = flag_of(request, "dry_run");
   if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
   const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);

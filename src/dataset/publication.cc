@@ -83,7 +83,7 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
     refuse_coarse_times(times, base);
   }
-  if (request.reprocess && request.numbers_events && !has_raw_) {
+  if (request.reprocess && request.numbers_events && !has_raw_ && !request.consent.trust_numbers) {
     for (const UploadedRun& run : uploaded.runs) check_numbering(run);
   }
   find_losses();
@@ -113,8 +113,8 @@ void Publication::check_numbering(const UploadedRun& run) const {
   fail(Fault::kInput,
        "'event = row' gives run {} other numbers than it has, so its events would get other events' raw "
        "records; "
-       "include 'raw', or give the files and rows as they were loaded; if the numbers are right, write "
-       "'event = row + 0'",
+       "include 'raw', or give the files and rows as they were loaded; if the numbers are right, say "
+       "'trust_numbers' (--trust-numbers)",
        run.number);
 }
 
@@ -153,7 +153,8 @@ void Publication::check_replaceable(uint32_t run, const RunTable::Entry* saved) 
   }
 }
 
-Publication::Plan Publication::plan(Transaction& transaction, const RunTable& table, uint64_t write) const {
+Publication::Plan Publication::plan(Transaction& transaction, const RunTable& table,
+                                    std::optional<uint64_t> write) const {
   Plan plan;
   for (const Candidate& candidate : candidates_) {
     const uint32_t run = candidate.run.number;
@@ -169,8 +170,16 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     }
     check_replaceable(run, saved);
     const uint32_t version = saved != nullptr ? saved->versions + 1 : 1;
-    plan.changes.push_back(run_change({write, run}, version, candidate.span));
+    plan.changes.push_back(run_change({write.value_or(0), run}, version, candidate.span));
     plan.report.push_back(report_run(candidate.run, version, true));
+    if (saved == nullptr) continue;
+    const auto replaced = version_of(transaction.unguarded(), saved->id);
+    const Replacement replacement(candidate.run, candidate.version, *replaced, has_raw_);
+    replacement.check_same_events(request_.consent);
+    const std::optional<std::string> objection = replacement.objection(request_.consent);
+    if (write && objection) fail(Fault::kInput, "{}", *objection);
+    if (!write) plan.report.back()["changes"] = replacement.report();
+    if (objection) plan.report.back()["refusal"] = *objection;
   }
   check_placement(transaction, table, plan.changes);
   return plan;
@@ -190,7 +199,7 @@ Json Publication::report_done(const RunTable& table, uint64_t write) const {
 Json Publication::rehearse() {
   Json report;
   context_.catalog.transact([&](Transaction& transaction) {
-    report = plan(transaction, *context_.tables.latest(transaction, request_.dataset), 0).report;
+    report = plan(transaction, *context_.tables.latest(transaction, request_.dataset), std::nullopt).report;
   });
   return report;
 }

@@ -2,6 +2,7 @@
 
 #include "dataset/intake.h"
 #include "dataset/losses.h"
+#include "dataset/replacement.h"
 
 namespace corrow::dataset {
 
@@ -13,6 +14,7 @@ struct LoadRequest {
   bool future = false;  // Times in the future are meant.
   bool has_time_unit = false;
   bool numbers_events = false;  // By their rows in the upload.
+  Consent consent;
 };
 
 // Decides what an upload does to the run table, and makes that one change.
@@ -22,7 +24,8 @@ class Publication {
   // or lie in the future or in 1970 by mistake.
   Publication(Context& context, const LoadRequest& request, const RunTable& base, const Uploaded& uploaded);
 
-  // Each returns the key "runs" of the answer, or throws kConflict or kInput and changes nothing.
+  // Each returns the key "runs" of the answer, or throws kConflict or kInput and changes nothing. Where
+  // publish() would refuse to drop something, rehearse() reports that.
   Json rehearse();
   Json publish(Staging& staging);
 
@@ -37,7 +40,8 @@ class Publication {
     Json report = Json::array();
   };
 
-  Plan plan(Transaction& transaction, const RunTable& table, uint64_t write) const;
+  // `write` is nullopt for a dry run.
+  Plan plan(Transaction& transaction, const RunTable& table, std::optional<uint64_t> write) const;
   bool is_current(const Candidate& candidate, const pb::Version& saved) const;
   void check_numbering(const UploadedRun& run) const;
   void find_losses();

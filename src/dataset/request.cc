@@ -69,8 +69,12 @@ std::optional<Nanos> optional_time_of(const Json& request, const char* key) {
   return has(request, key) ? std::optional(time_of(request, key)) : std::nullopt;
 }
 
-std::vector<std::string> set_steps_of(const Json& request) {
-  return has(request, "set") ? request["set"].get<std::vector<std::string>>() : std::vector<std::string>();
+std::vector<std::string> texts_of(const Json& request, const char* key) {
+  if (!has(request, key)) return {};
+  const Json& list = request[key];
+  if (!list.is_array() || !std::ranges::all_of(list, &Json::is_string))
+    fail(Fault::kInput, "'{}' must be a list of texts, not {:.60}", key, list.dump());
+  return list.get<std::vector<std::string>>();
 }
 
 std::optional<std::vector<Interval>> live_intervals_of(const Json& request) {

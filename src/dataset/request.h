@@ -21,7 +21,7 @@ bool flag_of(const Json& request, const char* key);  // False if absent.
 uint32_t number_of(const Json& request, const char* key);
 Nanos time_of(const Json& request, const char* key);
 std::optional<Nanos> optional_time_of(const Json& request, const char* key);
-std::vector<std::string> set_steps_of(const Json& request);
+std::vector<std::string> texts_of(const Json& request, const char* key);  // Empty if absent.
 
 // The key "live": ordered and disjoint, with touching intervals joined.
 std::optional<std::vector<Interval>> live_intervals_of(const Json& request);

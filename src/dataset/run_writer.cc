@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "dataset/digest.h"
-#include "dataset/event_numbers.h"
 
 namespace corrow::dataset {
 namespace {
@@ -52,19 +51,17 @@ void RunWriter::cut(size_t rows) {
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
   if (!merging_) sink_.numbers.add(front);
-  if (!inherited_.empty()) addresses_of(front);
+  if (inheritance_) addresses_of(front);
   // Scattered rows come this way again after the merge, when they lie closer together.
   if (!scattered_ || sink_.staging == nullptr) {
-    if (!inherited_.empty()) inherit_addresses(front);
+    if (inheritance_) inheritance_->fill_addresses(front);
     raw_digest_ += dataset::raw_digest(front);
   }
   if (sink_.staging != nullptr) store(std::move(front), std::move(records));
 }
 
-void RunWriter::inherit_addresses(Table& rows) const {
-  EventNumbers numbers(rows);
-  for (const Sequence& version : inherited_)
-    numbers.take_addresses(sink_.context.reader, version, addresses_of(rows));
+void RunWriter::start_inheriting() {
+  if (!inherited_.empty()) inheritance_.emplace(sink_.context.reader, inherited_);
 }
 
 template <class Store>
@@ -109,6 +106,7 @@ std::vector<SegmentInfo> RunWriter::finish() {
     scattered_ = false;
     merging_ = true;
     raw_digest_ = 0;
+    start_inheriting();
     merge_sequences(sink_.context.reader, unmerged, sink_.context.options.sort_rows,
                     [this](Table events) { add(std::move(events)); });
     flush();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dataset/events.h"
+#include "dataset/inheritance.h"
 #include "dataset/load_memory.h"
 #include "dataset/merge.h"
 #include "dataset/row_buffer.h"
@@ -26,7 +27,9 @@ class RunWriter {
   };
 
   // Each event takes its raw record from the first of the versions `inherited` that has the event.
-  RunWriter(Sink sink, std::vector<Sequence> inherited) : sink_(sink), inherited_(std::move(inherited)) {}
+  RunWriter(Sink sink, std::vector<Sequence> inherited) : sink_(sink), inherited_(std::move(inherited)) {
+    start_inheriting();
+  }
 
   // `events` has rows, in event order. This and the next throw kInput for an event that comes twice in one
   // buffer. The sink's `numbers` find the others.
@@ -37,12 +40,13 @@ class RunWriter {
   std::vector<SegmentInfo> finish();
 
   size_t buffered_bytes() const { return buffer_.bytes() + records_.bytes(); }
-  // Valid after finish().
+  // These are valid after finish(). The second is nullopt if there is no version to inherit from.
   uint64_t raw_digest() const { return raw_digest_; }
+  std::optional<Inherited> inherited() const { return inheritance_.transform(&Inheritance::result); }
 
  private:
   void cut(size_t rows);
-  void inherit_addresses(Table& rows) const;
+  void start_inheriting();
   void store(Table rows, std::shared_ptr<const HeldRecords> records);
   void store_large(Table rows, std::shared_ptr<const HeldRecords> records);
   template <class Store>
@@ -50,6 +54,7 @@ class RunWriter {
 
   Sink sink_;
   std::vector<Sequence> inherited_;
+  std::optional<Inheritance> inheritance_;
   RowBuffer buffer_;
   HeldRecords records_;  // Of rows in the buffer.
   std::vector<Sequence> sequences_;

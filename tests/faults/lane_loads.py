@@ -74,7 +74,7 @@ def write_run(workload, rng, db, op, run):
         with suppress(corrow.Error), workload.record.call("abandoned_swap", run=run):
             workload.abandon(db, events(rng, run, traffic.NEVER_SAVED))
     table = events(rng, run, next(workload.editions))
-    send = partial(getattr(db, op), table.drop_columns("event"), set="event = row")
+    send = partial(getattr(db, op), table.drop_columns("event"), set="event = row", **traffic.REDRAWN)
     snapshot = workload.describe(db, workload.write(op, send, table, run=run).id)
     with suppress(corrow.Error):
         workload.fetch(db, workload.search(snapshot, {"times": [span_of(run)]})["prompt_address"])

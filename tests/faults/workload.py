@@ -125,7 +125,7 @@ class Workload:
         return snapshot
 
     def upload(self, db, op, run, table):
-        return self.write(op, lambda: getattr(db, op)(table), table, run=run)
+        return self.write(op, lambda: getattr(db, op)(table, **traffic.REDRAWN), table, run=run)
 
     def write_live(self, rng):
         write_live_runs(self, rng)

@@ -4,7 +4,7 @@ import corrow
 import numpy as np
 import pytest
 
-from tests.ingest.events import SECOND, assert_holds, make_run, shuffled, time_at
+from tests.ingest.events import EPOCH, SECOND, assert_holds, make_run, shuffled, time_at
 from tests.waiting import eventually
 
 
@@ -117,3 +117,38 @@ def test_appends_go_on_with_two_nodes_killed_and_survive_a_restart_of_all(make_c
         cluster.start()
         assert_holds(append(run, events, 80, 120), events.slice(0, 120))
         assert_holds(early, events.slice(0, 40))
+
+
+def one_second(second):
+    """A thousand events, the first of them half a millisecond in."""
+    numbers = second * 1000 + np.arange(1000)
+    return {"time": EPOCH + numbers * 10**6 + 500_000, "event": numbers}
+
+
+def recorded_seconds(db):
+    return [[(time - EPOCH) / SECOND for time in on] for on in db.runs()[0]["recorded"]]
+
+
+@pytest.mark.parametrize("back", [2, 3000, 50_000])
+def test_the_outage_before_a_resumed_writers_first_event_is_not_recorded(db, back):
+    db.open_run(1).append(one_second(0), since=EPOCH, until=EPOCH + SECOND)
+    run = db.open_run(1)
+    run.append(one_second(0), until=EPOCH + SECOND)
+    run.append(one_second(back), until=EPOCH + (back + 1) * SECOND)
+    run.append(None, until=EPOCH + (back + 9) * SECOND)
+    assert recorded_seconds(db) == [[0, 1], [back + 0.0005, back + 9]]
+
+
+def test_a_resumed_writer_that_starts_with_an_empty_batch_records_from_its_end(db):
+    db.open_run(1).append(one_second(0), since=EPOCH, until=EPOCH + SECOND)
+    run = db.open_run(1)
+    run.append(None, until=EPOCH + 100 * SECOND)
+    run.append(one_second(100), until=EPOCH + 101 * SECOND)
+    assert recorded_seconds(db) == [[0, 1], [100, 101]]
+
+
+def test_a_resumed_writer_that_missed_nothing_leaves_no_gap(db):
+    db.open_run(1).append(one_second(0), since=EPOCH, until=EPOCH + SECOND)
+    db.open_run(1).append(one_second(1), until=EPOCH + 2 * SECOND)
+    db.open_run(1).append(one_second(60), since=EPOCH + 2 * SECOND, until=EPOCH + 61 * SECOND)
+    assert recorded_seconds(db) == [[0, 61]]

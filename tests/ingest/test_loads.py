@@ -196,7 +196,7 @@ def test_events_that_are_numbered_by_row_do_not_take_the_records_of_others(db):
     assert db.snapshot() == first
     both = db.reprocess(bare, **numbered)
     assert_holds(both, *(new.append_column("raw", old["raw"]) for new, old in zip(bare, runs, strict=True)))
-    assert db.reprocess(bare[0][:5], set="event = row + 0").runs[1] == 3
+    assert db.reprocess(bare[0][:5], **numbered, trust_numbers=True).runs[1] == 3
     assert_holds(db.reprocess([runs[0][1:], runs[1]], **numbered), runs[0][1:], runs[1])
 
 

@@ -33,8 +33,9 @@ class Simulation : public testing::TestWithParam<uint64_t> {
   void swap(SimulatedClient& client, uint32_t version) {
     // Every other version keeps the raw records of the one before.
     const Batch rows = model::to_batch(model::swapped_run(seed_, version), version % 2 == 1);
-    const Json answer = client.upload(version == 1 ? "load" : "reprocess",
-                                      {{"request", std::format("swap-{}", version)}}, rows);
+    const Json answer =
+        client.upload(version == 1 ? "load" : "reprocess",
+                      {{"request", std::format("swap-{}", version)}, {"trust_numbers", true}}, rows);
     EXPECT_EQ(answer["runs"][0]["version"], version);
     saved_version_ = version;
   }

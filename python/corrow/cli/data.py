@@ -1,5 +1,6 @@
 """Commands that write runs, and that list what there is."""
 
+import argparse
 import json
 import math
 import sys
@@ -7,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from corrow.cli.commands import Commands, Options, connect
+from corrow.errors import InputError
 
 
 def register(commands: Commands) -> None:
@@ -39,6 +41,8 @@ def register(commands: Commands) -> None:
             "--skip", action="extend", type=_names, default=[], metavar="A,B", help="leave these out"
         )
         parser.add_argument("--decimal", choices=[".", ","], metavar="MARK", help="a CSV file's decimal mark")
+        if handler is reprocess:
+            _add_consent(parser)
 
     parser = commands.add("revert", revert)
     parser.add_argument("run", type=int)
@@ -57,6 +61,16 @@ def register(commands: Commands) -> None:
     commands.add("tags", tags)
 
 
+def _add_consent(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--drop-columns", action="extend", type=_names, default=[], metavar="A,B", help="runs may lose these"
+    )
+    parser.add_argument("--drop-events", action="store_true", help="runs may lose over half of their events")
+    parser.add_argument(
+        "--trust-numbers", action="store_true", help="events keep their records, whatever their times say"
+    )
+
+
 def load(options: Options) -> None:
     """Save whole runs from files."""
     _write(connect(options).load, options)
@@ -64,7 +78,7 @@ def load(options: Options) -> None:
 
 def reprocess(options: Options) -> None:
     """Swap in new versions of runs."""
-    _write(connect(options).reprocess, options)
+    _write(connect(options).reprocess, options, "drop_columns", "drop_events", "trust_numbers")
 
 
 def revert(options: Options) -> None:
@@ -116,25 +130,43 @@ def tags(options: Options) -> None:
     print(text_table(["tag", "snapshot"], sorted(connect(options).tags().items())))
 
 
-def _write(write: Callable[..., Any], options: Options) -> None:
+def _write(write: Callable[..., Any], options: Options, *more: str) -> None:
     from corrow.display import text_table
 
     chosen = {
         key: getattr(options, key)
-        for key in ("set", "live", "future", "columns", "skip", "decimal", "dry_run")
+        for key in ("set", "live", "future", "columns", "skip", "decimal", "dry_run", *more)
     }
     answer = write(options.files, **chosen)
     if options.dry_run:
         print(
             text_table(["column", "type", "unit", "min", "max", "NaNs"], map(_column_row, answer["columns"]))
         )
-        print(f"\n{text_table(['run', 'events'], ([run['run'], run['rows']] for run in answer['runs']))}")
+        rows = ([run["run"], run["rows"], _changes(run)] for run in answer["runs"])
+        print(f"\n{text_table(['run', 'events', 'change'], rows)}")
         print("\nNothing was saved.")
+        if refusals := [run["refusal"] for run in answer["runs"] if "refusal" in run]:
+            raise InputError(refusals[0])
         return
     for run in answer.written:
         outcome = "saved as" if run["changed"] else "already saved as"
         print(f"run {run['run']}: {run['rows']:,} events {outcome} version {run['version']}", file=sys.stderr)
     print(answer.id)
+
+
+def _changes(run: dict[str, Any]) -> str:
+    if "changes" not in run:
+        return "new" if run["changed"] else "none"
+    changes = run["changes"]
+    parts = [f"replaces {changes['rows_before']:,} events"]
+    for verb, key in (("adds", "added_columns"), ("drops", "dropped_columns")):
+        if changes[key]:
+            parts.append(f"{verb} {', '.join(changes[key])}")
+    parts += [f"{name} from {old} to {new}" for name, (old, new) in changes["retyped_columns"].items()]
+    for what, key in (("change their time", "moved_events"), ("get no record", "unknown_events")):
+        if changes.get(key):
+            parts.append(f"{changes[key]:,} {what}")
+    return "; ".join(parts)
 
 
 def _column_row(column: dict[str, Any]) -> list[Any]:

@@ -25,7 +25,7 @@ TEST(LiveRun, EverySnapshotStaysWholeThroughCompactionClosingAndSwapping) {
   EXPECT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
   EXPECT_LE(site[1].timeline()->segments.size(), 1 + 4);
   EXPECT_EQ(site[1].reprocess(part(events, 0, 400))["runs"][0]["changed"], false);
-  site[1].reprocess(make_run(2, 10, 9));
+  site[1].reprocess(make_run(2, 10, 9), {{"drop_events", true}});
   for (const auto& [id, end] : snapshots) {
     EXPECT_EQ(site[end].read(id), loaded + part(events, 0, end));
     if (end > 0) {

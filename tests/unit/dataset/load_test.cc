@@ -252,7 +252,7 @@ TEST(Reprocess, SwapsRunsAndKeepsOldSnapshotsAndRawRecords) {
   Events second = part(make_run(1, 700, 2.5), 100, 700);
   for (Event& event : second) event.time = first.back().time - (event.time - first.front().time);
   second.push_back({first.back().time + 5, 1, 9999, 3, std::nullopt});
-  const Json answer = site[1].reprocess(shuffled(second, 1), Json::object(), false);
+  const Json answer = site[1].reprocess(shuffled(second, 1), {{"trust_numbers", true}}, false);
   std::ranges::sort(second);
   EXPECT_EQ(answer["runs"][0]["version"], 2);
   ASSERT_TRUE(site.settle());
@@ -292,7 +292,7 @@ TEST(Revert, BringsBackAVersionWithoutReusingNumbers) {
   EXPECT_EQ(site[2].read(), make_run(1, 20));
   EXPECT_EQ(site[2].read(second), make_run(1, 30, 2));
   EXPECT_EQ(site[0].act("runs")["runs"][0]["versions"], 2);
-  EXPECT_EQ(site[0].reprocess(make_run(1, 5))["runs"][0]["version"], 3);
+  EXPECT_EQ(site[0].reprocess(make_run(1, 15))["runs"][0]["version"], 3);
   EXPECT_THAT([&] { site[0].act("revert", {{"run", 1}, {"version", 4}}); }, Fails(Fault::kInput, "1 to 3"));
 }
 

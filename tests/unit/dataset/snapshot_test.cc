@@ -111,7 +111,8 @@ TEST(Snapshots, ATimelineThatSharesRunsEqualsOneLaidOutAfresh) {
   for (const auto& [run, rows] :
        {std::pair{2, 100}, {4, 100}, {5, 100}, {1, 60}, {3, 7}, {4, 30}, {5, 130}}) {
     const Events events = make_run(run, rows);
-    const Json answer = runs.contains(run) ? site[0].reprocess(events) : site[0].load(events);
+    const Json answer =
+        runs.contains(run) ? site[0].reprocess(events, {{"drop_events", true}}) : site[0].load(events);
     runs[run] = events;
     history.emplace_back(id_of(answer),
                          Events(std::from_range, runs | std::views::values | std::views::join));

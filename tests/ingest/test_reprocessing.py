@@ -1,0 +1,141 @@
+"""What a reprocessing may change unasked, and what it must be told to."""
+
+import corrow
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.ingest.events import EPOCH, SECOND, assert_holds, make_run, shuffled
+
+ROWS = 3000
+ROW = np.arange(ROWS)
+RANDOM = EPOCH + np.cumsum(np.random.default_rng(1).exponential(10**6, ROWS).astype(np.int64) + 1)
+PULSED = EPOCH + ROW * 10**6
+JITTER = np.random.default_rng(2).integers(-200, 200, ROWS)
+
+
+def events(times, numbers=None, *, raw=False):
+    numbers = np.arange(len(times)) if numbers is None else numbers
+    columns = {"time": times, "run": np.ones(len(times), np.uint32), "event": numbers.astype(np.uint64)}
+    if raw:
+        columns["raw"] = [str(number).encode() for number in numbers]
+    return pa.table(columns).sort_by([("time", "ascending"), ("event", "ascending")])
+
+
+def swapped(times, row):
+    return times[np.r_[:row, row + 1, row, row + 2 : ROWS]]
+
+
+def closest_pair(times, least):
+    gaps = np.diff(times)
+    return int(np.argmin(np.where(gaps >= least, gaps, SECOND)))
+
+
+CORRECTIONS = {
+    "shift": lambda times: times + 18 * SECOND,
+    "shift by one pulse": lambda times: times - 10**6,
+    "drift": lambda times: times + (times - EPOCH) // 1000,
+    "jitter": lambda times: times + JITTER,
+    "jitter that reorders": lambda times: times + JITTER * 200,
+    "a few events": lambda times: times + (ROW % 100 == 0) * 5000,
+    "a clock's jump": lambda times: times + (ROW > 1000) * SECOND,
+    "all three": lambda times: times + 12345 + (times - EPOCH) // 10**5 + JITTER,
+}
+
+
+@pytest.mark.parametrize("times", [RANDOM, PULSED], ids=["random", "pulsed"])
+@pytest.mark.parametrize("correction", CORRECTIONS)
+def test_events_keep_their_records_through_a_correction_of_time(db, times, correction):
+    db.load(events(times, raw=True))
+    corrected = CORRECTIONS[correction](times)
+    assert_holds(db.reprocess(shuffled(events(corrected))), events(corrected, raw=True))
+
+
+MISTAKES = {
+    "reversed": (RANDOM, events(RANDOM[::-1])),
+    "counted from 1": (RANDOM, events(RANDOM, ROW + 1)),
+    "counted from 1, and corrected": (RANDOM, events(RANDOM + SECOND + JITTER, ROW + 1)),
+    "pulses counted from 1": (PULSED, events(PULSED, ROW + 1)),
+    "a late row left out": (RANDOM, events(np.delete(RANDOM, -3))),
+    "a row left out, and corrected": (RANDOM, events(np.delete(RANDOM + JITTER, 2900))),
+    "a pulse left out": (PULSED, events(np.delete(PULSED, 1500))),
+    "the closest two swapped": (RANDOM, events(swapped(RANDOM, closest_pair(RANDOM, 0)))),
+    "a pair swapped, and shifted": (RANDOM, events(swapped(RANDOM, closest_pair(RANDOM, 10**4)) + 77)),
+    "two pulses swapped, and corrected": (PULSED, events(swapped(PULSED, 5) + JITTER)),
+}
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_events_with_other_numbers_are_refused(db, mistake):
+    times, wrong = MISTAKES[mistake]
+    first = db.load(events(times, raw=True))
+    for order, dry_run in [(wrong, True), (wrong, False), (shuffled(wrong), False)]:
+        with pytest.raises(corrow.InputError, match="other events' raw records"):
+            db.reprocess(order, dry_run=dry_run)
+    assert db.snapshot() == first
+    assert db.reprocess(wrong, trust_numbers=True).runs == {1: 2}
+
+
+def test_events_that_are_numbered_afresh_do_not_lose_their_records_unasked(db):
+    db.load(events(RANDOM, raw=True))
+    with pytest.raises(corrow.InputError, match="only 0 of its 3000 events"):
+        db.reprocess(events(RANDOM, ROW + 10**6))
+
+
+def test_events_that_come_back_are_compared_with_the_version_that_had_them(db):
+    db.load(events(RANDOM, raw=True))
+    kept = ROW % 3 > 0
+    db.reprocess(events(RANDOM[kept] + SECOND, ROW[kept]))
+    assert_holds(db.reprocess(events(RANDOM + SECOND)), events(RANDOM + SECOND, raw=True))
+
+
+def test_numbers_are_free_where_no_record_depends_on_them(db):
+    db.load(events(RANDOM))
+    db.reprocess(events(RANDOM[::-1]))
+    assert_holds(db.reprocess(events(RANDOM, ROW + 1, raw=True)), events(RANDOM, ROW + 1, raw=True))
+
+
+def test_a_run_loses_only_the_columns_that_are_named(db):
+    run = make_run(1, 10).append_column("psd", pa.array(range(10)))
+    first = db.load(run)
+    bare = run.drop_columns(["energy", "psd"])
+    no_records = run.set_column(4, "raw", pa.nulls(10, pa.binary()))
+    for table, named, lost in [
+        (bare, [], "energy, psd;"),
+        (bare, "psd", "energy;"),
+        (no_records, [], "raw;"),
+    ]:
+        with pytest.raises(corrow.InputError, match=f"lose the columns {lost}"):
+            db.reprocess(table, drop_columns=named, drop_events=True)
+    assert db.snapshot() == first
+    assert_holds(db.reprocess(bare, drop_columns=["energy", "psd"]), bare)
+
+
+def test_a_run_loses_most_of_its_events_only_if_that_is_meant(db):
+    runs = [make_run(1, 100), make_run(2, 100)]
+    first = db.load(runs)
+    other_columns = runs[0].append_column("psd", pa.array(range(100)))
+    with pytest.raises(corrow.InputError, match=r"run 2 .* 49 events in place of 100"):
+        db.reprocess([other_columns, runs[1][:49]])
+    assert db.snapshot() == first
+    db.reprocess(runs[0][:50])
+    assert_holds(db.reprocess(runs[1][:1], drop_events=True), runs[0][:50], runs[1][:1])
+
+
+def test_a_dry_run_shows_what_would_change(db, cli, tmp_path):
+    first = db.load(make_run(1, 100).append_column("psd", pa.array(range(100))))
+    times = make_run(1, 3)["time"].to_numpy() + 1
+    new = {"time": times, "run": [1] * 3, "event": [0, 1, 500], "energy": [1.0] * 3, "hits": [7] * 3}
+    pq.write_table(pa.table(new), tmp_path / "new.parquet")
+    shown = cli("reprocess", "new.parquet", "--dry-run", status=2)
+    assert (
+        "replaces 100 events; adds hits; drops psd; energy from float32 to float64; 2 change their time; "
+        "1 get no record"
+    ) in shown.stdout
+    assert "--drop-columns" in shown.stderr and "--drop-events" in shown.stderr
+    meant = ["reprocess", "new.parquet", "--drop-columns", "psd", "--drop-events"]
+    cli(*meant, "--dry-run")
+    assert db.snapshot() == first
+    cli(*meant)
+    assert db.snapshot().count() == 3
