@@ -39,7 +39,8 @@ class Searches::Result : public Download {
         timeline_(std::move(timeline)),
         from_(from),
         search_(request, timeline_),
-        ticket_(owner.admission_.admit(caller_.user)) {
+        ticket_(owner.admission_.admit(caller_.user)),
+        bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
     if (!search_.has_long_scope()) {
       query_.request = request.dump();
       return;
@@ -89,6 +90,7 @@ class Searches::Result : public Download {
   const Cursor from_;
   const Search search_;
   const Admission::Ticket ticket_;
+  const Admission::Ticket bins_ticket_;
   std::optional<Scatter> scatter_;
   bool started_ = false;
   bool done_ = false;

@@ -31,6 +31,7 @@ class Searches {
   Counter& refused_;
   Counter& hedged_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
+  Admission bins_{"histogram bins", {.each_user = 4'500'000, .all = 9'000'000}};
 };
 
 }  // namespace corrow

@@ -41,6 +41,12 @@ Search::~Search() = default;
 
 const Schema& Search::schema() const { return state_->output->schema(); }
 
+size_t Search::bins() const {
+  size_t bins = 1;
+  for (const AxisSpec& axis : state_->plan.request.axes) bins *= axis.edges.size() + 1;
+  return bins;
+}
+
 std::vector<Slice> Search::slices(Cursor from) const {
   const Plan& plan = state_->plan;
   std::vector<Slice> slices;

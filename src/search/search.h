@@ -52,6 +52,9 @@ class Search {
   // The columns of every page's rows.
   const Schema& schema() const;
 
+  // Of a histogram, with its underflows and overflows. No other tally grows by the request's choice.
+  size_t bins() const;
+
   // Disjoint and in order; together they hold every pair of the result from `from` on.
   std::vector<Slice> slices(Cursor from = {}) const;
 

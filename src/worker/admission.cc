@@ -5,17 +5,21 @@
 
 namespace corrow {
 
-Admission::Ticket Admission::admit(const std::string& user) {
+Admission::Ticket Admission::admit(const std::string& user, size_t weight) {
+  weight = std::max<size_t>(1, std::min(weight, limits_.each_user));
   std::lock_guard lock(mutex_);
-  if (calls_.count(user) >= limits_.each_user) {
-    fail(Fault::kRetry, "user '{}' already has {} {} running through this node", user, limits_.each_user,
-         kind_);
-  }
-  if (calls_.size() >= limits_.all)
-    fail(Fault::kRetry, "this node is already running {} {}", limits_.all, kind_);
-  auto entry = calls_.emplace(user, Call{std::format("{:016x}", random_id()), user, Clock::now()});
+  size_t own = 0;
+  for (auto [call, end] = calls_.equal_range(user); call != end; ++call) own += call->second.weight;
+  if (own + weight > limits_.each_user)
+    fail(Fault::kRetry, "user '{}' already has {} {} running through this node", user, own, kind_);
+  if (weight_ + weight > limits_.all)
+    fail(Fault::kRetry, "this node is already running {} {}", weight_, kind_);
+  auto entry =
+      calls_.emplace(user, Call{std::format("{:016x}", random_id()), user, Clock::now(), {}, weight});
+  weight_ += weight;
   return {&entry->second, [this, entry](const Call*) {
             std::lock_guard lock(mutex_);
+            weight_ -= entry->second.weight;
             calls_.erase(entry);
           }};
 }

@@ -54,6 +54,7 @@ TEST(Histogram, HasMoreBinsThanAPageHasEvents) {
   }
   const Json request = Json::parse(R"({"search": {}, "output": "histogram", "options": {"axes": [
     {"of": "prompt.x", "bins": 300, "range": [0, 300]}, {"of": "prompt.y", "bins": 300, "range": [0, 300]}]}})");
+  EXPECT_EQ(Search(request, std::make_shared<Timeline>()).bins(), expected.size());
   EXPECT_EQ(TestSnapshot(runs_of(events), [] { return 3000; }).search(request).report["histogram"]["counts"],
             Json(expected));
 }

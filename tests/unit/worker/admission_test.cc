@@ -5,6 +5,18 @@
 namespace corrow {
 namespace {
 
+TEST(Admission, CountsACallByItsWeight) {
+  Admission admission("bins", {.each_user = 100, .all = 150});
+  Admission::Ticket first = admission.admit("ann", 60);
+  EXPECT_THROW(admission.admit("ann", 41), Error);
+  const Admission::Ticket second = admission.admit("ann", 40);
+  EXPECT_THROW(admission.admit("bob", 51), Error);
+  EXPECT_NO_THROW(admission.admit("bob", 50));
+  EXPECT_THROW(admission.admit("bob", 1000), Error);
+  first.reset();
+  EXPECT_NO_THROW(admission.admit("bob", 1000));
+}
+
 TEST(Admission, CountsNoMoreOfOneUserThanAShare) {
   Admission admission("searches", {.each_user = 5, .all = 10});
   std::vector<Admission::Ticket> tickets;
