@@ -1,6 +1,7 @@
 """How one search's answer differs between two snapshots."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -20,13 +21,28 @@ class Comparison:
     changed: pa.Table  # As they are in the later snapshot.
     changed_from: pa.Table  # The same pairs, row for row, as they were.
     unchanged: int
+    # With a member in a run that the other snapshot lacks, or past its watermark: neither gained nor lost.
+    only_later: pa.Table
+    only_earlier: pa.Table
+    earlier: str  # That snapshot's id.
     origin: Origin  # Of the later result.
 
-    def __repr__(self) -> str:
+    @property
+    def counts(self) -> str:
         counts = {"gained": len(self.gained), "lost": len(self.lost), "changed": len(self.changed)}
-        return ", ".join(
-            f"{count:,} {what}" for what, count in (counts | {"unchanged": self.unchanged}).items()
-        )
+        counts["unchanged"] = self.unchanged
+        alone = {"new": len(self.only_later), "old": len(self.only_earlier)}
+        counts |= {
+            f"in data that only the {which} snapshot has": count for which, count in alone.items() if count
+        }
+        return ", ".join(f"{count:,} {what}" for what, count in counts.items())
+
+    @property
+    def heading(self) -> str:
+        return f"from snapshot {self.earlier} to snapshot {self.origin.snapshot}"
+
+    def __repr__(self) -> str:
+        return f"{self.counts} ({self.heading})"
 
     def save(self, path: PathLike) -> None:
         """Writes the pairs that differ as a result, with a column `change`: 1 gained, -1 lost, 0 changed."""
@@ -38,22 +54,29 @@ class Comparison:
         Result(pa.concat_tables(marked, promote_options="permissive"), self.origin, None, {}).save(path)
 
 
-def compare(earlier: Result, later: Result) -> Comparison:
-    before, after = earlier.table, later.table
+def compare(earlier: Result, later: Result, hidden: Sequence[str] = ()) -> Comparison:
+    """The `hidden` columns serve only to place the members in time."""
     keys = earlier.columns_for("a comparison", ["run", "event"])
+    before, after = earlier.table.drop_columns(hidden), later.table.drop_columns(hidden)
+    shown = {"columns": after.column_names} if hidden else {}
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")
     both = both.sort_by("after")
     old, new = before.take(both["before"]), after.take(both["after"])
     differs = np.zeros(len(both), bool)
     for name in set(before.column_names) & set(after.column_names):
         differs |= ~_same(old[name], new[name]).to_numpy()
+    gained, only_later = _unmatched(later, both["after"], earlier, hidden)
+    lost, only_earlier = _unmatched(earlier, both["before"], later, hidden)
     return Comparison(
-        gained=_without(after, both["after"]),
-        lost=_without(before, both["before"]),
+        gained=gained,
+        lost=lost,
         changed=new.filter(differs),
         changed_from=old.filter(differs),
         unchanged=int((~differs).sum()),
-        origin=later.origin,
+        only_later=only_later,
+        only_earlier=only_earlier,
+        earlier=earlier.origin.snapshot,
+        origin=replace(later.origin, search=later.search | shown),
     )
 
 
@@ -63,10 +86,19 @@ def _numbered(table: pa.Table, keys: list[str], name: str) -> pa.Table:
     return table.select(keys).take(rows).append_column(name, rows)
 
 
-def _without(table: pa.Table, rows: pa.ChunkedArray) -> pa.Table:
-    kept = np.ones(len(table), bool)
-    kept[rows.to_numpy()] = False
-    return table.filter(kept)
+def _unmatched(
+    result: Result, matched: pa.ChunkedArray, other: Result, hidden: Sequence[str]
+) -> tuple[pa.Table, pa.Table]:
+    """The rows that `other` lacks: those whose data its snapshot covers, and the rest."""
+    kept = np.ones(len(result), bool)
+    kept[matched.to_numpy()] = False
+    rows = result.table.filter(kept)
+    covered = np.ones(len(rows), bool)
+    for member in result.members:
+        covered &= np.isin(rows[f"{member}_run"].to_numpy(), list(other.snapshot.runs))
+        covered &= rows[f"{member}_time"].to_numpy() < other.origin.watermark
+    rows = rows.drop_columns(hidden)
+    return rows.filter(covered), rows.filter(~covered)
 
 
 def _same(old: pa.ChunkedArray, new: pa.ChunkedArray) -> pa.ChunkedArray:

@@ -136,7 +136,12 @@ class Snapshot:
         """The pairs that a search gains, loses and changes from this snapshot to `later`."""
         from corrow.compare import compare
 
-        return compare(self.search(**search), self.db.snapshot(later).search(**search))
+        hidden = []
+        if isinstance(columns := search.get("columns"), list | tuple):
+            times = ["prompt_time", "delayed_time"] if search.get("window") is not None else ["prompt_time"]
+            hidden = [name for name in times if name not in columns]
+            search["columns"] = [*columns, *hidden]
+        return compare(self.search(**search), self.db.snapshot(later).search(**search), hidden)
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
         if search.get("good_runs") is not None:

@@ -30,8 +30,10 @@ def register(commands: Commands) -> None:
 
     parser = commands.add("compare", compare)
     _add_search(parser)
-    parser.add_argument("before", metavar="OLD", help="a snapshot's id or tag")
-    parser.add_argument("after", metavar="NEW", nargs="?", default="latest", help="default: the latest")
+    parser.add_argument(
+        "before", metavar="OLD", nargs="?", help="a snapshot's id or tag; left out for a saved result's own"
+    )
+    parser.add_argument("after", metavar="NEW", nargs="?", help="default: the latest")
     parser.add_argument(
         "-o", "--output", metavar="FILE", help="save the pairs that differ, with a column `change`"
     )
@@ -73,13 +75,20 @@ def search(options: Options) -> None:
 
 def compare(options: Options) -> None:
     """Show the pairs that a search gains, loses and changes between two snapshots."""
-    arguments, _ = _read_search(options)
+    arguments, own_snapshot = _read_search(options)
+    if own_snapshot is None and options.before is None:
+        raise InputError(f"name the snapshot to start from, as in `corrow compare {options.file} OLD`")
+    if options.output:
+        _refuse_to_overwrite(options.file, options.output)
     db = connect(options)
-    after = db.snapshot(options.after)
-    comparison = db.snapshot(options.before).compare(after, **arguments)
+    snapshots = [db.snapshot(name) for name in (options.before, options.after) if name is not None]
+    if own_snapshot is not None and len(snapshots) < 2:
+        snapshots = [db.snapshot(own_snapshot), *(each for each in snapshots if each.id != own_snapshot)]
+    comparison = snapshots[0].compare(snapshots[1] if len(snapshots) == 2 else "latest", **arguments)
     if options.output:
         comparison.save(options.output)
-    print(comparison)
+    print(comparison.heading, file=sys.stderr)
+    print(comparison.counts)
 
 
 def fetch(options: Options) -> None:
