@@ -20,7 +20,7 @@ OFF_TIME = (2 * 10**9, 4 * 10**9)
 VOLUME_SHARE = (17.2 / 17.7) ** 3
 HYDROGEN_SHARE = 0.99  # The other captures fail the delayed energy cut.
 
-# Each veto looks around one member, so that it costs off-time pairs what it costs on-time ones.
+# Each veto looks around one member at a time, so that the selection also works off time.
 SELECTION: dict[str, Any] = {
     "prompt": "0.7 <= energy <= 12 and r < 17.2 m and not muon",
     "delayed": "1.9 <= energy <= 2.5 and not muon",
@@ -70,11 +70,18 @@ def fit_capture_time(dt: Any, accidentals: float) -> Measurement:
     return Measurement(lifetimes[likelihood.argmax()], np.ptp(within_one_sigma) / 2)
 
 
+def chance_exposure(snapshot: corrow.Snapshot, window: tuple[int, int]) -> float:
+    """What chance pairs are in proportion to. Off time, the members are vetoed apart, so less time is live."""
+    start, end = window
+    runs = snapshot.live_time(window=window, dt=(start + end) // 2, **SELECTION)
+    return float((end - start) * sum(runs["live"].to_pylist()))
+
+
 def analyse(snapshot: corrow.Snapshot) -> Analysis:
     dt = snapshot.histogram({"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}, window=ON_TIME, **SELECTION)
     pairs = int(dt.sum(flow=True))
     off_time = snapshot.count(window=OFF_TIME, **SELECTION)
-    scale = (ON_TIME[1] - ON_TIME[0]) / (OFF_TIME[1] - OFF_TIME[0])
+    scale = chance_exposure(snapshot, ON_TIME) / chance_exposure(snapshot, OFF_TIME)
     accidentals = scale * off_time
     if pairs <= accidentals:
         raise SystemExit(f"{pairs} pairs, and {accidentals:.1f} expected by chance: load more runs")

@@ -1,7 +1,9 @@
 """The example analysis."""
 
+import pytest
+
 from bench.harness.detector import Detector
-from examples.reactor_rate import analyse
+from examples.reactor_rate import OFF_TIME, SELECTION, analyse
 
 
 def test_the_analysis_recovers_the_reactor_rate_and_the_capture_time(cluster, db):
@@ -12,5 +14,8 @@ def test_the_analysis_recovers_the_reactor_rate_and_the_capture_time(cluster, db
     found = analyse(db.snapshot())
     rate, capture = found.reactor_per_day, found.capture_microseconds
     assert found.accidentals > 0.05 * found.pairs, "the subtraction matters"
+    by_width_alone = db.snapshot().count(window=OFF_TIME, **SELECTION) / 2000
+    # Off time a second 3 ms follows each of 3.9 muons a second; on time, only 0.5 ms more does.
+    assert found.accidentals / by_width_alone == pytest.approx(1 + 3.9 * 0.0025, abs=0.003)
     assert abs(rate.value - 40_000) < 2.5 * rate.error < 4000
     assert abs(capture.value - 200) < 2.5 * capture.error < 25
