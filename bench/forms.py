@@ -11,7 +11,8 @@ from corrow import Snapshot
 
 from bench.harness import history, report
 from bench.harness.answers import require
-from bench.harness.searches import VETOED, Search, example
+from bench.harness.searches import VETOED, example
+from bench.harness.selection import Search
 
 _DT = {"of": "dt", "bins": 100, "range": ["0 ns", "1 ms"]}
 _ENERGY = {"of": "prompt.energy", "bins": 100, "range": [0, 12]}

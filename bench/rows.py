@@ -20,7 +20,9 @@ def run(options: Namespace) -> None:
 
         def millions_a_second(cuts: Cuts) -> float:
             seconds, pairs = report.timed(lambda: sum(map(len, snapshot.stream(**cuts.search()))))
-            require(pairs == loop.count(cuts), f"{cuts} returns as many pairs as the C++ loop counts")
+            require(
+                pairs == loop.count(cuts.selection()), f"{cuts} returns as many pairs as the C++ loop counts"
+            )
             return pairs / seconds / 1e6
 
         random = Random(options.seed)

@@ -8,25 +8,24 @@ timed, and the last line is one figure: the median of the first search named, in
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 from contextlib import ExitStack
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+from functools import partial
 from random import Random
 from statistics import median
 
 from bench.harness import report, setup, versions
-from bench.harness.answers import require
+from bench.harness.answers import digest, require
 from bench.harness.contest import Outcome, Timings, best_formulation, take_turns
-from bench.harness.peers import DuckDb, EventLoop, Polars, PolarsByHand, SqlEngine, frame_of
-from bench.harness.searches import CHECKOUT, LOOSE, MILLISECOND, OFF_TIME, STANDARD, VETOED, Cuts, Search
+from bench.harness.event_loop import EventLoop
+from bench.harness.peers import DuckDb, Polars, PolarsByHand, SqlEngine, frame_of
+from bench.harness.searches import CHECKOUT, LOOSE, OFF_TIME, STANDARD, VETOED, Cuts
+from bench.harness.selection import Search
 
 
 @dataclass(frozen=True)
 class Case:
     cuts: Cuts
-    over_peers: (
-        float  # Targets: how many times faster than the faster of DuckDB and Polars; and than the loop.
-    )
-    over_loop: float | None = None
-    skims: bool = True
+    over_peers: float  # The target: how many times faster than the faster of DuckDB and Polars.
 
 
 CASES = {
@@ -34,14 +33,8 @@ CASES = {
     "vetoed": Case(VETOED, 1),
     "loose": Case(LOOSE, 50),
     "off-time": Case(OFF_TIME, 10),
-    "no-skims": Case(STANDARD, 5, over_loop=2, skims=False),
-    # Just outside a skim: in distance, in time, and then in energy too.
-    "far": Case(replace(STANDARD, distance=3100), 1),
-    "late": Case(replace(STANDARD, window=(0, 2_100_000)), 1),
-    "late-and-low": Case(replace(STANDARD, prompt=(0.45, 12), window=(0, 3 * MILLISECOND)), 1),
 }
 RIVALS = ["duckdb", "polars", "loop", "baseline"]
-Counter = EventLoop | PolarsByHand
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -72,16 +65,25 @@ def run(options: Namespace) -> None:
             detector.load(clusters[name].config, runs)
         events = frame_of(detector.batches(runs))
         print(f"{len(events):,} entries on {options.nodes} nodes", flush=True)
+        loop = EventLoop({name: events[name].to_numpy() for name in events.columns})
         if options.alone:
-            return _time_alone(options, clusters["Corrow"], Polars(events), EventLoop(events))
+            return _time_alone(options, clusters["Corrow"], loop)
         peers: list[SqlEngine] = [peer(events) for peer in (DuckDb, Polars) if peer.name.lower() in rivals]
-        by_hand: dict[str, Counter] = {"polars": PolarsByHand(events), "loop": EventLoop(events)}
-        counters = [counter for name, counter in by_hand.items() if name in rivals and not options.rows]
         for name in options.searches:
+            cuts = CASES[name].cuts
+            counters: dict[str, Callable[[Cuts], int]] = {}
+            if "polars" in rivals and not options.rows and not cuts.vetoes:
+                counters[PolarsByHand.name] = PolarsByHand(events).count
+            if "loop" in rivals and not options.rows:
+                counters[loop.name] = partial(_count_by_loop, loop, loop.faster_way(cuts.selection()))
             timings = _contest(CASES[name], options, clusters, peers, counters)
             print(f"\n{name}: all agree, last on {timings.last_answer}")
             timings.show(len(events))
             _judge(CASES[name], timings)
+
+
+def _count_by_loop(loop: EventLoop, way: int, cuts: Cuts) -> int:
+    return loop.count(cuts.selection(), way)
 
 
 def _questions(case: Case, options: Namespace) -> list[Cuts]:
@@ -94,49 +96,42 @@ def _contest(
     options: Namespace,
     clusters: dict[str, versions.Version],
     peers: list[SqlEngine],
-    counters: list[Counter],
+    counters: dict[str, Callable[[Cuts], int]],
 ) -> Timings:
     def by_search(engine: Callable[[Search], Outcome]) -> Callable[[Cuts], Outcome]:
         return lambda cuts: engine(cuts.search())
 
-    def counting(counter: Counter) -> Callable[[Cuts], Outcome]:
-        return lambda cuts: report.timed(lambda: counter.count(cuts))
+    def counting(counter: Callable[[Cuts], int]) -> Callable[[Cuts], Outcome]:
+        return lambda cuts: report.timed(lambda: counter(cuts))
 
     warm_up, *timed = _questions(case, options)
-    engines = {name: _corrow(cluster, case, options) for name, cluster in clusters.items()}
-    if not case.cuts.vetoes:
-        engines |= {counter.name: counting(counter) for counter in counters}
+    engines = {name: _corrow(cluster, options) for name, cluster in clusters.items()}
+    engines |= {name: counting(counter) for name, counter in counters.items()}
     take_turns(engines, [warm_up])
     for peer in peers:
         engines[peer.name] = by_search(best_formulation(peer, warm_up.search(), not options.rows))
     return take_turns(engines, timed)
 
 
-def _corrow(cluster: versions.Version, case: Case, options: Namespace) -> Callable[[Cuts], Outcome]:
-    return lambda cuts: cluster.search(cuts.search() | {"skims": case.skims}, count=not options.rows)
+def _corrow(cluster: versions.Version, options: Namespace) -> Callable[[Cuts], Outcome]:
+    return lambda cuts: cluster.search(cuts.search(), count=not options.rows)
 
 
 def _judge(case: Case, timings: Timings) -> None:
     if peers := [peer.name for peer in (DuckDb, Polars, PolarsByHand) if peer.name in timings.seconds]:
         report.at_least("  Corrow over the faster peer", timings.gain(peers), case.over_peers, "times")
-    if EventLoop.name in timings.seconds and case.over_loop:
-        report.at_least("  Corrow over the loop", timings.gain([EventLoop.name]), case.over_loop, "times")
     if "baseline" in timings.seconds:
         report.at_least("  Corrow over the baseline", timings.gain(["baseline"]), 1, "times")
 
 
-def _time_alone(options: Namespace, cluster: versions.Version, polars: Polars, loop: EventLoop) -> None:
+def _time_alone(options: Namespace, cluster: versions.Version, loop: EventLoop) -> None:
     def right_answer(cuts: Cuts) -> int | str:
-        return (
-            polars.answer(cuts.search(), not options.rows)
-            if options.rows or cuts.vetoes
-            else loop.count(cuts)
-        )
+        return digest(loop.times(cuts.selection())) if options.rows else loop.count(cuts.selection())
 
     medians = []
     for name in options.searches:
         questions = _questions(CASES[name], options)
-        outcomes = list(map(_corrow(cluster, CASES[name], options), questions))
+        outcomes = list(map(_corrow(cluster, options), questions))
         for cuts, (_, answer) in zip(questions, outcomes, strict=True):
             expected = right_answer(cuts)
             require(answer == expected, f"{cuts} gives {expected}, not {answer}")

@@ -14,7 +14,7 @@ from corrow import Snapshot
 
 from bench.harness import bursts, report, setup
 from bench.harness.contest import take_turns
-from bench.harness.peers import EventLoop
+from bench.harness.event_loop import EventLoop
 from bench.harness.searches import LOOSE, STANDARD, Cuts
 
 _RATES = (25_000, 50_000, 100_000)
@@ -27,9 +27,10 @@ def add_arguments(parser: ArgumentParser) -> None:
 
 
 def measure(label: str, snapshot: Snapshot, loop: EventLoop, questions: list[Cuts]) -> float:
+    way = loop.faster_way(questions[0].selection())
     engines = {
         "Corrow": lambda cuts: report.timed(lambda: snapshot.count(**cuts.search())),
-        loop.name: lambda cuts: report.timed(lambda: loop.count(cuts)),
+        loop.name: lambda cuts: report.timed(lambda: loop.count(cuts.selection(), way)),
     }
     timings = take_turns(engines, questions)
     ours, theirs = (median(seconds) for seconds in timings.seconds.values())

@@ -46,7 +46,10 @@ def run(options: Namespace) -> None:
 
         observatory.judge_slowdown(busy.phase("quiet"), busy.phase("with a slow reader", reading))
         read(rate=float("inf"), seconds=float("inf"))
-        require(sum(sizes) == loop.count(STANDARD), "the reader got as many pairs as the C++ loop counts")
+        require(
+            sum(sizes) == loop.count(STANDARD.selection()),
+            "the reader got as many pairs as the C++ loop counts",
+        )
         report.note("pairs streamed", f"{sum(sizes):,}")
         report.note("memory as the reader began", f"{memory[0] / 2**30:.2f} GiB on the fullest node")
         report.at_most("memory of the fullest node", [max(memory) / 2**30], 1, "GiB")

@@ -11,7 +11,8 @@ from bench.harness.detector import LITHIUM, SECOND
 from bench.harness.history import History
 from bench.harness.mix import Span
 from bench.harness.peers import Polars, frame_of
-from bench.harness.searches import Cuts, Search
+from bench.harness.searches import Cuts
+from bench.harness.selection import Search
 
 _STEP = 100  # Seconds. Stretches lie on this grid, and no search reaches further.
 _STRETCH_STEPS = 6

@@ -7,7 +7,7 @@ from corrow import Snapshot
 from corrow.local import LocalCluster
 
 from bench.harness import setup
-from bench.harness.peers import EventLoop, frame_of
+from bench.harness.event_loop import EventLoop, generated
 
 _PAIRS_A_SECOND = 9e6  # Of the standard search, with the source at 100 kHz.
 
@@ -17,7 +17,7 @@ def burst_run(
 ) -> tuple[Snapshot, EventLoop]:
     detector = setup.detector(options, run_seconds=100, **burst)
     detector.load(cluster.config, range(1, 2), dataset)
-    return cluster.connect(dataset).snapshot(), EventLoop(frame_of(detector.batches(range(1, 2))))
+    return cluster.connect(dataset).snapshot(), EventLoop(generated(detector, [range(1, 2)]))
 
 
 def calibration_run(cluster: LocalCluster, options: Namespace, pairs: float) -> tuple[Snapshot, EventLoop]:

@@ -8,7 +8,7 @@ from typing import TypeVar
 from bench.harness import report
 from bench.harness.answers import require
 from bench.harness.peers import SqlEngine
-from bench.harness.searches import Search
+from bench.harness.selection import Search
 
 Question = TypeVar("Question")
 Outcome = tuple[float, int | str]  # Seconds; and a count, or a digest of rows.

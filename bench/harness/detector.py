@@ -1,10 +1,12 @@
 """The synthetic detector, by way of `corrow-sim`."""
 
+import json
 import subprocess
 import tempfile
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +16,8 @@ SECOND = 1_000_000_000
 START = 1_767_225_600 * SECOND
 FULL_RECORD_BYTES = 63_000
 REACTOR, LITHIUM = 0, 1  # Values of the truth's `kind`.
+
+Description = dict[str, Any]  # What `corrow-sim --describe` prints.
 
 
 @dataclass(frozen=True)
@@ -41,6 +45,9 @@ class Detector:
     def runs_for(self, entries: float) -> range:
         """The first runs, as many as hold about `entries` events at the usual 1 kHz."""
         return range(1, 1 + max(1, round(entries / 1000 / self.run_seconds)))
+
+    def describe(self, runs: range) -> Description:
+        return dict(json.loads(subprocess.check_output(self._command(runs, "--describe"))))
 
     def load(
         self, config: Path, runs: range, dataset: str = "main", reprocess: bool = False, per_upload: int = 1

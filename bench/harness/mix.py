@@ -6,7 +6,8 @@ from random import Random
 
 from bench.harness.detector import SECOND
 from bench.harness.history import History
-from bench.harness.searches import MILLISECOND, OFF_TIME, VETOED, Cuts, Search
+from bench.harness.searches import MILLISECOND, OFF_TIME, VETOED, Cuts
+from bench.harness.selection import Search
 
 Span = tuple[int, int]
 

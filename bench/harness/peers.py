@@ -1,17 +1,16 @@
 """The engines that Corrow is timed against and checked by. Each has the events in memory beforehand."""
 
-import ctypes
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
 
 import duckdb
-import numpy as np
 import polars as pl
 import pyarrow as pa
 
 from bench.harness import setup
 from bench.harness.answers import Times, digest, times_of
-from bench.harness.searches import CHECKOUT, Cuts, Search
+from bench.harness.searches import Cuts
+from bench.harness.selection import Search
 from bench.harness.sql_cuts import float32_limit
 from bench.harness.sql_plan import Step, plan
 
@@ -90,7 +89,7 @@ class Polars(SqlEngine):
 class PolarsByHand:
     """Counting written for Polars alone, which takes about a quarter less time than the general plan.
 
-    Like the loop, it knows neither vetoes nor a volume cut.
+    It knows neither vetoes nor a volume cut.
     """
 
     name = "Polars, by hand"
@@ -123,20 +122,3 @@ class PolarsByHand:
             found.append(ties.filter(pl.col("index_right") > pl.col("index")))
         near = pl.concat(pairs.select("^[xyz](_right)?$") for pairs in found).collect(engine="streaming")
         return len(near.filter(squared_distance(pl.Float64).sqrt() <= cuts.distance))
-
-
-class EventLoop:
-    """The threaded C++ loop of bench/event_loop.cc. It knows neither vetoes nor a volume cut."""
-
-    name = "C++ loop"
-
-    def __init__(self, events: pl.DataFrame) -> None:
-        library = ctypes.CDLL(str(CHECKOUT / "build/release/bin/libevent_loop.so"))
-        self._count_pairs = library.count_pairs
-        self._count_pairs.restype = ctypes.c_uint64
-        self._columns = [events[name].to_numpy() for name in ("time", "energy", "x", "y", "z")]
-
-    def count(self, cuts: Cuts) -> int:
-        limits = np.array([*cuts.prompt, *cuts.delayed, *cuts.window, cuts.distance], np.float64)
-        arrays = (array.ctypes.data_as(ctypes.c_void_p) for array in (*self._columns, limits))
-        return int(self._count_pairs(*arrays, ctypes.c_size_t(len(self._columns[0])), setup.cores()))

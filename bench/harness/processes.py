@@ -1,13 +1,17 @@
 """What local nodes use of the machine."""
 
+import ctypes
 import os
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from corrow.local import LocalCluster, LocalNode
 
 from bench.harness import report
+
+_LIBC = ctypes.CDLL(None)
 
 
 def private_bytes(node: LocalNode) -> int:
@@ -18,9 +22,16 @@ def private_bytes(node: LocalNode) -> int:
 
 def cpu_seconds(cluster: LocalCluster, leave_out: LocalNode | None = None) -> float:
     """Of every `corrowd` since it started."""
-    nodes = (node for node in cluster.nodes if node is not leave_out)
-    stats = (Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split() for node in nodes)
-    return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+    return sum(time.clock_gettime(_cpu_clock(node)) for node in cluster.nodes if node is not leave_out)
+
+
+def disk_bytes(cluster: LocalCluster) -> int:
+    """Everything under the nodes' folders."""
+    total = 0
+    for path in (path for node in cluster.nodes for path in node.folder.rglob("*")):
+        with suppress(FileNotFoundError):
+            total += 512 * path.stat().st_blocks
+    return total
 
 
 def report_idle(cluster: LocalCluster, seconds: float) -> None:
@@ -51,6 +62,13 @@ def restart(cluster: LocalCluster, node: LocalNode) -> float:
     node.start()
     cluster.wait_ready([node])
     return time.perf_counter() - start
+
+
+def _cpu_clock(node: LocalNode) -> int:
+    clock = ctypes.c_int()
+    if error := _LIBC.clock_getcpuclockid(node.pid, ctypes.byref(clock)):
+        raise OSError(error, f"node {node.id}: {os.strerror(error)}")
+    return clock.value
 
 
 def _loopback_bytes() -> int:

@@ -4,13 +4,26 @@ import tomllib
 from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
-from typing import Any, Self
+from typing import Self
 
-Search = dict[str, Any]
+from bench.harness.selection import MUON, Cut, Range, Search, Selection, Veto
 
 CHECKOUT = Path(__file__).resolve().parents[2]
 EXAMPLES = sorted(path.stem for path in (CHECKOUT / "examples").glob("*.toml"))
 MILLISECOND = 1_000_000
+
+_DESIGN_VETOES = (
+    Veto("after a muon", MUON, (-1_500_000, 0), "span"),
+    Veto(
+        "near a good track",
+        Cut(any_of=("flags", 2)),
+        (-1200 * MILLISECOND, 0),
+        "prompt",
+        "near its track",
+        3000,
+    ),
+    Veto("after a bad track", Cut(any_of=("flags", 4)), (-1200 * MILLISECOND, 0), "prompt"),
+)
 
 
 def example(name: str) -> Search:
@@ -43,6 +56,15 @@ class Cuts:
             distance=nudge(self.distance, -1),
             radius=self.radius and nudge(self.radius, -1),
         )
+
+    def selection(self) -> Selection:
+        """The same search, for the C++ loop."""
+        muons = (("flags", 1),) * self.vetoes
+        prompt, delayed = (
+            Cut((Range("energy", *band),), none_of=muons, radius=self.radius)
+            for band in (self.prompt, self.delayed)
+        )
+        return Selection(prompt, delayed, self.window, self.distance, vetoes=_DESIGN_VETOES * self.vetoes)
 
     def search(self) -> Search:
         shared = f" and r < {self.radius} mm" if self.radius else ""

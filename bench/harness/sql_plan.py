@@ -9,7 +9,7 @@ import json
 import re
 from dataclasses import dataclass, replace
 
-from bench.harness.searches import Search
+from bench.harness.selection import Search
 from bench.harness.sql_cuts import Translator, conjuncts, names_in, parse, rough_distance
 
 _PAIR_KEY = "prompt_nth, delayed_nth"

@@ -14,7 +14,8 @@ import pyarrow as pa
 
 from bench.harness import setup
 from bench.harness.answers import digest, times_of
-from bench.harness.searches import CHECKOUT, Search
+from bench.harness.searches import CHECKOUT
+from bench.harness.selection import Search
 
 
 def baseline_commit() -> str:

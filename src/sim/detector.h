@@ -78,6 +78,8 @@ struct Detector {
   double cluster_spread = 0;
   double boron_per_neutron = 0;
 
+  uint64_t history = 0;  // Decides radon's drift and the bursts below, whatever the seed.
+
   // Bursts that come by themselves, throughout the history.
   double bursts_per_day = 0;
   Range burst_length;       // In seconds.

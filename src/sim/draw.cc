@@ -111,7 +111,7 @@ Detector harsh() {
 
 Detector drawn(uint64_t seed) {
   const Random random(seed);
-  Detector detector;
+  Detector detector{.history = seed};
   draw_readout(random.fork(0), detector);
   draw_spallation(random.fork(1), detector);
   draw_quality(random.fork(2), detector);

@@ -155,6 +155,10 @@ class Stream {
   double scale_;
 };
 
+Random history_of(const Detector& detector, Process process, int64_t period) {
+  return Random(detector.history).fork(std::to_underlying(process)).fork(period);
+}
+
 void add_low_energy(const Detector& detector, int64_t second, std::vector<Event>& events) {
   Stream stream(detector, Process::kLow, second);
   stream.at_rate(detector.low_energy_hz, [&](Nanos time) {
@@ -306,7 +310,7 @@ std::vector<Burst> bursts_in(const Detector& detector, int64_t second) {
   if (detector.bursts_per_day > 0 && second >= 0) {
     // One lies somewhere within each period.
     const int64_t period = std::lround(kDay / detector.bursts_per_day);
-    Random random = Stream(detector, Process::kBurstPlan, second / period).random;
+    Random random = history_of(detector, Process::kBurstPlan, second / period);
     const double length = random.log_uniform(detector.burst_length.least, detector.burst_length.most);
     const auto offset = static_cast<int64_t>(random.uniform(0, static_cast<double>(period - 1) - length));
     consider({second / period * period + offset, length, random.chance(detector.source_share)});
@@ -318,7 +322,7 @@ double radon_hz(const Detector& detector, int64_t second) {
   const Range range = detector.radon_hz;
   if (range.least == range.most) return range.least * detector.dirt;
   const auto at_start_of = [&](int64_t month) {
-    return Stream(detector, Process::kRadonDrift, month).random.log_uniform(range.least, range.most);
+    return history_of(detector, Process::kRadonDrift, month).log_uniform(range.least, range.most);
   };
   const double first = at_start_of(second / kMonth);
   const double part = static_cast<double>(second % kMonth) / kMonth;

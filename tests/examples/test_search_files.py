@@ -7,7 +7,8 @@ import pytest
 
 from bench.harness.answers import check_against_truth, times_of
 from bench.harness.detector import Detector
-from bench.harness.peers import DuckDb, EventLoop, Polars, PolarsByHand, frame_of
+from bench.harness.event_loop import EventLoop, columns_of
+from bench.harness.peers import DuckDb, Polars, PolarsByHand, frame_of
 from bench.harness.searches import CHECKOUT, EXAMPLES, LOOSE, OFF_TIME, STANDARD, VETOED
 from tests import reference
 
@@ -66,14 +67,19 @@ def test_gives_the_live_time_of_its_vetoes(name, snapshot):
 @pytest.mark.parametrize("cuts", [STANDARD, LOOSE, OFF_TIME])
 def test_every_rival_of_the_benchmarks_counts_the_same(cuts, snapshot, events, peers):
     counts = {peer.answer(cuts.search(), True, way) for peer in peers for way in range(peer.formulations)}
-    counts |= {rival(frame_of(events.to_batches())).count(cuts) for rival in (EventLoop, PolarsByHand)}
+    counts.add(PolarsByHand(frame_of(events.to_batches())).count(cuts))
+    counts |= {EventLoop(columns_of(events.to_batches())).count(cuts.selection(), way) for way in (0, 1)}
     assert counts == {snapshot.count(**cuts.search())}
 
 
 def test_the_rivals_count_a_tie_once():
     events = {"time": [5, 5, 5, 6], **{name: pa.array([2] * 4, pa.float32()) for name in ("energy", *"xyz")}}
     frame = frame_of([pa.record_batch(events)])
-    assert {rival(frame).count(STANDARD) for rival in (EventLoop, PolarsByHand)} == {6}
+    loop = EventLoop(columns_of([pa.record_batch(events)]))
+    assert {
+        PolarsByHand(frame).count(STANDARD),
+        *(loop.count(STANDARD.selection(), way) for way in (0, 1)),
+    } == {6}
     assert {rival(frame).answer(STANDARD.search(), count=True) for rival in (DuckDb, Polars)} == {6}
 
 

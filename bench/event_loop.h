@@ -1,0 +1,319 @@
+#pragma once
+
+// The loop that a good analyst would write by hand: one pass over events in memory, on several threads.
+// harness/event_loop.py writes out each search's cuts as lambdas, and compiles them with this for this
+// machine.
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <cstring>
+#include <thread>
+#include <tuple>
+#include <vector>
+
+namespace loop {
+
+using Nanos = int64_t;
+using Row = uint32_t;
+using Rows = std::vector<Row>;
+
+struct Job {
+  const void* const* columns;
+  const double* values;  // The cuts' limits.
+  const Nanos* time;
+  size_t rows;
+  Nanos from;  // Prompts lie in [from, to].
+  Nanos to;
+  int threads;
+  bool by_lists;                                // Otherwise by walking back over the rows.
+  void (*take)(const Row* pairs, size_t size);  // Null to count only.
+};
+
+// The first row at or after `time`, looking outwards from `near`.
+inline size_t first_at(const Job& job, size_t near, Nanos time) {
+  size_t low = near;
+  size_t high = near;
+  for (size_t step = 1; low > 0 && job.time[low - 1] >= time; step *= 2) {
+    high = low - 1;
+    low -= std::min(low, step);
+  }
+  for (size_t step = 1; high < job.rows && job.time[high] < time; step *= 2) {
+    low = high + 1;
+    high = std::min(job.rows, high + step);
+  }
+  return std::lower_bound(job.time + low, job.time + high, time) - job.time;
+}
+
+// `lead` reads one column, and is tried on many rows at once. `rest` sees only the rows that pass, in order.
+template <class Lead, class Rest>
+struct Cut {
+  Lead lead;
+  Rest rest;
+
+  void select(size_t first, size_t last, Rows& out) {
+    constexpr size_t kBlock = 2048;
+    while (first < last) {
+      std::array<Row, kBlock> found;
+      size_t size = 0;
+      const size_t end = std::min(last, first + kBlock);
+      for (; first + 64 <= end; first += 64)
+        for (uint64_t bits = lead_bits(first); bits != 0; bits &= bits - 1)
+          found[size++] = first + std::countr_zero(bits);
+      for (; first < end; ++first) {
+        found[size] = first;
+        size += lead(first);
+      }
+      size_t kept = 0;
+      for (size_t i = 0; i < size; ++i) {
+        const Row row = found[kept] = found[i];
+        kept += rest(row);
+      }
+      out.insert(out.end(), found.begin(), found.begin() + kept);
+    }
+  }
+
+  uint64_t lead_bits(size_t first) const {
+    std::array<uint8_t, 64> passes;
+    for (size_t i = 0; i < 64; ++i) passes[i] = lead(first + i);
+    uint64_t bits = 0;
+    for (size_t i = 0; i < 64; i += 8) {
+      uint64_t bytes = 0;
+      std::memcpy(&bytes, &passes[i], 8);
+      bits |= (bytes * 0x0102040810204080 >> 56) << i;
+    }
+    return bits;
+  }
+};
+
+// The events that pass a cut, in a window that moves on. It reads no row twice, and skips what no window
+// needs.
+template <class Events>
+class Cursor {
+ public:
+  Cursor(const Job& job, Events events) : job_(job), events_(events) {}
+
+  // No later window starts before `floor`, which is near `row`.
+  void move_to(size_t row, Nanos floor) {
+    while (oldest_ < found_.size() && job_.time[found_[oldest_]] < floor) ++oldest_;
+    if (next_ < job_.rows && job_.time[next_] < floor) next_ = first_at(job_, row, floor);
+  }
+
+  bool any(Nanos from, Nanos to, auto hits) {
+    if (next_ < job_.rows && job_.time[next_] <= to) {
+      const size_t end = first_at(job_, next_, to + 1);
+      events_.select(next_, end, found_);
+      next_ = end;
+    }
+    auto row = std::partition_point(found_.begin() + oldest_, found_.end(),
+                                    [&](Row r) { return job_.time[r] < from; });
+    for (; row != found_.end() && job_.time[*row] <= to; ++row)
+      if (hits(*row)) return true;
+    return false;
+  }
+
+  // Whether another event lies from `start` to `end` after `row`. Rows must be asked about in order.
+  bool beside(size_t row, Nanos start, Nanos end) {
+    move_to(row, job_.time[row] + start);
+    return any(job_.time[row] + start, job_.time[row] + end, [&](Row other) { return other != row; });
+  }
+
+ private:
+  const Job& job_;
+  Events events_;
+  Rows found_;
+  size_t oldest_ = 0;
+  size_t next_ = 0;
+};
+
+enum class Around { kPrompt, kEither, kSpan };
+
+template <class Events, class Where>
+struct Veto {
+  Cursor<Events> cursor;
+  Around around;
+  Nanos start;
+  Nanos end;
+  Where where;  // Of a member and an event.
+
+  // No later pair has a prompt before `earliest`.
+  bool drops(const Nanos* time, Row prompt, Row delayed, Nanos earliest) {
+    cursor.move_to(prompt, earliest + start);
+    const auto hit = [&](Row first, Row last) {
+      return cursor.any(time[first] + start, time[last] + end,
+                        [&](Row row) { return row != prompt && row != delayed && where(first, row); });
+    };
+    if (around == Around::kSpan) return hit(prompt, delayed);
+    return hit(prompt, prompt) || (around == Around::kEither && hit(delayed, delayed));
+  }
+};
+
+// A thread keeps them from one chunk to the next.
+struct Buffers {
+  Rows delayed;
+  Rows prompts;
+  std::vector<Nanos> times;
+  std::array<std::vector<double>, 3> axes;
+};
+
+// Each chunk of the events works on a copy. `Early` vetoes can judge one member without the other, before
+// pairing.
+template <class Prompt, class Delayed, class Place, class Early, class Late>
+struct Search {
+  const Job& job;
+  Prompt is_prompt;
+  Delayed is_delayed;
+  bool singles;
+  Nanos start;
+  Nanos end;
+  Place place;  // An array of coordinates, perhaps empty.
+  double most_squared;
+  Early early;
+  Late late;
+  bool early_done = false;
+  uint64_t count = 0;
+  Rows pairs = {};
+
+  static constexpr size_t kAxes = std::tuple_size_v<decltype(place(0))>;
+
+  // Finds the pairs whose delayed event is in [first, last).
+  void run(size_t first, size_t last, Buffers& buffers) {
+    Rows& delayed = buffers.delayed;
+    delayed.clear();
+    const bool crowded = job.time[last - 1] - job.time[first] < static_cast<Nanos>(last - first) / 16 * end;
+    if (!singles && !job.by_lists && !crowded) {
+      Cut{is_delayed.lead, [](size_t) { return true; }}.select(first, last, delayed);
+      return walk_back(delayed);
+    }
+    is_delayed.select(first, last, delayed);
+    if (!singles) return join_lists(buffers);
+    for (const Row row : delayed) add(row, row);
+  }
+
+  void drop_early(Rows& members, bool prompts) const {
+    const auto apply = [&](auto veto) {
+      if (!prompts && veto.around == Around::kPrompt) return;
+      veto.around = Around::kPrompt;
+      std::erase_if(members, [&](Row row) { return veto.drops(job.time, row, row, job.time[row]); });
+    };
+    std::apply([&](const auto&... vetoes) { (apply(vetoes), ...); }, early);
+  }
+
+  void add(Row prompt, Row delayed) {
+    const auto vetoed = [&](auto&... vetoes) {
+      return (vetoes.drops(job.time, prompt, delayed, job.time[delayed] - end) || ...);
+    };
+    if ((!early_done && std::apply(vetoed, early)) || std::apply(vetoed, late)) return;
+    ++count;
+    if (job.take != nullptr) pairs.insert(pairs.end(), {prompt, delayed});
+  }
+
+  bool close(const std::array<double, kAxes>& at, auto other) const {
+    double squared = 0;
+    for (size_t axis = 0; axis < kAxes; ++axis)
+      squared += (at[axis] - other(axis)) * (at[axis] - other(axis));
+    return squared <= most_squared;
+  }
+
+  // Best for a short window, since most events then have no partner.
+  void walk_back(const Rows& delayed) {
+    constexpr size_t kAhead = 8;
+    for (size_t i = 0; i < delayed.size(); ++i) {
+      if (i + kAhead < delayed.size()) __builtin_prefetch(job.time + delayed[i + kAhead]);
+      const Row row = delayed[i];
+      const Nanos earliest = std::max(job.from, job.time[row] - end);
+      const Nanos latest = std::min(job.to, job.time[row] - start);
+      for (Row prompt = row; prompt-- > 0 && job.time[prompt] >= earliest;) {
+        if (!is_prompt.lead(prompt) || job.time[prompt] > latest) continue;
+        if (!close(place(row), [&](size_t axis) { return place(prompt)[axis]; })) continue;
+        if (is_delayed.rest(row) && is_prompt.rest(prompt)) add(prompt, row);
+      }
+    }
+  }
+
+  void join_lists(Buffers& buffers) {
+    auto& [delayed, prompts, times, axes] = buffers;
+    if (delayed.empty()) return;
+    prompts.clear();
+    is_prompt.select(first_at(job, delayed.front(), std::max(job.from, job.time[delayed.front()] - end)),
+                     first_at(job, delayed.back(), std::min(job.to, job.time[delayed.back()] - start) + 1),
+                     prompts);
+    gather(buffers);
+    if (std::tuple_size_v<Early> > 0 && pairs_outnumber_members(buffers)) {
+      drop_early(delayed, false);
+      drop_early(prompts, true);
+      gather(buffers);
+      early_done = true;
+    }
+
+    const size_t size = prompts.size();
+    const bool no_vetoes_left = std::tuple_size_v<Late> == 0 && (std::tuple_size_v<Early> == 0 || early_done);
+    size_t low = 0;
+    size_t high = 0;
+    for (const Row row : delayed) {
+      while (low < size && times[low] < job.time[row] - end) ++low;
+      while (high < size && times[high] <= job.time[row] - start && prompts[high] < row) ++high;
+      const uint64_t found = count_close(buffers, row, low, high);
+      if (no_vetoes_left && job.take == nullptr)
+        count += found;
+      else if (found > 0)
+        for (size_t i = low; i < high; ++i)
+          if (close(place(row), [&](size_t axis) { return axes[axis][i]; })) add(prompts[i], row);
+    }
+  }
+
+  void gather(Buffers& buffers) const {
+    auto& [delayed, prompts, times, axes] = buffers;
+    times.resize(prompts.size());
+    for (size_t axis = 0; axis < kAxes; ++axis) axes[axis].resize(prompts.size());
+    for (size_t i = 0; i < prompts.size(); ++i) {
+      times[i] = job.time[prompts[i]];
+      for (size_t axis = 0; axis < kAxes; ++axis) axes[axis][i] = place(prompts[i])[axis];
+    }
+  }
+
+  uint64_t count_close(const Buffers& buffers, Row row, size_t low, size_t high) const {
+    const auto at = place(row);
+    uint64_t found = 0;
+    for (size_t i = low; i < high; ++i)
+      found += close(at, [&](size_t axis) { return buffers.axes[axis][i]; });
+    return found;
+  }
+
+  // Judged from one delayed event in 32.
+  bool pairs_outnumber_members(const Buffers& buffers) const {
+    const auto& [delayed, prompts, times, axes] = buffers;
+    const auto from = [&](Nanos time) { return std::ranges::lower_bound(times, time) - times.begin(); };
+    uint64_t found = 0;
+    for (size_t i = 16; i < delayed.size(); i += 32)
+      found += 32 * count_close(buffers, delayed[i], from(job.time[delayed[i]] - end),
+                                from(job.time[delayed[i]] - start));
+    return found > prompts.size() + delayed.size();
+  }
+};
+
+uint64_t run(const auto& search) {
+  constexpr size_t kChunkRows = 1 << 16;
+  const Job& job = search.job;
+  const size_t last = first_at(job, 0, job.to + search.end + 1);
+  std::atomic<size_t> next = first_at(job, 0, job.from + search.start);
+  std::atomic<uint64_t> count = 0;
+  const auto work = [&] {
+    Buffers buffers;
+    for (size_t first = 0; (first = next.fetch_add(kChunkRows)) < last;) {
+      auto chunk = search;
+      chunk.run(first, std::min(last, first + kChunkRows), buffers);
+      count += chunk.count;
+      if (!chunk.pairs.empty()) job.take(chunk.pairs.data(), chunk.pairs.size());
+    }
+  };
+  std::vector<std::jthread> workers;
+  for (int i = 0; i < job.threads; ++i) workers.emplace_back(work);
+  workers.clear();
+  return count;
+}
+
+}  // namespace loop

@@ -1,0 +1,37 @@
+"""The benchmarks' drawn searches on drawn detectors: the C++ loop against the brute-force reference."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from bench.harness.answers import times_of
+from bench.harness.detector import Detector
+from bench.harness.drawn import Analyst
+from bench.harness.event_loop import WAYS, EventLoop, columns_of
+from tests import reference
+
+RUNS = range(1, 2)
+
+
+@pytest.mark.parametrize("name", ["harsh", "8", "4", "18"])  # Modules; a pulse shape; small, with hits.
+def test_the_loop_finds_the_pairs_of_the_reference(name):
+    detector = Detector(name, run_seconds=12, reactor_per_day=3e6, shower=6, burst_seconds=1, burst_hz=4000)
+    events = detector.events(RUNS)
+    analyst = Analyst(detector.describe(RUNS), Random(name))
+    standard = analyst.standard()
+    others = analyst.bi_po, analyst.any_column, analyst.far, analyst.long_window, analyst.singles
+    selections = [standard, analyst.off_time(standard), *(draw() for draw in others)]
+    loop = EventLoop(columns_of(events.to_batches()))
+    skim = EventLoop(analyst.skim(loop.columns))
+    loop.compile(selections)
+    for axis in set("xyz") - set(events.column_names):  # The reference works out every distance.
+        events = events.append_column(axis, [np.full(len(events), np.nan, np.float32)])
+    assert analyst.skim_serves(standard) and len(skim.columns["time"]) < len(events)
+    assert 0 < loop.count(standard) < len(reference.search(events, standard.search() | {"vetoes": []}))
+    for selection in selections:
+        expected = times_of(reference.search(events, selection.search()))
+        for peer in [loop, skim] if analyst.skim_serves(selection) else [loop]:
+            for way in WAYS:
+                assert np.array_equal(peer.times(selection, way), expected), selection
+                assert peer.count(selection, way) == len(expected), selection
