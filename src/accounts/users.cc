@@ -2,12 +2,14 @@
 
 #include <openssl/sha.h>
 
+#include <expected>
 #include <regex>
 
 #include "accounts.pb.h"
 #include "base/broadcast.h"
 #include "base/hex.h"
 #include "base/threads.h"
+#include "catalog/restore.h"
 
 namespace corrow {
 namespace {
@@ -36,6 +38,19 @@ std::string removal_key(const proto::User& user) {
 
 // Tells a user from a later one of the same name, and gives away nothing of the token.
 std::string account_of(const proto::User& user) { return sha256(removal_key(user)).substr(0, 32); }
+
+// The token's user, or why it is refused.
+std::expected<Caller, std::string_view> admit(const CatalogView& view, const std::string& token_key) {
+  const Record* record = view.find(token_key);
+  if (!record) return std::unexpected("the credential is wrong, or its user has been removed");
+  if (account_awaits_review(view, *record)) {
+    return std::unexpected(
+        "the catalog was restored from a backup, and this account is suspended until an administrator has "
+        "agreed to `corrow catalog review`");
+  }
+  const auto user = record->as<proto::User>();
+  return Caller{user->name(), static_cast<Role>(user->role())};
+}
 
 }  // namespace
 
@@ -67,13 +82,13 @@ void Users::refresh() {
 Caller Users::authenticate(std::string_view token) {
   if (auto admin = find_admin(token, admin_token_sha256_)) return *admin;
   const std::string key = "token/" + sha256(token);
-  auto user = catalog_.view().get<proto::User>(key);
-  if (!user || Clock::now() - refreshed_at_.load() > trust_) {
+  auto admission = admit(catalog_.view(), key);
+  if (!admission || Clock::now() - refreshed_at_.load() > trust_) {
     refresh();
-    user = catalog_.view().get<proto::User>(key);
+    admission = admit(catalog_.view(), key);
   }
-  if (!user) fail(Fault::kDenied, "the credential is wrong, or its user has been removed");
-  return {user->name(), static_cast<Role>(user->role())};
+  if (!admission) fail(Fault::kDenied, "{}", admission.error());
+  return *admission;
 }
 
 void Users::add(const std::string& name, const std::string& role, const std::string& token) {

@@ -1,1 +1,1 @@
-corrow_library(catalog LINKS corrow_base absl::btree protobuf::libprotobuf)
+corrow_library(catalog PROTOS catalog.proto LINKS corrow_base absl::btree)

@@ -35,6 +35,12 @@ class Kv {
     Revision changed;
   };
 
+  // Tells a store from one that was restored from its backup, whose revisions name other commits.
+  struct Lineage {
+    uint64_t id = 0;
+    bool restored = false;
+  };
+
   // The most guards, and the most changes, in one commit; and the most bytes in it.
   static constexpr size_t kMaxOperations = 4096;
   static constexpr size_t kMaxCommitBytes = 4 << 20;

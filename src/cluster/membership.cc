@@ -1,6 +1,7 @@
 #include "cluster/membership.h"
 
 #include "base/threads.h"
+#include "catalog/restore.h"
 
 namespace corrow::cluster {
 namespace {
@@ -22,7 +23,8 @@ void Membership::enrol() {
   const bool holds_data = !context_.store.volumes().empty();
   context_.catalog.transact([&](Transaction& transaction) {
     const auto before = transaction.get<Member>(member_key(self.id));
-    if (!before && holds_data) {
+    // After a restore it may have joined since the backup. Its files then wait for the review.
+    if (!before && holds_data && !disk_awaits_review(transaction.unguarded(), self.id)) {
       // A catalog made anew would have all of it swept.
       fail(Fault::kInput,
            "{} holds data, but the catalog has never heard of node {}; restore the catalog, or empty the "

@@ -1,5 +1,7 @@
 #include "cluster/sweeper.h"
 
+#include "catalog/restore.h"
+
 namespace corrow::cluster {
 namespace {
 
@@ -25,6 +27,15 @@ Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
 
 }  // namespace
 
+void Sweeper::Tally::add(const FragmentStore::Entry& entry, bool committed) {
+  unknown_files += !committed;
+  (committed ? spare_bytes : unknown_bytes) += entry.size;
+}
+
+Sweeper::Sweeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {
+  if (context_.store.volumes().empty()) excuse_empty_disk(context_.catalog, context_.self);
+}
+
 bool Sweeper::past_grace(Clock::time_point since) const {
   return Clock::now() - since > context_.options.sweep_grace;
 }
@@ -32,6 +43,8 @@ bool Sweeper::past_grace(Clock::time_point since) const {
 void Sweeper::tick(const std::stop_token& stop) {
   if (Clock::now() < next_pass_) return;
   next_pass_ = Clock::now() + std::min(kLongestPause, context_.options.sweep_grace / 4);
+  const bool was_on_hold =
+      std::exchange(on_hold_, disk_awaits_review(context_.catalog.view(), context_.self));
   std::set<uint64_t> ids = context_.map.holdings();
   ids.insert_range(context_.store.volumes());
   std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });
@@ -39,6 +52,26 @@ void Sweeper::tick(const std::stop_token& stop) {
     if (stop.stop_requested()) return;
     if (const auto lock = locks_.try_lock(id)) visit(id, memories_[id]);
   }
+  if (on_hold_ ? memories_.size() == ids.size() : was_on_hold) publish_tally();
+}
+
+// The counters first appear once the whole disk has been seen.
+void Sweeper::publish_tally() {
+  const auto total = [this](int64_t Tally::* part) {
+    int64_t sum = 0;
+    for (const Memory& memory : memories_ | std::views::values) sum += memory.tally.*part;
+    return on_hold_ ? sum : 0;
+  };
+  context_.counters["restore_unknown_files"] = total(&Tally::unknown_files);
+  context_.counters["restore_unknown_bytes"] = total(&Tally::unknown_bytes);
+  context_.counters["restore_spare_bytes"] = total(&Tally::spare_bytes);
+}
+
+Sweeper::Tally Sweeper::tally_foreign(uint64_t id, const Volume* volume) {
+  Tally tally;
+  for (const FragmentStore::Entry& entry : context_.store.list(id))
+    tally.add(entry, volume && contains(volume->committed(), entry.id.object));
+  return tally;
 }
 
 void Sweeper::visit(uint64_t id, Memory& memory) {
@@ -52,8 +85,12 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
   const auto slot = part_of(volume.get(), context_.self);
   if (!slot) {
     if (volume && !is_former(*volume, context_.self)) offer_stranded(id, *volume);
-    sweep_foreign(id, memory);
-  } else if (changed || !memory.leftovers.empty()) {
+    if (!on_hold_) {
+      sweep_foreign(id, memory);
+    } else if (changed) {
+      memory.tally = tally_foreign(id, volume.get());
+    }
+  } else if (changed || (!on_hold_ && !memory.leftovers.empty())) {
     memory.foreign_since.reset();
     sweep_files(id, *volume, *slot, memory);
   }
@@ -106,6 +143,8 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
   const NumberSet live = live_objects(volume);
   std::map<Leftover, Clock::time_point> leftovers;
   std::optional<FragmentId> abandoned;
+  std::vector<FragmentStore::Entry> due;
+  Tally tally;
   uint64_t live_bytes = 0;
   for (const FragmentStore::Entry& entry : context_.store.list(id)) {
     if (entry.finished && contains(live, entry.id.object)) {
@@ -116,14 +155,21 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
     const bool committed = contains(volume.committed(), entry.id.object);
     const Leftover leftover(entry.id, entry.finished, committed);
     const auto since = memory.leftovers.try_emplace(leftover, Clock::now()).first->second;
-    if (past_grace(since) && (committed || volume.sealed())) {
-      context_.store.remove(entry);
-      context_.counters["swept_bytes"] += entry.size;
+    if (!on_hold_ && past_grace(since) && (committed || volume.sealed())) {
+      due.push_back(entry);
       continue;
     }
+    tally.add(entry, committed);
     leftovers[leftover] = since;
-    if (past_grace(since)) abandoned = entry.id;
+    if (!on_hold_ && past_grace(since)) abandoned = entry.id;
   }
+  // A catalog that is out of reach may be lost, and its backup may need these files.
+  if (!due.empty()) context_.catalog.sync();
+  for (const FragmentStore::Entry& entry : due) {
+    context_.store.remove(entry);
+    context_.counters["swept_bytes"] += entry.size;
+  }
+  memory.tally = tally;
   memory.leftovers = std::move(leftovers);
   memory.live_bytes = live_bytes;
   if (abandoned) seal_against(*abandoned);
@@ -149,7 +195,8 @@ void Sweeper::tidy_record(uint64_t id, const Volume& volume, const Memory& memor
 
   const bool empty = !has_live_objects(volume);
   const int graces = tier_of(id) == kRaw && !empty ? kRawIdleGraces : 1;
-  const bool idle = Clock::now() - memory.unchanged_since > graces * context_.options.sweep_grace;
+  const bool idle =
+      !on_hold_ && Clock::now() - memory.unchanged_since > graces * context_.options.sweep_grace;
   const auto [less, more] = std::minmax({memory.live_bytes, volume.slot_bytes()});
   if (more - less <= more / 8 && !(idle && (empty || !volume.sealed()))) return;
 

@@ -11,22 +11,26 @@ namespace {
 
 constexpr Duration kLongestWaitInScrape = 100ms;
 
-// The leader's node may not yet know that `nodes` have failed. Also sets how many more may.
-void discount_voters(Json& catalog, const std::set<NodeId>& nodes) {
+// The leader's node may not yet know that `nodes` have failed.
+void drop_voters(Json& catalog, const std::set<NodeId>& nodes) {
   std::erase_if(catalog["following"].get_ref<Json::array_t&>(),
                 [&](NodeId node) { return nodes.contains(node); });
-  const int64_t spare =
-      std::ssize(catalog["following"]) - static_cast<int64_t>(etcd::quorum(catalog["voters"].size()));
-  catalog["tolerates"] = catalog["quorum"] ? Json(std::max<int64_t>(spare, 0)) : Json();
+}
+
+// Sets how many more machines may fail. The data is only as available as the catalog that says where it is.
+void add_tolerance(Json& status) {
+  Json& catalog = status["catalog"];
+  const auto needed = static_cast<int64_t>(etcd::quorum(catalog["voters"].size()));
+  const int64_t spare = std::max<int64_t>(std::ssize(catalog["following"]) - needed, 0);
+  catalog["tolerates"] = catalog["quorum"] ? Json(spare) : Json();
+  if (!status.contains("redundancy")) return;
+  Json& tolerates = status["redundancy"]["tolerates"];
+  tolerates = std::min(tolerates.get<int64_t>(), spare);
 }
 
 void count_as_lost(Json& status, const Node& node, const std::set<NodeId>& silent) {
   if (!silent.empty()) status["redundancy"] = node.redundancy(silent);
-  discount_voters(status["catalog"], silent);
-  // The data is only as available as the catalog that says where it is.
-  const Json& spare_voters = status["catalog"]["tolerates"];
-  Json& tolerates = status["redundancy"]["tolerates"];
-  tolerates = std::min(tolerates.get<int>(), spare_voters.is_null() ? 0 : spare_voters.get<int>());
+  drop_voters(status["catalog"], silent);
 }
 
 }  // namespace
@@ -50,6 +54,7 @@ Daemon::~Daemon() {
 void Daemon::join() {
   NodeOptions options = config_.node;
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
+  options.lineage = etcd_.lineage();
   node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
@@ -79,20 +84,20 @@ Json Daemon::status(Node* node, bool activity) {
                  {"node", config_.etcd.self},
                  {"ready", node && etcd_.settled()},
                  {"catalog", etcd_.status()}};
-  discount_voters(status["catalog"], {});
-  if (!node) return status;
-  node->catch_up(status["catalog"]["revision"]);
-  status.update(node->status(activity));
-  std::set<NodeId> silent;
-  for (const Json& each : status["nodes"]) {
-    if (activity && is_silent(each)) silent.insert(each["id"].get<NodeId>());
+  if (node) {
+    node->catch_up(status["catalog"]["revision"]);
+    status.update(node->status(activity));
   }
-  if (activity) {
+  if (node && activity) {
+    std::set<NodeId> silent;
+    for (const Json& each : status["nodes"]) {
+      if (is_silent(each)) silent.insert(each["id"].get<NodeId>());
+    }
+    count_as_lost(status, *node, silent);
     // A node that has just restarted answers, but has no vote yet.
-    discount_voters(status["catalog"], silent);
-    discount_voters(status["catalog"], etcd_.without_member(status["catalog"]["following"]));
+    drop_voters(status["catalog"], etcd_.without_member(status["catalog"]["following"]));
   }
-  count_as_lost(status, *node, silent);
+  add_tolerance(status);
   return status;
 }
 
@@ -113,6 +118,7 @@ Json Daemon::status_for_metrics() {
   }
   status["catalog"] = survey.catalog;
   count_as_lost(status, *node_, silent);
+  add_tolerance(status);
   return status;
 }
 

@@ -25,6 +25,7 @@ class Collector : public prometheus::Collectable {
 
     const Json status = status_();
     add("catalog_quorum", status["catalog"].value("quorum", false));
+    add("restore_awaits_review", !status["restore"].is_null());
     for (const auto& [name, value] : status["redundancy"].items()) {
       if (value.is_number()) add("redundancy_" + name, value);
     }

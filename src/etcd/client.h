@@ -66,6 +66,8 @@ class Client {
   void identify(Link& link, Duration timeout);
   // Throws kRetry if the answer came from another etcd than the one first identified.
   void check_origin(const api::ResponseHeader& header);
+  // That etcd's id; 0 until one is identified.
+  uint64_t origin() const { return etcd_cluster_; }
   void blame(Link& link);
   // The local member works, so calls may return to it.
   void favour_local();

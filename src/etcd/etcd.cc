@@ -162,6 +162,16 @@ Etcd::~Etcd() {
 
 Kv& Etcd::kv() { return state_->kv; }
 
+Kv::Lineage Etcd::lineage() {
+  Kv::Lineage lineage;
+  state_->client.call([&](Link& member, Context&) {
+    const Report report = survey(state_->transport, {member.node})[member.node];
+    if (!report.running()) fail(Fault::kRetry, "node {} does not say that it runs a member", member.node);
+    lineage = {.id = state_->client.origin(), .restored = report.generation() > 0};
+  });
+  return lineage;
+}
+
 bool Etcd::settled() const { return state_->settled; }
 
 void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }

@@ -20,6 +20,8 @@ class Etcd {
   ~Etcd();
 
   Kv& kv();
+  // Of kv(). Throws kRetry.
+  Kv::Lineage lineage();
 
   // True from when this node has its vote (back), or the catalog has no need of it. Until then, stopping
   // other nodes risks the quorum, so the node should not call itself ready.

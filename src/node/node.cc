@@ -19,6 +19,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
            Counters& counters)
     : peers_(peers),
       catalog_(kv),
+      restore_(catalog_, options.lineage),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
       datasets_(with_clock(options.datasets, [this] { return monitor_.cluster_clock(); }), catalog_,
                 storage_.writer(), storage_.reader(), counters),
@@ -33,6 +34,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
 Node::~Node() { peers_.close(); }
 
 void Node::add_operations(Api& api) {
+  restore_.add_operations(api);
   storage_.add_operations(api);
   datasets_.add_operations(api);
   searches_.add_operations(api);
@@ -49,7 +51,12 @@ Json Node::status(bool activity) {
   Json status = storage_.status();
   status["datasets"] = datasets_.status();
   status["searches"] = Json::array();
-  for (Json& node : status["nodes"]) node["counters"] = nullptr;
+  std::vector<NodeId> running;
+  for (Json& node : status["nodes"]) {
+    node["counters"] = nullptr;
+    if (node["state"] != "down") running.push_back(node["id"]);
+  }
+  status["restore"] = restore_.status(running);
   if (activity) monitor_.add_activity(status);
   return status;
 }

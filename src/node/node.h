@@ -1,6 +1,7 @@
 #pragma once
 
 #include "accounts/users.h"
+#include "catalog/restore.h"
 #include "cluster/storage.h"
 #include "dataset/datasets.h"
 #include "gateway/fetches.h"
@@ -13,6 +14,7 @@ namespace corrow {
 struct NodeOptions {
   StorageOptions storage;
   DatasetOptions datasets;
+  Kv::Lineage lineage;  // Of the catalog's store.
   std::string admin_token_sha256;
   unsigned cores = core_count();
   size_t cache_bytes = 512 << 20;
@@ -41,6 +43,7 @@ class Node {
  private:
   Peers& peers_;
   Catalog catalog_;
+  RestoreReview restore_;
   Storage storage_;
   Datasets datasets_;
   SegmentCache cache_;

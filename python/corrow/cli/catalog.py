@@ -1,5 +1,6 @@
 """Commands that look after the catalog."""
 
+import sys
 from pathlib import Path
 
 from corrow.cli.commands import Commands, Options, connect
@@ -12,6 +13,9 @@ def register(commands: Commands) -> None:
     parser = group.add("restore", restore, connects=False)
     parser.add_argument("folder", metavar="DIR", type=Path)
     parser.add_argument("file", metavar="FILE", type=Path)
+
+    group.add("review", review)
+    group.add("agree", agree).add_argument("code", metavar="CODE", help="as `corrow catalog review` shows it")
 
     group.add("declare-lost", declare_lost).add_argument("nodes", metavar="NODE", type=int, nargs="+")
 
@@ -29,6 +33,24 @@ def restore(options: Options) -> None:
     from corrow.local import LocalCluster
 
     catalog.restore(LocalCluster(options.folder), options.file)
+    print(
+        "Restored. The users are suspended and nothing is deleted until you agree: run `corrow catalog review`.",
+        file=sys.stderr,
+    )
+
+
+def review(options: Options) -> None:
+    """Show whom a restored catalog would let in, and what it would delete."""
+    from corrow.cli.restore_review import report
+
+    print(report(connect(options), options.timeout))
+
+
+def agree(options: Options) -> None:
+    """Agree to one part of the review of a restored catalog."""
+    from corrow.cli.restore_review import agree_to
+
+    print(agree_to(connect(options), options.code, options.timeout), file=sys.stderr)
 
 
 def declare_lost(options: Options) -> None:

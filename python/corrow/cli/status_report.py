@@ -22,6 +22,8 @@ def report(status: Json) -> str:
         _catalog(status["catalog"]),
         _redundancy(status["redundancy"]),
     ]
+    if status["restore"]:
+        summary.append(_restore(status["restore"]))
     sections = [
         "\n".join(summary),
         _nodes(status),
@@ -40,6 +42,13 @@ def _catalog(catalog: Json) -> str:
         return f"Catalog: NO QUORUM; {catalog.get('waiting', 'too few of its voters answer')}"
     quorum = f"has a quorum, led by node {catalog['leader']}"
     return f"Catalog: {quorum}; {len(catalog['voters'])} voters, {len(catalog['learners'])} learners"
+
+
+def _restore(restore: Json) -> str:
+    effects = ["its users are suspended"] if restore["users"] else []
+    if count := len(restore["nodes"]):
+        effects.append(f"nothing is deleted on {count} node{'' if count == 1 else 's'}")
+    return f"RESTORED FROM A BACKUP: {' and '.join(effects)}; run `corrow catalog review`"
 
 
 def _redundancy(redundancy: Json) -> str:

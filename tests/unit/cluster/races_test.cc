@@ -73,6 +73,25 @@ TEST(Races, AfterTheGraceAReleasedObjectAndItsVolumeGoAndAReadSaysRetry) {
             Fault::kRetry);
 }
 
+// The catalog may be lost, and its backup may need the object.
+TEST(Races, ANodeWithoutTheCatalogKeepsEvenAReleasedObject) {
+  StorageOptions options = TestCluster::quiet();
+  options.down_after = 1h;
+  options.sweep_grace = 2s;
+  TestCluster cluster(5, options);
+  cluster.fill(0, 1);
+  const ObjectId object = cluster.saved[0].object();
+  const NodeId holder = cluster.nodes_of(object.volume)[0];
+  cluster.release(object);
+  cluster.sync();
+  cluster[holder].kv.cut(true);
+  ASSERT_TRUE(eventually([&] { return cluster.copies_of(object) <= 1; }));
+  std::this_thread::sleep_for(options.sweep_grace);
+  EXPECT_EQ(cluster.copies_of(object), 1);
+  cluster[holder].kv.cut(false);
+  EXPECT_TRUE(eventually([&] { return cluster.copies_of(object) == 0; }));
+}
+
 TEST(Races, ANodeWhoseCatalogLagsSweepsNothingThatWasCommittedMeanwhile) {
   StorageOptions options = short_grace();
   options.down_after = 1h;

@@ -1,0 +1,112 @@
+"""What a restored catalog would do, for an administrator to see and agree to."""
+
+import hashlib
+from dataclasses import dataclass
+from typing import Self
+
+from corrow.cli.waiting import await_status
+from corrow.database import Database
+from corrow.display import size, text_table
+from corrow.errors import InputError
+from corrow.wire import Json
+
+_NOTHING = "No restore awaits a review."
+_COUNTERS = ("restore_unknown_files", "restore_unknown_bytes", "restore_spare_bytes")
+
+
+@dataclass(frozen=True)
+class _Review:
+    restore: Json
+    disks: dict[int, tuple[int, ...]]  # The `_COUNTERS` of each node that awaits the review, and answers.
+    absent: list[int]
+    unreadable: bool
+
+    @classmethod
+    def of(cls, db: Database, timeout: float | None) -> Self | None:
+        status = await_status(db, _still_counting, timeout, counters=True)
+        if not status["restore"]:
+            return None
+        disks = {
+            node: tuple(counters[name] for name in _COUNTERS) for node, counters in _awaiting(status).items()
+        }
+        absent = [node["id"] for node in status["nodes"] if node["counters"] is None]
+        return cls(status["restore"], disks, absent, status["redundancy"]["tolerates"] < 0)
+
+    def users_request(self) -> Json:
+        return {"id": self.restore["id"], "users": True}
+
+    def disks_request(self) -> Json:
+        return {"id": self.restore["id"], "nodes": sorted(self.disks)}
+
+
+def report(db: Database, timeout: float | None) -> str:
+    review = _Review.of(db, timeout)
+    if review is None:
+        return _NOTHING
+    sections = ["The catalog was restored from a backup, and has forgotten every later commit."]
+    if review.unreadable:
+        sections.append("Some data that the backup names is unreadable: its nodes are away, or it is gone.")
+    if review.restore["users"]:
+        sections += _users(review, db.users())
+    if review.disks:
+        sections += _disks(review)
+    if review.absent:
+        names = ", ".join(map(str, review.absent))
+        sections.append(f"These nodes do not answer, so no agreement here covers their files: {names}")
+    return "\n\n".join(sections)
+
+
+def agree_to(db: Database, code: str, timeout: float | None) -> str:
+    """Returns what has changed."""
+    review = _Review.of(db, timeout)
+    if review is None:
+        return _NOTHING
+    for request, effect in [
+        (review.users_request(), "The users are let in again."),
+        (review.disks_request(), "The nodes will delete the files that the review showed."),
+    ]:
+        if code == _code(request):
+            db.action("agree_to_restore", **request)
+            return effect
+    raise InputError(f"{code} is no code of the review as it stands now: run `corrow catalog review` again")
+
+
+def _awaiting(status: Json) -> dict[int, Json]:
+    nodes = status["restore"]["nodes"] if status["restore"] else []
+    return {
+        node["id"]: node["counters"] for node in status["nodes"] if node["id"] in nodes and node["counters"]
+    }
+
+
+def _still_counting(status: Json) -> str | None:
+    nodes = [node for node, counters in _awaiting(status).items() if not counters.keys() >= set(_COUNTERS)]
+    return f"{len(nodes)} nodes to count their files" if nodes else None
+
+
+def _code(request: Json) -> str:
+    """It names the restore and the nodes that were shown, so an agreement covers nothing unseen."""
+    return hashlib.sha256(repr(request).encode()).hexdigest()[:10]
+
+
+def _users(review: _Review, users: dict[str, str]) -> list[str]:
+    return [
+        "The backup's users are suspended, except admin. Anyone who was removed since is in this list again:",
+        text_table(["user", "role"], sorted(users.items())),
+        "Remove those with `corrow user remove NAME`. Then let the others in:\n"
+        f"    corrow catalog agree {_code(review.users_request())}",
+    ]
+
+
+def _disks(review: _Review) -> list[str]:
+    totals = tuple(map(sum, zip(*review.disks.values(), strict=True)))
+    rows = [
+        [name, files, size(unknown), size(spare)]
+        for name, (files, unknown, spare) in [*review.disks.items(), ("all", totals)]
+    ]
+    return [
+        "The nodes keep these files, for which the restored catalog has no use. The unknown ones hold what\n"
+        "was written since the backup. The spare ones were moved or merged, or belong to unfinished loads.",
+        text_table(["node", "unknown files", "unknown", "spare"], rows),
+        "To delete them for good, with the events that they hold:\n"
+        f"    corrow catalog agree {_code(review.disks_request())}",
+    ]

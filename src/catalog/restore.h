@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/api.h"
+#include "catalog/catalog.h"
+
+// A restored catalog has forgotten the latest commits. It would take their files for garbage, and the users
+// that they removed for members. So each of the two waits until an administrator has agreed.
+namespace corrow {
+
+// Notices a restore, and takes the administrator's agreement. Make it before anything else uses the catalog.
+class RestoreReview {
+ public:
+  // Throws kRetry.
+  RestoreReview(Catalog& catalog, Kv::Lineage lineage);
+
+  void add_operations(Api& api);
+  // The key "restore" of the status in docs/protocol.md. It names no node beyond `running`.
+  Json status(const std::vector<NodeId>& running) const;
+
+ private:
+  void agree(const Json& request);
+
+  Catalog& catalog_;
+};
+
+// The node must delete no file.
+bool disk_awaits_review(const CatalogView& view, NodeId node);
+// The record of an account comes from the backup, and may not be trusted yet.
+bool account_awaits_review(const CatalogView& view, const Record& account);
+
+// Spares a node that is added long after a restore the review of its empty disk.
+void excuse_empty_disk(Catalog& catalog, NodeId node);
+
+}  // namespace corrow

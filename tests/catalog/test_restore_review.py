@@ -1,0 +1,140 @@
+"""After a restore nothing is deleted, and no account works, until an administrator has agreed."""
+
+import re
+import subprocess
+import sys
+
+import corrow
+import pytest
+
+from tests.catalog import probes
+from tests.catalog.test_backup import events
+from tests.waiting import eventually
+
+
+def run(cluster, *arguments):
+    words = [sys.executable, "-m", "corrow", "--config", cluster.config, *arguments]
+    return subprocess.run(words, capture_output=True, text=True, check=True).stdout
+
+
+def codes(cluster):
+    return re.findall(r"corrow catalog agree (\w+)", run(cluster, "catalog", "review"))
+
+
+def files(*nodes):
+    return {path: path.read_bytes() for node in nodes for path in node.data.glob("objects/*/*/*")}
+
+
+def restore(cluster, backup):
+    cluster.down()
+    probes.command(cluster, "restore", cluster.folder, backup)
+
+
+def awaited(cluster):
+    with cluster.connect() as db:
+        return db.status()["restore"]
+
+
+def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp_path):
+    cluster = make_cluster(5, sweep_grace_seconds=1)
+    with cluster.connect() as db:
+        db.load(events(1))
+        probes.command(cluster, "backup", tmp_path / "backup")
+        known = files(*cluster.nodes)
+        db.load(events(2))
+    assert awaited(cluster) is None
+    later = {path: content for path, content in files(*cluster.nodes).items() if path not in known}
+
+    restore(cluster, tmp_path / "backup")
+    assert "RESTORED FROM A BACKUP" in run(cluster, "status")
+    assert re.search(rf"^ *all +{len(later)} ", run(cluster, "catalog", "review"), re.MULTILINE)
+    with cluster.connect() as db:
+        db.load(events(2).set_column(3, "raw", [[b"another record"]]))
+    users, disks = codes(cluster)
+    probes.command(cluster, "agree", users)
+    assert "review` again" in probes.command(cluster, "agree", "0" * len(disks), status=2)
+    probes.kill(cluster)
+    cluster.start()
+    assert awaited(cluster)["nodes"] == [0, 1, 2, 3, 4]
+
+    # Node 0 shows how long the deletion takes. The others have had as long.
+    cluster.down()
+    (stray := next(cluster.nodes[0].data.glob("objects/*")) / f"{2:016x}").mkdir()
+    cluster.start()
+    with cluster.connect() as db:
+        db.action("agree_to_restore", id=awaited(cluster)["id"], nodes=[0])
+    eventually(lambda: not stray.exists())
+    others = {path: content for path, content in later.items() if cluster.nodes[0].data not in path.parents}
+    assert others and others.items() <= files(*cluster.nodes[1:]).items()
+
+    assert "review` again" in probes.command(cluster, "agree", disks, status=2)
+    probes.command(cluster, "agree", *codes(cluster))
+    eventually(lambda: not any(path.exists() for path in later))
+    assert awaited(cluster) is None
+    with cluster.connect() as db:
+        records = [raw for batch in db.snapshot().search().fetch() for raw in batch["raw"].to_pylist()]
+    assert records == [b"record of 1", b"another record"]
+
+
+def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, tmp_path):
+    def enter(name):
+        with corrow.connect(tmp_path / name) as db:
+            db.status()
+
+    cluster = make_cluster(5)
+    with cluster.connect() as db:
+        for name in ("stays", "leaves"):
+            db.add_user(name, "admin").write(tmp_path / name)
+        probes.command(cluster, "backup", tmp_path / "first")
+        db.remove_user("leaves")
+
+    restore(cluster, tmp_path / "first")
+    for name in ("stays", "leaves"):
+        with pytest.raises(corrow.DeniedError, match="restored from a backup"):
+            enter(name)
+    assert "leaves" in run(cluster, "catalog", "review")
+    with cluster.connect() as db:
+        db.add_user("new").write(tmp_path / "new")
+        db.remove_user("leaves")
+    enter("new")
+    first_codes = codes(cluster)
+    probes.command(cluster, "agree", first_codes[0])
+    enter("stays")
+    with pytest.raises(corrow.DeniedError, match="removed"):
+        enter("leaves")
+
+    # An agreement is to one restore, even if the next one's backup has it.
+    probes.command(cluster, "backup", tmp_path / "second")
+    restore(cluster, tmp_path / "second")
+    probes.command(cluster, "agree", first_codes[0], status=2)
+    with pytest.raises(corrow.DeniedError, match="restored from a backup"):
+        enter("stays")
+
+
+def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster, tmp_path):
+    cluster = make_cluster(5, sweep_grace_seconds=1)
+    probes.command(cluster, "backup", tmp_path / "backup")
+    cluster.configure(6)
+    cluster.start()
+    late = cluster.nodes[5]
+    with cluster.connect() as db:
+        runs = iter(range(1, 1000))
+        eventually(lambda: db.load(events(next(runs))) and files(late))
+    cluster.down()
+    kept = files(late)
+
+    for node in cluster.nodes[:5]:
+        (node.data / "etcd/restore.db").write_bytes((tmp_path / "backup").read_bytes())
+    probes.start(cluster, range(5))
+    cluster.wait_ready()
+    for code in codes(cluster):
+        probes.command(cluster, "agree", code)
+    assert awaited(cluster) is None
+
+    cluster.configure(7)  # This one is empty, and needs no review.
+    cluster.start()
+    eventually(lambda: (awaited(cluster) or {}).get("nodes") == [5])
+    eventually(lambda: not any(any(node.data.glob("objects/*/*")) for node in cluster.nodes[:5]))
+    assert files(late) == kept
+    probes.command(cluster, "agree", *codes(cluster))
+    eventually(lambda: not any(late.data.glob("objects/*/*")))
