@@ -62,6 +62,8 @@ class Stored:
                 write_toml(config, read_toml(config) | {"cluster": self.contents["cluster"]})
                 (node.folder / "stored").rename(node.data)
             catalog.restore(cluster, self.folder / "catalog.db")
+            with cluster.connect() as db:
+                db.action("agree_to_restore", **db.status(counters=False)["restore"])
             self.cluster = cluster
             yield self
         for node in cluster.nodes:
