@@ -1,6 +1,7 @@
 // Records a live run, a second at a time: daq_writer CLIENT.TOML DATASET RUN START_NS SECONDS
 // After a crash, the same command goes on from the last second that was saved.
 
+#include <chrono>
 #include <format>
 #include <random>
 
@@ -63,6 +64,7 @@ arrow::Status record(const std::vector<std::string>& arguments) {
     ARROW_ASSIGN_OR_RAISE(auto batch, read_out(run, start, second));
     nlohmann::json request = writer;
     request.update({{"op", "append"}, {"until", start + (second + 1) * kSecond}});
+    request["clock"] = std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
     ARROW_RETURN_NOT_OK(append(cluster, request, *batch));
   }
   return cluster.action("close_run", writer).status();

@@ -95,7 +95,7 @@ class Database:
         `events` is a path (`FILE[:TREE]`), an Arrow, pandas or awkward table, or a list of them.
         `set` derives columns ("time = sec * 1 s + nsec * 1 ns"); `live` lists the `[start, end]` when the
         detector was on; `columns` and `skip` choose what to read; `decimal` is a CSV's decimal mark.
-        `future` allows times over a day ahead, which shut out any live run until then.
+        `future` allows times that are still to come, which shut out any live run until then.
         A `dry_run` saves nothing, and returns the `runs` and `columns` that it found.
         """
         return self._upload("load", events, dry_run, options)
@@ -118,6 +118,19 @@ class Database:
         return Snapshot.after(
             self, self.action("revert", run=run, version=version, request=os.urandom(16).hex())
         )
+
+    def trim(self, run: int, until: Any) -> Snapshot:
+        """Makes a new version of a run that ends at `until`, without the events and recorded time after it.
+
+        That undoes a batch with a wrong time. A live run is closed first, which stops its writer.
+        """
+        from corrow import times
+
+        end = times.instant(until, "until")
+        for each in self.runs():
+            if each["run"] == run and each["live"] and each["rows"] and each["start"] < end < each["end"]:
+                self.open_run(run).close()
+        return Snapshot.after(self, self.action("trim", run=run, until=end, request=os.urandom(16).hex()))
 
     def open_run(self, run: int, *, future: bool = False) -> "LiveRun":
         """Starts or resumes the live run, fencing any earlier writer. `future` is as for `load`."""

@@ -3,6 +3,7 @@
 import math
 import os
 import threading
+import time
 from collections import deque
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
@@ -46,6 +47,8 @@ class LiveRun:
     def __init__(self, db: "Database", run: int, future: bool) -> None:
         self.run = run
         self._future = future
+        # Read once, so that a clock which jumps ahead does not vouch for the times that it then stamps.
+        self._clock_offset = time.time_ns() - time.monotonic_ns()
         self._db = db
         self._names = {"run": run, "writer": os.urandom(16).hex()}
         self._closed = False
@@ -120,6 +123,7 @@ class LiveRun:
     def _read(self, events: Any, until: Any, since: Any, steps: Steps) -> _Batch:
         options = ReadOptions.of(steps)
         request = {"op": "append", "dataset": self._db.dataset, "future": self._future, **self._names}
+        request["clock"] = self._clock_offset + time.monotonic_ns()
         request["until"] = times.instant(until, "until")
         if since is not None:
             request["since"] = times.instant(since, "since")

@@ -2,6 +2,7 @@
 
 import math
 import os
+import time
 import warnings
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing, contextmanager
@@ -53,6 +54,7 @@ def load_runs(
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
     request |= {
         "future": bool(future),
+        "clock": time.time_ns(),
         "drop_columns": [drop_columns] if isinstance(drop_columns, str) else list(drop_columns),
         "drop_events": bool(drop_events),
         "trust_numbers": bool(trust_numbers),

@@ -23,6 +23,7 @@ std::map<std::string_view, Setting> settings_of(Config& config) {
       {"segment_rows", {&node.datasets.segment_rows, 1, 1 << 24}},
       {"sort_rows", {&node.datasets.sort_rows, 1, 1 << 26}},
       {"load_bytes", {&node.datasets.load_bytes, 768 << 20}},
+      {"append_bytes", {&node.datasets.append_bytes, 16 << 20}},
       {"abandon_after_seconds", seconds(node.datasets.abandon_after)},
       {"election_timeout_seconds", {&config.etcd.election_timeout, 0.1, 3}},
       {"raw_data_fragments", {&storage.raw_data_fragments, 1, 20}},

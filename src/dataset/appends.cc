@@ -5,7 +5,7 @@
 #include "dataset/compaction.h"
 #include "dataset/digest.h"
 #include "dataset/events.h"
-#include "dataset/future.h"
+#include "dataset/live_steps.h"
 #include "dataset/resend.h"
 #include "dataset/snapshots.h"
 #include "dataset/task_window.h"
@@ -20,10 +20,9 @@ struct Appends::Saved {
   VersionId id;
   std::shared_ptr<const pb::Version> version;
   std::vector<SegmentInfo> segments;
+  std::vector<Interval> recorded;  // Only if the run is resumed.
 
-  std::optional<Nanos> watermark() const {
-    return version->live().has_span() ? std::optional(version->live().span().end()) : std::nullopt;
-  }
+  std::optional<Nanos> watermark() const { return watermark_of(*version); }
 };
 
 // A whole batch, synced but not committed.
@@ -40,67 +39,6 @@ constexpr size_t kParallelWrites = 8;
 // A batch commits in one transaction, however small the setting makes segments.
 constexpr size_t kMostSegmentsInBatch = 1000;
 constexpr size_t kSegmentsInTask = 8;
-// In mean gaps between events. A steady detector is silent for longer once in 22,000 times.
-constexpr double kLongestUsualSilence = 10;
-
-uint64_t length_of(Interval span) {
-  return static_cast<uint64_t>(span.end) - static_cast<uint64_t>(span.start);
-}
-
-// Whether a silence of this length is no surprise at the run's rate so far.
-bool is_usual_silence(const pb::Version& version, uint64_t silence) {
-  double recorded = 0;
-  for (const Interval& on : recorded_of(version)) recorded += static_cast<double>(length_of(on));
-  return version.rows() > 0 && static_cast<double>(silence) * static_cast<double>(version.rows()) <=
-                                   kLongestUsualSilence * recorded;
-}
-
-// The time that the batch adds to the run. A writer vouches for the time since its own last batch, but not
-// for the time since another's.
-Interval step_of(const LiveBatch& batch, const pb::Version& version, std::optional<Nanos> watermark) {
-  if (batch.since) return {std::max(*batch.since, watermark.value_or(*batch.since)), batch.until};
-  const size_t saved_rows = watermark ? batch.rows_before(*watermark) : 0;
-  Nanos start = saved_rows < batch.events.rows ? times_of(batch.events)[saved_rows] : batch.until;
-  if (watermark && (!version.live().resumed() || is_usual_silence(version, length_of({*watermark, start}))))
-    start = *watermark;
-  if (length_of({start, batch.until}) > kLongestImpliedStep) {
-    fail(
-        Fault::kInput,
-        "the batch would cover over an hour, from {} until {}; if 'until' is right, give 'since' to say when "
-        "the detector came on",
-        start, batch.until);
-  }
-  return {start, batch.until};
-}
-
-void add_step(pb::Version& version, Interval step, uint64_t process) {
-  pb::Version::Live& live = *version.mutable_live();
-  if (!live.has_span()) live.mutable_span()->set_start(step.start);
-  live.mutable_span()->set_end(step.end);
-  live.clear_resumed();
-  if (!version.recorded().empty() && version.recorded().rbegin()->end() == step.start) {
-    version.mutable_recorded()->rbegin()->set_end(step.end);
-  } else if (step.start < step.end) {
-    if (std::cmp_equal(version.recorded_size(), kMaxRecordedIntervals)) {
-      fail(Fault::kInput, "a run may have {} gaps; close it and open the next", kMaxRecordedIntervals - 1);
-    }
-    *version.add_recorded() = to_record(step);
-  }
-  if (!std::ranges::contains(live.appenders(), process, &pb::Version::Appender::process)) {
-    pb::Version::Appender& appender = *live.add_appenders();
-    appender.set_process(process);
-    appender.set_first_until(step.end);
-  }
-}
-
-void check_is_latest(const RunTable& table, uint32_t run, Interval first_step) {
-  if (first_step.start >= table.watermark && first_step.end > table.watermark) return;
-  fail(Fault::kConflict,
-       "run {} would start at {} and so overlap or precede the saved runs, whose watermark is {}; the live "
-       "run "
-       "must be the latest",
-       run, first_step.start, table.watermark);
-}
 
 // A batch of a few megabytes goes as three packs, so that one is on the wire while another is being synced.
 size_t live_pack_bytes(RawRecords records) {
@@ -148,6 +86,7 @@ std::vector<ObjectId> store_rows(Context& context, ThreadPool& pool, Table& rows
 
 Appends::Appends(Context& context)
     : context_(context),
+      memory_(context.options.append_bytes),
       subscription_(context.catalog.subscribe(std::string(key::kVersions), [this](const auto&) {
         std::lock_guard lock(mutex_);
         version_changed_.notify_all();
@@ -156,7 +95,9 @@ Appends::Appends(Context& context)
 Appends::Saved Appends::read_saved(const LiveWriter& who) {
   const CatalogView view = context_.catalog.view();
   auto [id, version] = own_live_run(view, *context_.tables.latest(view, who.dataset), who);
-  return {id, std::move(version), segments_of(view, id)};
+  Saved saved{id, version, segments_of(view, id)};
+  if (version->live().resumed()) saved.recorded = recorded_of(view, id, *version);
+  return saved;
 }
 
 // A batch that has to wait for its turn is stored meanwhile, once the run's columns are known.
@@ -182,12 +123,8 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
 
 bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row,
                      std::optional<Stored> ahead) {
-  const Interval step = step_of(batch, *saved.version, saved.watermark());
-  if (!batch.future) {
-    const Nanos of_closed_runs =
-        context_.tables.latest(context_.catalog.view(), batch.who.dataset)->watermark;
-    refuse_future(context_, batch.who.run, batch.until, saved.watermark().value_or(of_closed_runs));
-  }
+  const Interval step = step_of(batch, *saved.version, saved.recorded);
+  batch.present.refuse_future_step(context_, batch.who.run, batch.until, saved.watermark());
   Table rows = ahead ? std::move(ahead->rows)
                      : batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row);
   if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
@@ -200,6 +137,7 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     }
     set_schema(next, rows.schema());
   }
+  if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
   next.set_rows(next.rows() + rows.rows);
   next.set_fields_digest(next.fields_digest() + fields_digest(rows));
 
@@ -219,10 +157,10 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     const auto table = saved.watermark() ? context_.tables.latest(transaction.unguarded(), batch.who.dataset)
                                          : context_.tables.latest(transaction, batch.who.dataset);
     const auto [id, version] = own_live_run(transaction.unguarded(), *table, batch.who);
-    committed = id == saved.id && Saved{id, version}.watermark() == saved.watermark();
+    committed = id == saved.id && watermark_of(*version) == saved.watermark();
     if (!committed) return false;
     if (!saved.watermark()) check_is_latest(*table, batch.who.run, step);
-    transaction.put(key::version(id), next);
+    put_live_version(transaction, batch.who.dataset, id, next);
     uint64_t first_row = version->rows();
     for (const SegmentInfo& segment : segments) {
       transaction.put(key::segment(id, first_row), to_record(segment, first_row));
@@ -238,7 +176,7 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
 }
 
 Json Appends::run(const Json& request, const Upload& upload) {
-  const LiveBatch batch(request, upload);
+  const LiveBatch batch(request, upload, memory_);
   context_.catalog.sync();
   std::optional<Stored> ahead;
   if (batch.after) {

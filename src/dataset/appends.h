@@ -26,6 +26,7 @@ class Appends {
   bool extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row, std::optional<Stored> ahead);
 
   Context& context_;
+  AppendMemory memory_;
   LiveNumbers numbers_{context_};
   const uint64_t process_ = random_id();
   // Apart from the loads' pool, so that no load delays an acknowledgement.

@@ -49,6 +49,7 @@ void Datasets::add_operations(Api& api) {
   action("revert", Role::kWrite, &dataset::revert, state.context);
   action("open_run", Role::kWrite, &dataset::open_run, state.context);
   action("close_run", Role::kWrite, &dataset::close_run, state.context);
+  api.actions["trim"] = {Role::kWrite, std::bind_front(&dataset::Loads::trim, &state.loads)};
 
   api.uploads["load"] = {Role::kWrite, std::bind_front(&dataset::Loads::load, &state.loads)};
   api.uploads["reprocess"] = {Role::kWrite, std::bind_front(&dataset::Loads::reprocess, &state.loads)};

@@ -20,6 +20,8 @@ struct DatasetOptions {
   uint32_t sort_rows = 1 << 20;
   // Memory for all of the node's loads together. 0 picks it from the machine's cores and memory.
   uint64_t load_bytes = 0;
+  // The same for its appends.
+  uint64_t append_bytes = uint64_t{1} << 30;
   // How often the node compacts, and reclaims what loads have left behind.
   Duration upkeep_period = 500ms;
   // A load whose gateway gives no sign of life for this long is abandoned.

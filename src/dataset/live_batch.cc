@@ -17,14 +17,25 @@ void add_run_column(Table& table, uint32_t run) {
   table.columns.push_back(std::move(column));
 }
 
+// At its peak an append holds each column four times: as received and sorted, in the run's types, sliced, and
+// encoded. Each row also has an address, a view of its record, and places in the sorts.
+size_t bytes_to_append(const Batch& batch, size_t derived_columns) {
+  constexpr size_t kCopies = 4;
+  constexpr size_t kBytesForEachRow = 128;
+  const size_t columns = batch.table.bytes() + batch.table.rows * derived_columns * sizeof(double);
+  return kCopies * columns + batch.table.rows * kBytesForEachRow +
+         (batch.raw ? raw_bytes(batch.raw->records) * 3 / 2 : 0);
+}
+
 }  // namespace
 
-LiveBatch::LiveBatch(const Json& request, const Upload& upload)
+LiveBatch::LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory)
     : who(request),
       until(time_of(request, "until")),
       since(optional_time_of(request, "since")),
       after(optional_time_of(request, "after")),
-      future(flag_of(request, "future")) {
+      present(request),
+      memory_(memory) {
   if (since && *since > until) fail(Fault::kInput, "'since' ({}) is later than 'until' ({})", *since, until);
   receive(request, upload);
   if (events.rows == 0) return;
@@ -55,7 +66,8 @@ Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t 
 }
 
 void LiveBatch::receive(const Json& request, const Upload& upload) {
-  expr::Derivation derivation(texts_of(request, "set"));
+  const std::vector<std::string> steps = texts_of(request, "set");
+  expr::Derivation derivation(steps);
   has_time_unit = derivation.states_time_unit();
   size_t bytes = 0;
   while (std::optional<Batch> batch = upload()) {
@@ -65,6 +77,7 @@ void LiveBatch::receive(const Json& request, const Upload& upload) {
       fail(Fault::kInput, "the batch has over {} MiB; append it in shorter steps of time",
            kMaxAppendBytes >> 20);
     }
+    memory_.grow(bytes_to_append(*batch, steps.size()));
     derivation.apply(batch->table);
     if (batch->table.find("run") == nullptr) add_run_column(batch->table, who.run);
     Table part = to_events(std::move(batch->table), batch->raw, events.rows);

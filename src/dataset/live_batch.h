@@ -1,13 +1,16 @@
 #pragma once
 
+#include "dataset/append_memory.h"
 #include "dataset/live_run.h"
+#include "dataset/present.h"
 
 namespace corrow::dataset {
 
 // One upload to the live run, whole and in event order.
 struct LiveBatch {
   // Throws kInput if the request or the events break a rule that needs no knowledge of the run.
-  LiveBatch(const Json& request, const Upload& upload);
+  // It holds its share of `memory` for as long as it lives.
+  LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory);
 
   size_t rows_before(Nanos time) const;
   // Rows [first, first + count) in the columns of the run `version`, with addresses yet to be filled in.
@@ -17,7 +20,7 @@ struct LiveBatch {
   Nanos until;
   std::optional<Nanos> since;
   std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
-  bool future;                 // Times in the future are meant.
+  Present present;
   bool has_time_unit = false;
 
   Table events;  // Without addresses. It has no columns if it has no rows.
@@ -27,6 +30,7 @@ struct LiveBatch {
   void receive(const Json& request, const Upload& upload);
   void sort();
 
+  AppendMemory::Share memory_;
   std::vector<std::shared_ptr<const void>> owners_;
 };
 

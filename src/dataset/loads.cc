@@ -7,6 +7,7 @@
 #include "dataset/publication.h"
 #include "dataset/request.h"
 #include "dataset/snapshots.h"
+#include "dataset/trim.h"
 #include "expr/derive.h"
 
 namespace corrow::dataset {
@@ -64,14 +65,20 @@ void Loads::upkeep() {
   memory_.segments.expire(kKeepSparesFor);
 }
 
-Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess) {
+Json Loads::trim(const Caller& caller, const Json& request) {
+  const Trimming trimming = plan_trim(context_, request);
+  return run(caller, trimming.request, trimming.upload, true, trimming.base);
+}
+
+Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
+                std::shared_ptr<const RunTable> base) {
   const std::string dataset = dataset_of(request);
   expr::Derivation derivation(texts_of(request, "set"));
   const LoadRequest load{dataset,
                          key::receipt(dataset, request_id_of(request)),
                          reprocess,
                          live_intervals_of(request),
-                         flag_of(request, "future"),
+                         Present(request),
                          derivation.states_time_unit(),
                          derivation.numbers_events(),
                          Consent(request)};
@@ -80,7 +87,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);
 
   context_.catalog.sync();
-  const auto base = context_.tables.latest(context_.catalog.view(), load.dataset);
+  if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
   Staging staging(stagings_, caller, load.receipt);
   if (!dry_run) staging.open();
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();

@@ -7,7 +7,7 @@
 
 namespace corrow::dataset {
 
-// Serves the uploads "load" and "reprocess". Safe to use from many threads.
+// Serves the uploads "load" and "reprocess", and the action "trim". Safe to use from many threads.
 class Loads {
  public:
   Loads(Context& context, Stagings& stagings);
@@ -18,11 +18,14 @@ class Loads {
   Json reprocess(const Caller& caller, const Json& request, const Upload& upload) {
     return run(caller, request, upload, true);
   }
+  Json trim(const Caller& caller, const Json& request);
   // Call it regularly.
   void upkeep();
 
  private:
-  Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess);
+  // `base` is the table whose runs are replaced; by default the latest.
+  Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
+           std::shared_ptr<const RunTable> base = nullptr);
 
   Context& context_;
   Stagings& stagings_;

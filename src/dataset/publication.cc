@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "dataset/future.h"
 #include "dataset/recorded.h"
 #include "dataset/request.h"
 #include "dataset/snapshots.h"
@@ -59,8 +58,10 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     if (request.live) {
       declared = std::move(shares[index]);
     } else if (const RunTable::Entry* old = base.find(run.number)) {
-      const auto replaced = version_of(context.catalog.view(), old->id);
-      if (replaced->declared()) declared = inherit_recorded(recorded_of(*replaced), uploaded.runs, index);
+      const CatalogView view = context.catalog.view();
+      const auto replaced = version_of(view, old->id);
+      if (replaced->declared())
+        declared = inherit_recorded(recorded_of(view, old->id, *replaced), uploaded.runs, index);
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
     pb::Version version;
@@ -72,12 +73,12 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     version.set_raw_digest(run.raw_digest);
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
-    candidates_.push_back({run, std::move(version), span});
+    candidates_.push_back({run, std::move(version), recorded, span});
   }
   check_disjoint(candidates_, &Candidate::span,
                  [](const Candidate& candidate) { return candidate.run.number; });
-  if (!request.future && !candidates_.empty())
-    refuse_future(context, candidates_.back().run.number, candidates_.back().span.end, base.watermark);
+  request.present.refuse_future(context, candidates_.back().run.number, candidates_.back().span.end,
+                                base.watermark);
   if (!request.has_time_unit) {
     std::vector<RunTimes> times;
     for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
@@ -90,11 +91,12 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
 }
 
 // What the upload leaves out, its raw records or its recorded time, is no difference.
-bool Publication::is_current(const Candidate& candidate, const pb::Version& saved) const {
+bool Publication::is_current(const Candidate& candidate, const CatalogView& view, VersionId id) const {
+  const auto saved = version_of(view, id);
   const pb::Version& given = candidate.version;
-  return given.rows() == saved.rows() && given.fields_digest() == saved.fields_digest() &&
-         (!has_raw_ || given.raw_digest() == saved.raw_digest()) &&
-         (!request_.live || recorded_of(given) == recorded_of(saved));
+  return given.rows() == saved->rows() && given.fields_digest() == saved->fields_digest() &&
+         (!has_raw_ || given.raw_digest() == saved->raw_digest()) &&
+         (!request_.live || candidate.recorded == recorded_of(view, id, *saved));
 }
 
 // Records are inherited by event number, and a row's number changes with every row that comes or goes before
@@ -122,7 +124,7 @@ void Publication::find_losses() {
   const auto table = context_.tables.latest(context_.catalog.view(), request_.dataset);
   for (const Candidate& candidate : candidates_) {
     const RunTable::Entry* saved = table->find(candidate.run.number);
-    if (saved == nullptr || !is_current(candidate, *version_of(context_.catalog.view(), saved->id))) continue;
+    if (saved == nullptr || !is_current(candidate, context_.catalog.view(), saved->id)) continue;
     const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), saved->id);
     if (const Losses losses = losses_in(context_, segments); losses.any()) losses_[saved->id] = losses;
   }
@@ -164,7 +166,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     const RunTable::Entry* saved = table.find(run);
     if (saved != nullptr && losses_.contains(saved->id)) {
       check_restores(run, losses_.at(saved->id));
-    } else if (saved != nullptr && is_current(candidate, *version_of(transaction.unguarded(), saved->id))) {
+    } else if (saved != nullptr && is_current(candidate, transaction.unguarded(), saved->id)) {
       plan.report.push_back(report_run(candidate.run, saved->version, false));
       continue;
     }

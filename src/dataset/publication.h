@@ -2,6 +2,7 @@
 
 #include "dataset/intake.h"
 #include "dataset/losses.h"
+#include "dataset/present.h"
 #include "dataset/replacement.h"
 
 namespace corrow::dataset {
@@ -11,7 +12,7 @@ struct LoadRequest {
   std::string receipt;  // A key, the same for every try.
   bool reprocess = false;
   std::optional<std::vector<Interval>> live;
-  bool future = false;  // Times in the future are meant.
+  Present present;
   bool has_time_unit = false;
   bool numbers_events = false;  // By their rows in the upload.
   Consent consent;
@@ -33,6 +34,7 @@ class Publication {
   struct Candidate {
     const UploadedRun& run;
     pb::Version version;
+    std::vector<Interval> recorded;
     Interval span;
   };
   struct Plan {
@@ -42,7 +44,7 @@ class Publication {
 
   // `write` is nullopt for a dry run.
   Plan plan(Transaction& transaction, const RunTable& table, std::optional<uint64_t> write) const;
-  bool is_current(const Candidate& candidate, const pb::Version& saved) const;
+  bool is_current(const Candidate& candidate, const CatalogView& view, VersionId id) const;
   void check_numbering(const UploadedRun& run) const;
   void find_losses();
   void check_restores(uint32_t run, const Losses& losses) const;

@@ -20,6 +20,12 @@ std::string receipt(std::string_view dataset, uint64_t request) {
 }
 std::string versions(uint64_t write) { return std::format("{}{:016x}/", kVersions, write); }
 std::string version(VersionId version) { return std::format("{}{}", versions(version.write), version.run); }
+std::string recorded_pages(VersionId version) {
+  return std::format("recorded/{:016x}/{}/", version.write, version.run);
+}
+std::string recorded_page(VersionId version, uint32_t first_interval) {
+  return std::format("{}{:010}", recorded_pages(version), first_interval);
+}
 std::string segments(uint64_t write) { return std::format("segment/{:016x}/", write); }
 std::string segments(VersionId version) { return std::format("{}{}/", segments(version.write), version.run); }
 std::string segment(VersionId version, uint64_t first_row) {
@@ -79,9 +85,16 @@ Schema schema_of(const pb::Version& version) {
   return schema;
 }
 
-std::vector<Interval> recorded_of(const pb::Version& version) {
+std::vector<Interval> recorded_of(const CatalogView& view, VersionId id, const pb::Version& version) {
   std::vector<Interval> recorded;
-  for (const pb::Interval& interval : version.recorded()) recorded.push_back(from_record(interval));
+  const auto add = [&](const auto& message) {
+    for (const pb::Interval& interval : message.recorded()) recorded.push_back(from_record(interval));
+  };
+  if (version.paged_intervals() > 0)
+    view.scan<pb::RecordedPage>(key::recorded_pages(id),
+                                [&](const std::string&, const auto& page) { add(*page); });
+  check(recorded.size() == version.paged_intervals(), "a version has all its pages of recorded time");
+  add(version);
   return recorded;
 }
 

@@ -11,7 +11,7 @@
 // The catalog keys of datasets, and conversions to and from their records. See docs/formats/datasets.md.
 namespace corrow::dataset {
 
-inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kFormat = 2;
 
 // A version of a run is named by the load or the open_run that made it, before it has a number.
 struct VersionId {
@@ -35,6 +35,8 @@ std::string tags(std::string_view dataset);
 std::string receipt(std::string_view dataset, uint64_t request);
 std::string versions(uint64_t write);
 std::string version(VersionId version);
+std::string recorded_pages(VersionId version);
+std::string recorded_page(VersionId version, uint32_t first_interval);
 std::string segments(uint64_t write);
 std::string segments(VersionId version);
 std::string segment(VersionId version, uint64_t first_row);
@@ -51,7 +53,8 @@ SegmentInfo from_record(const pb::Segment& segment);
 
 void set_schema(pb::Version& version, const Schema& schema);
 Schema schema_of(const pb::Version& version);
-std::vector<Interval> recorded_of(const pb::Version& version);
+// `version` is the record that `view` has for `id`.
+std::vector<Interval> recorded_of(const CatalogView& view, VersionId id, const pb::Version& version);
 
 // Only for a version that the same view's run table names.
 std::shared_ptr<const pb::Version> version_of(const CatalogView& view, VersionId version);

@@ -22,6 +22,7 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
   for (uint64_t step = from.revision + 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
     table.secret = change->secret();
+    if (change->has_watermark()) table.watermark = change->watermark();
     for (const pb::Change::Run& run : change->runs()) {
       RunTable::Entry entry{
           {run.write(), run.run()}, run.version(), run.version(), step, from_record(run.span())};
@@ -140,8 +141,9 @@ void check_placement(Transaction& transaction, const RunTable& table, std::span<
 }
 
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                std::span<const pb::Change::Run> runs) {
+                std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark) {
   pb::Change change;
+  if (watermark) change.set_watermark(*watermark);
   change.set_secret(random_id());
   change.mutable_runs()->Add(runs.begin(), runs.end());
   transaction.put(key::change(dataset, table.revision + 1), std::move(change));

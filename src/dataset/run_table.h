@@ -58,8 +58,8 @@ pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interva
 // Throws kConflict if the closed runs `runs` would overlap other runs, or come after the live run.
 void check_placement(Transaction& transaction, const RunTable& table, std::span<const pb::Change::Run> runs);
 
-// Makes the revision that follows `table`.
+// Makes the revision that follows `table`. A `watermark` takes the table's back.
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                std::span<const pb::Change::Run> runs);
+                std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark = std::nullopt);
 
 }  // namespace corrow::dataset

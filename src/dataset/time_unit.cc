@@ -4,7 +4,6 @@
 #include <array>
 
 #include "dataset/datasets.h"
-#include "dataset/write_limits.h"
 
 // journal/time-units.md gives the reasons for these bounds.
 namespace corrow::dataset {
@@ -29,7 +28,7 @@ constexpr Nanos kEndOf1970 = nanoseconds(days(365)).count();
 // The unit in which the span starts between kEarliestDate and tomorrow, and also ends there unless it ends in
 // nanoseconds. Null if there is none.
 const Unit* unit_of_dates(Interval span) {
-  const Nanos tomorrow = wall_clock() + kLongestLead;
+  const Nanos tomorrow = wall_clock() + nanoseconds(days(1)).count();
   const Nanos last = span.end >= kEarliestDate ? span.start : span.end;
   const auto found = std::ranges::find_if(kUnits, [&](const Unit& unit) {
     return span.start >= kEarliestDate / unit.length && last <= tomorrow / unit.length;

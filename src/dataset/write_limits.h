@@ -16,7 +16,8 @@ inline constexpr size_t kMaxNameBytes = 128;
 
 // A live run's watermark moves at most this far, unless the batch says when it starts.
 inline constexpr Nanos kLongestImpliedStep = std::chrono::nanoseconds(1h).count();
-// A write may end this far past the present or the watermark, unless it says that the future is meant.
-inline constexpr Nanos kLongestLead = std::chrono::nanoseconds(24h).count();
+// A write may end this far past the present, unless it says that the future is meant. Time scales such as TAI
+// and GPS lead UTC by less.
+inline constexpr Nanos kLongestLead = std::chrono::nanoseconds(2min).count();
 
 }  // namespace corrow::dataset

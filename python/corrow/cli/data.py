@@ -48,6 +48,10 @@ def register(commands: Commands) -> None:
     parser.add_argument("run", type=int)
     parser.add_argument("version", type=int)
 
+    parser = commands.add("trim", trim)
+    parser.add_argument("run", type=int)
+    parser.add_argument("until", type=_time, metavar="TIME", help="ISO 8601, or nanoseconds")
+
     parser = commands.add("snapshot", snapshot)
     parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
     parser.add_argument("--tag", metavar="NAME", help="name it for good")
@@ -84,6 +88,11 @@ def reprocess(options: Options) -> None:
 def revert(options: Options) -> None:
     """Make an earlier version of a run the current one."""
     print(connect(options).revert(options.run, options.version).id)
+
+
+def trim(options: Options) -> None:
+    """End a run at an earlier time, as a new version."""
+    print(connect(options).trim(options.run, options.until).id)
 
 
 def snapshot(options: Options) -> None:

@@ -94,6 +94,50 @@ TEST(LiveRun, GapsMustBeDeclaredAndEmptyBatchesMoveTheWatermark) {
             (std::vector<Interval>{{100, 200 + kHour}, {4 * kHour, 6 * kHour}}));
 }
 
+TEST(LiveRun, DeclaredGapsDoNotGrowABatchsCommit) {
+  Site site({.upkeep_period = 1h});
+  const Writer writer{site, 1};
+  writer.open();
+  Events events;
+  std::vector<Interval> recorded;
+  std::map<size_t, std::string> snapshots;
+  for (Nanos start = 0; start < 5000; start += 10) {
+    const Event& event = events.emplace_back(start, 1, events.size());
+    writer.append({event}, start + 2, {{"since", start}});
+    recorded.push_back({start, start + 5});
+    snapshots[recorded.size()] = id_of(writer.append({}, start + 5));
+  }
+  EXPECT_LT(site.kv.largest_commit(), 1500U);
+  writer.close();
+  const Json live = recorded |
+                    std::views::transform([](Interval on) { return std::array{on.start, on.end}; }) |
+                    std::ranges::to<std::vector>();
+  EXPECT_EQ(site[1].load(events, {{"live", live}})["runs"][0]["changed"], false);
+  events[0].energy = 1;
+  site[1].reprocess(events);
+  EXPECT_EQ(site[2].timeline()->runs[0].recorded, recorded);
+  for (const auto& [count, id] : snapshots)
+    EXPECT_THAT(site[2].timeline(id)->runs[0].recorded, testing::ElementsAreArray(recorded.data(), count));
+}
+
+TEST(LiveRun, BatchesBeyondTheNodesMemoryAreRefusedAndSmallOnesGoOn) {
+  Site site({.append_bytes = 1 << 20});
+  const auto append = [&](
+                          const char* dataset, size_t bytes, const std::function<void()>& at_end = [] {}) {
+    const Json request = {{"dataset", dataset}, {"run", 1}, {"writer", "w"}, {"until", 2}};
+    site[0].act("open_run", request);
+    return site[0].send("append", upload_of(make_batches({{1, 1, 0, 0, std::string(bytes, 'x')}}), at_end),
+                        request);
+  };
+  EXPECT_THAT([&] { append("a", 1'000'000); }, Fails(Fault::kInput, "append_bytes"));
+  append("a", 600'000, [&] {
+    EXPECT_THAT([&] { append("b", 600'000); }, Fails(Fault::kRetry, "append_bytes"));
+    append("main", 50'000);
+  });
+  append("b", 600'000);
+  EXPECT_EQ(site[1].read().size(), 1U);
+}
+
 TEST(LiveRun, BadBatchesChangeNothing) {
   Site site;
   Writer writer{site, 1};
@@ -245,10 +289,48 @@ TEST(Future, IsRefusedUnlessMeantAndLeavesTheLiveRunPossible) {
   writer.append({}, ahead[0].time, {{"since", now + 100}, {"future", true}});
   writer.append({}, ahead[0].time + 100);
   writer.close();
-  site[0].load(moved_to(now + 50 * kHour, make_run(3, 4)));
-  EXPECT_THAT([&] { site[0].load(moved_to(now + 500 * kHour, make_run(4, 4))); }, refused);
+  EXPECT_THAT([&] { site[0].load(moved_to(now + 50 * kHour, make_run(3, 4))); }, refused);
   site[0].load(moved_to(now + 500 * kHour, make_run(4, 4)), {{"future", true}});
+  site[0].load(moved_to(now + 50 * kHour, make_run(3, 4)));
   EXPECT_EQ(site[1].read().size(), 16U);
+}
+
+TEST(Future, AWriterWithARightClockGoesOnThoughAllNodesAreAMonthBehind) {
+  Site site;
+  const Nanos truth = wall_clock() + 720 * kHour;
+  const Writer writer{site, 1};
+  writer.open();
+  for (const Nanos now : {truth, truth + kHour})
+    writer.append({{now, 1, static_cast<uint64_t>(now)}}, now + 1, {{"clock", now}});
+  EXPECT_THAT([&] { writer.append({}, truth + 2 * kHour, {{"clock", truth + kHour}}); },
+              Fails(Fault::kInput, "future"));
+  EXPECT_EQ(site[1].timeline()->watermark, truth + kHour + 1);
+}
+
+TEST(Future, AMendedRunLetsTheLiveRunInAndEarlierSnapshotsStayAsTheyWere) {
+  Site site;
+  const Events wrong = {{100, 1, 0}, {900, 1, 1}};
+  const Events mended = {{100, 1, 0}, {110, 1, 1}};
+  const std::string loaded = id_of(site[0].load(wrong));
+  Writer writer{site, 2};
+  writer.open();
+  EXPECT_THAT([&] { writer.append({{200, 2, 0}}, 300); }, Fails(Fault::kConflict, "mend it"));
+  const std::string before = id_of(site[0].reprocess(mended));
+  EXPECT_THAT([&] { writer.append({{110, 2, 0}}, 300); }, Fails(Fault::kConflict, "must be the latest"));
+  const std::string after = id_of(writer.append({{200, 2, 0}}, 300));
+  writer.append({{950, 2, 1}}, 1000);
+  writer.close();
+  site.kv.repeat_commits();
+  site[1].restart();
+  EXPECT_EQ(site[1].read(loaded), wrong);
+  EXPECT_EQ(site[1].read(before), mended);
+  EXPECT_EQ(site[1].timeline(before)->watermark, 901);
+  EXPECT_THAT(site[1].timeline(before)->runs[1].recorded, testing::IsEmpty());
+  EXPECT_EQ(site[1].read(after), (mended + Events{{200, 2, 0}}));
+  EXPECT_EQ(site[1].timeline(after)->watermark, 300);
+  EXPECT_EQ(site[1].read().size(), 4U);
+  EXPECT_THAT([&] { site[0].act("revert", {{"run", 1}, {"version", 1}}); },
+              Fails(Fault::kConflict, "overlaps"));
 }
 
 TEST(Future, AGatewayWhoseClockIsAMonthBehindRefusesNothing) {

@@ -255,6 +255,18 @@ class RecordingKv : public MemoryKv {
     for (const auto& [guards, changes] : commits_) MemoryKv::commit(guards, changes);
   }
 
+  // In bytes of values.
+  size_t largest_commit() {
+    std::lock_guard lock(mutex_);
+    size_t largest = 0;
+    for (const auto& [guards, changes] : commits_) {
+      size_t bytes = 0;
+      for (const Change& change : changes) bytes += change.value ? change.value->size() : 0;
+      largest = std::max(largest, bytes);
+    }
+    return largest;
+  }
+
   std::atomic<Duration> commit_time{};  // They take it one after another.
   std::atomic<size_t> refused = 0;
 

@@ -1,0 +1,73 @@
+"""A wrong time must not shut the live run out."""
+
+import time
+
+import corrow
+import pytest
+
+from tests.ingest.events import SECOND, assert_holds, make_run, time_at
+
+MINUTE = 60 * SECOND
+
+
+def event(run, number, at):
+    return {"time": [at], "run": [run], "event": [number]}
+
+
+@pytest.mark.parametrize("minutes", [30, 59, 8 * 60])
+def test_a_time_ahead_of_every_clock_is_refused_and_the_writer_goes_on(db, minutes):
+    now = time.time_ns()
+    ahead = now + minutes * MINUTE
+    with pytest.raises(corrow.InputError, match=r"future.*time zone"):
+        db.load(event(1, 0, ahead))
+    with db.open_run(1) as run:
+        run.append(event(1, 0, now), until=now + 1)
+        with pytest.raises(corrow.InputError, match="future"):
+            run.append(event(1, 1, ahead), since=now + 1, until=ahead + 1)
+        assert run.append(event(1, 1, now + 1), until=now + 2).count() == 2
+
+
+def test_short_steps_do_not_add_up_to_the_future(db):
+    now = time.time_ns()
+    with db.open_run(1) as run, pytest.raises(corrow.InputError, match="future"):
+        for minute in range(60):
+            run.append(None, until=now + minute * MINUTE)
+    with pytest.raises(corrow.InputError, match="future"):
+        for minute in range(1, 60):
+            db.load(event(1 + minute, 0, run.watermark + minute * MINUTE))
+
+
+def test_a_clock_that_jumps_ahead_does_not_vouch_for_its_own_times(db, monkeypatch):
+    now = time.time_ns()
+    with db.open_run(1) as run:
+        run.append(event(1, 0, now), until=now + 1)
+        monkeypatch.setattr(time, "time_ns", lambda: now + 59 * MINUTE)
+        with pytest.raises(corrow.InputError, match="future"):
+            run.append(None, until=time.time_ns())
+
+
+def test_a_writer_goes_on_when_the_nodes_are_a_day_behind_its_clock(db, monkeypatch):
+    now = time.time_ns() + 24 * 60 * MINUTE
+    monkeypatch.setattr(time, "time_ns", lambda: now)
+    with db.open_run(1) as run:
+        assert run.append(event(1, 0, now), until=now + 1).count() == 1
+
+
+def test_trimming_undoes_a_batch_that_ran_ahead(db, cli):
+    events, following = make_run(1, 300), make_run(2, 10)
+    end = time_at(events, 200)
+    run = db.open_run(1)
+    run.append(events[:200], until=end)
+    wrong = run.append(events[200:], until=end + 59 * MINUTE)
+    with pytest.raises(corrow.ConflictError, match="is live"):
+        db.trim(1, 0)
+    cli("trim", 1, end)
+    assert db.runs()[0]["recorded"] == [[time_at(events, 0), end]]
+    assert not db.trim(1, end).written[0]["changed"]
+    with pytest.raises(corrow.InputError, match="nothing would be left"):
+        db.trim(1, 0)
+    with db.open_run(2) as run:
+        latest = run.append(following, until=time_at(following, -1) + 1)
+    assert latest.watermark == time_at(following, -1) + 1
+    assert_holds(latest, events[:200], following)
+    assert_holds(db.snapshot(wrong.id), events)
