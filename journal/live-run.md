@@ -64,3 +64,28 @@ shares a NumPy array's memory, which a DAQ fills again at once, so `submit` copi
 |---|---|---|---|
 | `append` | 5,126 and 5,008 ms, still growing | 10,392 and 9,375 ms | 18 and 16 s |
 | `submit` | 195 and 192 ms | 907 and 643 ms | never behind |
+
+## Outages
+
+A resumed writer's first batch started at the old watermark, so 20 s of data had 3,010 s of live time. Demanding `since` would stop
+a restarted writer that follows the manual. Always starting at the first event would put a gap in a run that missed nothing. So the batch starts at the watermark
+only if its first event follows within ten mean gaps. Either wrong guess costs about ten events' worth of time. A hole inside a batch, or between
+two batches of one writer, is still the writer's to declare.
+
+## Gaps in the catalog
+
+Each commit rewrote all of the run's intervals: 600 MB of history after 7,500 batches with dead time. A key for each interval would be constant too,
+but every node holds every key. Pages of 16 keep a commit under 1,500 bytes, and etcd's file at 2.6 MB after 3,000 such batches.
+
+## Memory
+
+A batch's size is known only when it has arrived, so appends that waited for memory could wait for each other. They are refused and
+retried. With `append_bytes` at 1 GiB, the peak of the node that took them grew by:
+
+| Batches at once | Counted for each | Growth |
+|---|---|---|
+| One of 3 million shuffled events, 114 MiB | 822 MiB | 752 MiB |
+| Six of those | | 1,266 MiB |
+| Five of 188 MiB of raw records | 283 MiB | 1,384 MiB |
+
+The excess was not traced. It includes the allocator's, and the node's part as a holder.

@@ -1,0 +1,39 @@
+# Are these the same events?
+
+A reprocessing without `raw` passes records on by event number. Three rows in reverse order under `event = row` got each
+other's records, and every checksum passed. The only other thing that both versions know of an event is its time, and a
+reprocessing may rightly change that too.
+
+| Option | |
+|---|---|
+| Times must be equal | Refuses every correction of time. |
+| Match by time | The same, and fails on ties. |
+| Bound each event's shift | A leap second is larger than a slip by one row. |
+| The order must stay | Misses a slip by one row, which keeps it. Refuses a correction of nanoseconds to a close pair. |
+| Refuse an event that lands on another's time | A day at 1 kHz has 86 million events, and a shift puts one in a million on a stored time by chance. |
+| Compare the gaps between neighbours, and ask whether all moved events land on stored times | Chosen. |
+
+**Gaps.** A shift or drift keeps them. After a slip, an event's old and new gaps are independent, and for random times about
+every second one changes by over half of the larger of itself and the mean. One such break is what a mended jump of the clock looks like, so
+it takes two within 16 gaps. The bound scales with the run, so it needs no knowledge of the detector.
+
+**Crossings.** Two events that trade places break nothing if they are close. They are refused if their gap changes by over 10 us and by
+over a thousand times the other gaps' mean change, or by half the mean gap. The 10 us leave room for time of flight in a few events
+while all others stay.
+
+**Landing on stored times.** This finds what gaps can't: a slip in a pulser's even times, and the swap of two events a
+nanosecond apart. It needs no bound. A true shift by one pulse passes, since its last event lands beyond the run. After a true correction
+the first moved event settles the question, which costs one read of 65,536 rows.
+
+Each stored version is its own witness, since events that come back from an older one missed the corrections in between.
+
+Not found: swaps among equal times; swaps closer than the corrections; and a slip in even times together with a correction, which only
+the count under `event = row` shows. The bounds are reasoned, not fitted. `tests/ingest/test_reprocessing.py` has 16 corrections
+that must pass and 10 mistakes that must not.
+
+## Dropping
+
+Two rows of a new column replaced a run of 1,000 events. Columns must now be named to be dropped, so that consent for one does not
+cover the next. For events the bound is half, not a tenth: one file out of three is a likely mistake, and the run would keep its whole
+declared live time. A dry run reports such a run instead of failing, since the client also rehearses parts of a run, and since
+seeing the change is its purpose.
