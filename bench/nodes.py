@@ -90,7 +90,7 @@ def _count_nothing(snapshot: corrow.Snapshot, **scope: Any) -> float:
 def _search_live(db: corrow.Database, detector: Detector, run: int) -> list[float]:
     """Each search names a snapshot whose commit is still on its way to the nodes."""
     events = detector.events(range(run, run + 1))
-    with db.open_run(run) as live:
+    with db.open_run(run, future=True) as live:
         return [
             _count_nothing(live.append(events.slice(row, 100), until=events["time"][row + 100].as_py()))
             for row in range(0, 2000, 100)

@@ -43,7 +43,7 @@ class Daq:
             acknowledged.release()
 
         with corrow.connect(self.config, self.dataset) as db:
-            with db.open_run(self.run) as live:
+            with db.open_run(self.run, future=True) as live:
                 for k, until in enumerate(untils):
                     events = made.get(timeout=60)
                     if k == 0:
