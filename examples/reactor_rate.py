@@ -71,7 +71,7 @@ def fit_capture_time(dt: Any, accidentals: float) -> Measurement:
 
 
 def chance_exposure(snapshot: corrow.Snapshot, window: tuple[int, int]) -> float:
-    """What chance pairs are in proportion to. Off time, the members are vetoed apart, so less time is live."""
+    """Chance pairs grow with this. Off time, the members are vetoed apart, so less time is live."""
     start, end = window
     runs = snapshot.live_time(window=window, dt=(start + end) // 2, **SELECTION)
     return float((end - start) * sum(runs["live"].to_pylist()))

@@ -21,6 +21,8 @@ using expr::Subject;
 using expr::ValueSet;
 
 constexpr size_t kMostVetoes = 512;
+// Each costs a pass over the cuts. Knowing less can only lead to a refusal.
+constexpr size_t kMostColumnsKnown = 128;
 
 ValueSet exactly(double value) { return ValueSet::between(value, value); }
 Input near_input(std::string name) { return {.source = Source::kNear, .name = std::move(name)}; }
@@ -155,7 +157,7 @@ class CutReader {
 // The values that the members' columns have in the pairs that pass `cut`.
 Assumptions members_passing(const Expression& cut) {
   Assumptions known;
-  for (const Input& input : cut.inputs())
+  for (const Input& input : cut.inputs() | std::views::take(kMostColumnsKnown))
     if (input.source == Source::kColumn) known[input] = expr::implied(cut, input);
   for (Subject member : {Subject::kPrompt, Subject::kDelayed})
     for (Source source : {Source::kR, Source::kRho})

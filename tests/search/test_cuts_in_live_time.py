@@ -79,6 +79,11 @@ def test_live_time_is_the_nanoseconds_in_which_a_pair_is_found(planted):
         assert not any(runs["error"]), spec
 
 
+def test_a_snapshot_without_events_has_no_types_to_hold_against_a_cut(db):
+    db.open_run(1)
+    assert not any(db.snapshot().live_time(prompt="~good and run == 1")["live"].to_pylist())
+
+
 def test_a_cut_on_run_is_a_scope(planted):
     assert planted.live_time(prompt="run <= 4").equals(planted.live_time(runs=[3, 4]))
 
