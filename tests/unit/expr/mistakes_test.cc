@@ -47,27 +47,27 @@ TEST(Mistakes, AreRefusedWithTheirFix) {
 
 TEST(Mistakes, LeaveHonestCutsAlone) {
   using Rows = std::vector<uint32_t>;
-  for (auto [text, rows] : {std::pair{"flags & 1", Rows{1, 3}},
-                            {"not flags & 4", {0, 1, 2}},
-                            {"flags", {1, 2, 3}},
-                            {"~flags & 1", {0, 2}},
-                            {"flags & ~1", {2, 3}},
-                            {"flags & (1 | 4)", {1, 3}},
-                            {"(flags & 1) | (flags & 2)", {1, 2, 3}},
-                            {"(flags & 6) == 2", {2}},
-                            {"(flags | 1) == 1", {0, 1}},
-                            {"~good", {1, 3}},
-                            {"~good | (flags & 2)", {1, 2, 3}},
-                            {"~(energy > 1) | good", {0, 2}},
-                            {"(energy > 1) & (flags & 1)", {1, 3}},
-                            {"(energy > 1) & ~(flags & 1)", {2}},
-                            {"1", {0, 1, 2, 3}},
-                            {"1 and good", {0, 2}},
-                            {"true and good or false", {0, 2}},
-                            {"module != 1 and module != 2", {0, 3}},
-                            {"module != 1 or flags != 2", {0, 1, 2, 3}},
-                            {"energy < 1 or energy > 5", {0, 3}},
-                            {"psd != psd", {2}}})
+  for (const auto& [text, rows] : {std::pair{"flags & 1", Rows{1, 3}},
+                                   {"not flags & 4", {0, 1, 2}},
+                                   {"flags", {1, 2, 3}},
+                                   {"~flags & 1", {0, 2}},
+                                   {"flags & ~1", {2, 3}},
+                                   {"flags & (1 | 4)", {1, 3}},
+                                   {"(flags & 1) | (flags & 2)", {1, 2, 3}},
+                                   {"(flags & 6) == 2", {2}},
+                                   {"(flags | 1) == 1", {0, 1}},
+                                   {"~good", {1, 3}},
+                                   {"~good | (flags & 2)", {1, 2, 3}},
+                                   {"~(energy > 1) | good", {0, 2}},
+                                   {"(energy > 1) & (flags & 1)", {1, 3}},
+                                   {"(energy > 1) & ~(flags & 1)", {2}},
+                                   {"1", {0, 1, 2, 3}},
+                                   {"1 and good", {0, 2}},
+                                   {"true and good or false", {0, 2}},
+                                   {"module != 1 and module != 2", {0, 3}},
+                                   {"module != 1 or flags != 2", {0, 1, 2, 3}},
+                                   {"energy < 1 or energy > 5", {0, 3}},
+                                   {"psd != psd", {2}}})
     EXPECT_EQ(passing(cut(text), kEvents), rows) << text;
 }
 
