@@ -20,7 +20,7 @@ from corrow.text_files import write_toml
 from .network import BEHIND, Network
 from .sync_log import SyncLog
 
-CONTROLS = ["clock_offset_s", "disk_full", "sync_fails", "sync_delay_ms"]  # As in shim.cc.
+CONTROLS = ["clock_offset_s", "disk_full", "sync_fails", "sync_delay_ms", "read_delay_ms"]  # As in shim.cc.
 # Small segments make many edges, and short delays let repairs, sweeps and scrubs happen during a test.
 SETTINGS = {
     "segment_rows": 200,

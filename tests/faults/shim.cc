@@ -19,6 +19,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <mutex>
 #include <string>
 
 namespace {
@@ -26,7 +27,7 @@ namespace {
 constexpr time_t kLongestUptime = 1'000'000'000;
 
 struct Controls {
-  std::atomic<int64_t> clock_offset_s, disk_full, sync_fails, sync_delay_ms;
+  std::atomic<int64_t> clock_offset_s, disk_full, sync_fails, sync_delay_ms, read_delay_ms;
 };
 
 const Controls& controls() {
@@ -90,6 +91,17 @@ int wait_for_wall_clock(const timespec& deadline, Wait wait) {
 }  // namespace
 
 extern "C" {
+
+// Slow reads take turns, as they do on one disk.
+ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
+  REAL(pread);
+  if (controls().read_delay_ms > 0) {
+    static std::mutex disk;
+    const std::lock_guard lock(disk);
+    usleep(controls().read_delay_ms * 1000);
+  }
+  return real(fd, bytes, size, offset);
+}
 
 ssize_t write(int fd, const void* bytes, size_t size) {
   REAL(write);
