@@ -13,9 +13,9 @@ unsigned core_count() {
   return CPU_COUNT(&allowed);
 }
 
-Duration thread_time() {
+Duration thread_time(clockid_t clock) {
   timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  clock_gettime(clock, &used);
   return used.tv_sec * 1s + used.tv_nsec * 1ns;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <ctime>
 #include <deque>
 #include <functional>
 #include <future>
@@ -16,8 +17,8 @@ namespace corrow {
 // The cores that this process may run on.
 unsigned core_count();
 
-// The processor time that the calling thread has used.
-Duration thread_time();
+// The processor time that a thread has used, by default the calling one.
+Duration thread_time(clockid_t clock = CLOCK_THREAD_CPUTIME_ID);
 
 // False if `stop` cut the sleep short.
 bool sleep_for(Duration duration, const std::stop_token& stop);

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
+#include "base/plain.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -12,9 +12,11 @@ namespace {
 // How often a search looks for stalled nodes: seldom once it is old, since many old searches may be waiting.
 constexpr Duration kLeastReviewPeriod = 2ms;
 constexpr Duration kMostReviewPeriod = 50ms;
-// A node that answers pings, yet holds a call this long, may have a hung disk.
+// A call that is this old is hedged, whatever its node and the others say.
 constexpr Duration kOverdue = kSliceQueueTime + 4 * kSliceWorkTime;
 constexpr Duration kCallTimeout = 15s;
+// When all holders of a slice have been silent this long, it is more likely this node that is cut off.
+constexpr Duration kOutOfReach = 400ms;
 // A slice that is dense with pairs goes out in pieces of about this many bytes, so that several nodes and
 // cores work on the rows that are wanted next.
 constexpr size_t kPieceBytes = 1 << 20;
@@ -38,7 +40,6 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
   for (const Slice& slice : slices) {
     while (segment->first_row + segment->rows <= slice.from.prompt) ++segment;
     volumes.push_back(segment->stored.footer.volume);
-    rows_ += slice.end - slice.from.prompt;
   }
   holders_ = reader.holders(volumes);
 }
@@ -51,7 +52,7 @@ void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::f
   receive({});
   while (true) {
     if (gone()) fail(Fault::kRetry, "the client has gone");
-    hedge();
+    review();
     dispatch(window_bytes);
     if (ledger_.has_rows() || ledger_.complete() || Clock::now() >= until) return;
     receive(std::min(until, next_review_));
@@ -99,7 +100,7 @@ void Scatter::dispatch(size_t window_bytes) {
     chosen.rows += rows;
     expected_bytes_ += bytes;
   }
-  if (first_call == 0) stragglers_ = {first_round_ = next_call_, rows_};
+  if (first_call == 0) first_round_ = next_call_;
   const size_t share = window_bytes / std::max<size_t>(first_round_, 1);
   for (uint32_t id = first_call; id < next_call_; ++id) send(id, std::max(share, kLeastCallBytes));
 }
@@ -132,8 +133,10 @@ std::optional<NodeId> Scatter::choose(Part part, bool whole) {
 void Scatter::send(uint32_t id, size_t least_bytes) {
   Call& call = calls_.at(id);
   worker(call.node).forming = nullptr;
+  worker(call.node).called = true;
   call.sent = Clock::now();
   SliceCall request{.query = query_,
+                    .id = first_id_ + id,
                     .long_running = long_running_,
                     .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
   request.slices.reserve(call.parts.size());
@@ -158,12 +161,35 @@ void Scatter::receive(Clock::time_point until) {
   std::unique_lock lock(inbox_->mutex);
   inbox_->arrived.wait_until(lock, until, [this] { return !inbox_->replies.empty(); });
   auto replies = std::exchange(inbox_->replies, {});
+  const auto efforts = std::exchange(inbox_->efforts, {});
   lock.unlock();
   for (auto& [id, reply, arrived] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
-    if (reply && id < first_round_) stragglers_.answered(arrived - calls_.at(id).sent);
+    if (reply) judge(calls_.at(id).node, {arrived - calls_.at(id).sent, reply->work});
     reply ? accept(id, *std::move(reply)) : give_up(id, reply.error());
   }
+  for (const auto& [id, known] : efforts) {
+    if (!calls_.contains(id)) continue;
+    Call& call = calls_.at(id);
+    call.known = known;
+    call.asking = false;
+    call.told = true;
+  }
+}
+
+// A node with a slow disk still answers in time, but has done next to nothing. It must not get the rest.
+void Scatter::judge(NodeId node, Attention attention) {
+  Worker& judged = worker(node);
+  judged.share = attention.share();
+  judged.slow = false;
+  if (!attention.may_be_poor()) return;
+  std::vector<double> shares;
+  size_t called = 0;
+  for (const Worker& each : workers_ | std::views::values) {
+    called += each.called;
+    if (each.share) shares.push_back(*each.share);
+  }
+  judged.slow = attention.is_poor(norm_of(std::move(shares), called));
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
@@ -191,13 +217,18 @@ void Scatter::give_up(uint32_t id, const Error& error) {
     if (!part->calls.empty()) continue;
     auto tried = [&](NodeId holder) { return std::ranges::contains(part->tried, holder); };
     if (call.node == peers_.self() && std::ranges::all_of(holders_[part->origin], tried)) {
-      const size_t segment = timeline_->segment_of(part->slice.from.prompt);
-      lost_runs.insert(timeline_->runs[timeline_->segments[segment].run].number);
+      lost_runs.insert(run_of(part));
     }
   }
-  if (!lost_runs.empty()) {
-    fail(Fault::kRetry, "data needed to search run(s) {:n} is out of reach: {}", lost_runs, error.what());
-  }
+  if (!lost_runs.empty()) refuse(lost_runs, error.what());
+}
+
+void Scatter::refuse(const std::set<uint32_t>& runs, std::string_view why) {
+  fail(Fault::kRetry, "data needed to search run(s) {:n} is out of reach: {}", runs, why);
+}
+
+uint32_t Scatter::run_of(Part part) const {
+  return timeline_->runs[timeline_->segments[timeline_->segment_of(part->slice.from.prompt)].run].number;
 }
 
 Scatter::Call Scatter::end_call(uint32_t id) {
@@ -221,23 +252,76 @@ void Scatter::withdraw(uint32_t id) {
   }
 }
 
-// The parts of a call to a stalled or straggling node go to other holders as well. The first reply wins.
-void Scatter::hedge() {
+void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
   next_review_ = now + std::clamp((now - started_) / 8, kLeastReviewPeriod, kMostReviewPeriod);
   for (auto& [node, worker] : workers_) worker.stalled = peers_.stalled(node);
+  refuse_if_cut_off();
+  auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
+  const Norm norm = std::ranges::any_of(calls_ | std::views::values, in_doubt) ? norm_at(now) : Norm();
   for (auto& [id, call] : calls_) {
     if (call.hedged) continue;
-    const Duration waited = now - call.sent;
-    // A long search hands its slices back in turns, and idle nodes take them over by themselves.
-    call.hedged = worker(call.node).stalled || waited > kOverdue ||
-                  (!long_running_ && stragglers_.grant(waited, call.rows));
-    if (!call.hedged) continue;
-    ++hedged_;
-    worker(call.node).slow = true;
-    for (const Part part : call.parts) wait_again(part);
+    const bool neglected = std::exchange(call.told, false) && call.known.is_poor(norm);
+    if (worker(call.node).stalled || now - call.sent > kOverdue || neglected) {
+      hedge(call);
+    } else if (!call.asking && call.at_least(now).is_poor(norm)) {
+      ask_effort(id);
+    }
   }
+}
+
+// Calls under way count too, so that none stands out while all nodes keep theirs waiting.
+Norm Scatter::norm_at(Clock::time_point now) const {
+  std::unordered_map<NodeId, double> shares;
+  for (const auto& [node, worker] : workers_) {
+    if (worker.called) shares[node] = worker.share.value_or(1);
+  }
+  for (const Call& call : calls_ | std::views::values)
+    shares[call.node] = std::min(shares[call.node], call.at_least(now).share());
+  return norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
+}
+
+void Scatter::ask_effort(uint32_t id) {
+  Call& call = calls_.at(id);
+  call.asking = true;
+  const uint64_t name = first_id_ + id;
+  // No answer counts as no work.
+  peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), kSliceWorkTime,
+              call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](const Reply& reply) {
+                Attention known{Clock::now() - sent};
+                if (reply) reply->copy(room_in(std::span(&known.work, 1)).data(), sizeof known.work);
+                std::lock_guard lock(inbox->mutex);
+                inbox->efforts.emplace_back(id, known);
+              });
+}
+
+// The call's parts go to other holders as well. The first reply wins.
+void Scatter::hedge(Call& call) {
+  call.hedged = true;
+  ++hedged_;
+  worker(call.node).slow = true;
+  for (const Part part : call.parts) wait_again(part);
+}
+
+// The client hears from this node all the while, so only a refusal sends it to another.
+void Scatter::refuse_if_cut_off() const {
+  std::set<NodeId> silent;
+  for (const auto& [node, worker] : workers_) {
+    if (worker.stalled && peers_.stalled(node, kOutOfReach)) silent.insert(node);
+  }
+  std::set<uint32_t> lost_runs;
+  for (const Call& call : calls_ | std::views::values) {
+    if (!call.hedged || !silent.contains(call.node)) continue;
+    for (const Part part : call.parts) {
+      auto is_lost = [&](NodeId node) {
+        return silent.contains(node) || std::ranges::contains(part->tried, node);
+      };
+      if (std::ranges::all_of(holders_[part->origin], is_lost)) lost_runs.insert(run_of(part));
+    }
+  }
+  if (!lost_runs.empty())
+    refuse(lost_runs, std::format("node {} hears from none of their holders", peers_.self()));
 }
 
 }  // namespace corrow

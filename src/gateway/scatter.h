@@ -2,13 +2,14 @@
 
 #include <condition_variable>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "base/counters.h"
 #include "cluster/objects.h"
 #include "cluster/peers.h"
+#include "gateway/attention.h"
 #include "gateway/ledger.h"
-#include "gateway/stragglers.h"
 
 namespace corrow {
 
@@ -22,8 +23,8 @@ class Scatter {
   ~Scatter();
 
   // Sends what fits a window of `window_bytes`, and takes replies, until the ledger has rows or is complete,
-  // or `until` has passed. Throws kRetry, naming the runs, if no node can do some slice; and once `gone` says
-  // so.
+  // or `until` has passed. Throws kRetry, naming the runs, if no node in reach can do some slice; and once
+  // `gone` says so.
   void advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone);
 
   Ledger& ledger() { return ledger_; }
@@ -36,8 +37,13 @@ class Scatter {
     uint64_t rows = 0;
     size_t expected_bytes = 0;
     Clock::time_point sent;
+    Attention known;      // By the node's last word on it.
+    bool asking = false;  // For a newer word.
+    bool told = false;    // That has come since the last review.
     bool hedged = false;
     std::stop_source cancel;
+
+    Attention at_least(Clock::time_point now) const { return {now - sent, known.work}; }
   };
   struct Answer {
     uint32_t call = 0;
@@ -48,13 +54,16 @@ class Scatter {
     std::mutex mutex;
     std::condition_variable arrived;
     std::vector<Answer> replies;
+    std::vector<std::pair<uint32_t, Attention>> efforts;  // By call.
     Schema schema;
   };
   struct Worker {
     uint64_t rows = 0;  // Of this search, in calls to it now.
+    bool called = false;
     bool stalled = false;
-    bool slow = false;        // One of its calls has been hedged.
-    Call* forming = nullptr;  // The call to it that dispatch() is putting together.
+    bool slow = false;            // Its last call was hedged, or had poor attention.
+    std::optional<double> share;  // Of a core, in its last reply.
+    Call* forming = nullptr;      // The call to it that dispatch() is putting together.
     uint32_t forming_id = 0;
   };
 
@@ -69,13 +78,21 @@ class Scatter {
   bool wants_call(Part part) const;
   void withdraw(uint32_t id);
   void wait_again(Part part) { waiting_.emplace(part->slice.from, part); }
-  void hedge();
+  [[noreturn]] static void refuse(const std::set<uint32_t>& runs, std::string_view why);
+  uint32_t run_of(Part part) const;
+  void judge(NodeId node, Attention attention);
+  void review();
+  Norm norm_at(Clock::time_point now) const;
+  void ask_effort(uint32_t id);
+  void hedge(Call& call);
+  void refuse_if_cut_off() const;
 
   const Query query_;
   const std::shared_ptr<const Timeline> timeline_;
   Peers& peers_;
   Counter& hedged_;
   const Clock::time_point started_ = Clock::now();
+  const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 
   Ledger ledger_;
   std::vector<Holders> holders_;  // By the parts' origin.
@@ -85,9 +102,7 @@ class Scatter {
   Part unsent_ = ledger_.begin();
   std::map<uint32_t, Call> calls_;
   uint32_t next_call_ = 0;
-  uint32_t first_round_ = 0;  // Its number of calls.
-  uint64_t rows_ = 0;         // Of all slices.
-  Stragglers stragglers_;
+  uint32_t first_round_ = 0;   // Its number of calls.
   bool long_running_ = false;  // Some node has needed more than one call.
   size_t expected_bytes_ = 0;  // From all calls.
   Clock::time_point next_review_;

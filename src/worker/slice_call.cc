@@ -26,6 +26,7 @@ Bytes encode(const SliceCall& call) {
   message.set_dataset(call.query.dataset);
   message.set_snapshot(call.query.snapshot);
   message.set_request(call.query.request);
+  message.set_id(call.id);
   message.set_long_running(call.long_running);
   message.set_byte_budget(call.byte_budget);
   for (const Slice& slice : call.slices) {
@@ -38,6 +39,7 @@ SliceCall decode_call(const Bytes& bytes) {
   proto::SliceCall message;
   check(message.ParseFromString(bytes) && message.slices_size() % 3 == 0, "a slice call parses");
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request()},
+                 .id = message.id(),
                  .long_running = message.long_running(),
                  .byte_budget = message.byte_budget()};
   for (int i = 0; i < message.slices_size(); i += 3) {
@@ -48,6 +50,7 @@ SliceCall decode_call(const Bytes& bytes) {
 
 Bytes encode(SliceReply reply) {
   proto::SliceReply message;
+  message.set_work_ns(reply.work / 1ns);
   for (const Span& span : reply.spans) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
       message.add_spans(number);
@@ -68,7 +71,7 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   proto::SliceReply message;
   check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0 && message.tally_size() % 2 == 0,
         "a slice reply parses");
-  SliceReply reply{.rows = Table::zeros(schema)};
+  SliceReply reply{.rows = Table::zeros(schema), .work = message.work_ns() * 1ns};
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);

@@ -8,6 +8,8 @@ namespace corrow {
 
 // The call by which a gateway has another node work on a search, and its reply.
 inline constexpr std::string_view kSliceMethod = "slices";
+// Given the bytes of a call's id, answers with those of the processor time that it has had so far.
+inline constexpr std::string_view kEffortMethod = "effort";
 
 // A search as it travels between nodes.
 struct Query {
@@ -21,6 +23,7 @@ struct Query {
 
 struct SliceCall {
   Query query;
+  uint64_t id = 0;  // Random.
   bool long_running = false;
   size_t byte_budget = 0;     // The node starts no more pages once it has this many bytes of rows.
   std::vector<Slice> slices;  // Disjoint and in order.
@@ -36,6 +39,7 @@ struct SliceReply {
   std::vector<Span> spans;  // They tile the call's slices, in order.
   Tally tally;              // Of the finished spans.
   Table rows;               // Of the finished spans, in order.
+  Duration work{};          // Processor time.
 };
 
 Bytes encode(const SliceCall& call);

@@ -18,11 +18,12 @@ constexpr size_t kMostPageBytes = 4 << 20;
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-      Scheduler& scheduler, std::stop_token abandoned)
+      Scheduler& scheduler, std::shared_ptr<Effort> effort, std::stop_token abandoned)
       : call_(call),
         timeline_(std::move(timeline)),
         cache_(cache),
         scheduler_(scheduler),
+        effort_(std::move(effort)),
         abandoned_(std::move(abandoned)) {}
 
   void start() {
@@ -53,7 +54,7 @@ class Job : public std::enable_shared_from_this<Job> {
     rested_.wait(lock, [this] { return running_ == 0; });
     if (failure_) std::rethrow_exception(failure_);
 
-    SliceReply reply{.tally = std::move(tally_)};
+    SliceReply reply{.tally = std::move(tally_), .work = effort_->spent()};
     std::vector<TableRange> ranges;
     for (const auto& [from, rows] : done_) {
       reply.spans.push_back({from, rows.rows});
@@ -83,7 +84,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void add_runners() {
     while (wants_work() && runners_ < std::min(most_runners_, running_ + todo_.size())) {
       ++runners_;
-      scheduler_.post(call_.query.user, call_.long_running || work_ > kShortWork, arrival_,
+      scheduler_.post(call_.query.user, call_.long_running || effort_->spent() > kShortWork, arrival_,
                       [job = shared_from_this()] { job->run_unit(); });
     }
   }
@@ -91,7 +92,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void run_unit() {
     std::unique_lock lock(mutex_);
     const auto start = Clock::now();
-    const Duration used = thread_time();
+    effort_->begin();
     if (!first_turn_) {
       first_turn_ = start;
       if (start - arrival_ >= kSliceWorkTime) rested_.notify_all();
@@ -111,7 +112,7 @@ class Job : public std::enable_shared_from_this<Job> {
       }
       --running_;
     }
-    work_ += thread_time() - used;
+    effort_->end();
     --runners_;
     add_runners();
     if (running_ == 0 && !wants_work()) rested_.notify_all();
@@ -143,6 +144,7 @@ class Job : public std::enable_shared_from_this<Job> {
   const std::shared_ptr<const Timeline> timeline_;
   SegmentCache& cache_;
   Scheduler& scheduler_;
+  const std::shared_ptr<Effort> effort_;
   const std::stop_token abandoned_;
   const Clock::time_point arrival_ = Clock::now();
   size_t page_bytes_ = 0;
@@ -156,7 +158,6 @@ class Job : public std::enable_shared_from_this<Job> {
   Tally tally_;
   size_t bytes_ = 0;
   std::optional<Clock::time_point> first_turn_;
-  Duration work_{};
   size_t most_runners_ = 1;
   size_t runners_ = 0;  // Waiting in the scheduler, or running.
   size_t running_ = 0;  // Inside a page.
@@ -167,8 +168,9 @@ class Job : public std::enable_shared_from_this<Job> {
 }  // namespace
 
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-                      Scheduler& scheduler, const std::stop_token& abandoned) {
-  auto job = std::make_shared<Job>(call, std::move(timeline), cache, scheduler, abandoned);
+                      Scheduler& scheduler, std::shared_ptr<Effort> effort,
+                      const std::stop_token& abandoned) {
+  auto job = std::make_shared<Job>(call, std::move(timeline), cache, scheduler, std::move(effort), abandoned);
   job->start();
   return job->finish();
 }

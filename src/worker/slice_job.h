@@ -1,5 +1,6 @@
 #pragma once
 
+#include "worker/effort.h"
 #include "worker/scheduler.h"
 #include "worker/slice_call.h"
 
@@ -13,6 +14,6 @@ inline constexpr Duration kSliceWorkTime = 500ms;
 // Works through the call's slices on this node's cores, earliest first, until they are done, the call's time
 // or bytes are spent, or it is abandoned. The segments of `timeline` may differ from the gateway's.
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-                      Scheduler& scheduler, const std::stop_token& abandoned);
+                      Scheduler& scheduler, std::shared_ptr<Effort> effort, const std::stop_token& abandoned);
 
 }  // namespace corrow

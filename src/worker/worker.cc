@@ -1,5 +1,6 @@
 #include "worker/worker.h"
 
+#include "base/plain.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -12,6 +13,7 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, Transport& transport, Se
       slice_calls_(counters["slice_calls"]),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
+  transport.serve(std::string(kEffortMethod), std::bind_front(&Worker::tell_effort, this));
 }
 
 Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
@@ -19,9 +21,28 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const SliceCall call = decode_call(request);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
-  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, abandoned);
+  SliceReply reply =
+      run_slices(call, std::move(timeline), cache_, scheduler_, new_effort(call.id), abandoned);
   seal_.apply(reply.rows);
   return encode(std::move(reply));
+}
+
+std::shared_ptr<Effort> Worker::new_effort(uint64_t call) {
+  std::lock_guard lock(mutex_);
+  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tuple());
+  return {&entry->second, [this, entry](Effort*) {
+            std::lock_guard lock(mutex_);
+            efforts_.erase(entry);
+          }};
+}
+
+Bytes Worker::tell_effort(const Bytes& request, const std::stop_token&) {
+  uint64_t call = 0;
+  request.copy(room_in(std::span(&call, 1)).data(), sizeof call);
+  std::lock_guard lock(mutex_);
+  const auto found = efforts_.find(call);
+  const Duration spent = found == efforts_.end() ? Duration() : found->second.spent();
+  return Bytes(bytes_of(std::span(&spent, 1)));
 }
 
 }  // namespace corrow

@@ -3,6 +3,7 @@
 #include "base/transport.h"
 #include "dataset/datasets.h"
 #include "worker/admission.h"
+#include "worker/effort.h"
 #include "worker/scheduler.h"
 #include "worker/seal.h"
 
@@ -22,12 +23,17 @@ class Worker {
 
  private:
   Bytes work(const Bytes& request, const std::stop_token& abandoned);
+  // kEffortMethod knows of it for as long as it lives.
+  std::shared_ptr<Effort> new_effort(uint64_t call);
+  Bytes tell_effort(const Bytes& request, const std::stop_token&);
 
   Datasets& datasets_;
   SegmentCache& cache_;
   const Seal seal_;
   Counter& slice_calls_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
+  std::mutex mutex_;
+  std::multimap<uint64_t, Effort> efforts_;  // By call.
   Scheduler scheduler_;
 };
 

@@ -92,13 +92,13 @@ int wait_for_wall_clock(const timespec& deadline, Wait wait) {
 
 extern "C" {
 
-// Slow reads take turns, as they do on one disk.
+// Slow reads take turns, as they do on one disk. They all end when the fault does.
 ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   REAL(pread);
   if (controls().read_delay_ms > 0) {
     static std::mutex disk;
     const std::lock_guard lock(disk);
-    usleep(controls().read_delay_ms * 1000);
+    for (int64_t waited = 0; waited < controls().read_delay_ms; ++waited) usleep(1000);
   }
   return real(fd, bytes, size, offset);
 }

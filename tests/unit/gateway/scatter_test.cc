@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/plain.h"
 #include "support/lossy_network.h"
 
 namespace corrow {
@@ -31,20 +32,27 @@ class ScatterTest : public testing::Test {
       timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row}}});
       slices.push_back({{row}, row + 1});
     }
+    timeline->add({.number = 7, .rows = kSegments});
     for (NodeId node = 0; node < kNodes; ++node) {
       peers.emplace_back(node, *transports.emplace_back(network.attach(node)))
           .serve(std::string(kSliceMethod), std::bind_front(&ScatterTest::work, this, node));
+      peers.back().serve(std::string(kEffortMethod), [this](const Bytes&, const std::stop_token&) {
+        return Bytes(bytes_of(std::span(&effort, 1)));
+      });
     }
   }
 
   Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
     const SliceCall call = decode_call(request);
     trouble(node, abandoned);
-    SliceReply reply{.tally = {{0, call.slices.size()}}, .rows = Table::zeros(kSchema, call.slices.size())};
+    const size_t done = node == crawler ? 1 : call.slices.size();
+    SliceReply reply{
+        .tally = {{0, done}}, .rows = Table::zeros(kSchema, done), .work = node == crawler ? 0h : 1h};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
     }
+    for (const Slice& slice : call.slices | std::views::drop(done)) reply.spans.push_back({slice.from});
     return encode(std::move(reply));
   }
 
@@ -60,6 +68,8 @@ class ScatterTest : public testing::Test {
   }
 
   std::function<void(NodeId, const std::stop_token&)> trouble;
+  std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
+  Duration effort{};              // What nodes say of their calls under way.
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
   std::vector<Slice> slices;
   Ring ring;
@@ -75,6 +85,44 @@ TEST_F(ScatterTest, ANodeThatAnswersPingsButNotItsCallIsGoneAround) {
   };
   expect_each_pair_once();
   EXPECT_GT(hedged, 0);
+}
+
+TEST_F(ScatterTest, WhatASlowDiskHandsBackGoesElsewhere) {
+  crawler = 5;
+  effort = 1h;  // Rules hedges out.
+  std::atomic<int> calls = 0;
+  trouble = [&](NodeId node, const std::stop_token& abandoned) {
+    if (node != crawler) return;
+    ++calls;
+    sleep_for(200ms, abandoned);
+  };
+  expect_each_pair_once();
+  EXPECT_LE(calls, 3);  // One, unless this machine is so busy that it is the first to answer.
+}
+
+TEST_F(ScatterTest, ANodeThatComputesIsLeftToIt) {
+  effort = 1h;
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    if (node == 5) sleep_for(300ms, abandoned);
+  };
+  // A ping that is late on a busy machine rightly starts a hedge.
+  for (int search = 0; search == 0 || (hedged > 0 && search < 50); ++search) {
+    hedged = 0;
+    expect_each_pair_once();
+  }
+  EXPECT_EQ(hedged, 0);
+}
+
+TEST_F(ScatterTest, AGatewayThatIsCutOffRefusesBeforeItsCallsTimeOut) {
+  trouble = [](NodeId, const std::stop_token&) {};
+  for (NodeId node = 1; node < kNodes; ++node) network.isolate(node, true);
+  try {
+    expect_each_pair_once();
+    FAIL();
+  } catch (const Error& error) {
+    EXPECT_EQ(error.fault(), Fault::kRetry);
+    EXPECT_THAT(error.what(), testing::ContainsRegex("run.s. 7 .* hears from none"));
+  }
 }
 
 TEST_F(ScatterTest, RacingHedgesAndFailuresCountNothingTwice) {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "base/types.h"
+
+namespace corrow {
+
+// What a search expects of a sound node.
+struct Norm {
+  double share = 0;     // Of a core.
+  Duration patience{};  // No call that is younger is worth moving.
+};
+
+// From the `shares` of some of the `nodes` that a search has called. Load that slows them all lowers it, and
+// two nodes in trouble don't.
+Norm norm_of(std::vector<double> shares, size_t nodes);
+
+// How much of a core a node gave to a call. A search judges its nodes by this and not by their times, since a
+// call that is long for its dense rows would be as long anywhere, and longer on a node that has nothing of
+// them in memory. One that mostly waits, for a disk or for its turn, may do better elsewhere.
+struct Attention {
+  Duration took{};
+  Duration work{};  // Processor time.
+
+  // From 0 to 1.
+  double share() const;
+  bool is_poor(const Norm& norm) const;
+  // By some norm.
+  bool may_be_poor() const;
+};
+
+}  // namespace corrow

@@ -1,0 +1,43 @@
+#include "gateway/attention.h"
+
+#include <gtest/gtest.h>
+
+namespace corrow {
+namespace {
+
+Norm norm_among(const std::vector<Attention>& calls) {
+  std::vector<double> shares;
+  shares.reserve(calls.size());
+  for (const Attention& call : calls) shares.push_back(call.share());
+  return norm_of(shares, calls.size());
+}
+
+constexpr Attention kQuick{5ms, 3ms};
+constexpr Attention kHung{500ms, 0ms};
+
+TEST(Attention, TwoHungNodesStandOutEvenAmongThree) {
+  EXPECT_TRUE(kHung.is_poor(norm_among({kHung, kQuick, kHung})));
+  EXPECT_TRUE(kHung.is_poor(norm_among({kHung, kHung})));
+  EXPECT_TRUE(kHung.is_poor(norm_among({kHung})));
+}
+
+TEST(Attention, ADenseSliceIsNoFaultOfItsNode) {
+  EXPECT_FALSE(Attention(500ms, 300ms).is_poor(norm_among({kQuick, kQuick, kQuick})));
+}
+
+TEST(Attention, AShortWaitIsNotWorthAMove) {
+  EXPECT_FALSE(Attention(30ms, 0ms).is_poor(norm_among({kQuick, kQuick, kQuick})));
+  EXPECT_FALSE(Attention(100ms, 0ms).is_poor(norm_among({kQuick})));
+}
+
+TEST(Attention, WhereAllWaitForDisksOnlyAFarSlowerOneStandsOut) {
+  const Attention cold{500ms, 40ms};
+  const Norm norm = norm_among({cold, kHung, cold, cold, kHung});
+  EXPECT_FALSE(Attention(500ms, 20ms).is_poor(norm));
+  EXPECT_TRUE(Attention(500ms, 3ms).is_poor(norm));
+}
+
+TEST(Attention, TheFirstOfManyToAnswerAreNotJudged) { EXPECT_FALSE(kHung.is_poor(norm_of({1, 1}, 12))); }
+
+}  // namespace
+}  // namespace corrow

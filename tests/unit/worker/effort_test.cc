@@ -1,0 +1,33 @@
+#include "worker/effort.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "base/threads.h"
+
+namespace corrow {
+namespace {
+
+TEST(Effort, CountsAThreadThatIsStillAtItButNotItsWaiting) {
+  Effort effort;
+  std::latch worked(1);
+  std::latch release(1);
+  std::jthread thread([&] {
+    effort.begin();
+    for (const Duration start = thread_time(); thread_time() < start + 20ms;) continue;
+    worked.count_down();
+    release.wait();
+    effort.end();
+  });
+  worked.wait();
+  EXPECT_GE(effort.spent(), 20ms);
+  std::this_thread::sleep_for(300ms);
+  release.count_down();
+  thread.join();
+  EXPECT_GE(effort.spent(), 20ms);
+  EXPECT_LT(effort.spent(), 300ms);
+}
+
+}  // namespace
+}  // namespace corrow
