@@ -5,6 +5,7 @@
 #include <map>
 #include <stop_token>
 
+#include "base/decimals.h"
 #include "base/json.h"
 #include "base/table.h"
 
@@ -30,6 +31,7 @@ struct Batch {
   Table table;
   std::optional<RawColumn> raw;
   Json note;  // Travels as the batch's metadata, unless null.
+  Decimals decimals;
 };
 
 // The client's next batch; nullopt once it has ended its upload on purpose. Throws kRetry if it was cut off.

@@ -78,7 +78,7 @@ void LiveBatch::receive(const Json& request, const Upload& upload) {
            kMaxAppendBytes >> 20);
     }
     memory_.grow(bytes_to_append(*batch, steps.size()));
-    derivation.apply(batch->table);
+    derivation.apply(batch->table, std::move(batch->decimals));
     if (batch->table.find("run") == nullptr) add_run_column(batch->table, who.run);
     Table part = to_events(std::move(batch->table), batch->raw, events.rows);
     if (batch->raw) {

@@ -93,7 +93,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
   Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced));
   receive(upload, [&](Batch batch) {
-    derivation.apply(batch.table);
+    derivation.apply(batch.table, std::move(batch.decimals));
     intake.add(std::move(batch));
   });
   const Uploaded uploaded = intake.finish();

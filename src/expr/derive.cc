@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
+#include <set>
 
 #include "base/error.h"
-#include "expr/exact.h"
 #include "expr/program.h"
 #include "expr/suggest.h"
 
@@ -108,12 +109,22 @@ Derivation::Derivation(const std::vector<std::string>& steps) {
                       describe(kind), name, describe(wanted), example_of(wanted)));
     steps_.push_back({name, value});
   }
+  std::set<std::string> needed = {"time"};
+  for (Step& step : steps_ | std::views::reverse) {
+    step.leads_to_time = needed.erase(step.name) > 0;
+    if (step.leads_to_time)
+      for (const Input& input : step.value.inputs()) needed.insert(input.name);
+  }
 }
 
-void Derivation::apply(Table& batch) {
+void Derivation::apply(Table& batch, Decimals decimals) {
+  UnroundedColumns unrounded;
+  for (auto& [name, values] : decimals)
+    unrounded[name] = {std::move(values), std::vector<double>(batch.rows)};
   for (Step& step : steps_) {
     ignored_row_column_ |= step.numbers_rows() && batch.find("row") != nullptr;
-    Column column = step.numbers_rows() ? compute(step, Table{batch.rows}) : compute(step, batch);
+    Column column =
+        step.numbers_rows() ? compute(step, Table{batch.rows}, unrounded) : compute(step, batch, unrounded);
     column.field.name = step.name;
     if (Column* old = batch.find(step.name))
       *old = std::move(column);
@@ -123,40 +134,53 @@ void Derivation::apply(Table& batch) {
   rows_seen_ += batch.rows;
 }
 
-Column Derivation::compute(Step& step, const Table& batch) {
+Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unrounded) {
   auto [table, natural] = sources(step.value, batch, rows_seen_);
   const Node& root = step.value.root();
   std::optional<Type> fixed = fixed_type(step.name, natural);
-  if (root.op == Op::kInput && (!fixed || fixed == table.columns[0].field.type))
+  const bool copies = root.op == Op::kInput && (!fixed || fixed == table.columns[0].field.type);
+  Column column{{"", copies ? table.columns[0].field.type : fixed.value_or(natural)}};
+  const bool keeps_digits = step.leads_to_time && column.field.type == Type::kFloat64;
+  if (copies && !keeps_digits) {
+    unrounded.erase(step.name);
     return std::move(table.columns[0]);
+  }
 
-  Column column{{"", fixed.value_or(natural)}};
+  const UnroundedColumns none;
+  Unrounded digits;
   column.data.reserve(table.rows * width(column.field.type));
-  for (size_t first = 0; first < table.rows; first += kRowsAtOnce)
-    column.data += step.compute(table.slice(first, std::min(kRowsAtOnce, table.rows - first)),
-                                rows_seen_ + first, column.field.type);
+  for (size_t first = 0; first < table.rows; first += kRowsAtOnce) {
+    const Table part = table.slice(first, std::min(kRowsAtOnce, table.rows - first));
+    const ExactRows rows{part, rows_seen_ + first, step.leads_to_time ? unrounded : none, first};
+    column.data += step.compute(rows, column.field.type);
+    if (keeps_digits) append_unrounded(step.value, rows, digits);
+  }
+  if (keeps_digits)
+    unrounded[step.name] = std::move(digits);
+  else
+    unrounded.erase(step.name);
   return column;
 }
 
-Bytes Derivation::Step::compute(const Table& rows, uint64_t first_row, Type type) {
-  if (type == Type::kBool) return evaluate_plainly(value, rows).data;
+Bytes Derivation::Step::compute(const ExactRows& rows, Type type) {
+  if (type == Type::kBool) return evaluate_plainly(value, rows.table).data;
   if (type == Type::kFloat64) {
-    std::vector<double> reals = evaluate_reals(value, {rows, first_row});
+    std::vector<double> reals = evaluate_reals(value, rows);
     return {reinterpret_cast<const char*>(reals.data()), reals.size() * sizeof(double)};
   }
-  Integers integers = evaluate_integers(value, {rows, first_row});
+  Integers integers = evaluate_integers(value, rows);
   const Span& span = value.root().span;
   if (name == "time") {
     coarsest = std::max(coarsest, integers.coarsest);
     rounded |= integers.first_rounded.has_value();
   } else if (integers.first_rounded) {
     span.refuse(std::format("this is not a whole number in row {}. Round it down with `//`.",
-                            first_row + *integers.first_rounded));
+                            rows.first_row + *integers.first_rounded));
   }
   auto narrow = type == Type::kUInt32   ? narrowed<uint32_t>
                 : type == Type::kUInt64 ? narrowed<uint64_t>
                                         : narrowed<int64_t>;
-  return narrow(integers.values, type, span, first_row);
+  return narrow(integers.values, type, span, rows.first_row);
 }
 
 bool Derivation::states_time_unit() const {

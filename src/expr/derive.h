@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/table.h"
+#include "expr/exact.h"
 #include "expr/expression.h"
 
 namespace corrow::expr {
@@ -13,7 +14,8 @@ namespace corrow::expr {
 // exactly `event = row`.
 //
 // Integers and decimal constants are exact fractions throughout, so `time = ticks * 2.5 ns` loses nothing.
-// A time that falls between nanoseconds is rounded down, or if it came from a float, to the nearest.
+// `time` sees decimal columns, and the results of earlier steps, before they are rounded to float64.
+// A time that falls between nanoseconds is rounded down, or if it came from those or a float, to the nearest.
 // `time` comes out as int64, `run` as uint32, `event` as uint64, energy and position as floats, a plain copy
 // of a column in its own type, and anything else as bool, int64, uint64 (if made of uint64s) or float64.
 // The types depend on the schema alone, never on the values.
@@ -24,7 +26,7 @@ class Derivation {
 
   // Adds or replaces the named columns of the upload's next batch, which may have no rows. The source columns
   // stay. Throws kInput, naming the row, for a null integer or a result that doesn't fit.
-  void apply(Table& batch);
+  void apply(Table& batch, Decimals decimals = {});
 
   // The steps give `time` a unit, so it is not in nanoseconds merely by default.
   bool states_time_unit() const;
@@ -39,13 +41,14 @@ class Derivation {
   struct Step {
     std::string name;
     Expression value;
-    double coarsest = 0;  // The largest step between neighbouring source floats so far, in ns.
+    bool leads_to_time = false;  // It makes `time`, or a column that such a step reads.
+    double coarsest = 0;         // The largest step between neighbouring source floats so far, in ns.
     bool rounded = false;
 
     bool numbers_rows() const { return name == "event" && value.text() == "row"; }
-    Bytes compute(const Table& rows, uint64_t first_row, Type type);
+    Bytes compute(const ExactRows& rows, Type type);
   };
-  Column compute(Step& step, const Table& batch);
+  Column compute(Step& step, const Table& batch, UnroundedColumns& unrounded);
 
   std::vector<Step> steps_;
   uint64_t rows_seen_ = 0;

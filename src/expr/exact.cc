@@ -55,7 +55,7 @@ class Evaluator {
       case Op::kNumber:
         return constant(node->number);
       case Op::kInput:
-        return column(*rows_.table.find(node->input.name));
+        return input(node->input.name);
       case Op::kAdd:
         return add(*node, operand(0), operand(1));
       case Op::kSubtract:
@@ -96,6 +96,17 @@ class Evaluator {
   static Value constant(const Number& number) {
     if (number.exact) return fraction(number.exact->numerator, number.exact->denominator);
     return {.exact = false, .constant = true, .reals = {{number.real}}};
+  }
+
+  Value input(const std::string& name) const {
+    const auto found = rows_.unrounded.find(name);
+    if (found == rows_.unrounded.end()) return column(*rows_.table.find(name));
+    const auto& [values, steps] = found->second;
+    Value result{.exact = false};
+    result.reals.reserve(rows_.table.rows);
+    for (size_t row = rows_.first_in_batch; row < rows_.first_in_batch + rows_.table.rows; ++row)
+      result.reals.push_back({static_cast<Real>(values[row]), steps[row]});
+    return result;
   }
 
   static Value column(const Column& column) {
@@ -203,8 +214,13 @@ class Evaluator {
   const ExactRows& rows_;
 };
 
-// 113 bits, so that float64 seconds times 10^9 is exact.
-using Quad = __float128;
+// A Quad holds float64 seconds times 10^9 exactly, and any decimal time to well within this many nanoseconds.
+constexpr double kQuadError = 0x1p-44;
+
+Measured<Quad> quotient(const Fractions<Quad>& value, size_t row) {
+  return value.denominator == 1 ? value.real(row)
+                                : value.real(row) / Measured<Quad>{static_cast<Quad>(value.denominator)};
+}
 
 }  // namespace
 
@@ -218,13 +234,12 @@ Integers evaluate_integers(const Expression& expression, const ExactRows& rows) 
       whole = value.denominator == 1 ? value.whole(row) : floor_divide(value.whole(row), value.denominator);
       rounded = whole * value.denominator != value.whole(row);
     } else {
-      Measured<Quad> real = value.real(row);
-      if (value.denominator != 1) real = real / Measured<Quad>{static_cast<Quad>(value.denominator)};
+      const Measured<Quad> real = quotient(value, row);
       if (!(real.size() < 0x1p126))
         expression.root().span.refuse(std::format("this is {} in row {}, where an integer is needed.",
                                                   static_cast<double>(real.value), rows.first_row + row));
       whole = static_cast<Wide>(real.value + (real.value < 0 ? -0.5 : 0.5));
-      rounded = static_cast<Quad>(whole) != real.value;
+      rounded = std::abs(static_cast<double>(whole - real.value)) > (real.step == 0 ? kQuadError : 0);
       integers.coarsest = std::max(integers.coarsest, real.step);
     }
     if (rounded && !integers.first_rounded) integers.first_rounded = row;
@@ -238,6 +253,15 @@ std::vector<double> evaluate_reals(const Expression& expression, const ExactRows
   auto denominator = static_cast<double>(value.denominator);
   for (size_t row = 0; row < reals.size(); ++row) reals[row] = value.real(row).value / denominator;
   return reals;
+}
+
+void append_unrounded(const Expression& expression, const ExactRows& rows, Unrounded& to) {
+  const Fractions<Quad> value = Evaluator<Quad>(rows).evaluate(expression.shared_root());
+  for (size_t row = 0; row < rows.table.rows; ++row) {
+    const Measured<Quad> real = quotient(value, row);
+    to.values.push_back(real.value);
+    to.steps.push_back(real.step);
+  }
 }
 
 Column evaluate_plainly(const Expression& expression, const Table& table) {

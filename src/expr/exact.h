@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/decimals.h"
 #include "base/table.h"
 #include "expr/expression.h"
 
@@ -7,13 +8,22 @@
 // constants are done on 128-bit fractions; other operators work as in a cut.
 namespace corrow::expr {
 
+// A float64 column's values before they were rounded.
+struct Unrounded {
+  std::vector<Quad> values;
+  std::vector<double> steps;  // Between the values that the floats behind each could give; 0 without floats.
+};
+using UnroundedColumns = std::map<std::string, Unrounded, std::less<>>;
+
 struct ExactRows {
-  const Table& table;  // The columns that the expression uses, without nulls.
-  uint64_t first_row;  // For messages.
+  const Table& table;                 // The columns that the expression uses, without nulls.
+  uint64_t first_row;                 // For messages.
+  const UnroundedColumns& unrounded;  // Of the whole batch. They stand in for the columns of those names.
+  size_t first_in_batch;
 };
 
 struct Integers {
-  std::vector<Wide> values;  // Rounded down, or if they came from floats, to the nearest.
+  std::vector<Wide> values;  // Rounded down, or if they came from floats or decimals, to the nearest.
   std::optional<size_t> first_rounded;
   double coarsest = 0;  // The largest step that the floats they came from allow; 0 if there were none.
 };
@@ -21,6 +31,7 @@ struct Integers {
 // These throw kInput, naming the row, on overflow; the first also for NaN.
 Integers evaluate_integers(const Expression& expression, const ExactRows& rows);
 std::vector<double> evaluate_reals(const Expression& expression, const ExactRows& rows);
+void append_unrounded(const Expression& expression, const ExactRows& rows, Unrounded& to);
 
 // `expression` as in a cut.
 Column evaluate_plainly(const Expression& expression, const Table& table);

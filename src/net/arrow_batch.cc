@@ -3,7 +3,9 @@
 #include <arrow/api.h>
 #include <arrow/util/bitmap_builders.h>
 
+#include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/error.h"
 
@@ -63,6 +65,40 @@ Column read_column(const arrow::Field& field, const arrow::Array& array, uint64_
     scale_to_nanoseconds(column, timestamp->unit());
   }
   return column;
+}
+
+template <class Array, class Decimal>
+std::vector<Quad> read_decimals(const arrow::Array& array) {
+  const auto& decimals = static_cast<const Array&>(array);
+  const int32_t scale = static_cast<const arrow::DecimalType&>(*array.type()).scale();
+  Quad power = 1;
+  for (int32_t digit = 0; digit < std::abs(scale); ++digit) power *= 10;
+  std::vector<Quad> values(array.length(), NAN);
+  for (int64_t row = 0; row < array.length(); ++row) {
+    if (array.IsNull(row)) continue;
+    const Decimal value(decimals.GetValue(row));
+    Quad digits = 0;
+    for (uint64_t word : Decimal::Abs(value).little_endian_array() | std::views::reverse)
+      digits = digits * 0x1p64 + word;
+    values[row] = value.Sign() * (scale < 0 ? digits * power : digits / power);
+  }
+  return values;
+}
+
+void add_decimals(Batch& batch, const std::string& name, const arrow::Array& array) {
+  if (const int32_t scale = static_cast<const arrow::DecimalType&>(*array.type()).scale();
+      scale < -arrow::Decimal256Type::kMaxPrecision || scale > arrow::Decimal256Type::kMaxPrecision) {
+    fail(Fault::kInput, "column '{}' has the type {}, whose scale is out of range; send it as float64", name,
+         array.type()->ToString());
+  }
+  const std::vector<Quad>& values = batch.decimals[name] =
+      array.type_id() == arrow::Type::DECIMAL128
+          ? read_decimals<arrow::Decimal128Array, arrow::Decimal128>(array)
+          : read_decimals<arrow::Decimal256Array, arrow::Decimal256>(array);
+  Column column{{name, Type::kFloat64}, Bytes(values.size() * sizeof(double), 0)};
+  std::ranges::transform(values, column.values<double>().begin(),
+                         [](Quad value) { return static_cast<double>(value); });
+  batch.table.columns.push_back(std::move(column));
 }
 
 RawColumn read_raw(const std::shared_ptr<arrow::Array>& array) {
@@ -134,6 +170,9 @@ Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t firs
     }
     if (field.name() == "raw") {
       result.raw = read_raw(batch->column(c));
+    } else if (field.type()->id() == arrow::Type::DECIMAL128 ||
+               field.type()->id() == arrow::Type::DECIMAL256) {
+      add_decimals(result, field.name(), *batch->column(c));
     } else {
       result.table.columns.push_back(read_column(field, *batch->column(c), first_row));
     }

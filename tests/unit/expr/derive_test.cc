@@ -55,6 +55,37 @@ TEST(Derivation, FloatSecondsStateTheirPrecision) {
   EXPECT_THAT(notes, ElementsAre(HasSubstr("238 ns")));
 }
 
+TEST(Derivation, ATimeSeesDecimalsAndEarlierStepsUnrounded) {
+  constexpr size_t kRows = 5000;
+  constexpr int64_t kFirst = 1'700'000'000'123'456'789;
+  std::vector<Quad> decimals;
+  std::vector<double> floats;
+  std::vector<int64_t> times;
+  for (size_t row = 0; row < kRows; ++row) {
+    times.push_back(kFirst + static_cast<int64_t>(row));
+    decimals.push_back(static_cast<Quad>(times.back()) / 1'000'000'000);
+    floats.push_back(static_cast<double>(decimals.back()));
+  }
+  for (const std::vector<std::string>& steps : std::vector<std::vector<std::string>>{
+           {"time = t * 1 s"},
+           {"time = (t - 1700000000) * 1 s + 1700000000 s"},
+           {"gps = t + 18", "copy = gps", "t = 0", "time = (copy - 18 + t) * 1 s"},
+           {"t = 1700000000.123456789 + row * 1e-9", "time = t * 1 s"}}) {
+    Table table = table_of({column_of<double>("t", Type::kFloat64, floats)});
+    Derivation derivation(steps);
+    derivation.apply(table, {{"t", decimals}});
+    EXPECT_TRUE(std::ranges::equal(table.find("time")->values<int64_t>(), times)) << steps[0];
+    EXPECT_THAT(derivation.notes(), ElementsAre()) << steps[0];
+  }
+}
+
+TEST(Derivation, AFloatsPrecisionIsStatedThroughEarlierSteps) {
+  Table table = kFile;
+  Derivation derivation({"since = t - 1700000000", "time = since * 1 s"});
+  derivation.apply(table);
+  EXPECT_THAT(derivation.notes(), ElementsAre(HasSubstr("238 ns")));
+}
+
 TEST(Derivation, ARoundedTimeWithoutAUnitIsPointedOut) {
   for (auto [step, pointed_out] : {std::pair{"time = sec + nsec * 1e-9", true},
                                    {"time = t", true},
