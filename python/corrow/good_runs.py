@@ -4,6 +4,7 @@ import os
 import re
 from bisect import bisect_left
 from collections.abc import Callable, Iterable
+from itertools import pairwise
 from numbers import Number
 from operator import itemgetter
 from typing import Any
@@ -55,15 +56,36 @@ def read_list(path: object) -> str:
 
 
 def _entries(text: str, path: PathLike) -> list[str]:
+    lines = sum(bool(line.strip()) for line in text.splitlines())
     text = re.sub(r"[ \t]*[-\N{EN DASH}][ \t]*", "-", _COMMENT.sub("", text))
     rows = [cells for line in text.splitlines() if (cells := re.findall(r'[^\s,;"]+', line))]
+    if rows and rows[0][0].lower() in ("run", "runs"):
+        rows[0] = rows[0][1:]
+    _refuse_table([row for row in rows if row], path, one_line=lines == 1)
+    return [cell for row in rows for cell in row]
+
+
+def _refuse_table(rows: list[list[str]], path: PathLike, one_line: bool) -> None:
+    """The flags, counts or dates beside a run must not pass for runs. They fall out of the runs' order."""
+    advice = "keep just the good runs' numbers, one a line"
     if len(rows) > 1 and all(len(row) == 2 and "".join(row).isdecimal() for row in rows):
         raise InputError(
             f"{path} has two columns, which may not both be runs: "
-            f"give one run a line, or write a range as {rows[0][0]}-{rows[0][1]}"
+            f"{advice}, or write a range as {rows[0][0]}-{rows[0][1]}"
         )
-    entries = [cell for row in rows for cell in row]
-    return entries[1:] if entries and entries[0].lower() in ("run", "runs") else entries
+    if all(len(row) == 1 for row in rows):
+        return
+    cells = [cell for row in rows for cell in row]
+    try:
+        spans = _run_spans(cells, str(path))
+    except InputError as error:
+        raise InputError(f"{error}. If it is a table with other columns, {advice}") from None
+    for before, after in pairwise(sorted(spans) if one_line else spans):
+        if after[0] < before[1]:
+            raise InputError(
+                f"{path} has {after[0]} after {before[1] - 1}, so it may be a table whose other columns are "
+                f"not runs: {advice}. Runs that share a line must rise through the file"
+            )
 
 
 def _run_spans(entries: Iterable[Any], where: str) -> list[Span]:
@@ -88,6 +110,8 @@ def _time_spans(ranges_by_run: Json, keys: list[Span], path: PathLike, runs: lis
     spans = []
     for (key, ranges), (first, end) in zip(ranges_by_run.items(), keys, strict=True):
         within = sorted(extents[bisect_left(numbers, first) : bisect_left(numbers, end)])
+        if not isinstance(ranges, list | None):
+            raise InputError(f"{path}: run {key} needs null or a list of [start, end], not {ranges!r}")
         if ranges is None or not within:
             spans += within
             continue
@@ -96,7 +120,8 @@ def _time_spans(ranges_by_run: Json, keys: list[Span], path: PathLike, runs: lis
                 raise InputError(
                     f"{path}: {list(span)} is outside run {key}, which lasts from "
                     f"{times.iso(within[0][0])} to {times.iso(within[-1][1])}; "
-                    "a range is [start, end), in ISO 8601 or nanoseconds since 1970"
+                    "a range is [start, end), in ISO 8601 or nanoseconds since 1970. If these are luminosity "
+                    "blocks or event numbers, give their times instead, or cut on their column"
                 )
             spans += inside
     return united(spans, touching=True)

@@ -165,6 +165,7 @@ def test_good_run_lists(db, tmp_path):
         return snapshot.count(**SEARCH, good_runs=path, **scope)
 
     assert count("Run\n1  # fine\n\n3 - 4,5\n") == 40
+    assert count("1 2 3\n4-5\n") == count("5, 1-4") == count("3\n1\n2\n1-5\n") == 50
     assert count([1, 3, 4], runs=["2-3"]) == 10
     assert count([1], runs=[2]) == 0
     assert count('"run"\n"2"\n#3\n', runs=2) == count("1-5", runs="4-12") - 10 == 10
@@ -177,6 +178,15 @@ def test_good_run_lists(db, tmp_path):
         ("1\n#N/A\n", "#N/A"),
         ('{"1": null, "1": []}', "twice"),
         ("# none", "no runs"),
+        ("# run inner outer\n1 1 1\n2 0 0\n3 1 1\n", "other columns"),
+        ("# run good\n2 1\n", "other columns"),
+        ("2,1,1", "other columns"),
+        ("1 3 5\n2 4 5\n", "2 after 5.*other columns"),
+        ("1-2 1\n3-5 0\n", "other columns"),
+        ("1 1\n2\n3 1\n", "other columns"),
+        ("run,quality\n1,good\n", "'quality'.*other columns"),
+        ({"1": [[1, 2]]}, "luminosity blocks"),
+        ({"1": ""}, "null or a list"),
         ("# first last\n1 2\n3 3\n", "two columns.* 1-2"),
     ]:
         with pytest.raises(corrow.InputError, match=cause):
