@@ -83,3 +83,36 @@ went from 37-49 to 55-62, and once 110; why the large file is mostly slower was 
 
 Opening a CSV file took 64 ms, much of it in regular expressions over cells without the character that they look for. It now takes
 34. Blocks of 4 and 8 MB were no faster than those of 2 (0.24 to 0.28 s for 6 million events, where the library takes 0.20).
+
+## No column is lost without a word
+
+Users' files showed columns that vanished or changed: two ROOT members called `fSec` became one, and HDF5's links, subgroups
+and ragged arrays were never listed. The common cause was that each reader listed only what it knew how to read. Now a reader
+lists everything, tries one row of each chosen column alone, and hands back the causes of those that fail. They join the
+columns of the wrong type in one refusal, so a single `--skip` is enough. A failure part way through a file is laid at a
+column's door by reading each alone.
+
+| Question | Tried or weighed | Chosen |
+|---|---|---|
+| Names of ROOT members | Always the path: stable, but renames the columns of every split class that loaded rightly before. | The path only where the last name is shared, judged over the whole tree so that `--skip` renames nothing. |
+| Reading a TTree | `iterate` keys its result by last names. `array` for each step decompresses a large basket once for every step in it. | Each branch is read in whole baskets and cut into steps, four branches at a time. |
+| Brackets in a branch's name | Dropping them all made `q[0]` and `q[1]` one name, in a file written with ROOT 6.40. | Dropped only if the leaf is an array. |
+| Fixed-width bytes as `raw` | Arrow ends each at its first zero, which cut records short. NumPy drops trailing zeros. | The whole width: padding can be removed later, and lost bytes can't be put back. |
+| A table of good runs | Reading its flags would be a guess at which column means good, and which value. | Refused. Flags and counts break the rising order of runs, which a list on shared lines has. |
+
+Writing the files with ROOT, pandas and Polars themselves found more of the kind: pandas' periods loaded as ordinals, a
+64-bit mask in CSV became a float if one cell was `nan`, and CSV values without a heading were dropped.
+
+## Decimal seconds
+
+`1700000000.123456789` in a CSV file went through a float64, and two events 100 ns apart got one time.
+
+| Option | |
+|---|---|
+| The client splits the column in two integers and rewrites `set` | The helpers would be stored, and messages would quote steps that the user never wrote. |
+| decimal128 with 18 places | `numpy.savetxt` writes 23 places for 1e-5, and the stored column would lose them. |
+| Exact fractions on the server | Two decimal columns multiplied overflow 128 bits, and rounding down turns the text `0.29999999999999999` s into 299,999,999 ns. |
+| decimal256 with 38 places on the wire, and a 113-bit float on the server (chosen) | Parquet's decimals and other clients gain too. The error is under 1e-14 ns. Arrow casts ten million cells a second on a core. |
+
+Only the columns that lead to `time` take this way, and one that the decimal can't hold (`1e-300`) is a float as before.
+Steps in between, as in `gps = t + 18`, keep their unrounded values, and a float's precision is stated through them.

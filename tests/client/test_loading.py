@@ -1,6 +1,7 @@
 """Loading, reprocessing and the live run, through Python and the command."""
 
 import os
+from decimal import Decimal
 from pathlib import Path
 
 import corrow
@@ -52,6 +53,12 @@ def test_hisparc_gives_its_own_two_pairs(db, cli, file, steps, identity):
         ("sec,nsec\n1767225600,123\n", "time = sec * 1 s + nsec * 1 ns"),
         ("ticks,e\n10,0\n", f"time = ticks * 2.5 ns + {T0 - 25} ns"),
         ("ps,e\n123000,0\n", "time = ps * 1 ps + 1767225600 s"),
+        ("t,e\n1767225600.000000123,0\n", "time = t * 1 s"),
+        ("t;e\n1767225600,000000123;0\n", "time = t * 1 s"),
+        ("t e\n1.767225600000000123e+09 0\n", "time = t * 1 s"),
+        ("t,e\n1767225600000.0001229999,0\n", "time = t * 1 ms"),
+        ("t,e\n1767225600000000123.0,0\n", "time = t"),
+        ("day,e\n20454.00000000000142361111,0\n", "time = day * 86400 s"),
         ("stamp,e\n2026-01-01T00:00:00.000000123,0\n", "time = stamp"),
         ("time,e\n2026-01-01 01:00:00.000000123+01:00,0\n", "e = 1"),
     ],
@@ -63,9 +70,40 @@ def test_times_are_exact(db, tmp_path, text, step):
 
 
 def test_float_seconds_load_only_through_set_and_state_their_precision(cli, tmp_path):
-    (tmp_path / "a.csv").write_text("time,run,event\n1767225600.25,1,1\n")
-    assert "time" in cli("load", "a.csv", status=2).stderr
-    assert "238" in cli("load", "a.csv", "--set", "time = time * 1 s").stderr
+    pq.write_table(pa.table({"time": [1767225600.25], "run": [1], "event": [1]}), tmp_path / "a.parquet")
+    assert "time" in cli("load", "a.parquet", status=2).stderr
+    assert "238" in cli("load", "a.parquet", "--set", "time = time * 1 s").stderr
+
+
+def test_decimal_seconds_load_only_through_set_and_stay_exact(db, cli, tmp_path):
+    (tmp_path / "a.csv").write_text("time,run,event\n1767225600.000000123,1,1\n")
+    assert "--set" in cli("load", "a.csv", status=2).stderr
+    assert "precision" not in cli("load", "a.csv", "--set", "time = time * 1 s").stderr
+    assert db.snapshot().search().table["prompt_time"].to_pylist() == [T0]
+
+
+@pytest.mark.parametrize("kind", [pa.decimal128(19, 9), pa.decimal256(60, 40)])
+def test_decimals_are_stored_as_the_nearest_floats_and_give_exact_times(db, kind):
+    seconds = [Decimal(T0 + row * 999_999_937).scaleb(-9) for row in range(3000)]
+    charges = [Decimal(row * 7919 - 10**7).scaleb(-7) for row in range(2999)]
+    table = pa.table({"t": pa.array(seconds, kind), "q": pa.array([*charges, None], kind)})
+    steps = ["gps = t + 18", "time = (gps - 18) * 1 s", "event = row"]
+    db.load(table, set=[*steps, "run = 1"])
+    later = db.open_run(2).append(
+        table[:1], until=T0 + 10**13 + 1, set=["time = (t + 1e4) * 1 s", "event = 0"]
+    )
+    found = later.search(runs=[1]).table
+    assert found["prompt_time"].to_pylist() == [T0 + row * 999_999_937 for row in range(3000)]
+    assert found["prompt_t"].to_pylist() == list(map(float, seconds))
+    assert np.array_equal(found["prompt_q"], [*map(float, charges), np.nan], equal_nan=True)
+    assert later.search(runs=[2]).table["prompt_time"].to_pylist() == [T0 + 10**13]
+
+
+def test_a_waveform_of_any_name_is_fetched_as_the_record(db):
+    waves = np.arange(200, dtype=">i2").reshape(2, 100)
+    snapshot = db.load({"time": [T0, T0 + 1], "trace": waves}, set={"run": 1, "event": "row", "raw": "trace"})
+    fetched = pa.Table.from_batches(snapshot.search().fetch())
+    assert fetched["raw"].to_pylist() == [wave.astype("<i2").tobytes() for wave in waves]
 
 
 def test_a_dry_run_shows_ranges_and_units_and_saves_nothing(db, cli, tmp_path):

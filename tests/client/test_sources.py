@@ -2,6 +2,8 @@
 
 import gzip
 import os
+import re
+from pathlib import Path
 
 import awkward as ak
 import corrow
@@ -19,10 +21,20 @@ from corrow.sources.source import BATCH_BYTES
 
 from tests.client.samples import T0, events
 
+FILES = Path(__file__).with_name("files")
+
 
 def read(what, steps=(), **options):
     sources = open_events(what, ReadOptions.of(steps, **options))
     return pa.concat_tables(pa.Table.from_batches(source.batches(), source.schema) for source in sources)
+
+
+def refused_columns(what, **options):
+    """Those that the refusal says to skip."""
+    with pytest.raises(corrow.InputError) as refusal:
+        read(what, **options)
+    assert not isinstance(what, str | Path) or str(what).partition(":")[0] in str(refusal.value)
+    return re.search(r"--skip (\S+)", str(refusal.value))[1].split(",")
 
 
 def columns_of(table):
@@ -211,13 +223,37 @@ def test_savetxt_gives_integers_only_where_they_are_exact(tmp_path, flags, kind)
         (CLEAN.encode("utf-16"), "UTF-8"),
         (CLEAN.replace("flags\n", "flags\nns,-,-,keV,-\n"), "keV, -. If those are units"),
         ("", "no header"),
-        ("time;samples\n1;5;6;7\n2;5;6;7\n", "a name for every column"),
+        ("time;samples\n1;5;6;7\n2;5;6;7\n", "a name for every column.* 4 cells.* 2"),
+        ("time,energy\n1,2.5,\n2,3.5,\n", "3 cells.* 2"),
+        (CLEAN + f"{T0},1,2,1,-1\n", "'flags': its whole numbers"),
+        (CLEAN + f"{T0},1,2,1,nan\n", "'flags': its whole numbers"),
+        ("time,x,\n" + "1,2,\n" * 20_000 + "1,2,3\n", "'column_3'.* holds '3'"),
     ],
+    ids=lambda value: value[:40],
 )
 def test_a_doubtful_csv_names_the_cause(tmp_path, content, cause):
     (tmp_path / "a.csv").write_bytes(content if isinstance(content, bytes) else content.encode())
     with pytest.raises(corrow.InputError, match=cause):
         read(tmp_path / "a.csv")
+
+
+def test_csv_values_without_a_heading_load_unless_they_are_pandas_index(tmp_path):
+    (tmp_path / "a.csv").write_text(",time,,x,y,z,\n0,5,6,7,8,9,\n")
+    assert read(tmp_path / "a.csv").to_pydict() == {
+        "time": [5],
+        "column_3": [6],
+        "x": [7],
+        "y": [8],
+        "z": [9],
+    }
+    assert read(tmp_path / "a.csv", skip="column_*").column_names == ["time", "x", "y", "z"]
+
+
+def test_only_what_makes_the_time_is_read_as_decimals(tmp_path):
+    (tmp_path / "a.csv").write_text("t,drift,shift,q\n1.5,1e-300,0.25,0.5\n")
+    found = read(tmp_path / "a.csv", ["t = t + shift + drift", "time = t * 1 s", "energy = q * 1 keV"])
+    assert [*map(pa.types.is_decimal, found.schema.types)] == [True, False, True, False]
+    assert found.to_pydict() == {"t": [1.5], "drift": [1e-300], "shift": [0.25], "q": [0.5]}
 
 
 @pytest.mark.parametrize("ending", ["\n", "\r\n", "\r"])

@@ -11,7 +11,8 @@ import pyarrow as pa
 
 from corrow.errors import Error, InputError
 from corrow.sources import memory
-from corrow.sources.columns import to_events
+from corrow.sources.columns import to_events, with_small_offsets
+from corrow.sources.faults import cause_of, reading_column
 from corrow.sources.source import BATCH_BYTES, ReadOptions, Source, Steps, WidenedError
 
 __all__ = [
@@ -29,9 +30,10 @@ __all__ = [
 _MODULES = {
     "arrow": (".parquet", ".pq", ".arrow", ".arrows", ".feather", ".ipc"),
     "root": (".root",),
-    "hdf5": (".h5", ".hdf5", ".hdf", ".he5"),
+    "hdf5": (".h5", ".hdf5", ".hdf", ".he5", ".lh5"),
     "csv": (".csv", ".tsv", ".txt", ".dat", ".gz", ".bz2", ".zst"),
 }
+_MOST_ROWS = 1 << 20  # Converted at once.
 
 
 def rereadable(events: Any) -> list[Any]:
@@ -60,8 +62,12 @@ def common_schema(sources: Sequence[Source]) -> pa.Schema:
 
 
 def fit(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
+    def cast(field: pa.Field) -> pa.Array:
+        with reading_column(field.name):
+            return batch[field.name].cast(field.type)
+
     with _reading("the files, whose columns differ in type"):
-        return batch if batch.schema == schema else batch.select(schema.names).cast(schema)
+        return batch if batch.schema == schema else pa.record_batch([*map(cast, schema)], schema=schema)
 
 
 def _open(item: Any, options: ReadOptions) -> list[Source]:
@@ -95,12 +101,15 @@ def _prepared(source: Source, index: int, options: ReadOptions) -> Source:
     def batches() -> Iterator[pa.RecordBatch]:
         with _reading(source.name):
             for batch in source.batches():
-                for piece in _pieces(batch):
-                    yield to_events(piece, index, options)
+                for first in range(0, batch.num_rows, _MOST_ROWS):
+                    events = to_events(batch.slice(first, _MOST_ROWS), index, options, {})
+                    yield from map(with_small_offsets, _pieces(events))
 
     with _reading(source.name):
-        nothing = [pa.nulls(0, field.type) for field in source.schema]
-        schema = to_events(pa.RecordBatch.from_arrays(nothing, source.schema.names), index, options).schema
+        nothing = pa.RecordBatch.from_arrays(
+            [pa.nulls(0, kind) for kind in source.schema.types], schema=source.schema
+        )
+        schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
     return Source(source.name, schema, source.rows, batches)
 
 
@@ -122,5 +131,4 @@ def _reading(name: str) -> Iterator[None]:
     except (Error, MemoryError):
         raise
     except Exception as error:
-        cause = str(error).strip().splitlines() or [type(error).__name__]
-        raise InputError(f"can't read {name}: {cause[0]}") from error
+        raise InputError(f"can't read {name}: {cause_of(error)}") from error

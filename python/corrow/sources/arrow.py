@@ -1,5 +1,6 @@
 """Parquet files, and Arrow's own files and streams."""
 
+from collections import deque
 from collections.abc import Iterator
 from functools import partial
 from itertools import chain
@@ -9,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from corrow import workers
+from corrow.sources.faults import reading_together
 from corrow.sources.source import ReadOptions, Source, rows_per_batch
 
 _READ_BUFFER_BYTES = 1 << 20  # Without one, a whole column of a row group is read at once.
@@ -31,12 +33,19 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
     groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
     step = rows_per_batch(sum(group.total_byte_size for group in groups), metadata.num_rows)
 
-    def read(span: range) -> Iterator[pa.RecordBatch]:
+    if options.raw != "raw" or "raw" in names:
+        step = min(step, _MOST_RECORDS)
+
+    def read_columns(span: range, columns: list[str]) -> Iterator[pa.RecordBatch]:
         with pa.OSFile(str(path)) as file:
             reader = pq.ParquetFile(
                 file, metadata=metadata, buffer_size=_READ_BUFFER_BYTES, page_checksum_verification=True
             )
-            yield from reader.iter_batches(min(step, _MOST_RECORDS) if "raw" in names else step, span, names)
+            yield from reader.iter_batches(step, span, columns)
+
+    def read(span: range) -> Iterator[pa.RecordBatch]:
+        with reading_together(names, lambda name: deque(read_columns(span, [name]), maxlen=0)):
+            yield from read_columns(span, names)
 
     def read_whole(span: range) -> list[pa.RecordBatch]:
         return list(read(span))

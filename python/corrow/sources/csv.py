@@ -7,6 +7,7 @@ column takes the first of _TYPES that holds all its values, and cells that Arrow
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial, reduce
 from itertools import islice
 from pathlib import Path
@@ -18,9 +19,12 @@ import pyarrow.csv
 from corrow import workers
 from corrow.errors import InputError
 from corrow.sources.csv_layout import Layout, find_layout
+from corrow.sources.faults import refusal
 from corrow.sources.source import ReadOptions, Source, WidenedError
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
+# A float would lose the nanoseconds of decimal seconds.
+_TIME_TYPES = (pa.int64(), pa.uint64(), pa.decimal256(76, 38), pa.float64(), pa.bool_())
 _FLOATS = ("energy", "x", "y", "z")
 _MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
 _HEAD_BYTES = 1 << 16
@@ -28,7 +32,7 @@ _LAST_BYTES = 1 << 12
 _FIRST_CELLS = 16
 _BLOCK_BYTES = 4 << 20
 _MOST_BLOCKS_AT_ONCE = 12
-_LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,' ]+([eE][-+]?[0-9]+)?\s*$"
+_LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,'\p{Zs}]+([eE][-+]?[0-9]+)?\s*$"
 # numpy.savetxt's default form, of a number too small to have lost digits as a float.
 _EXACT_FROM_SAVETXT = r"^-?[0-9]\.[0-9]{18}e\+(0[0-9]|1[0-4])$"
 _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
@@ -41,9 +45,9 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     layout = find_layout(
         [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in lines], options.inputs()
     )
-    names = options.choose(filter(None, layout.names))
-    if len(set(names)) < len(names):
-        raise InputError(f"it has two columns called {max(names, key=names.count)!r}")
+    names = options.choose(name for name in layout.names if name and name not in layout.blank)
+    blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
+    layout = replace(layout, blank=blank)
     start = sum(map(len, lines[: layout.lines_before_data]))
 
     as_text = pa.schema((name, pa.string()) for name in names)
@@ -52,11 +56,15 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
+    # Arrow's CSV reader has no decimals of this width.
+    direct = pa.schema(
+        as_text.field(field.name) if pa.types.is_decimal(field.type) else field for field in schema
+    )
 
     def parse(block: pa.Buffer) -> pa.RecordBatch:
         if cells.decimal == ".":
             with suppress(InputError):  # Most blocks are clean, and need no detour through text.
-                return _split(block, layout, schema)
+                return cells.parse(_split(block, layout, direct), schema)
         return cells.parse(_split(block, layout, as_text), schema)
 
     def batches() -> Iterator[pa.RecordBatch]:
@@ -113,8 +121,8 @@ def _split(block: pa.Buffer | bytes, layout: Layout, schema: pa.Schema) -> pa.Re
     reading = pyarrow.csv.ReadOptions(use_threads=False, block_size=len(block) + 1, column_names=layout.names)
     parsing = pyarrow.csv.ParseOptions(delimiter=layout.separator, invalid_row_handler=on_ragged)
     converting = pyarrow.csv.ConvertOptions(
-        column_types=schema,
-        include_columns=schema.names,
+        column_types=pa.schema([*schema, *((name, pa.string()) for name in layout.blank)]),
+        include_columns=[*schema.names, *layout.blank],
         null_values=_MISSING,
         strings_can_be_null=True,
     )
@@ -122,6 +130,10 @@ def _split(block: pa.Buffer | bytes, layout: Layout, schema: pa.Schema) -> pa.Re
         table = pyarrow.csv.read_csv(pa.BufferReader(block), reading, parsing, converting)
     except pa.ArrowInvalid as error:
         raise InputError(ragged[0] if ragged else str(error)) from None
+    for name in layout.blank:
+        if value := pc.max(pc.utf8_trim_whitespace(table[name])).as_py():
+            raise refusal({name: f"it has no heading and starts empty, but later holds {value!r}"})
+    table = table.drop_columns(layout.blank)
     if all(column.null_count for column in table.columns):
         table = table.filter(reduce(pc.or_, (column.is_valid() for column in table.columns)))
     return pa.record_batch(
@@ -179,23 +191,34 @@ def _whole(name: str, texts: pa.Array) -> pa.Array:
     return pc.replace_substring_regex(texts, r"[.,]00?\s*$", "")
 
 
+def _refuse_rounding(name: str, texts: pa.Array, kind: pa.DataType, had_large: bool = False) -> None:
+    """Whole numbers, such as masks, must not lose their last bits because a NaN or a sign needs a float."""
+    if kind != pa.float64() or _may_hold(texts, b".,eE"):
+        return
+    if had_large or pc.any(pc.match_substring_regex(texts, "[0-9]{16}")).as_py():
+        raise refusal({name: "its whole numbers fit neither int64 nor uint64, and a float would round them"})
+
+
 class _Cells:
     """Turns one file's text into numbers."""
 
     def __init__(self, file: str, options: ReadOptions, decimal: str) -> None:
         self._file = file
         self._widened = options.widened
+        self._time_inputs = options.time_inputs()
         self.decimal = decimal
 
     def first_type(self, name: str, texts: pa.Array) -> pa.DataType:
         """A column is text only if most of it is; text among numbers is a mistake to point out."""
         if known := self._widened.get((self._file, name)):
+            _refuse_rounding(name, texts, known)
             return known
         if name in _FLOATS or (len(texts) and texts.null_count == len(texts)):
             return pa.float64()
         if _may_hold(texts, b"xX") and pc.any(pc.match_substring_regex(texts, r"(?i)^\s*0x")).as_py():
             return pa.uint64()
-        if kind := self._type_for(_whole(name, texts), _TYPES):
+        if kind := self._type_for(_whole(name, texts), self._types(name)):
+            _refuse_rounding(name, texts, kind)
             return kind
         numeric = pc.sum(pc.match_substring_regex(texts, _LIKE_A_NUMBER)).as_py()
         return pa.float64() if 2 * numeric >= len(texts) - texts.null_count else pa.string()
@@ -203,15 +226,20 @@ class _Cells:
     def parse(self, block: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
         columns = []
         for field, texts in zip(schema, block.columns, strict=True):
-            numbers = texts if field.type == pa.string() else self._cast(texts, field.type)
+            numbers = texts if field.type == texts.type else self._cast(texts, field.type)
             if numbers is None and (numbers := self._cast(_whole(field.name, texts), field.type)) is None:
                 raise self._misfit(field, texts)
             columns.append(numbers)
         return pa.RecordBatch.from_arrays(columns, schema=schema)
 
+    def _types(self, name: str) -> tuple[pa.DataType, ...]:
+        return _TIME_TYPES if name in self._time_inputs else _TYPES
+
     def _misfit(self, field: pa.Field, texts: pa.Array) -> Exception:
-        wider = _TYPES[_TYPES.index(field.type) + 1 : -1]
+        kinds = self._types(field.name)
+        wider = kinds[kinds.index(field.type) + 1 : -1]
         if kind := self._type_for(texts, wider):
+            _refuse_rounding(field.name, texts, kind, had_large=field.type == pa.uint64())
             self._widened[self._file, field.name] = kind
             return WidenedError(f"{self._file}: {field.name} changes from {field.type} to {kind} part way")
         while len(texts) > 1:
@@ -228,7 +256,7 @@ class _Cells:
         )
 
     def _cast(self, texts: pa.Array, kind: pa.DataType) -> pa.Array | None:
-        if self.decimal == "," and kind == pa.float64():
+        if self.decimal == "," and (kind == pa.float64() or pa.types.is_decimal(kind)):
             texts = pc.replace_substring(pc.replace_substring(texts, ".", "?"), ",", ".")
         try:
             return texts.cast(kind)

@@ -3,10 +3,13 @@
 import csv
 import re
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
 
 from corrow.errors import InputError
-from corrow.sources.columns import STANDARD, identifier
+from corrow.sources.columns import STANDARD
+from corrow.sources.source import identifier
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
@@ -15,8 +18,9 @@ _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
 @dataclass(frozen=True)
 class Layout:
     separator: str
-    names: list[str]  # Empty for a column without a heading.
+    names: list[str]  # A column without a heading is `column_N`, or "" if it is pandas' index.
     lines_before_data: int
+    blank: Sequence[str] = ()  # Those without a heading that start with no values either.
     aligned: bool = False  # Any number of spaces lies between cells, and may lie before the first.
 
 
@@ -30,12 +34,39 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
     if not layouts:
         raise InputError(
             "found no header: a row with a name for every column must stand above the numbers, "
-            "both separated by commas, semicolons, tabs, bars or spaces"
+            f"both separated by commas, semicolons, tabs, bars or spaces{_widths(lines)}"
         )
     layout = layouts[0]
     if layout.separator == " ":
         layout = max(layouts, key=lambda candidate: (_known(candidate.names), _words(candidate.names)))
-    return replace(layout, names=_names(layout.names, inputs))
+    return _with_unheaded(replace(layout, names=_names(layout.names, inputs)), lines)
+
+
+def _rows(lines: list[str], separator: str) -> list[list[str]]:
+    return [next(csv.reader([line], delimiter=separator), []) for line in lines]
+
+
+def _widths(lines: list[str]) -> str:
+    """For a file whose first row of numbers is not as wide as the row above it."""
+    for separator in _SEPARATORS:
+        for above, row in pairwise(filter(any, _rows(lines, separator))):
+            if len(row) > 1 and _is_data(row):
+                if len(above) == len(row) or _is_data(above):
+                    break
+                return f". The first numbers have {len(row)} cells, and the row above them has {len(above)}"
+    return ""
+
+
+def _with_unheaded(layout: Layout, lines: list[str]) -> Layout:
+    rows = _rows(lines[layout.lines_before_data :], layout.separator)
+    names, blank = list(layout.names), []
+    for index in (index for index, name in enumerate(layout.names) if not name):
+        cells = [row[index].strip() for row in rows if len(row) == len(names)]
+        if index > 0 or not any(cells):
+            names[index] = f"column_{index + 1}"
+        if not any(cells):
+            blank.append(names[index])
+    return replace(layout, names=names, blank=blank)
 
 
 def _squeezed(line: str) -> str:
@@ -46,7 +77,7 @@ def _squeezed(line: str) -> str:
 
 def _with_separator(lines: list[str], separator: str) -> Layout | None:
     """The header is the fullest row of words before the first row of numbers, and as wide as most rows."""
-    rows = [next(csv.reader([line], delimiter=separator), []) for line in lines]
+    rows = _rows(lines, separator)
     widths = Counter(len(row) for row in rows if _is_data(row)) or Counter(map(len, filter(any, rows[::-1])))
     if not widths or (width := widths.most_common(1)[0][0]) < 2:
         return None

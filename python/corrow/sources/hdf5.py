@@ -1,99 +1,166 @@
-"""HDF5 tables, and groups that hold one array for each column, through PyTables."""
+"""HDF5 tables, and groups that hold one array for each column."""
 
-import pickle
-from collections.abc import Iterator
-from contextlib import contextmanager
-from contextvars import ContextVar
+from collections import Counter
+from collections.abc import Callable, Iterator
+from functools import cache, reduce
 from pathlib import Path
-from typing import Any
 
 import pyarrow as pa
 
 from corrow.errors import InputError
-from corrow.extras import require
+from corrow.sources import hdf5_pandas
+from corrow.sources.faults import reading_column, try_each
+from corrow.sources.hdf5_file import Node, open_root_group
 from corrow.sources.memory import from_numpy
-from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch
+from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
 
-_reading: ContextVar[bool] = ContextVar("reading", default=False)
-
-
-class _GuardedPickle:
-    """PyTables unpickles any attribute that looks pickled, which runs code from the file, and has no option
-    against it. This stands in for its `pickle`, and leaves such attributes as bytes, only during a load."""
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(pickle, name)
-
-    def loads(self, value: bytes, **options: Any) -> Any:
-        return value if _reading.get() else pickle.loads(value, **options)
-
-
-@contextmanager
-def _without_unpickling() -> Iterator[Any]:
-    """Gives the module `tables`."""
-    tables = require("tables", "hdf5")
-    tables.attributeset.pickle = _GuardedPickle()
-    token = _reading.set(True)
-    try:
-        yield tables
-    finally:
-        _reading.reset(token)
+_MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
+Contents = dict[str, Node | None]  # By path. None for what can't be opened.
+Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 
 
 def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
-    if not require("tables", "hdf5").is_hdf5_file(path):
-        raise InputError("it is not an HDF5 file")
-    with _without_unpickling() as tables, tables.open_file(path) as file:
-        found = [table._v_pathname for table in file.walk_nodes(classname="Table")]
-        found += sorted(
-            {array._v_parent._v_pathname for array in file.walk_nodes(classname="Array") if array.shape}
-        )
-        chosen = choose_parts([name.strip("/") for name in found], part, "table")
-        return [_source(path, file.get_node(f"/{name}"), options) for name in chosen]
+    with open_root_group(path) as root:
+        contents: Contents = dict([("", root), *_walk(root, "", [])])
+        sources = []
+        for where in _parts(contents, part):
+            try:
+                node = _find(root, where)
+            except InputError as error:
+                raise InputError(f"can't open /{where}: {error}") from None
+            if hdf5_pandas.is_frame(node):
+                if not hdf5_pandas.holds_table(node):
+                    raise InputError(f"pandas saved /{where} in its fixed format: {hdf5_pandas.HOW_TO_SAVE}")
+                where = _joined(where, "table")
+            sources.append(_source(path, root, where, options))
+        return sources
 
 
-def _source(path: Path, node: Any, options: ReadOptions) -> Source:
-    where = node._v_pathname
-    _refuse_pandas_blocks(node, options)
-    if hasattr(node, "colnames"):
-        names, rows = options.choose(node.colnames), int(node.nrows)
-    else:
-        arrays = {array.name: array for array in node._f_iter_nodes("Array") if array.shape}
-        names = options.choose(arrays)
-        if len(lengths := {int(arrays[name].nrows) for name in names}) != 1:
-            raise InputError(f"the arrays in {where} differ in length: choose the events' with --columns")
-        rows = lengths.pop()
-    sample = _read(node, names, 0, min(rows, 1))
-    step = rows_per_batch(sample.nbytes, 1)
+def _joined(group: str, name: str) -> str:
+    return f"{group}/{name}" if group else name
+
+
+def _above(path: str) -> list[str]:
+    """The groups that it lies in, from the outermost, without the root."""
+    return [path[:index] for index, sign in enumerate(path) if sign == "/"]
+
+
+def _find(group: Node, path: str) -> Node:
+    return reduce(Node.child, filter(None, path.split("/")), group)
+
+
+def _walk(group: Node, path: str, above: list[object]) -> Iterator[tuple[str, Node | None]]:
+    """Everything below `group`. A link back to a group that it lies in leads to nothing new."""
+    above = [*above, group.identity]
+    names = group.names()
+    if hdf5_pandas.is_frame(group):  # The rest is pandas' bookkeeping.
+        names = ["table"] if hdf5_pandas.holds_table(group) else []
+    children = try_each(names, group.child)[0]
+    for name in names:
+        child = children.get(name)
+        if child is None or child.identity not in above:
+            yield _joined(path, name), child
+            if child is not None and child.is_group:
+                yield from _walk(child, _joined(path, name), above)
+
+
+def _parts(contents: Contents, pattern: str) -> list[str]:
+    """The tables and groups to load, each once: none lies in a chosen group, or is a link to another."""
+    if (exact := pattern.strip("/")) and (node := contents.get(exact)) and node.is_group:
+        return [exact]
+    tables = [path for path, node in contents.items() if node and node.members]
+    tables += [
+        path
+        for path, node in contents.items()
+        if node and hdf5_pandas.is_frame(node) and not hdf5_pandas.holds_table(node)
+    ]
+    # What can't be opened may be a table, or a column. Either way it must not be passed over.
+    closed = [path for path, node in contents.items() if node is None]
+    arrays = [path for path, node in contents.items() if node and node.rows is not None and not node.members]
+    groups = {path.rpartition("/")[0] for path in (*arrays, *closed)}
+    if pattern:
+        chosen = choose_parts([*tables, *sorted(groups), *closed], pattern, "table")
+        return _distinct(_outermost(chosen), contents)
+    return choose_parts(_distinct([*tables, *_outermost(sorted(groups))], contents), "", "table")
+
+
+def _outermost(paths: list[str]) -> list[str]:
+    given = set(paths)
+    return [path for path in paths if not path or given.isdisjoint(["", *_above(path)])]
+
+
+def _distinct(paths: list[str], contents: Contents) -> list[str]:
+    first: dict[object, str] = {}
+    for path in paths:
+        first.setdefault(node.identity if (node := contents[path]) else path, path)
+    return list(first.values())
+
+
+def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
+    layout = _Group if _find(root, where).is_group else _Table
+    columns = layout(root, where, options)
+    rows = columns.rows
+    samples, unreadable = try_each(columns.names, columns.reader(0, min(rows, 1)))
+    step = min(
+        rows_per_batch(sum(sample.nbytes for sample in samples.values()), 1), max(columns.most_rows, 1)
+    )
 
     def batches() -> Iterator[pa.RecordBatch]:
-        with _without_unpickling() as tables:
-            file = tables.open_file(path)
-        with file:
+        with open_root_group(path) as reopened:
+            columns = layout(reopened, where, options)
             for start in range(0, rows, step):
-                with (
-                    _without_unpickling()
-                ):  # Not across a yield: the next batch may be read on another thread.
-                    table = _read(file.get_node(where), names, start, start + step)
-                yield from table.to_batches()
+                read, arrays = columns.reader(start, min(start + step, rows)), {}
+                for name in columns.names:
+                    with reading_column(name):
+                        arrays[name] = read(name)
+                yield pa.record_batch(arrays)
 
-    return Source(f"{path}:{where}", sample.schema, rows, batches)
-
-
-def _refuse_pandas_blocks(node: Any, options: ReadOptions) -> None:
-    """pandas joins columns into blocks, and pickles a table's names."""
-    names = node.colnames if hasattr(node, "colnames") else node._v_children
-    if {"values_block_0", "block0_values"} & set(names) and not (
-        options.columns or options.skip or any("block" in name for name in options.inputs())
-    ):
-        raise InputError(
-            "pandas saved it without its columns' names in the table: save it with "
-            "to_hdf(..., format='table', data_columns=True), or load the DataFrame in Python"
-        )
+    return Source(f"{path}:/{where}", schema_of(samples), rows, batches, unreadable)
 
 
-def _read(node: Any, names: list[str], start: int, end: int) -> pa.Table:
-    if hasattr(node, "colnames"):
-        rows = node.read(start, end)
-        return from_numpy({name: rows[name] for name in names})
-    return from_numpy({name: node[name][start:end] for name in names})
+class _Table:
+    """One dataset, whose rows have a member for each column."""
+
+    def __init__(self, root: Node, where: str, options: ReadOptions) -> None:
+        self._group, self._table = _find(root, where.rpartition("/")[0]), _find(root, where)
+        self.names = options.choose(self._table.members)
+        self.rows = self.most_rows = self._table.rows or 0
+
+    def reader(self, start: int, stop: int) -> Read:
+        rows = self._table.read_table(start, stop)
+        if not hdf5_pandas.is_frame(self._group):
+            return lambda name: from_numpy(rows[name])
+        return lambda name: hdf5_pandas.decoded(self._group, self._table, name, from_numpy(rows[name]))
+
+
+class _Group:
+    """A dataset for each column, at any depth. One that holds a single value is no column."""
+
+    def __init__(self, root: Node, where: str, options: ReadOptions) -> None:
+        group = _find(root, where)
+        self._dataset = cache(lambda name: _find(group, name))
+        contents = {
+            name: node
+            for name, node in _walk(group, "", [])
+            if node is None or node.rows is not None or hdf5_pandas.is_frame(node)
+        }
+        self.names = options.choose(contents, {name: _above(name) for name in contents})
+        opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
+        depth = min((name.count("/") for name in opened), default=0)
+        lengths = Counter(node.rows for name, node in opened.items() if name.count("/") == depth)
+        self.rows = (
+            opened["time"].rows if "time" in opened else max(lengths, key=lengths.__getitem__, default=0)
+        ) or 0
+        self.most_rows = _MOST_RAGGED_ROWS if any(node.is_ragged for node in opened.values()) else self.rows
+
+    def reader(self, start: int, stop: int) -> Read:
+        return lambda name: self._read(self._dataset(name), start, stop)
+
+    def _read(self, node: Node, start: int, stop: int) -> pa.Array:
+        if node.is_group:
+            raise InputError("it is a table from pandas, which must be loaded by its own name")
+        if node.rows != self.rows:
+            raise InputError(f"it has {node.rows:,} rows, and the others {self.rows:,}")
+        if packing := [name for name in ("scale_factor", "add_offset") if node.attribute(name) is not None]:
+            raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
+        return node.read(start, stop)

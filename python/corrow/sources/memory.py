@@ -1,5 +1,6 @@
 """Tables that are already in Python: Arrow, pandas, awkward, NumPy, Polars, or a dict of columns."""
 
+import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -9,15 +10,27 @@ from numpy.typing import NDArray
 
 from corrow.errors import InputError
 from corrow.extras import require
+from corrow.sources.faults import try_each
 from corrow.sources.source import ReadOptions, Source
 
 
 def open_table(events: Any, options: ReadOptions) -> Source:
-    table = _to_arrow(events)
-    if options.columns or options.skip:
-        table = table.select(options.choose(table.column_names))
+    unreadable: dict[str, str] = {}
+    if isinstance(events, pa.Table | pa.RecordBatch):
+        table = pa.table(events).select(options.choose(events.column_names))
+    else:
+        named = _columns(events)
+        columns = dict(named)
+        arrays, unreadable = try_each(
+            options.choose(name for name, _ in named), lambda name: _to_arrow(columns[name])
+        )
+        table = pa.table(arrays)
     return Source(
-        f"the {type(events).__name__}", table.schema, table.num_rows, lambda: iter(table.to_batches())
+        f"the {type(events).__name__}",
+        table.schema,
+        table.num_rows,
+        lambda: iter(table.to_batches()),
+        unreadable,
     )
 
 
@@ -27,38 +40,68 @@ def drained(events: Any) -> Any:
     return pa.table(events) if is_stream else events
 
 
-def from_numpy(columns: Mapping[str, NDArray[Any]]) -> pa.Table:
-    return pa.table({name: _column(values) for name, values in columns.items()})
+def from_numpy(values: NDArray[Any]) -> pa.Array:
+    if values.ndim > 1:
+        return pa.FixedSizeListArray.from_arrays(from_numpy(values.reshape(-1)), math.prod(values.shape[1:]))
+    if names := values.dtype.names:
+        return pa.StructArray.from_arrays([from_numpy(values[name]) for name in names], names)
+    mask = np.ascontiguousarray(np.ma.getmask(values)) if np.ma.is_masked(values) else None
+    native = np.ascontiguousarray(values, None if values.dtype.isnative else values.dtype.newbyteorder("="))
+    if values.dtype.kind in "SV":  # Left to itself, Arrow ends each at its first zero.
+        return pa.array(native.view(f"S{values.itemsize}"), pa.binary(values.itemsize), mask)
+    return pa.array(native, mask=mask)
 
 
-def from_awkward(array: Any) -> pa.Table:
-    return require("awkward", "root").to_arrow_table(array, extensionarray=False)
+def from_awkward(array: Any) -> pa.Array:
+    return require("awkward", "root").to_arrow(array, extensionarray=False)
 
 
-def _to_arrow(events: Any) -> pa.Table:
-    library = type(events).__module__.partition(".")[0]
-    if isinstance(events, pa.Table):
-        return events
+def _library(value: Any) -> str:
+    return str(type(value).__module__.partition(".")[0])
+
+
+def _columns(events: Any) -> list[tuple[str, Any]]:
+    """Not yet converted, so that one which is skipped can't fail the load."""
+    library = _library(events)
+    if isinstance(events, Mapping):
+        return [(str(name), values) for name, values in events.items()]
     if library == "pandas" and hasattr(events, "columns"):
-        return pa.Table.from_pandas(events, preserve_index=any(events.index.names))
-    if library == "awkward":
-        return from_awkward(events)
+        return _pandas_columns(events)
+    if library == "polars" and hasattr(events, "get_columns"):
+        return [(column.name, column) for column in events.get_columns()]
+    if library == "awkward" and events.fields:
+        return [(name, events[name]) for name in events.fields]
     if isinstance(events, np.ndarray) and events.dtype.names:
-        return from_numpy({name: events[name] for name in events.dtype.names})
-    if isinstance(events, dict) or hasattr(events, "__arrow_c_stream__"):
-        return pa.table(events)
+        return [(name, events[name]) for name in events.dtype.names]
+    if hasattr(events, "__arrow_c_stream__"):
+        table = pa.table(events)
+        return list(zip(table.column_names, table.columns, strict=True))
     raise InputError("events must be a path, an Arrow, pandas or awkward table, or a list of them")
 
 
-def _column(values: NDArray[Any]) -> pa.Array:
-    if values.dtype.names:
-        return pa.StructArray.from_arrays(
-            [_column(values[name]) for name in values.dtype.names], values.dtype.names
+def _pandas_columns(frame: Any) -> list[tuple[str, Any]]:
+    """An index counts if it has a name."""
+    columns = [(str(name), values) for name, values in frame.items()]
+    for level, name in enumerate(frame.index.names if any(frame.index.names) else ()):
+        own = name is not None and name not in frame.columns
+        columns.append(
+            (str(name) if own else f"__index_level_{level}__", frame.index.get_level_values(level))
         )
-    if values.ndim > 1:
-        size = int(np.prod(values.shape[1:]))
-        return pa.FixedSizeListArray.from_arrays(_column(values.reshape(-1)), size)
-    if values.dtype.kind == "S":
-        return pa.array(np.char.decode(values))
-    mask = np.ascontiguousarray(np.ma.getmask(values)) if np.ma.is_masked(values) else None
-    return pa.array(np.ascontiguousarray(values, values.dtype.newbyteorder("=")), mask=mask)
+    return columns
+
+
+def _to_arrow(values: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(values, pa.Array | pa.ChunkedArray):
+        return values
+    if isinstance(values, np.ndarray) and values.ndim:
+        return from_numpy(values)
+    library = _library(values)
+    if library == "awkward":
+        return from_awkward(values)
+    if library == "polars":
+        if values.dtype.is_object():  # Polars would give their addresses.
+            raise InputError("it holds Python objects")
+        return pa.chunked_array(values)
+    if isinstance(values, str | bytes) or np.isscalar(values):
+        raise InputError("it is one value, and a column has one for each event")
+    return pa.array(values)

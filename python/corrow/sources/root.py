@@ -1,6 +1,7 @@
 """ROOT TTrees and RNTuples, through uproot."""
 
-from collections import deque
+import re
+from collections import Counter, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
@@ -9,9 +10,11 @@ from typing import Any
 
 import pyarrow as pa
 
+from corrow.errors import InputError
 from corrow.extras import require
+from corrow.sources.faults import reading_column, reading_together, try_each
 from corrow.sources.memory import from_awkward
-from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch
+from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
 
 _CLASSES = ["TTree", "TNtuple", "TNtupleD", "ROOT::RNTuple"]
 _THREADS = 4  # Reading is mostly decompressing, which needs no lock of Python's.
@@ -26,39 +29,107 @@ def open_root(path: Path) -> Any:
 def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
     with open_root(path) as file:
         found = file.keys(filter_classname=_CLASSES, cycle=False)
+        trees = {name: file[name] for name in choose_parts(found, part, "TTree or RNTuple")}
         return [
-            _source(path, name, file[name], options) for name in choose_parts(found, part, "TTree or RNTuple")
+            (_ntuple if hasattr(tree, "cluster_summaries") else _tree)(path, name, tree, options)
+            for name, tree in trees.items()
         ]
 
 
-def _source(path: Path, name: str, tree: Any, options: ReadOptions) -> Source:
-    is_ntuple = hasattr(tree, "cluster_summaries")
-    if is_ntuple:
-        columns = options.choose(tree.keys(recursive=False))
-        chosen = {"filter_field": lambda field: field.path.partition(".")[0] in columns}
-    else:
-        columns = options.choose(branch.name for branch in tree.itervalues() if not branch.branches)
-        chosen = {"filter_branch": lambda branch: branch.name in columns and not branch.branches}
+def _tree(path: Path, tree_name: str, tree: Any, options: ReadOptions) -> Source:
+    rows = int(tree.num_entries)  # Geant4 writes its counts as floats.
+    branches = _chosen_branches(tree, options)
+
+    def sample(name: str) -> pa.Array:
+        if (entries := int(branches[name].num_entries)) != rows:
+            raise InputError(f"it has {entries:,} entries, and the tree {rows:,}")
+        return from_awkward(branches[name].array(entry_stop=min(rows, 1)))
+
+    samples, unreadable = try_each(branches, sample)
+    step = 2 * rows_per_batch(sum(int(branch.uncompressed_bytes) for branch in branches.values()), rows)
 
     def batches() -> Iterator[pa.RecordBatch]:
-        pieces = _clusters(path, name, chosen, schema) if is_ntuple else _steps(path, name, chosen)
-        for piece in pieces:
-            yield from from_awkward(piece).to_batches()
+        with open_root(path) as file, ThreadPoolExecutor(_THREADS) as threads:
+            chosen = _chosen_branches(file[tree_name], options)
+            columns = [_steps(name, branch, step) for name, branch in chosen.items()]
+            for _ in range(0, rows, step):
+                yield from pa.table(list(threads.map(next, columns)), list(chosen)).to_batches()
 
-    schema = from_awkward(tree.arrays(**chosen, entry_stop=min(tree.num_entries, 1))).schema
-    return Source(f"{path}:{name}", schema, tree.num_entries, batches)
-
-
-def _steps(path: Path, name: str, chosen: dict[str, Any]) -> Iterator[Any]:
-    with open_root(path) as file, ThreadPoolExecutor(_THREADS) as threads:
-        tree = file[name]
-        size = sum(branch.uncompressed_bytes for branch in tree.itervalues(**chosen))
-        step = 2 * rows_per_batch(size, tree.num_entries)
-        yield from tree.iterate(**chosen, step_size=step, decompression_executor=threads)
+    return Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable)
 
 
-def _clusters(path: Path, name: str, chosen: dict[str, Any], schema: pa.Schema) -> Iterator[Any]:
+def _chosen_branches(tree: Any, options: ReadOptions) -> dict[str, Any]:
+    """Each goes by its own name, unless another branch has that too: then by its path."""
+    leaves = list(_leaves(tree, []))
+    uses = Counter(own for own, _, _ in leaves)
+    names = [own if uses[own] == 1 else paths[-1] for own, paths, _ in leaves]
+    chosen = set(options.choose(names, {name: leaf[1] for name, leaf in zip(names, leaves, strict=True)}))
+    return {name: leaf[2] for name, leaf in zip(names, leaves, strict=True) if name in chosen}
+
+
+def _leaves(parent: Any, above: list[str]) -> Iterator[tuple[str, list[str], Any]]:
+    """Each branch that holds values: its name without `[3]`, its parents' paths and its own, and itself."""
+    for branch in parent.branches:
+        own = re.sub(r"\[.*\]$", "", branch.name) if _is_array(branch) else branch.name.removesuffix(".")
+        paths = [*above, f"{above[-1]}/{own}" if above else own]
+        if branch.branches:
+            yield from _leaves(branch, paths)
+        else:
+            yield own, paths, branch
+
+
+def _is_array(branch: Any) -> bool:
+    """A branch of single values may have brackets in its name too, as `charge[0]` beside `charge[1]`."""
+    leaves = branch.member("fLeaves")
+    return any(leaf.member("fLen") > 1 or leaf.member("fLeafCount") is not None for leaf in leaves)
+
+
+def _steps(name: str, branch: Any, step: int) -> Iterator[pa.Array]:
+    """`step` entries at a time. Baskets are read whole, so that none is decompressed twice.
+
+    uproot's own `iterate` would do this, but it tells branches apart by their last names alone.
+    """
+    with reading_column(name):
+        ends = [int(end) for end in branch.entry_offsets]
+        held = from_awkward(branch.array(entry_stop=0))
+        start = 0
+        for end in ends:
+            if len(held) + end - start >= step or start < end == ends[-1]:
+                more = from_awkward(branch.array(entry_start=start, entry_stop=end))
+                held, start = pa.concat_arrays([held, more]) if len(held) else more, end
+            while len(held) >= step:
+                yield held[:step]
+                held = held[step:]
+        yield held
+
+
+def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions) -> Source:
+    names = options.choose(ntuple.keys(recursive=False))
+    rows = ntuple.num_entries
+    samples, unreadable = try_each(names, lambda name: _fields(ntuple, [name], 0, min(rows, 1))[name])
+    schema = schema_of(samples)
+
+    def batches() -> Iterator[pa.RecordBatch]:
+        for cluster in _clusters(path, ntuple_name, schema):
+            yield from cluster.to_batches()
+
+    return Source(f"{path}:{ntuple_name}", schema, rows, batches, unreadable)
+
+
+def _fields(ntuple: Any, names: list[str], start: int, stop: int) -> pa.Table:
+    array = ntuple.arrays(
+        filter_field=lambda field: field.path.partition(".")[0] in names, entry_start=start, entry_stop=stop
+    )
+    return pa.table({name: from_awkward(array[name]) for name in names})
+
+
+def _clusters(path: Path, name: str, schema: pa.Schema) -> Iterator[pa.Table]:
     """A cluster is decompressed whole, so it is read whole. Small ones go side by side, a reader for each."""
+
+    def read(reader: Any, start: int, stop: int) -> pa.Table:
+        with reading_together(schema.names, lambda name: _fields(reader, [name], start, stop)):
+            return _fields(reader, schema.names, start, stop)
+
     with ExitStack() as stack:
         readers = [stack.enter_context(open_root(path))[name]]
         clusters = readers[0].cluster_summaries
@@ -67,11 +138,10 @@ def _clusters(path: Path, name: str, chosen: dict[str, Any], schema: pa.Schema) 
             at_once = min(_THREADS, len(clusters), _MOST_BYTES_AHEAD // max(largest, 1))
             readers += [stack.enter_context(open_root(path))[name] for _ in range(1, at_once)]
         threads = stack.enter_context(ThreadPoolExecutor(len(readers)))
-        reading: deque[Future[Any]] = deque()
+        reading: deque[Future[pa.Table]] = deque()
         for index, cluster in enumerate(clusters):
             start, stop = cluster.num_first_entry, cluster.num_first_entry + cluster.num_entries
-            reader = readers[index % len(readers)]
-            reading.append(threads.submit(reader.arrays, **chosen, entry_start=start, entry_stop=stop))
+            reading.append(threads.submit(read, readers[index % len(readers)], start, stop))
             if len(reading) == len(readers):
                 yield reading.popleft().result()
         while reading:

@@ -1,6 +1,7 @@
 """What a reader is given, and what it gives back."""
 
 import re
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
@@ -19,6 +20,9 @@ class Source:
     schema: pa.Schema
     rows: int | None
     batches: Callable[[], Iterator[pa.RecordBatch]]  # From the first row each time, in bounded memory.
+    unreadable: Mapping[str, str] = field(
+        default_factory=dict
+    )  # Chosen columns that `schema` lacks, and why.
 
 
 class WidenedError(Error):
@@ -27,7 +31,8 @@ class WidenedError(Error):
 
 @dataclass(frozen=True)
 class ReadOptions:
-    steps: list[str]
+    steps: list[str]  # Those for the cluster, which are all but `raw = NAME`.
+    raw: str  # The column that holds the raw records.
     columns: Sequence[str] | None
     skip: Sequence[str]
     decimal: str | None
@@ -44,23 +49,60 @@ class ReadOptions:
             steps = [f"{name} = {value}" for name, value in steps.items()]
         if decimal not in (None, ".", ","):
             raise InputError(f"the decimal mark is '.' or ',', not {decimal!r}")
-        return ReadOptions(_listed(steps or ()), columns and _listed(columns), _listed(skip), decimal)
+        steps = _listed(steps or ())
+        records = [identifier(_value(step)) for step in steps if _target(step) == "raw"]
+        if len(records) > 1:
+            raise InputError(
+                f"an event has one raw record, so `raw` can't be both {records[0]} and {records[1]}"
+            )
+        others = [step for step in steps if _target(step) != "raw"]
+        return ReadOptions(others, (*records, "raw")[0], columns and _listed(columns), _listed(skip), decimal)
 
     def inputs(self) -> set[str]:
         """The names that the steps read."""
-        return {
-            name for step in self.steps for name in re.findall(r"[^\W\d]\w*", str(step).partition("=")[2])
-        }
+        return {name for step in self.steps for name in _names_read(step)}
 
-    def choose(self, names: Iterable[str]) -> list[str]:
-        """Those of a file's columns that are to be read."""
-        names = list(names)
+    def time_inputs(self) -> set[str]:
+        """The file's columns that `time` is made from, in one step or several."""
+        needed = {"time"}
+        for step in reversed(self.steps):
+            if _target(step) in needed:
+                needed = needed - {_target(step)} | _names_read(step)
+        return needed
+
+    def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
+        """Those of a file's columns that are to be read. Each also answers to the names of its `groups`."""
+        spellings = [(name, (name, *(groups or {}).get(name, ()))) for name in names]
         for pattern in self.columns or ():
-            if not any(_matches(name, [pattern]) for name in names):
-                raise InputError(f"it has no column {pattern!r}, only {', '.join(names)}")
-        return [
-            name for name in names if _matches(name, self.columns or ["*"]) and not _matches(name, self.skip)
+            if not any(_answers(each, [pattern]) for _, each in spellings):
+                raise InputError(f"it has no column {pattern!r}, only {', '.join(dict(spellings))}")
+        chosen = [
+            name
+            for name, each in spellings
+            if (not self.columns or _answers(each, self.columns)) and not _answers(each, self.skip)
         ]
+        if spellings and not chosen:
+            raise InputError("all its columns are left out")
+        refuse_repeats(chosen)
+        return chosen
+
+    def skips(self, name: str) -> bool:
+        return _matches(name, self.skip)
+
+
+def identifier(name: str) -> str:
+    """A name that cuts can use: `energy (keV)` becomes `energy_keV`."""
+    return "_".join(re.findall(r"\w+", name)) or name
+
+
+def refuse_repeats(names: list[str]) -> None:
+    if len(set(names)) < len(names):
+        twice = Counter(names).most_common(1)[0][0]
+        raise InputError(f"it has two columns called {twice!r}: rename one, or leave it out with --skip")
+
+
+def schema_of(samples: Mapping[str, pa.Array]) -> pa.Schema:
+    return pa.schema((name, sample.type) for name, sample in samples.items())
 
 
 def choose_parts(found: list[str], pattern: str, kind: str) -> list[str]:
@@ -76,6 +118,25 @@ def choose_parts(found: list[str], pattern: str, kind: str) -> list[str]:
 
 def rows_per_batch(total_bytes: int, rows: int) -> int:
     return max(1, min(BATCH_BYTES * rows // max(total_bytes, 1), 1 << 18))
+
+
+def _target(step: str) -> str:
+    return str(step).partition("=")[0].strip().strip("`")
+
+
+def _value(step: str) -> str:
+    return str(step).partition("=")[2]
+
+
+def _names_read(step: str) -> set[str]:
+    return set(re.findall(r"[^\W\d]\w*", _value(step)))
+
+
+def _answers(spellings: Sequence[str], patterns: Sequence[str]) -> bool:
+    """A name matches as the file writes it, and as the index will."""
+    return bool(patterns) and any(
+        _matches(name, patterns) or _matches(identifier(name), patterns) for name in spellings
+    )
 
 
 def _matches(name: str, patterns: Iterable[str]) -> bool:
