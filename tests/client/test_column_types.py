@@ -72,6 +72,18 @@ def test_an_extension_types_codes_are_not_its_values(saved):
     assert read(saved({"pos": tensors})).to_pydict() == {"pos_0": [1], "pos_1": [2]}
 
 
+def test_a_named_pandas_index_is_a_column_though_parquet_only_notes_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("corrow.sources.source.BATCH_BYTES", 1)
+    frame = pd.DataFrame({"x": [1, 2, 3]}, pd.RangeIndex(10, 40, 10, name="trigger"))
+    frame.to_parquet(tmp_path / "a.parquet")
+    for events in (frame, tmp_path / "a.parquet"):
+        assert read(events).to_pydict() == {"x": [1, 2, 3], "trigger": [10, 20, 30]}
+        assert read(events, skip="x").to_pydict() == {"trigger": [10, 20, 30]}
+        assert read(events, skip="trigger").column_names == ["x"]
+    frame.rename_axis(None).to_parquet(tmp_path / "a.parquet")
+    assert read(tmp_path / "a.parquet").column_names == ["x"]
+
+
 def test_parquet_from_awkward(tmp_path):
     events = ak.Array({"time": [1, 2], "pos": ak.zip({"x": [3, 4]}), "raw": [[1], []]})
     ak.to_parquet(events, tmp_path / "a.parquet")

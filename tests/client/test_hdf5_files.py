@@ -108,6 +108,14 @@ def test_a_pattern_takes_each_table_once_and_misses_none(path):
     assert read(f"{path}:d*").to_pydict() == {"pulse_time": [4, 5, 6], "time": [1, 2, 3]}
 
 
+@pytest.mark.filterwarnings("ignore::tables.NaturalNameWarning")
+def test_only_indexes_stay_hidden(path):
+    with with_times(path) as file:
+        file.create_array("/daq", "_p_x", np.array([4, 5, 6]))
+        file.create_table("/daq", "hit", ROWS).cols.time.create_index()
+    assert read(f"{path}:daq").column_names == ["_p_x", "hit_time", "hit_energy", "time"]
+
+
 def test_text_of_a_fixed_width(path):
     rows = np.array([("2026-01-01T00:00:00.000000123", b"a\0b")], [("time", "S40"), ("raw", "S4")])
     with tables.open_file(path, "w") as file:

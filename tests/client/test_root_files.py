@@ -98,6 +98,12 @@ def test_steps_need_not_end_with_baskets(tmp_path, monkeypatch, batch_bytes):
     assert found == {"time": list(range(60)), "raw": list(map(bytes, waves))}
 
 
+@pytest.mark.parametrize("tree", ["mixed", "ntuple"])
+def test_a_vector_is_the_record(tree):
+    found = read(f"{CLASSES}:{tree}", "raw = wave", columns="wave")
+    assert found["raw"].to_pylist() == [np.arange(size, dtype="<i2").tobytes() for size in (1, 2, 3)]
+
+
 def test_a_waveform_of_several_channels_is_one_record():
     waves = np.zeros((3, 2, 50), "<i2")
     waves[:, 1, 0] = [0, 1, 2]

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -28,7 +29,9 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
     with pa.OSFile(str(path)) as file:
         metadata = pq.read_metadata(file)
     whole = metadata.schema.to_arrow_schema()
-    names = options.choose(whole.names)
+    ranges = _range_indexes(whole, metadata.num_rows)
+    chosen = options.choose([*whole.names, *ranges])
+    names = [name for name in chosen if name not in ranges]
     schema = pa.schema(field for field in whole if field.name in names)
     groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
     step = rows_per_batch(sum(group.total_byte_size for group in groups), metadata.num_rows)
@@ -61,7 +64,33 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
         spans = (partial(read_whole, every[first : first + count]) for first in every[::count])
         return chain.from_iterable(workers.in_order(spans, at_once, at_first=at_once))
 
-    return Source(str(path), schema, metadata.num_rows, batches)
+    source = Source(str(path), schema, metadata.num_rows, batches)
+    for name in chosen[len(names) :]:
+        source = _with_range(source, name, ranges[name])
+    return source
+
+
+def _range_indexes(schema: pa.Schema, rows: int) -> dict[str, range]:
+    """pandas saves an index of evenly spaced integers as a note in the footer, and not as a column."""
+    notes = [
+        index for index in (schema.pandas_metadata or {}).get("index_columns", ()) if isinstance(index, dict)
+    ]
+    ranges = {note["name"]: range(note["start"], note["stop"], note["step"]) for note in notes}
+    return {
+        str(name): values
+        for name, values in ranges.items()
+        if name is not None and name not in schema.names and len(values) == rows
+    }
+
+
+def _with_range(source: Source, name: str, values: range) -> Source:
+    def batches() -> Iterator[pa.RecordBatch]:
+        rest = values
+        for batch in source.batches():
+            yield batch.append_column(name, pa.array(rest[: len(batch)], pa.int64()))
+            rest = rest[len(batch) :]
+
+    return replace(source, schema=source.schema.append(pa.field(name, pa.int64())), batches=batches)
 
 
 def _ipc(path: Path, options: ReadOptions) -> Source:

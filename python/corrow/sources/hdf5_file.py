@@ -71,7 +71,9 @@ class Node:
         self.identity = (Path(node._v_file.filename).resolve(), node._get_obj_info().addr)
 
     def names(self) -> list[str]:
-        return sorted(self._node._v_children) if self.is_group else []
+        """Without the indexes that PyTables keeps beside a table."""
+        names = {*self._node._v_children, *self._node._v_hidden} if self.is_group else set()
+        return sorted(names - {f"_i_{name}" for name in names})
 
     def child(self, name: str) -> "Node":
         """Raises if it can't be opened."""
@@ -90,7 +92,7 @@ class Node:
                 raise InputError("it is a link in a circle of links")
             if isinstance(node, tables.Unknown) or (isinstance(node, tables.UnImplemented) and node.shape):
                 raise InputError(
-                    "PyTables can't read its type, such as text of varying length. "
+                    "PyTables can't read its type, such as h5py's text or lists of varying length. "
                     "If it is needed, read it with h5py and load the array in Python"
                 )
             return Node(node, self._external_links)
