@@ -38,6 +38,7 @@ class FileSystem {
 
   virtual ~FileSystem() = default;
 
+  // To read. Throws kRetry only if this process is short of something, and otherwise kMissing.
   virtual std::unique_ptr<File> open(const std::string& path) = 0;
   // Makes the file if it is absent, and keeps its contents otherwise.
   virtual std::unique_ptr<File> open_to_write(const std::string& path) = 0;
@@ -48,7 +49,8 @@ class FileSystem {
 
   // Makes its parents too. False if it existed.
   virtual bool make_directory(const std::string& path) = 0;
-  virtual void sync_directory(const std::string& path) = 0;
+  // Only to be synced. A failure to open it says nothing of the disk, unlike a failure of that sync.
+  virtual std::unique_ptr<File> open_directory(const std::string& path) = 0;
   // In no order. Empty if there is no such directory.
   virtual std::vector<Entry> list(const std::string& directory) = 0;
   virtual Space space(const std::string& directory) = 0;

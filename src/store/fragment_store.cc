@@ -46,15 +46,28 @@ FragmentStore::FragmentStore(FileSystem& files, const std::string& directory, co
     }
   }
   try {
-    files_.make_directory(root_);
-    sync([&] {
-      for (const char* parent : {"", "/..", "/../.."}) files_.sync_directory(directory + parent);
-    });
+    make_root();
     require_room(0);
   } catch (const Error& error) {
-    spdlog::warn("this node takes no writes: {}", error.what());
-    full_ = true;
+    stop_writes(error);
   }
+}
+
+void FragmentStore::make_root() {
+  files_.make_directory(root_);
+  for (const char* parent : {"/..", "/../..", "/../../.."}) sync(*files_.open_directory(root_ + parent));
+}
+
+std::optional<std::string> FragmentStore::trouble() const {
+  std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+void FragmentStore::stop_writes(const Error& cause) {
+  std::lock_guard lock(mutex_);
+  if (trouble_) return;
+  trouble_ = cause.what();
+  spdlog::warn("this node takes no writes: {}", cause.what());
 }
 
 std::string FragmentStore::path_of(uint64_t volume) const { return std::format("{}/{:016x}", root_, volume); }
@@ -70,11 +83,12 @@ void FragmentStore::require_room(uint64_t bytes) {
   }
 }
 
-void FragmentStore::sync(const std::function<void()>& step) {
+void FragmentStore::sync(auto&& file) {
   try {
-    step();
+    file.sync();
   } catch (const Error& error) {
-    if (error.fault() != Fault::kMissing) sync_failed_ = true;
+    sync_failed_ = true;
+    stop_writes(error);
     throw;
   }
 }
@@ -82,7 +96,7 @@ void FragmentStore::sync(const std::function<void()>& step) {
 void FragmentStore::make_volume(uint64_t volume) {
   const bool made = files_.make_directory(path_of(volume));
   if (std::lock_guard lock(mutex_); !made && synced_volumes_.contains(volume)) return;
-  sync([&] { files_.sync_directory(root_); });
+  sync(*files_.open_directory(root_));
   std::lock_guard lock(mutex_);
   synced_volumes_.insert(volume);
 }
@@ -101,22 +115,20 @@ void FragmentStore::write(FragmentId id, uint32_t length, uint32_t offset, std::
   check(offset % FragmentFile::kBlock == 0 &&
             (end == length || (end < length && end % FragmentFile::kBlock == 0)),
         "a part of a fragment is whole blocks");
-  if (!writable()) fail(Fault::kRetry, "the disk of {} takes no writes", root_);
+  if (const auto cause = trouble()) fail(Fault::kRetry, "its disk takes no writes: {}", *cause);
   try {
     make_volume(id.volume);
     require_room(bytes.size());
     FragmentFile file(id, files_.open_to_write(path_of(id, false)));
     file.write(length, offset, bytes, caching);
-    sync([&] { file.sync(); });
+    sync(file);
     if (end == length) {
       files_.rename(path_of(id, false), path_of(id, true));
-      sync([&] { files_.sync_directory(path_of(id.volume)); });
+      sync(*files_.open_directory(path_of(id.volume)));
     }
   } catch (const Error& error) {
     // kMissing is no fault of the disk: a sweep took the file of a write that came too late.
-    if (error.fault() != Fault::kMissing && !full_.exchange(true)) {
-      spdlog::warn("this node takes no more writes: {}", error.what());
-    }
+    if (error.fault() != Fault::kMissing) stop_writes(error);
     throw Error(Fault::kRetry, error.what());
   }
   // A sync of the directory that failed on another thread may have lost this name.
@@ -125,16 +137,18 @@ void FragmentStore::write(FragmentId id, uint32_t length, uint32_t offset, std::
 }
 
 void FragmentStore::probe() {
-  if (!full_ || sync_failed_) return;
+  if (writable() || sync_failed_) return;
   const std::string path = root_ + "/probe";
   try {
-    files_.make_directory(root_);
+    make_root();
     require_room(kStepBytes);
     const auto file = files_.open_to_write(path);
     files_.remove(path);
     file->write(0, Bytes(kStepBytes, 1));
-    sync([&] { file->sync(); });
-    full_ = false;
+    sync(*file);
+    std::lock_guard lock(mutex_);
+    if (sync_failed_) return;
+    trouble_.reset();
     spdlog::info("this node takes writes again");
   } catch (const Error& error) {
     spdlog::debug("still no writes: {}", error.what());
@@ -149,13 +163,7 @@ uint64_t FragmentStore::free_bytes() {
   }
 }
 
-FragmentFile FragmentStore::open(FragmentId id) {
-  try {
-    return {id, files_.open(path_of(id, true))};
-  } catch (const Error& error) {
-    throw Error(Fault::kMissing, error.what());  // A file that can't be opened is as good as lost.
-  }
-}
+FragmentFile FragmentStore::open(FragmentId id) { return {id, files_.open(path_of(id, true))}; }
 
 bool FragmentStore::verify(FragmentId id, const std::function<void(size_t)>& pace) {
   try {

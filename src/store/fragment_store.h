@@ -4,8 +4,10 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 
+#include "base/error.h"
 #include "store/fragment_file.h"
 
 namespace corrow {
@@ -29,9 +31,10 @@ class FragmentStore {
   void write(FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes,
              Caching caching = Caching::kOn);
 
-  // Throws kMissing.
+  // Throws as FileSystem::open.
   FragmentFile open(FragmentId id);
-  // Whether the fragment is there and whole. Calls `pace` with the size of each read.
+  // Whether the fragment is there and whole. Calls `pace` with the size of each read. Throws kRetry if it
+  // can't tell.
   bool verify(FragmentId id, const std::function<void(size_t)>& pace);
 
   std::vector<uint64_t> volumes();
@@ -45,26 +48,29 @@ class FragmentStore {
   uint64_t free_bytes();
   // Throws unless `bytes` more would fit.
   void require_room(uint64_t bytes);
-  // False after a write has failed.
-  bool writable() const { return !full_ && !sync_failed_; }
-  // Makes a disk that was full writable if it takes bytes again. One whose sync failed never is: later
-  // syncs would not say what that one lost.
+  // Why the disk takes no writes, once one has failed.
+  std::optional<std::string> trouble() const;
+  bool writable() const { return !trouble(); }
+  // Makes the disk writable if it takes bytes again. One whose sync failed never is: later syncs would not
+  // say what that one lost.
   void probe();
 
  private:
   std::string path_of(uint64_t volume) const;
   std::string path_of(FragmentId id, bool finished) const;
+  void make_root();
   void make_volume(uint64_t volume);
-  void sync(const std::function<void()>& step);
+  void sync(auto&& file);
+  void stop_writes(const Error& cause);
   void resize(uint64_t volume, const std::function<uint64_t(uint64_t)>& new_size);
 
   FileSystem& files_;
   const std::string root_;
   const OnResize on_resize_;
-  std::atomic<bool> full_ = false;
   std::atomic<bool> sync_failed_ = false;
 
   mutable std::mutex mutex_;
+  std::optional<std::string> trouble_;
   std::map<uint64_t, uint64_t> sizes_;
   std::set<uint64_t> synced_volumes_;  // Those whose directory is known to survive a power cut.
 };

@@ -15,6 +15,11 @@ namespace fs = std::filesystem;
 
 bool is_absent(std::error_code code) { return code == std::errc::no_such_file_or_directory; }
 
+bool is_shortage(std::error_code code) {
+  return code == std::errc::too_many_files_open || code == std::errc::too_many_files_open_in_system ||
+         code == std::errc::not_enough_memory;
+}
+
 void require(std::error_code code, std::string_view verb, const std::string& path) {
   if (code) {
     fail(is_absent(code) ? Fault::kMissing : Fault::kRetry, "can't {} {}: {}", verb, path, code.message());
@@ -48,7 +53,12 @@ class LocalFile : public File {
  public:
   LocalFile(std::string path, int flags)
       : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0600)) {
-    require(descriptor_, "open", path_);
+    if (descriptor_ >= 0) return;
+    const std::error_code code(errno, std::generic_category());
+    // A file that can't be read is as good as lost.
+    if (flags == O_RDONLY && !is_shortage(code))
+      fail(Fault::kMissing, "can't open {}: {}", path_, code.message());
+    require(code, "open", path_);
   }
   LocalFile(const LocalFile&) = delete;
   ~LocalFile() override { ::close(descriptor_); }
@@ -119,7 +129,9 @@ bool LocalFileSystem::make_directory(const std::string& path) {
   return made;
 }
 
-void LocalFileSystem::sync_directory(const std::string& path) { LocalFile(path, O_DIRECTORY).sync(); }
+std::unique_ptr<File> LocalFileSystem::open_directory(const std::string& path) {
+  return std::make_unique<LocalFile>(path, O_DIRECTORY);
+}
 
 std::vector<FileSystem::Entry> LocalFileSystem::list(const std::string& directory) {
   std::vector<Entry> entries;

@@ -12,7 +12,7 @@ class LocalFileSystem : public FileSystem {
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& path) override;
   bool make_directory(const std::string& path) override;
-  void sync_directory(const std::string& path) override;
+  std::unique_ptr<File> open_directory(const std::string& path) override;
   std::vector<Entry> list(const std::string& directory) override;
   Space space(const std::string& directory) override;
 };

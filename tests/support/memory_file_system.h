@@ -91,12 +91,7 @@ class MemoryFileSystem : public FileSystem {
     }
     return true;
   }
-  void sync_directory(const std::string& path) override {
-    std::lock_guard lock(mutex_);
-    Inode& directory = *require(path);
-    if (failing_syncs_) fail(Fault::kRetry, "can't sync {}", path);
-    directory.synced_names = directory.names;
-  }
+  std::unique_ptr<File> open_directory(const std::string& path) override { return open(path); }
   std::vector<Entry> list(const std::string& path) override {
     std::lock_guard lock(mutex_);
     std::vector<Entry> entries;
@@ -136,6 +131,7 @@ class MemoryFileSystem : public FileSystem {
         fail(Fault::kRetry, "can't sync a file");
       }
       inode_->synced_bytes = inode_->bytes;
+      inode_->synced_names = inode_->names;
     }
 
    private:

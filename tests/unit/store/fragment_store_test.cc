@@ -1,6 +1,8 @@
 #include "store/fragment_store.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <random>
@@ -8,6 +10,7 @@
 
 #include "base/address.h"
 #include "store/local_file_system.h"
+#include "support/errors.h"
 #include "support/memory_file_system.h"
 
 namespace corrow {
@@ -96,6 +99,35 @@ TEST(FragmentStore, AFailedSyncEndsWritingForGood) {
   EXPECT_THROW(store.write(kId, 5, 0, "hello"), Error);
   EXPECT_FALSE(is_whole(store));
   EXPECT_TRUE(is_whole(store, {kId.volume, 1}));
+}
+
+// Runs `action` in a process that can open only `spare` more files.
+std::optional<Fault> fault_with_descriptors(int spare, const std::function<void()>& action) {
+  const int lowest_free = dup(0);
+  close(lowest_free);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit tight{static_cast<rlim_t>(lowest_free + spare), usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &tight);
+  const std::optional<Fault> fault = fault_of(action);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  return fault;
+}
+
+TEST(FragmentStore, AMomentWithoutDescriptorsIsNoFaultOfTheDisk) {
+  LocalFileSystem files;
+  const std::string directory = std::format("{}corrow-store-{:x}", testing::TempDir(), random_id());
+  FragmentStore store = store_on(files, directory);
+  // The first can't sync the new volume's name, and the second not the fragment's.
+  for (const int spare : {0, 1}) {
+    EXPECT_EQ(fault_with_descriptors(spare, [&] { store.write(kId, 5, 0, "hello"); }), Fault::kRetry);
+    store.probe();
+    EXPECT_TRUE(store.writable());
+  }
+  store.write(kId, 5, 0, "hello");
+  EXPECT_EQ(fault_with_descriptors(0, [&] { is_whole(store); }), Fault::kRetry);
+  EXPECT_TRUE(is_whole(store));
+  files.remove(directory);
 }
 
 TEST(FragmentStore, AFileUnderAnotherNameIsDamage) {
