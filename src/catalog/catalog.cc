@@ -103,6 +103,7 @@ struct Catalog::State {
   mutable std::shared_mutex records_mutex;
   Records records;  // Only the follower writes these two.
   Kv::Revision revision = 0;
+  std::function<void(Transaction&)> precondition;
 
   std::mutex subscribers_mutex;
   std::list<Subscriber> subscribers;
@@ -141,6 +142,7 @@ Catalog::Proposal Catalog::propose(const std::function<void(Transaction&)>& body
   CatalogView current = view();
   Transaction transaction(current);
   try {
+    if (state_->precondition) state_->precondition(transaction);
     body(transaction);
   } catch (const Error&) {
     return {.refusal = std::current_exception()};
@@ -197,6 +199,11 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
     if (Clock::now() > deadline) fail(Fault::kRetry, "the catalog did not take a change in time");
     back_off(tries);
   }
+}
+
+void Catalog::set_precondition(std::function<void(Transaction&)> precondition) {
+  std::lock_guard lock(state_->records_mutex);
+  state_->precondition = std::move(precondition);
 }
 
 std::shared_ptr<void> Catalog::subscribe(std::string prefix,

@@ -116,6 +116,9 @@ class Catalog {
   // can't tell the outcome.
   void transact(const std::function<void(Transaction&)>& body);
 
+  // From now on every transaction begins with `precondition`, which may read, and throw to refuse it.
+  void set_precondition(std::function<void(Transaction&)> precondition);
+
   // Calls `changed(key)` on the catalog's thread after each change under `prefix` shows in view(), for as
   // long as the returned handle lives. It must be quick; it may take a view. It has run by the time that
   // sync() or transact() returns.

@@ -64,7 +64,9 @@ class Kv {
                      const std::function<void(Revision, std::vector<Change>)>& apply) = 0;
 
   // Makes `key` hold `value` until `lifetime` passes without another call. Renewing changes no revision.
-  virtual void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) = 0;
+  // Throws kRetry if the key must be written and `guard` does not hold.
+  virtual void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
+                          const Guard& guard) = 0;
 };
 
 }  // namespace corrow

@@ -11,6 +11,7 @@ namespace corrow::cluster {
 // What the parts of one node's storage share.
 struct Context {
   NodeId self;
+  uint64_t incarnation;  // Tells this process from every other that has been the node.
   const StorageOptions& options;
   Catalog& catalog;
   ClusterMap& map;

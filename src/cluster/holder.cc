@@ -40,7 +40,7 @@ Bytes Holder::answer_put(std::string_view request, Caching caching) {
     if (error.fault() != Fault::kRetry) throw;
     throw Error(Fault::kMissing, error.what());  // kRetry would mark this node as stalled, for reads too.
   }
-  return {};
+  return std::to_string(context_.incarnation);
 }
 
 Bytes Holder::answer_read(std::string_view request) {

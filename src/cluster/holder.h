@@ -6,8 +6,8 @@
 
 namespace corrow::cluster {
 
-// A put's request is this header and the bytes of one part of a fragment. Its empty reply says that they
-// are synced.
+// A put's request is this header and the bytes of one part of a fragment. Its reply says that they are
+// synced, and by which incarnation, in decimal. Release 0.3.0 names none.
 inline constexpr std::string_view kPutMethod = "storage.put";
 // The same, for a part that is not worth a place in the cache.
 inline constexpr std::string_view kPutUncachedMethod = "storage.put_uncached";

@@ -1,7 +1,9 @@
 #include "cluster/membership.h"
 
+#include "base/text.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
+#include "cluster/calls.h"
 
 namespace corrow::cluster {
 namespace {
@@ -10,12 +12,65 @@ namespace {
 constexpr int64_t kNodesAtFullRate = 250;
 constexpr size_t kVolumesAtOnce = 256;
 constexpr Duration kProbePause = 3s;
+// The request is a node's id. The reply is empty unless a process that serves answers at its address.
+constexpr std::string_view kIsServedMethod = "storage.is_served";
+constexpr Duration kIsServedTimeout = 500ms;
+constexpr size_t kWitnesses = 3;  // Any two may fail.
+
+void set_disk_trouble(Member& member, const std::optional<std::string>& trouble) {
+  member.set_unwritable(trouble.has_value());
+  member.set_disk_trouble(trouble.value_or(""));
+}
 
 }  // namespace
 
 Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
+  require_vacancy();
+  context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
   enrol();
+  context_.catalog.set_precondition(
+      [self = context.self, own = context.incarnation](Transaction& transaction) {
+        const auto member = transaction.get<Member>(member_key(self));
+        if (!member || member->incarnation() != own)
+          fail(Fault::kRetry, "another process is now node {}", self);
+      });
   fence_volumes();
+}
+
+// A replaced machine that boots again must not oust its successor, which has its address. Other nodes are
+// asked, since a machine's own name may still lead to itself. Nothing is unsafe if none of them can tell.
+void Membership::require_vacancy() {
+  const NodeAddress& self = context_.options.self;
+  const auto roster = context_.map.roster();
+  const auto holder = context_.catalog.view().get<Member>(member_key(self.id));
+  if (!holder || !(*roster)[self.id].up || holder->host() != self.host ||
+      holder->peer_port() != self.peer_port)
+    return;
+  Calls calls(context_.peers);
+  size_t asked = 0;
+  for (const auto& [node, state] : roster->nodes) {
+    if (node != self.id && state.up && asked < kWitnesses)
+      calls.start(asked++, node, kIsServedMethod, std::to_string(self.id), 2 * kIsServedTimeout);
+  }
+  while (asked > 0) {
+    for (const Calls::Answer& answer : calls.wait(kIsServedTimeout)) {
+      --asked;
+      if (!answer.reply) continue;
+      if (answer.reply->empty()) return;
+      fail(Fault::kInput,
+           "another process answers as node {} at {}; stop that one first, or leave this one off", self.id,
+           host_and_port(self.host, self.peer_port));
+    }
+  }
+}
+
+void Membership::serve() {
+  context_.peers.serve(std::string(kIsServedMethod), [this](const Bytes& request, const std::stop_token&) {
+    const auto node = leading_number<NodeId>(request);
+    const bool served = node == context_.self ||
+                        context_.peers.start_call(node, kIsServedMethod, request, kIsServedTimeout).get();
+    return Bytes(served ? "served" : "");
+  });
 }
 
 void Membership::enrol() {
@@ -31,7 +86,7 @@ void Membership::enrol() {
            "directory to give the data up",
            context_.options.directory, self.id);
     }
-    if (before && before->incarnation() == incarnation_) return;
+    if (before && before->incarnation() == context_.incarnation) return;
     Member member;
     member.set_host(self.host);
     member.set_rack(self.rack);
@@ -39,8 +94,8 @@ void Membership::enrol() {
     member.set_peer_port(self.peer_port);
     member.set_etcd_client_port(self.etcd_client_port);
     member.set_etcd_peer_port(self.etcd_peer_port);
-    member.set_incarnation(incarnation_);
-    member.set_unwritable(!context_.store.writable());
+    member.set_incarnation(context_.incarnation);
+    set_disk_trouble(member, context_.store.trouble());
     member.set_draining(before && before->draining() && !before->removed());
     transaction.put(member_key(self.id), std::move(member));
   });
@@ -67,6 +122,7 @@ void Membership::come_up() {
   beat();
   context_.catalog.sync();
   heartbeat_ = run_periodically("heartbeat", context_.options.down_after / 8, [this](const std::stop_token&) {
+    if (!tenure()) return context_.options.replaced();
     context_.options.note_draining((*context_.map.roster())[context_.self].draining);
     beat();
     report_disk();
@@ -78,13 +134,23 @@ Duration Membership::lifetime() {
   return context_.options.down_after * std::max(nodes, kNodesAtFullRate) / kNodesAtFullRate;
 }
 
+// Holds for as long as the member record stays as this node sees it; nullopt if that is no longer its own.
+std::optional<Kv::Guard> Membership::tenure() const {
+  const std::string key = member_key(context_.self);
+  const CatalogView view = context_.catalog.view();
+  const Record* record = view.find(key);
+  if (!record || record->as<Member>()->incarnation() != context_.incarnation) return std::nullopt;
+  return Kv::Guard{key, record->changed()};
+}
+
 // A beat that fails is tried again at the next tick.
 void Membership::beat() {
   const auto now = Clock::now();
-  if (now < next_beat_) return;
+  const std::optional<Kv::Guard> guard = tenure();
+  if (now < next_beat_ || !guard) return;
   Heartbeat heartbeat;
-  heartbeat.set_incarnation(incarnation_);
-  kv_.keep_alive(alive_key(context_.self), heartbeat.SerializeAsString(), lifetime());
+  heartbeat.set_incarnation(context_.incarnation);
+  kv_.keep_alive(alive_key(context_.self), heartbeat.SerializeAsString(), lifetime(), *guard);
   next_beat_ = now + lifetime() / 4;
 }
 
@@ -96,13 +162,12 @@ void Membership::report_disk() {
     next_probe_ = Clock::now() + kProbePause;
   }
   context_.counters["disk_free_bytes"] = static_cast<int64_t>(context_.store.free_bytes());
-  const bool unwritable = !context_.store.writable();
-  if ((*context_.map.roster())[context_.self].unwritable == unwritable) return;
+  const std::optional<std::string> trouble = context_.store.trouble();
+  if ((*context_.map.roster())[context_.self].unwritable == trouble.has_value()) return;
   context_.catalog.transact([&](Transaction& transaction) {
-    const auto stored = transaction.get<Member>(member_key(context_.self));
-    if (!stored || stored->incarnation() != incarnation_ || stored->unwritable() == unwritable) return;
-    Member member = *stored;
-    member.set_unwritable(unwritable);
+    Member member = *transaction.get<Member>(member_key(context_.self));
+    if (member.unwritable() == trouble.has_value()) return;
+    set_disk_trouble(member, trouble);
     transaction.put(member_key(context_.self), std::move(member));
   });
 }

@@ -10,22 +10,27 @@ namespace corrow::cluster {
 class Membership {
  public:
   // Registers a new incarnation, which counts as down until come_up(). Then seals the node's open volumes,
-  // so that nothing which its disk may have lost can still be committed. Throws kRetry.
+  // so that nothing which its disk may have lost can still be committed. From then on all the catalog's
+  // transactions depend on its being the latest. Throws kRetry, and kInput if the node's address leads to
+  // another process.
   Membership(Context context, Kv& kv);
 
   // Starts the heartbeat, and keeps the catalog told whether the disk takes writes. Throws kRetry.
   void come_up();
+  // Starts answering the nodes that start later.
+  void serve();
 
  private:
+  void require_vacancy();
   void enrol();
   void fence_volumes();
   Duration lifetime();
+  std::optional<Kv::Guard> tenure() const;
   void beat();
   void report_disk();
 
   Context context_;
   Kv& kv_;
-  const uint64_t incarnation_ = random_id();
   Clock::time_point next_beat_;
   Clock::time_point next_probe_;
   std::jthread heartbeat_;

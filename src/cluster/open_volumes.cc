@@ -29,6 +29,22 @@ std::vector<NodeId> OpenVolumes::candidates(size_t needed) const {
   return well;
 }
 
+void OpenVolumes::require_disks() const {
+  const auto roster = context_.map.roster();
+  auto troubled = roster->nodes | std::views::filter([](const auto& node) {
+                    return node.second.unwritable && !node.second.draining;
+                  });
+  const size_t count = std::ranges::distance(troubled);
+  if (count == 0 || roster->staying() - count >= Code().width()) return;
+  const auto& [node, state] =
+      *std::ranges::min_element(troubled, {}, [](const auto& at) { return at.first; });
+  fail(Fault::kRetry,
+       "the disks are full or failing on {} of the {} nodes, and a write needs {} sound ones: add machines, "
+       "or "
+       "make room (node {}: {})",
+       count, roster->staying(), Code().width(), node, state.disk_trouble);
+}
+
 // How many volumes to take turns on. With as many as there are nodes, all nodes get the same share.
 size_t OpenVolumes::lanes() const {
   const size_t most = std::min(kMostLanes[tier_], context_.map.roster()->staying());
@@ -46,7 +62,7 @@ int64_t OpenVolumes::capacity() const {
   return std::clamp(per_node / 8, kLeastRawCapacity, kMostRawCapacity);
 }
 
-OpenVolumes::Place OpenVolumes::take(std::list<Open>::iterator volume, size_t bytes) {
+Place OpenVolumes::take(std::list<Open>::iterator volume, size_t bytes) {
   Place place = volume->next;
   written_ += bytes;
   volume->room -= bytes;
@@ -58,8 +74,7 @@ OpenVolumes::Place OpenVolumes::take(std::list<Open>::iterator volume, size_t by
   return place;
 }
 
-std::optional<OpenVolumes::Place> OpenVolumes::reuse(Code code, size_t bytes,
-                                                     const std::vector<NodeId>& candidates) {
+std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, const std::vector<NodeId>& candidates) {
   const auto roster = context_.map.roster();
   std::erase_if(open_, [&](const Open& open) {
     const VolumePtr volume = context_.map.volume(open.next.object.volume);
@@ -77,22 +92,25 @@ std::optional<OpenVolumes::Place> OpenVolumes::reuse(Code code, size_t bytes,
 }
 
 // It depends on the nodes' records, so a node that starts again either finds the volume or is not in it.
-uint64_t OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
+Place OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
   const uint64_t id = (random_id() | 2) >> 1 << 1 | tier_;
+  Place place{.object = {id}, .nodes = nodes, .incarnations = std::vector<uint64_t>(nodes.size())};
   context_.catalog.transact([&](Transaction& transaction) {
     if (transaction.get<Volume>(volume_key(id))) return;
     Volume volume;
     volume.set_data_fragments(code.data);
-    for (const NodeId node : nodes) {
-      if (!state_of(transaction, node).takes_data()) fail(Fault::kRetry, "node {} takes no data", node);
+    for (auto [node, incarnation] : std::views::zip(nodes, place.incarnations)) {
+      const NodeState state = state_of(transaction, node);
+      if (!state.takes_data()) fail(Fault::kRetry, "node {} takes no data", node);
+      incarnation = state.incarnation;
       volume.add_slots()->set_node(node);
     }
     transaction.put(volume_key(id), std::move(volume));
   });
-  return id;
+  return place;
 }
 
-OpenVolumes::Place OpenVolumes::reserve(Code code, size_t bytes) {
+Place OpenVolumes::reserve(Code code, size_t bytes) {
   std::vector<NodeId> nodes = candidates(code.width());
   if (nodes.size() < code.width()) {
     fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
@@ -107,7 +125,7 @@ OpenVolumes::Place OpenVolumes::reserve(Code code, size_t bytes) {
   ++opening_;
   lock.unlock();
   try {
-    Open fresh{.next = {{create(code, nodes)}, nodes}, .code = code, .room = capacity()};
+    Open fresh{.next = create(code, nodes), .code = code, .room = capacity()};
     lock.lock();
     --opening_;
     return take(open_.insert(open_.end(), std::move(fresh)), bytes);

@@ -6,7 +6,7 @@
 #include "cluster/pack.h"
 #include "cluster/placement.h"
 #include "cluster/shunned.h"
-#include "cluster/write_pace.h"
+#include "cluster/upload.h"
 
 namespace corrow::cluster {
 
@@ -14,16 +14,13 @@ namespace corrow::cluster {
 // each has one writer ever; those that it forgets are sealed by their holders. Safe to use from many threads.
 class OpenVolumes {
  public:
-  struct Place {
-    ObjectId object;
-    std::vector<NodeId> nodes;  // By slot.
-  };
-
   OpenVolumes(Context context, Tier tier, const Shunned& shunned, const WritePace& pace)
       : context_(context), tier_(tier), shunned_(shunned), pace_(pace) {}
 
   // The nodes to write to now: those that seem well, and all that take data if fewer than `needed` do.
   std::vector<NodeId> candidates(size_t needed) const;
+  // Throws kRetry if so many disks are full or failing that no wait for an absent node would help.
+  void require_disks() const;
   // A name never given before, for an object of `bytes`. Opens a volume if need be, or throws kRetry.
   Place reserve(Code code, size_t bytes);
 
@@ -38,7 +35,7 @@ class OpenVolumes {
   Place take(std::list<Open>::iterator volume, size_t bytes);
   size_t lanes() const;
   int64_t capacity() const;
-  uint64_t create(Code code, const std::vector<NodeId>& nodes);
+  Place create(Code code, const std::vector<NodeId>& nodes);
 
   Context context_;
   const Tier tier_;

@@ -116,6 +116,7 @@ Json storage_status(Context context, const Directory& directory, const std::set<
                      {"rack", address.rack},
                      {"state", name_of(state)},
                      {"volumes", census.volumes_of[id]}});
+    if (state.unwritable) nodes.back()["disk_trouble"] = state.disk_trouble;
   }
   return {{"nodes", std::move(nodes)},
           {"redundancy",

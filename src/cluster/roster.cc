@@ -7,6 +7,8 @@ namespace corrow::cluster {
 NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
   if (!member) return {};
   return {.rack = member->rack(),
+          .incarnation = member->incarnation(),
+          .disk_trouble = member->disk_trouble(),
           .up = heartbeat && heartbeat->incarnation() == member->incarnation(),
           .unwritable = member->unwritable(),
           .draining = member->draining()};

@@ -15,7 +15,9 @@ inline std::string alive_key(NodeId node) { return std::format("{}{}", kAlivePre
 // A node as the catalog shows it.
 struct NodeState {
   std::string rack;
-  bool up = false;  // Its present incarnation has checked its disk, and has a heartbeat.
+  uint64_t incarnation = 0;
+  std::string disk_trouble;  // Why it is unwritable.
+  bool up = false;           // Its present incarnation has checked its disk, and has a heartbeat.
   bool unwritable = false;
   bool draining = false;
   Clock::time_point down_since;  // As this node saw it.

@@ -49,7 +49,7 @@ struct Storage::State {
                       std::format("cluster-{}-node-{}", options.cluster_id, options.self.id),
                       count_in(counters)};
   cluster::ClusterMap map{options.self.id, catalog, directory};
-  cluster::Context context{options.self.id, options, catalog, map, peers, store, counters};
+  cluster::Context context{options.self.id, random_id(), options, catalog, map, peers, store, counters};
   cluster::Membership membership{context, kv};
   cluster::Inspector inspector{context};
   cluster::Holder holder{context, std::bind_front(&cluster::Inspector::suspect, &inspector)};
@@ -70,6 +70,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   state_->membership.come_up();
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
+  state_->membership.serve();
   state_->upkeep = run_periodically("storage", kTick, [state = state_.get()](const std::stop_token& stop) {
     state->repairer.tick(stop);
     state->inspector.tick(stop);

@@ -31,6 +31,9 @@ struct StorageOptions {
 
   // Told again and again whether this node is draining.
   std::function<void(bool)> note_draining = [](bool) {};
+  // Told again and again, once another process has started as this node. This one can then change nothing in
+  // the catalog, and should end.
+  std::function<void()> replaced = [] {};
 };
 
 }  // namespace corrow

@@ -17,6 +17,7 @@ constexpr int kTriesThatLeaveLaggards = 3;  // Enough to get round two.
 // One fragment on its way to one node.
 struct Stream {
   NodeId node;
+  uint64_t incarnation;
   FragmentId id;
   std::string_view bytes;
   size_t sent = 0;  // Parts.
@@ -54,14 +55,16 @@ std::optional<NodeId> find_laggard(std::span<const Stream> streams, WritePace& p
 
 }  // namespace
 
-std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
+std::optional<UploadFailure> upload(Peers& peers, const Place& place,
                                     std::span<const std::string_view> fragments, size_t uncached,
                                     WritePace& pace, int tries) {
   const WritePace::Patience patience = pace.patience(tries, fragments.back().size());
+  const auto& [object, nodes, incarnations] = place;
   std::vector<Stream> streams;
   for (uint32_t slot = 0; slot < nodes.size(); ++slot) {
     const uint32_t index = fragments.size() == 1 ? 0 : slot;
-    streams.push_back({nodes[slot], {object.volume, object.number, index}, fragments[index]});
+    streams.push_back(
+        {nodes[slot], incarnations[slot], {object.volume, object.number, index}, fragments[index]});
   }
   std::vector<std::pair<Stream*, Clock::time_point>> parts;  // By tag, with the time of sending.
   const bool may_leave = tries <= kTriesThatLeaveLaggards && fragments.back().size() <= kCallBytes;
@@ -85,6 +88,8 @@ std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<con
     for (const Calls::Answer& answer : calls.wait(kTick)) {
       const auto [stream, sent] = parts[answer.tag];
       if (!answer.reply) return UploadFailure{stream->node, answer.reply.error().what()};
+      if (!answer.reply->empty() && *answer.reply != std::to_string(stream->incarnation))
+        return UploadFailure{stream->node, "another process answered in its place"};
       ++stream->synced;
       pace.observe(answer.arrived - sent);
     }

@@ -6,6 +6,14 @@
 
 namespace corrow::cluster {
 
+// Where an object goes.
+struct Place {
+  ObjectId object;
+  std::vector<NodeId> nodes;  // By slot.
+  // As when the volume was made. A later one seals it, and an earlier one has another disk.
+  std::vector<uint64_t> incarnations;
+};
+
 struct UploadFailure {
   NodeId node;
   std::string reason;
@@ -16,7 +24,7 @@ struct UploadFailure {
 // all have synced. Gives up as soon as one fails, or outlasts the patience that `pace` has with
 // the write's try number `tries`; a small write also as soon as one turns out to lag. The nodes don't cache
 // the parts that lie within the first `uncached` bytes.
-std::optional<UploadFailure> upload(Peers& peers, ObjectId object, std::span<const NodeId> nodes,
+std::optional<UploadFailure> upload(Peers& peers, const Place& place,
                                     std::span<const std::string_view> fragments, size_t uncached,
                                     WritePace& pace, int tries);
 

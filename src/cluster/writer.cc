@@ -12,9 +12,10 @@ constexpr Duration kShunFor = 3s;
 constexpr size_t kLeastUncachedSegment = 32 << 20;
 
 template <class Attempt>
-auto persist(const Persistence& persistence, Attempt attempt) {
+auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt attempt) {
   std::optional<Clock::time_point> deadline;
   for (int tries = 1;; ++tries) {
+    volumes.require_disks();  // The caller would give up before it heard the cause.
     try {
       return attempt(tries);
     } catch (const Error& error) {
@@ -31,13 +32,13 @@ auto persist(const Persistence& persistence, Attempt attempt) {
 
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
                        size_t uncached, int tries) {
-  const auto [object, nodes] = volumes.reserve(code, fragments.back().size() * code.data);
-  if (const auto failure = upload(context_.peers, object, nodes, fragments, uncached, pace_, tries)) {
+  const Place place = volumes.reserve(code, fragments.back().size() * code.data);
+  if (const auto failure = upload(context_.peers, place, fragments, uncached, pace_, tries)) {
     if (!failure->only_slow) shunned_.add(failure->node, kShunFor);
     ++context_.counters["writes_moved"];
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
   }
-  return object;
+  return place.object;
 }
 
 // Copies also serve while too few nodes are well for the code: they survive two failures as well.
@@ -51,13 +52,13 @@ Code Writer::raw_code() const {
 ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) {
   check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
   if (bytes.size() < kLeastUncachedSegment) seldom_read = 0;
-  return persist(persistence,
+  return persist(segments_, persistence,
                  [&](int tries) { return write(segments_, Code(), {&bytes, 1}, seldom_read, tries); });
 }
 
 ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
                                       const Persistence& persistence) {
-  return persist(persistence, [&](int tries) {
+  return persist(packs_, persistence, [&](int tries) {
     const Code code = raw_code();
     PackLayout layout = lay_out_pack(records, code);
     const std::vector<std::string_view> fragments(std::from_range, layout.fragments);

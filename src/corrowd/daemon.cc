@@ -51,10 +51,11 @@ Daemon::~Daemon() {
   peers_.close();
 }
 
-void Daemon::join() {
+void Daemon::join(std::function<void()> replaced) {
   NodeOptions options = config_.node;
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   options.lineage = etcd_.lineage();
+  options.storage.replaced = std::move(replaced);
   node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {

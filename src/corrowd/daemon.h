@@ -15,8 +15,8 @@ class Daemon {
   explicit Daemon(Config config);
   ~Daemon();
 
-  // Throws kRetry while the catalog is out of reach.
-  void join();
+  // Throws kRetry while the catalog is out of reach. `replaced` is as in StorageOptions.
+  void join(std::function<void()> replaced);
 
  private:
   // What the metrics need from other nodes.

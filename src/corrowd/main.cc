@@ -3,6 +3,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -66,13 +67,20 @@ sigset_t prepare_process() {
   return stop;
 }
 
+std::atomic<bool> replaced = false;
+
+void stop_as_replaced() {
+  replaced = true;
+  kill(getpid(), SIGTERM);
+}
+
 // False if a signal came first.
 bool join(Daemon& daemon, const sigset_t& stop) {
   constexpr timespec kPause{.tv_nsec = 100'000'000};
   std::string last_reason;
   do {
     try {
-      daemon.join();
+      daemon.join(stop_as_replaced);
       return true;
     } catch (const Error& error) {
       if (error.fault() != Fault::kRetry) throw;
@@ -92,6 +100,8 @@ int run(const std::string& file) {
       spdlog::info("serving");
       while (sigwaitinfo(&stop, nullptr) < 0) continue;
     }
+    // Started again by systemd, it would replace its successor.
+    if (replaced) fail(Fault::kInput, "another process has taken over this node; leave this one stopped");
     spdlog::info("stopping");
     return 0;
   } catch (...) {

@@ -18,6 +18,13 @@ api::RequestOp::Put& add_put(api::TxnRequest& request, const std::string& key, c
   return put;
 }
 
+void add_guard(api::TxnRequest& request, const Kv::Guard& guard) {
+  api::Compare& compare = *request.add_compare();
+  compare.set_target(api::Compare::MOD);
+  compare.set_key(guard.key);
+  compare.set_mod_revision(guard.changed);
+}
+
 }  // namespace
 
 Bytes EtcdKv::checked_value(const api::KeyValue& stored) {
@@ -89,10 +96,7 @@ std::optional<Kv::Revision> EtcdKv::commit(const std::vector<Guard>& guards,
   api::TxnRequest request;
   size_t bytes = 0;
   for (const Guard& guard : guards) {
-    api::Compare& compare = *request.add_compare();
-    compare.set_target(api::Compare::MOD);
-    compare.set_key(guard.key);
-    compare.set_mod_revision(guard.changed);
+    add_guard(request, guard);
     bytes += guard.key.size();
   }
   for (const auto& [key, value] : changes) {
@@ -141,7 +145,7 @@ bool EtcdKv::still_holds(const std::string& key, const Kept& kept) {
          response.kvs(0).value() == sealed(key, kept.value);
 }
 
-void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lifetime) {
+void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lifetime, const Guard& guard) {
   std::unique_lock lock(mutex_);
   Kept kept = kept_[key];
   lock.unlock();
@@ -153,7 +157,10 @@ void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lif
   }
   api::TxnRequest request;
   add_put(request, key, value).set_lease(kept.lease);
-  kept.written = write(request).value();
+  add_guard(request, guard);
+  const std::optional<Revision> written = write(request);
+  if (!written) fail(Fault::kRetry, "{} has changed", guard.key);
+  kept.written = *written;
   kept.value = value;
   lock.lock();
   kept_[key] = std::move(kept);

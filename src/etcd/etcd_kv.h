@@ -15,7 +15,7 @@ class EtcdKv : public Kv {
                                  const std::vector<Change>& changes) override;
   void watch(Revision after, const std::stop_token& stop,
              const std::function<void(Revision, std::vector<Change>)>& apply) override;
-  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) override;
+  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime, const Guard& guard) override;
 
  private:
   class Watch;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <map>
@@ -30,10 +31,7 @@ class MemoryKv : public Kv {
                                  const std::vector<Change>& changes) override {
     check(guards.size() <= kMaxOperations && changes.size() <= kMaxOperations, "a commit is within limits");
     std::lock_guard lock(mutex_);
-    for (const Guard& guard : guards) {
-      auto found = entries_.find(guard.key);
-      if ((found == entries_.end() ? 0 : found->second.changed) != guard.changed) return std::nullopt;
-    }
+    if (!std::ranges::all_of(guards, std::bind_front(&MemoryKv::holds, this))) return std::nullopt;
     return apply(changes);
   }
 
@@ -50,13 +48,15 @@ class MemoryKv : public Kv {
   }
 
   // Leases run out only when some node renews one, which spares a timer.
-  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) override {
+  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
+                  const Guard& guard) override {
     std::lock_guard lock(mutex_);
     const auto now = Clock::now();
-    leases_[key] = now + lifetime;
     if (auto found = entries_.find(key); found == entries_.end() || found->second.value != value) {
+      if (!holds(guard)) fail(Fault::kRetry, "{} has changed", guard.key);
       apply({{key, value}});
     }
+    leases_[key] = now + lifetime;
     std::erase_if(leases_, [&](const auto& lease) {
       if (lease.second < now) apply({{lease.first, std::nullopt}});
       return lease.second < now;
@@ -71,6 +71,11 @@ class MemoryKv : public Kv {
 
  private:
   Revision current() const { return static_cast<Revision>(history_.size()); }
+
+  bool holds(const Guard& guard) const {
+    const auto found = entries_.find(guard.key);
+    return (found == entries_.end() ? 0 : found->second.changed) == guard.changed;
+  }
 
   Revision apply(const std::vector<Change>& changes) {
     history_.push_back(changes);
@@ -128,8 +133,9 @@ class KvLink : public Kv {
     });
   }
 
-  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime) override {
-    reach().keep_alive(key, value, lifetime);
+  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
+                  const Guard& guard) override {
+    reach().keep_alive(key, value, lifetime, guard);
   }
 
  private:

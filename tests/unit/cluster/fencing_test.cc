@@ -29,12 +29,65 @@ TEST(Fencing, AReplacedProcessThatReturnsStopsAndChangesNothing) {
   });
 
   cluster[1].kv.cut(false);
-  std::this_thread::sleep_for(3s);
+  ASSERT_TRUE(eventually([&] { return cluster.replaced.load() == 1U; }));
+  std::this_thread::sleep_for(2s);  // For the repair that it would start, since it has all that is missing.
   EXPECT_EQ(changes, 0);
   EXPECT_EQ(cluster.status()["redundancy"]["degraded_volumes"], degraded);
-  // STOPS
   const auto edit = [](Transaction& transaction) { transaction.put("any/key", Mark()); };
   EXPECT_EQ(fault_of([&] { cluster[1].catalog.transact(edit); }), Fault::kRetry);
+}
+
+TEST(Fencing, AProcessThatHasNotYetHeardOfItsSuccessorCannotBeatOrEdit) {
+  // Its commits arrive, but it hears nothing.
+  struct DeafLink : KvLink {
+    using KvLink::KvLink;
+    void watch(Revision after, const std::stop_token& stop,
+               const std::function<void(Revision, std::vector<Change>)>& deliver) override {
+      KvLink::watch(after, stop, [&](Revision revision, std::vector<Change> changes) {
+        if (deaf) fail(Fault::kRetry, "the watch is behind");
+        deliver(revision, std::move(changes));
+      });
+    }
+    void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
+                    const Guard& guard) override {
+      refused_beats += fault_of([&] { KvLink::keep_alive(key, value, lifetime, guard); }).has_value();
+    }
+    std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                   const std::vector<Change>& changes) override {
+      const std::optional<Revision> revision = KvLink::commit(guards, changes);
+      if (!revision) deaf = false;
+      return revision;
+    }
+    std::atomic<bool> deaf = false;
+    std::atomic<int> refused_beats = 0;
+  };
+  TestCluster cluster(1);
+  DeafLink link(cluster.kv);
+  TestCluster::Process old(link, cluster.network, cluster.options_of(1), cluster.disks[1]);
+  link.deaf = true;
+  const Successor successor(cluster, 1);
+  EXPECT_TRUE(eventually([&] { return link.refused_beats > 0; }));
+  const auto edit = [](Transaction& transaction) { transaction.put("any/key", Mark()); };
+  EXPECT_EQ(fault_of([&] { old.catalog.transact(edit); }), Fault::kRetry);
+  cluster.catalog.sync();
+  EXPECT_EQ(cluster.catalog.view().find("any/key"), nullptr);
+}
+
+TEST(Fencing, AReplacedMachineThatBootsAgainLeavesItsSuccessorAlone) {
+  StorageOptions options = TestCluster::quiet();
+  options.down_after = 1h;
+  TestCluster cluster(5, options);
+  // It can call others, but their calls to node 1 lead to the successor.
+  const auto transport = cluster.network.attach(99);
+  Peers peers(1, *transport);
+  Catalog catalog(cluster.kv);
+  MemoryFileSystem disk;
+  Directory directory;
+  Counters counters;
+  const std::string why =
+      refusal([&] { Storage(cluster.options_of(1), disk, cluster.kv, catalog, peers, directory, counters); });
+  EXPECT_TRUE(why.contains("another process answers as node 1")) << why;
+  cluster.fill(1, 1);
 }
 
 TEST(Fencing, AWriteThatReachesAReplacedProcessIsNotCountedAsACopy) {

@@ -90,6 +90,20 @@ TEST(ReadWrite, APersistentWriteSitsOutAnOutageUnlessItsCallerHasGone) {
   EXPECT_GE(failures, 15);
 }
 
+TEST(ReadWrite, EvenAPersistentWriteIsToldAtOnceThatTheDisksAreFull) {
+  TestCluster cluster(5);
+  for (const NodeId node : {2, 3, 4}) cluster.disks[node].set_capacity(1000);
+  const auto error =
+      error_of([&] { cluster.write_segment(0, 2000, {.most_tries = INT_MAX, .retry_for = 1min}); });
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->fault(), Fault::kRetry);
+  EXPECT_TRUE(
+      std::string_view(error->what()).starts_with("the disks are full or failing on 3 of the 5 nodes"))
+      << error->what();
+  cluster.disks[2].set_capacity(1 << 30);
+  EXPECT_TRUE(eventually([&] { return !fault_of([&] { cluster.write_segment(0, 2000); }); }));
+}
+
 TEST(ReadWrite, TwelveNodesCodeRawRecordsAndSurviveThreeLosses) {
   TestCluster cluster(12);
   cluster.saved = cluster.write_pack(0, 1000, 4000);

@@ -31,9 +31,9 @@ struct Saved {
 class TestCluster {
  public:
   struct Process {
-    Process(TestCluster& cluster, const StorageOptions& options, FileSystem& disk)
-        : kv(cluster.kv),
-          transport(cluster.network.attach(options.self.id)),
+    Process(Kv& store, LossyNetwork& network, const StorageOptions& options, FileSystem& disk)
+        : kv(store),
+          transport(network.attach(options.self.id)),
           peers(options.self.id, *transport),
           storage(options, disk, kv, catalog, peers, directory, counters) {}
     ~Process() { peers.close(); }
@@ -65,10 +65,14 @@ class TestCluster {
     for (NodeId node = 0; node < count; ++node) start(node);
   }
 
-  void start(NodeId node) {
+  StorageOptions options_of(NodeId node) {
     StorageOptions own = options;
     own.self = {.id = node, .host = "memory", .rack = racks_ ? std::to_string(node % racks_) : ""};
-    processes_[node] = std::make_unique<Process>(*this, own, disks[node]);
+    own.replaced = [this, node] { replaced = node; };
+    return own;
+  }
+  void start(NodeId node) {
+    processes_[node] = std::make_unique<Process>(kv, network, options_of(node), disks[node]);
     sync();
   }
   void crash(NodeId node) {
@@ -179,6 +183,7 @@ class TestCluster {
   LossyNetwork network;
   std::map<NodeId, MemoryFileSystem> disks;
   std::vector<Saved> saved;
+  std::atomic<std::optional<NodeId>> replaced;  // The last node that had a process told to end.
 
  private:
   NodeId racks_;
