@@ -15,6 +15,8 @@ constexpr Duration kTick = 2ms;
 constexpr size_t kBulkBytes = 4 << 20;
 // A node that is short of processor time seems stalled for moments, and rebuilding reads k times the bytes.
 constexpr Duration kSilenceWorthRebuilding = 100ms;
+constexpr Duration kLagWorthRebuilding = 500ms;
+constexpr Duration kSilenceWorthGivingUp = 500ms;
 constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
 uint32_t bit(int slot) { return uint32_t{1} << slot; }
@@ -30,31 +32,45 @@ bool is_bulk(std::span<const Want> wants) {
 Gather::Gather(ReadState& state, std::span<Want> wants)
     : state_(state),
       wants_(wants),
-      hedging_(is_bulk(wants) ? state.bulk_reads : state.small_reads),
-      least_silence_(is_bulk(wants) && wants.front().volume->data_fragments() > 1 ? kSilenceWorthRebuilding
-                                                                                  : Duration()),
+      health_(state.context.peers.health()),
+      work_(is_bulk(wants) ? Work::kBulkRead : Work::kRead),
+      budget_(work_ == Work::kBulkRead ? state.bulk_reads : state.small_reads),
+      least_silence_(work_ == Work::kBulkRead && wants.front().volume->data_fragments() > 1
+                         ? kSilenceWorthRebuilding
+                         : Duration()),
       roster_(state.context.map.roster()),
       progress_(wants.size()) {}
 
-bool Gather::run() {
+Gather::Result Gather::run() {
   for (size_t want = 0; want < wants_.size(); ++want) {
     unfilled_ += wants_[want].outcome == kUnreadable;
     plan(want);
   }
   while (unfilled_ > 0) {
     send();
+    if (is_cut_off()) return Result::kCutOff;
     if (!local_.empty()) {
       read_locally();
       continue;
     }
     if (under_way_ == 0) break;
     std::vector<Calls::Answer> answers = calls_->wait(kTick);
-    slow_.clear();
+    standings_.clear();
     for (Calls::Answer& answer : answers) receive(std::move(answer));
     // Only when nothing has arrived, or the time taken here would count against the holders.
     if (answers.empty()) hedge();
   }
-  return unfilled_ == 0;
+  return unfilled_ == 0 ? Result::kFilled : Result::kLacking;
+}
+
+// Only for reads that someone awaits, and can ask of another node. Bulk reads fill a link, and so delay
+// pings.
+bool Gather::is_cut_off() const {
+  return work_ == Work::kRead && wants_.front().range.purpose == Range::kRecord && under_way_ > 0 &&
+         local_.empty() && std::ranges::all_of(sent_, [this](const Call& call) {
+           return !call.under_way ||
+                  (call.hedged && health_.standing(call.node, work_, kSilenceWorthGivingUp).silent);
+         });
 }
 
 bool Gather::is_direct(const Ask& ask) const {
@@ -71,28 +87,29 @@ Range Gather::range_for(const Ask& ask) const {
   return range;
 }
 
-Gather::Standing Gather::standing(const Ask& ask) {
+Gather::Prospect Gather::prospect(const Ask& ask) {
   const Want& want = wants_[ask.want];
   const Slot& slot = want.volume->slots(ask.slot);
-  if (contains(slot.missing(), want.range.id.object)) return Standing::kUnlikely;
-  if (slot.node() == state_.context.self) return Standing::kLocal;
-  if (!(*roster_)[slot.node()].up) return Standing::kUnlikely;
-  auto [slow, fresh] = slow_.try_emplace(slot.node());
-  if (fresh)
-    slow->second =
-        state_.context.peers.stalled(slot.node(), least_silence_) || state_.shunned.contains(slot.node());
-  return slow->second ? Standing::kSlow : Standing::kSound;
+  if (contains(slot.missing(), want.range.id.object)) return Prospect::kUnlikely;
+  if (slot.node() == state_.context.self) return Prospect::kLocal;
+  if (!(*roster_)[slot.node()].up) return Prospect::kUnlikely;
+  auto [known, fresh] = standings_.try_emplace(slot.node());
+  if (fresh) known->second = health_.standing(slot.node(), work_, least_silence_);
+  if (known->second.silent) return Prospect::kSilent;
+  // Going round a holder of copies is free, and going round a coded one is not.
+  const bool coded = want.volume->data_fragments() > 1 && is_direct(ask);
+  return known->second.lag > (coded ? kLagWorthRebuilding : 0s) ? Prospect::kSlow : Prospect::kSound;
 }
 
 // Among equals the order depends on the object alone, so that just one holder caches its pages.
-std::vector<std::pair<Gather::Standing, Gather::Ask>> Gather::untried(size_t want) {
+std::vector<std::pair<Gather::Prospect, Gather::Ask>> Gather::untried(size_t want) {
   const FragmentId& id = wants_[want].range.id;
   const int slots = wants_[want].volume->slots_size();
   const uint64_t first = (id.volume + id.object) * kOddMixer >> 32;
-  std::vector<std::pair<Standing, Ask>> sources;
+  std::vector<std::pair<Prospect, Ask>> sources;
   for (int i = 0; i < slots; ++i) {
     const Ask ask{want, static_cast<int>((first + i) % slots)};
-    if (!(progress_[want].asked & bit(ask.slot))) sources.emplace_back(standing(ask), ask);
+    if (!(progress_[want].asked & bit(ask.slot))) sources.emplace_back(prospect(ask), ask);
   }
   std::ranges::stable_sort(sources, {}, [](const auto& source) { return source.first; });
   return sources;
@@ -112,14 +129,14 @@ void Gather::plan(size_t want) {
   const size_t needed = volume.data_fragments() - in_hand;
   const auto direct = std::ranges::find_if(sources, [&](const auto& at) { return is_direct(at.second); });
   if (direct != sources.end()) {
-    const auto [standing, ask] = *direct;
+    const auto [prospect, ask] = *direct;
     sources.erase(direct);
     // Rebuilding reads k times the bytes, so it must get around a holder in trouble.
-    if (sources.size() < needed || standing <= std::max(Standing::kSound, sources[needed - 1].first)) {
+    if (sources.size() < needed || prospect <= std::max(Prospect::kSound, sources[needed - 1].first)) {
       return enqueue(ask);
     }
   }
-  for (const auto& [standing, ask] : sources | std::views::take(needed)) enqueue(ask);
+  for (const auto& [prospect, ask] : sources | std::views::take(needed)) enqueue(ask);
 }
 
 void Gather::enqueue(const Ask& ask) {
@@ -139,6 +156,7 @@ void Gather::send() {
         ranges.push_back(range_for(*next++));
         call.bytes += ranges.back().length + sizeof(Range);
       } while (next != asks.end() && call.bytes + wants_[next->want].range.length <= kCallBytes);
+      call.usual = health_.usual(work_, call.bytes);
       if (!calls_) calls_.emplace(state_.context.peers);
       calls_->start(sent_.size(), node, kReadMethod, Bytes(bytes_of(std::span(ranges))), kCallTimeout);
       sent_.push_back(std::move(call));
@@ -160,7 +178,7 @@ void Gather::read_locally() {
 
 void Gather::receive(Calls::Answer answer) {
   Call& call = sent_[answer.tag];
-  call.on_time = false;
+  call.under_way = false;
   --under_way_;
   std::vector<Outcome> outcomes(call.asks.size(), kUnreadable);
   const std::span<char> room = room_in(std::span(outcomes));
@@ -171,7 +189,9 @@ void Gather::receive(Calls::Answer answer) {
     reply = std::make_shared<const Bytes>(*std::move(answer.reply));
     bytes = *reply;
     bytes.copy(room.data(), room.size(), payload);
-    hedging_.learn(call.bytes, answer.arrived - call.sent);
+    budget_.earn(call.bytes);
+    health_.learn(work_, answer.arrived - call.sent, call.bytes);
+    health_.answered(call.node, work_, answer.arrived - call.sent, call.usual);
   }
   for (const auto& [ask, sent_outcome] : std::views::zip(call.asks, outcomes)) {
     const Range range = range_for(ask);
@@ -185,20 +205,18 @@ void Gather::receive(Calls::Answer answer) {
 
 void Gather::hedge() {
   for (Call& call : sent_) {
-    if (!call.on_time) continue;
+    if (!call.under_way || call.hedged) continue;
     const Duration waited = Clock::now() - call.sent;
-    if (!state_.context.peers.stalled(call.node, least_silence_)) {
+    if (!health_.standing(call.node, work_, least_silence_).silent) {
       size_t cost = 0;
       for (const Ask& ask : call.asks) {
         const Want& want = wants_[ask.want];
         cost += want.out.size() * (is_direct(ask) ? want.volume->data_fragments() : 1);
       }
-      if (!hedging_.grant(call.bytes, waited, cost)) continue;
-      state_.context.peers.doubt(call.node);
-      // Going around a holder of copies is free. Going around a coded one is not, unless it is really stuck.
-      if (cost < call.bytes || waited > kCallTimeout / 8) state_.shunned.add(call.node, 4 * waited);
+      if (!budget_.grant(waited, Health::late_after(work_, call.usual), cost)) continue;
+      health_.overdue(call.node, work_, waited);
     }
-    call.on_time = false;
+    call.hedged = true;
     state_.hedged_bytes += call.bytes;
     for (const Ask& ask : call.asks) {
       progress_[ask.want].late |= bit(ask.slot);

@@ -1,9 +1,8 @@
 #pragma once
 
 #include "cluster/calls.h"
-#include "cluster/hedging.h"
+#include "cluster/hedge_budget.h"
 #include "cluster/holder.h"
-#include "cluster/shunned.h"
 
 namespace corrow::cluster {
 
@@ -21,9 +20,8 @@ struct ReadState {
   Context context;
   Holder& holder;
   // Apart, since bulk reads queue behind each other and would use up the budget of those that someone awaits.
-  Hedging small_reads;
-  Hedging bulk_reads;
-  Shunned shunned;
+  HedgeBudget small_reads;
+  HedgeBudget bulk_reads;
   Counter& hedged_bytes = context.counters["hedged_bytes"];
   Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
 };
@@ -33,8 +31,13 @@ struct ReadState {
 class Gather {
  public:
   Gather(ReadState& state, std::span<Want> wants);
-  // Whether every want is filled.
-  bool run();
+  enum class Result {
+    kFilled,
+    kLacking,  // Some want is not.
+    kCutOff,   // The same, since all who could still answer are silent. This node may be the one that is cut
+               // off.
+  };
+  Result run();
 
  private:
   // Sets of slots, a bit each.
@@ -61,15 +64,17 @@ class Gather {
     std::vector<Ask> asks;
     size_t bytes = 0;
     Clock::time_point sent;
-    bool on_time = true;  // Under way, and not yet hedged.
+    Duration usual{};
+    bool under_way = true;
+    bool hedged = false;
   };
   // Of a slot as a source; the best first.
-  enum class Standing { kLocal, kSound, kSlow, kUnlikely };
+  enum class Prospect { kLocal, kSound, kSlow, kSilent, kUnlikely };
 
   bool is_direct(const Ask& ask) const;
   Range range_for(const Ask& ask) const;
-  Standing standing(const Ask& ask);
-  std::vector<std::pair<Standing, Ask>> untried(size_t want);
+  Prospect prospect(const Ask& ask);
+  std::vector<std::pair<Prospect, Ask>> untried(size_t want);
   void plan(size_t want);
   void enqueue(const Ask& ask);
 
@@ -77,17 +82,20 @@ class Gather {
   void read_locally();
   void receive(Calls::Answer answer);
   void hedge();
+  bool is_cut_off() const;
   void settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner);
   void rebuild(size_t want);
 
   ReadState& state_;
   const std::span<Want> wants_;
-  Hedging& hedging_;
-  const Duration least_silence_;  // Of a stalled node, before it is passed over.
+  Health& health_;
+  const Work work_;
+  HedgeBudget& budget_;
+  const Duration least_silence_;  // Of a silent node, before it is passed over.
   const std::shared_ptr<const Roster> roster_;
   std::vector<Progress> progress_;
   size_t unfilled_ = 0;
-  std::map<NodeId, bool> slow_;  // Looked up once between waits.
+  std::map<NodeId, Standing> standings_;  // Looked up once between waits.
   std::map<NodeId, std::vector<Ask>> unsent_;
   std::vector<Ask> local_;
   std::vector<Call> sent_;

@@ -13,21 +13,21 @@ constexpr int64_t kIndexCapacity = 64 << 20;
 constexpr int64_t kLeastRawCapacity = int64_t{1} << 30;
 constexpr int64_t kMostRawCapacity = int64_t{256} << 30;
 
+bool is_fit(const Standing& standing) { return !standing.silent && !standing.failing; }
+
 }  // namespace
 
-std::vector<NodeId> OpenVolumes::candidates(size_t needed) const {
+std::vector<std::pair<Standing, NodeId>> OpenVolumes::ranking() const {
   const auto roster = context_.map.roster();
-  std::vector<NodeId> all;
-  std::vector<NodeId> well;
+  std::vector<std::pair<Standing, NodeId>> ranked;
   for (const auto& [node, state] : roster->nodes) {
-    if (!state.takes_data()) continue;
-    all.push_back(node);
-    if (!context_.peers.stalled(node) && !shunned_.contains(node)) well.push_back(node);
+    if (state.takes_data()) ranked.emplace_back(context_.peers.health().standing(node, Work::kWrite), node);
   }
-  if (well.size() < needed) well = std::move(all);
-  std::ranges::sort(well);
-  return well;
+  std::ranges::sort(ranked);
+  return ranked;
 }
+
+size_t OpenVolumes::fit_nodes() const { return std::ranges::count_if(ranking() | std::views::keys, is_fit); }
 
 void OpenVolumes::require_disks() const {
   const auto roster = context_.map.roster();
@@ -111,14 +111,24 @@ Place OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
 }
 
 Place OpenVolumes::reserve(Code code, size_t bytes) {
-  std::vector<NodeId> nodes = candidates(code.width());
-  if (nodes.size() < code.width()) {
+  const auto ranked = ranking();
+  if (ranked.size() < code.width()) {
     fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
-         nodes.size());
+         ranked.size());
   }
-  std::vector<NodeId> quick = nodes;
-  std::erase_if(quick, std::bind_front(&WritePace::lags, &pace_));
-  if (quick.size() >= code.width()) nodes = std::move(quick);
+  std::vector<NodeId> best;
+  for (const auto& [standing, node] : ranked) {
+    if (standing <= ranked[code.width() - 1].first) best.push_back(node);
+  }
+  std::ranges::sort(best);
+  Place place = place_among(code, bytes, std::move(best));
+  const auto spare = std::ranges::find_if(
+      ranked, [&](const auto& at) { return !std::ranges::contains(place.nodes, at.second); });
+  if (spare != ranked.end() && is_fit(spare->first)) place.spare_lag = spare->first.lag;
+  return place;
+}
+
+Place OpenVolumes::place_among(Code code, size_t bytes, std::vector<NodeId> nodes) {
   std::unique_lock lock(mutex_);
   if (auto place = reuse(code, bytes, nodes)) return *std::move(place);
   nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width());

@@ -5,7 +5,6 @@
 #include "cluster/context.h"
 #include "cluster/pack.h"
 #include "cluster/placement.h"
-#include "cluster/shunned.h"
 #include "cluster/upload.h"
 
 namespace corrow::cluster {
@@ -14,14 +13,14 @@ namespace corrow::cluster {
 // each has one writer ever; those that it forgets are sealed by their holders. Safe to use from many threads.
 class OpenVolumes {
  public:
-  OpenVolumes(Context context, Tier tier, const Shunned& shunned, const WritePace& pace)
-      : context_(context), tier_(tier), shunned_(shunned), pace_(pace) {}
+  OpenVolumes(Context context, Tier tier) : context_(context), tier_(tier) {}
 
-  // The nodes to write to now: those that seem well, and all that take data if fewer than `needed` do.
-  std::vector<NodeId> candidates(size_t needed) const;
+  // How many nodes take data, and are neither silent nor failing.
+  size_t fit_nodes() const;
   // Throws kRetry if so many disks are full or failing that no wait for an absent node would help.
   void require_disks() const;
-  // A name never given before, for an object of `bytes`. Opens a volume if need be, or throws kRetry.
+  // A name never given before, for an object of `bytes`, on nodes that are as well as any. Opens a volume if
+  // need be, or throws kRetry.
   Place reserve(Code code, size_t bytes);
 
  private:
@@ -31,6 +30,9 @@ class OpenVolumes {
     int64_t room;  // Bytes.
   };
 
+  // The nodes that take data, the best first.
+  std::vector<std::pair<Standing, NodeId>> ranking() const;
+  Place place_among(Code code, size_t bytes, std::vector<NodeId> nodes);
   std::optional<Place> reuse(Code code, size_t bytes, const std::vector<NodeId>& candidates);
   Place take(std::list<Open>::iterator volume, size_t bytes);
   size_t lanes() const;
@@ -39,8 +41,6 @@ class OpenVolumes {
 
   Context context_;
   const Tier tier_;
-  const Shunned& shunned_;
-  const WritePace& pace_;
 
   std::mutex mutex_;
   std::list<Open> open_;  // The least lately used first.

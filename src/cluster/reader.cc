@@ -55,12 +55,14 @@ const Want* Reader::find_volumes(std::span<Want> wants) {
 
 bool Reader::gather(std::span<Want> wants) {
   const auto start = Clock::now();
-  for (int tries = 1; !Gather(state_, wants).run(); ++tries) {
-    if (tries == kTries || Clock::now() - start > kLatestRetry) return false;
+  for (int tries = 1;; ++tries) {
+    const Gather::Result result = Gather(state_, wants).run();
+    if (result == Gather::Result::kFilled) return true;
+    if (result == Gather::Result::kCutOff || tries == kTries || Clock::now() - start > kLatestRetry)
+      return false;
     state_.context.catalog.sync();
     if (find_volumes(wants)) return false;
   }
-  return true;
 }
 
 void Reader::read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) {

@@ -12,7 +12,11 @@ namespace {
 
 constexpr size_t kPartsAtOnce = 3;
 constexpr Duration kTick = 10ms;
-constexpr int kTriesThatLeaveLaggards = 3;  // Enough to get round two.
+constexpr int kTriesThatLeaveLaggards = 3;  // Enough to get round two, and one more that has a hiccup.
+constexpr int kMostTriesCounted = 8;
+constexpr Duration kLongestUsualPart = 1250ms;
+// About what a part costs to send to three nodes again, on a slow and busy network.
+constexpr Duration kForEachFurtherPart = 500ms;
 
 // One fragment on its way to one node.
 struct Stream {
@@ -23,7 +27,7 @@ struct Stream {
   size_t sent = 0;  // Parts.
   size_t synced = 0;
   Clock::time_point last_alive = Clock::now();
-  Duration took{};  // Until it was done, or so far.
+  Duration took{};  // Until it was done, or so far; less the allowance for its size.
 
   size_t parts() const { return std::max<size_t>(1, (bytes.size() + kCallBytes - 1) / kCallBytes); }
   bool done() const { return synced == parts(); }
@@ -39,36 +43,40 @@ struct Stream {
   }
 };
 
-// Tells `pace` of the nodes that the others wait for, and returns one of which that is news.
-std::optional<NodeId> find_laggard(std::span<const Stream> streams, WritePace& pace,
-                                   const WritePace::Patience& patience) {
-  const Duration limit =
-      patience.behind(streams | std::views::transform(&Stream::took) | std::ranges::to<std::vector>());
-  std::optional<NodeId> found;
-  for (const Stream& stream : streams) {
-    if (stream.done() || stream.took <= limit || pace.lags(stream.node)) continue;
-    pace.add_laggard(stream.node);
-    found = stream.node;
-  }
-  return found;
-}
-
 }  // namespace
 
+WritePatience::WritePatience(const Health& health, int tries, size_t fragment_bytes)
+    : usual(std::min(health.usual(Work::kWrite), kLongestUsualPart)),
+      for_size(static_cast<int>(fragment_bytes / (kCallBytes + 1)) * kForEachFurtherPart) {
+  const Duration least = std::min(tries, kMostTriesCounted) * Health::late_after(Work::kWrite, {});
+  silence = std::max(least, Health::late_after(Work::kWrite, usual)) + for_size;
+  part = std::max(10 * least, 3 * silence);
+}
+
+// The median, unless that could be one of two slow nodes.
+Duration usual_among(std::vector<Duration> took) {
+  std::ranges::sort(took);
+  return took.at(std::min((took.size() - 1) / 2, took.size() - 3));
+}
+
 std::optional<UploadFailure> upload(Peers& peers, const Place& place,
-                                    std::span<const std::string_view> fragments, size_t uncached,
-                                    WritePace& pace, int tries) {
-  const WritePace::Patience patience = pace.patience(tries, fragments.back().size());
-  const auto& [object, nodes, incarnations] = place;
+                                    std::span<const std::string_view> fragments, size_t uncached, int tries) {
+  Health& health = peers.health();
+  const WritePatience patience(health, tries, fragments.back().size());
   std::vector<Stream> streams;
-  for (uint32_t slot = 0; slot < nodes.size(); ++slot) {
+  for (uint32_t slot = 0; slot < place.nodes.size(); ++slot) {
     const uint32_t index = fragments.size() == 1 ? 0 : slot;
-    streams.push_back(
-        {nodes[slot], incarnations[slot], {object.volume, object.number, index}, fragments[index]});
+    const FragmentId id{place.object.volume, place.object.number, index};
+    streams.push_back({place.nodes[slot], place.incarnations[slot], id, fragments[index]});
   }
   std::vector<std::pair<Stream*, Clock::time_point>> parts;  // By tag, with the time of sending.
-  const bool may_leave = tries <= kTriesThatLeaveLaggards && fragments.back().size() <= kCallBytes;
+  const bool may_leave =
+      place.spare_lag && tries <= kTriesThatLeaveLaggards && fragments.back().size() <= kCallBytes;
   const auto start = Clock::now();
+  const auto failure = [&](const Stream& stream, std::string reason) {
+    health.failed(stream.node, Work::kWrite, Clock::now() - start);
+    return UploadFailure{stream.node, std::move(reason)};
+  };
   Calls calls(peers);
   while (!std::ranges::all_of(streams, &Stream::done)) {
     for (Stream& stream : streams) {
@@ -79,20 +87,29 @@ std::optional<UploadFailure> upload(Peers& peers, const Place& place,
         parts.emplace_back(&stream, Clock::now());
       }
       if (stream.done() || !peers.stalled(stream.node)) stream.last_alive = Clock::now();
-      if (Clock::now() - stream.last_alive > patience.stalled)
-        return UploadFailure{stream.node, "it does not answer"};
-      if (!stream.done()) stream.took = Clock::now() - start;
+      if (Clock::now() - stream.last_alive > patience.silence) return failure(stream, "it does not answer");
     }
-    if (const auto laggard = find_laggard(streams, pace, patience); laggard && may_leave)
-      return UploadFailure{*laggard, "it is far slower than the others", true};
-    for (const Calls::Answer& answer : calls.wait(kTick)) {
+    const std::vector<Calls::Answer> answers = calls.wait(kTick);
+    const Duration waited = std::max(Clock::now() - start - patience.for_size, Duration());
+    for (Stream& stream : streams) {
+      if (!stream.done()) stream.took = waited;
+    }
+    const Duration usual = std::max(
+        patience.usual, usual_among({std::from_range, streams | std::views::transform(&Stream::took)}));
+    for (const Calls::Answer& answer : answers) {
       const auto [stream, sent] = parts[answer.tag];
-      if (!answer.reply) return UploadFailure{stream->node, answer.reply.error().what()};
+      if (!answer.reply) return failure(*stream, answer.reply.error().what());
       if (!answer.reply->empty() && *answer.reply != std::to_string(stream->incarnation))
-        return UploadFailure{stream->node, "another process answered in its place"};
-      ++stream->synced;
-      pace.observe(answer.arrived - sent);
+        return failure(*stream, "another process answered in its place");
+      health.learn(Work::kWrite, answer.arrived - sent);
+      if (++stream->synced == stream->parts()) health.answered(stream->node, Work::kWrite, waited, usual);
     }
+    const Duration late_by = waited - Health::late_after(Work::kWrite, usual);
+    if (late_by <= 0s) continue;
+    auto laggards = streams | std::views::filter(std::not_fn(&Stream::done));
+    for (const Stream& stream : laggards) health.overdue(stream.node, Work::kWrite, waited);
+    if (may_leave && late_by > *place.spare_lag && !laggards.empty())
+      return UploadFailure{laggards.front().node, "it is far slower than the others"};
   }
   return std::nullopt;
 }

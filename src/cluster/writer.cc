@@ -7,7 +7,6 @@
 namespace corrow::cluster {
 namespace {
 
-constexpr Duration kShunFor = 3s;
 // A smaller segment costs the cache too little to make its first reader wait for the disk.
 constexpr size_t kLeastUncachedSegment = 32 << 20;
 
@@ -33,19 +32,19 @@ auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
                        size_t uncached, int tries) {
   const Place place = volumes.reserve(code, fragments.back().size() * code.data);
-  if (const auto failure = upload(context_.peers, place, fragments, uncached, pace_, tries)) {
-    if (!failure->only_slow) shunned_.add(failure->node, kShunFor);
+  if (const auto failure = upload(context_.peers, place, fragments, uncached, tries)) {
     ++context_.counters["writes_moved"];
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
   }
   return place.object;
 }
 
-// Copies also serve while too few nodes are well for the code: they survive two failures as well.
+// Copies also serve while too few nodes are well for the code: they survive two failures as well. A slow
+// node counts as well, since records that are stored as copies stay so.
 Code Writer::raw_code() const {
   const Code code{context_.options.raw_data_fragments, context_.options.raw_parity_fragments};
   const bool fits = code.data > 1 && context_.map.roster()->staying() >= code.width() + 2 &&
-                    packs_.candidates(0).size() >= code.width();
+                    packs_.fit_nodes() >= code.width();
   return fits ? code : Code();
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "cluster/open_volumes.h"
-#include "cluster/write_pace.h"
 
 namespace corrow::cluster {
 
@@ -19,10 +18,8 @@ class Writer : public ObjectWriter {
   Code raw_code() const;
 
   Context context_;
-  Shunned shunned_;
-  WritePace pace_;
-  OpenVolumes segments_{context_, kIndex, shunned_, pace_};
-  OpenVolumes packs_{context_, kRaw, shunned_, pace_};
+  OpenVolumes segments_{context_, kIndex};
+  OpenVolumes packs_{context_, kRaw};
 };
 
 }  // namespace corrow::cluster

@@ -1,6 +1,7 @@
 """A disk that is slow, but works, must not set the pace of the cluster."""
 
 import time
+from itertools import count, islice
 
 import pyarrow as pa
 
@@ -44,3 +45,22 @@ def test_appends_go_round_two_slow_disks(tmp_path):
                 waited += time.monotonic() - start > SYNC_SECONDS
         assert waited < 10  # Nine in ten would have a copy on one of them, if they were placed at random.
         assert len(db.snapshot().search(window=["0 ns", "1 ns"]).table) == 29
+
+
+def test_coded_appends_go_round_two_slow_disks_after_a_third_was_slow(tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 12) as machines, machines.cluster.connect() as db:
+        live, events = db.through(0).open_run(1), count()
+
+        def appends_that_waited(appends, slow):
+            for machine in machines:
+                machine.control("sync_delay_ms", 1000 * SYNC_SECONDS * (machine.id in slow))
+            waited = 0
+            for event in islice(events, appends):
+                start = time.monotonic()
+                live.append({"event": [event], "time": [event], "raw": [b"x" * 100]}, until=event + 1)
+                waited += time.monotonic() - start > SYNC_SECONDS
+            return waited
+
+        appends_that_waited(10, slow=[9])
+        # A pack needs ten nodes, so each would be on a slow disk unless node 9 is taken back.
+        assert appends_that_waited(30, slow=[10, 11]) < 10

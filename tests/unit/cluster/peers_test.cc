@@ -65,7 +65,7 @@ TEST(Peers, ADoubtedNodeIsPingedThoughItsCallWasWithdrawn) {
   Peers peers(0, network);
   std::stop_source withdrawn;
   peers.call(kPaused, "read", {}, 1h, withdrawn.get_token(), [](const Reply&) {});
-  peers.doubt(kPaused);
+  peers.health().overdue(kPaused, Work::kRead, 5ms);
   withdrawn.request_stop();
   network.end("read", std::unexpected(Error(Fault::kRetry, "cancelled")));
   EXPECT_TRUE(eventually([&] { return peers.stalled(kPaused); }));

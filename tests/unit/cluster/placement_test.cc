@@ -1,6 +1,6 @@
 #include "cluster/placement.h"
 
-#include "cluster/hedging.h"
+#include "cluster/hedge_budget.h"
 #include "cluster/repair_plan.h"
 #include "test_cluster.h"
 
@@ -170,19 +170,19 @@ TEST_F(Brake, DoesNotCountNodesWhoseDataIsAlreadyRebuilt) {
   EXPECT_EQ(replaced(20s).size(), 2U);
 }
 
-TEST(Hedging, LearnsWhatIsLateAndStaysWithinItsBudget) {
-  Hedging hedging;
+TEST(HedgeBudget, PaysForLateCallsWithinItsShareAndForHopelessOnesAlways) {
+  HedgeBudget budget;
   constexpr size_t kBytes = 1 << 20;
-  for (int i = 0; i < 200; ++i) hedging.learn(kBytes, 20ms);
-  EXPECT_FALSE(hedging.grant(kBytes, 15ms, kBytes));
+  for (int i = 0; i < 200; ++i) budget.earn(kBytes);
+  EXPECT_FALSE(budget.grant(15ms, 20ms, kBytes));
   const auto granted = [&](Duration waited) {
     int count = 0;
-    while (count < 100 && hedging.grant(kBytes, waited, kBytes)) ++count;
+    while (count < 100 && budget.grant(waited, 20ms, kBytes)) ++count;
     return count;
   };
   EXPECT_EQ(granted(30ms), 3);  // Just under 2% of 200.
   EXPECT_EQ(granted(100ms), 8);
-  EXPECT_TRUE(hedging.grant(kBytes, 1s, kBytes));
+  EXPECT_TRUE(budget.grant(1s, 20ms, kBytes));
 }
 
 }  // namespace

@@ -68,6 +68,34 @@ TEST(ReadWrite, BothGoOnPastTwoSilentNodesThatTheCatalogTakesToBeUp) {
   }
 }
 
+TEST(ReadWrite, ACodedWriteThatNeedsASlowNodeTakesTheLeastSlow) {
+  TestCluster cluster(12);
+  Health& health = cluster[0].peers.health();
+  for (const NodeId node : {9, 10, 11}) health.overdue(node, Work::kWrite, node == 10 ? 10s : 20s);
+  // Nothing else is late, however busy this machine is.
+  for (int write = 0; write < 5; ++write) {
+    for (int part = 0; part < 31; ++part) health.learn(Work::kWrite, 1s);
+    std::vector<NodeId> nodes = cluster.nodes_of(cluster.write_pack(0, 14, 100)[0].address.volume);
+    std::ranges::sort(nodes);
+    EXPECT_EQ(nodes, (std::vector<NodeId>{0, 1, 2, 3, 4, 5, 6, 7, 8, 10}));
+  }
+}
+
+TEST(ReadWrite, ANodeThatIsCutOffRefusesAReadWithoutWaitingForItsCalls) {
+  TestCluster cluster(5);
+  cluster.saved = {cluster.write_segment(0, 100)};
+  cluster.commit(cluster.saved[0].object());
+  cluster.sync();
+  const auto holders = cluster.nodes_of(cluster.saved[0].address.volume);
+  NodeId reader = 0;
+  while (std::ranges::contains(holders, reader)) ++reader;
+  cluster.network.isolate(reader, true);
+  cluster[reader].kv.cut(true);
+  const auto error = error_of([&] { cluster.read_back(reader); });
+  // Once its calls had timed out, it would have blamed the catalog.
+  EXPECT_TRUE(error && std::string_view(error->what()).contains("too many of its holders"));
+}
+
 TEST(ReadWrite, AWriteIsRefusedRatherThanMadeWithLessRedundancy) {
   TestCluster cluster(5);
   for (const NodeId node : {2, 3, 4}) cluster.crash(node);
