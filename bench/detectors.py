@@ -22,17 +22,29 @@ from unittest.mock import patch
 from corrow import Snapshot
 from corrow.local import LocalCluster
 
-from bench.harness import processes, report, scorecard, setup
+from bench.harness import observatory, processes, report, scorecard, setup
 from bench.harness.answers import require
 from bench.harness.detector import SECOND, Description, Detector
 from bench.harness.drawn import Analyst
 from bench.harness.event_loop import EventLoop, generated
+from bench.harness.history import History
 from bench.harness.meter import Meter
+from bench.harness.mix import SHARES
 from bench.harness.scorecard import Kind, Score
 from bench.harness.selection import Selection
 
 _CACHE_BYTES_AN_ENTRY = 4
 _COPIES = 3
+_DIRTY_HZ = 250  # Of radioactivity, radon and hot spots. About a quarter of detectors have more.
+_NO_HOUSEKEEPING = {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
+_TRAFFIC = {
+    "rate": 5,
+    "users": 40,
+    "processes": 3,
+    "kinds": list(SHARES),
+    "whole_history": False,
+    "no_ingest": True,
+}
 
 Plan = dict[str, list[Selection]]
 
@@ -45,6 +57,12 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--turns", type=int, default=5, help="of each kind, after the first")
     parser.add_argument(
         "--give-up", type=float, default=60, metavar="SECONDS", help="on a search, and its kind"
+    )
+    parser.add_argument(
+        "--traffic",
+        type=float,
+        metavar="SECONDS",
+        help="of mixed traffic; by default 1 for each 5 million entries, or 0 with --searches",
     )
     parser.add_argument("--programs", type=Path, metavar="FOLDER", help="time the corrowd in this folder")
     parser.add_argument(
@@ -121,6 +139,7 @@ class Trial:
             print("  The candidate:")
         with self._cluster((options.keep or scratch) / name, options.programs, bool(options.keep)) as cluster:
             score = self._measure(cluster, self._plan)
+            score.traffic_p99 = self._traffic_p99(cluster)
         if options.keep:
             searches = {
                 kind: [selection.search() for selection in turns] for kind, turns in self._plan.items()
@@ -128,7 +147,10 @@ class Trial:
             (cluster.folder / "searches.json").write_text(json.dumps(searches, indent=1))
             print(json.dumps({kind: turns[0] for kind, turns in searches.items()}))
             print(f"  All are in searches.json. To stop the cluster: corrow down {cluster.folder}")
-        return replace(score, baseline=baseline)
+        described = self._described
+        hot_hz = sum(spot["hz"] for spot in described["hot_spots"])
+        dirty = described["radioactivity_hz"] + 2 * described["radon_hz"] + hot_hz > _DIRTY_HZ
+        return replace(score, baseline=baseline, dirty=dirty)
 
     @contextmanager
     def _cluster(self, folder: Path, programs: Path | None, keep: bool) -> Iterator[LocalCluster]:
@@ -138,7 +160,7 @@ class Trial:
             raise SystemExit(f"{programs} holds no corrowd")
         options = self._options
         cache_bytes = _CACHE_BYTES_AN_ENTRY * self._entries // options.nodes
-        settings = {"cache_bytes": cache_bytes, "scrub_pause_seconds": 86_400} | setup.settings(options)
+        settings = {"cache_bytes": cache_bytes} | _NO_HOUSEKEEPING | setup.settings(options)
         path = os.pathsep.join(map(str, filter(None, (programs, os.environ["PATH"]))))
         with ExitStack() as stack:
             stack.callback(shutil.rmtree, folder, ignore_errors=True)
@@ -167,6 +189,16 @@ class Trial:
         score.bytes_an_entry = (processes.disk_bytes(cluster) - empty) / _COPIES / self._entries
         print(f"  {score.bytes_an_entry:.1f} bytes an entry a copy on disk", flush=True)
         return score
+
+    def _traffic_p99(self, cluster: LocalCluster) -> float | None:
+        seconds = self._options.traffic
+        if seconds is None:
+            seconds = 0 if self._options.searches else max(4, round(self._entries / 5e6))
+        if not seconds:
+            return None
+        history = History(cluster.config, "main", self._detector, self._runs)
+        with observatory.warmed_up(history, Namespace(seconds=seconds, **_TRAFFIC)) as busy:
+            return report.p99(observatory.seconds_of_small(busy.phase("  Mixed traffic")))
 
     def _kind(self, name: str, turns: list[Selection], snapshot: Snapshot, meter: Meter) -> Kind:
         ours, counts = [], []

@@ -11,6 +11,7 @@
 #include <cmath>
 #include <cstdint>
 #include <cstring>
+#include <limits>
 #include <thread>
 #include <tuple>
 #include <vector>
@@ -89,43 +90,43 @@ struct Cut {
   }
 };
 
-// The events that pass a cut, in a window that moves on. It reads no row twice, and skips what no window
-// needs.
+// The events that pass a cut, in a window that mostly moves on. It skips the rows between windows.
 template <class Events>
 class Cursor {
  public:
   Cursor(const Job& job, Events events) : job_(job), events_(events) {}
 
-  // No later window starts before `floor`, which is near `row`.
-  void move_to(size_t row, Nanos floor) {
-    while (oldest_ < found_.size() && job_.time[found_[oldest_]] < floor) ++oldest_;
-    if (next_ < job_.rows && job_.time[next_] < floor) next_ = first_at(job_, row, floor);
-  }
-
-  bool any(Nanos from, Nanos to, auto hits) {
+  // Whether an event in [from, to], which is near `row`, `hits`. Later windows may begin `slack` earlier at
+  // no cost.
+  bool any(size_t row, Nanos from, Nanos to, Nanos slack, auto hits) {
+    if (from < since_ || (next_ < job_.rows && job_.time[next_] < from - slack)) {
+      since_ = from - slack;
+      next_ = first_at(job_, row, since_);
+      found_.clear();
+    }
     if (next_ < job_.rows && job_.time[next_] <= to) {
       const size_t end = first_at(job_, next_, to + 1);
       events_.select(next_, end, found_);
       next_ = end;
     }
-    auto row = std::partition_point(found_.begin() + oldest_, found_.end(),
-                                    [&](Row r) { return job_.time[r] < from; });
-    for (; row != found_.end() && job_.time[*row] <= to; ++row)
-      if (hits(*row)) return true;
+    const auto in_time = [&](Row event) { return job_.time[event] <= to; };
+    auto event = found_.empty() || in_time(found_.back()) ? found_.end()
+                                                          : std::ranges::partition_point(found_, in_time);
+    while (event != found_.begin() && job_.time[*--event] >= from)
+      if (hits(*event)) return true;
     return false;
   }
 
-  // Whether another event lies from `start` to `end` after `row`. Rows must be asked about in order.
+  // Whether another event lies from `start` to `end` after `row`.
   bool beside(size_t row, Nanos start, Nanos end) {
-    move_to(row, job_.time[row] + start);
-    return any(job_.time[row] + start, job_.time[row] + end, [&](Row other) { return other != row; });
+    return any(row, job_.time[row] + start, job_.time[row] + end, 0, [&](Row other) { return other != row; });
   }
 
  private:
   const Job& job_;
   Events events_;
-  Rows found_;
-  size_t oldest_ = 0;
+  Rows found_;  // All from the time `since_` to before the row `next_`.
+  Nanos since_ = std::numeric_limits<Nanos>::max();
   size_t next_ = 0;
 };
 
@@ -137,17 +138,19 @@ struct Veto {
   Around around;
   Nanos start;
   Nanos end;
-  Where where;  // Of a member and an event.
+  Where where;                         // Of a member and an event.
+  Cursor<Events> far_cursor = cursor;  // For a delayed event whose window is apart from its prompt's.
 
-  // No later pair has a prompt before `earliest`.
-  bool drops(const Nanos* time, Row prompt, Row delayed, Nanos earliest) {
-    cursor.move_to(prompt, earliest + start);
-    const auto hit = [&](Row first, Row last) {
-      return cursor.any(time[first] + start, time[last] + end,
+  // Prompts come out of order by up to `disorder`.
+  bool drops(const Nanos* time, Row prompt, Row delayed, Nanos disorder) {
+    const auto hit = [&](Cursor<Events>& events, Row first, Row last, Nanos slack) {
+      return events.any(first, time[first] + start, time[last] + end, slack,
                         [&](Row row) { return row != prompt && row != delayed && where(first, row); });
     };
-    if (around == Around::kSpan) return hit(prompt, delayed);
-    return hit(prompt, prompt) || (around == Around::kEither && hit(delayed, delayed));
+    if (hit(cursor, prompt, around == Around::kSpan ? delayed : prompt, std::min(disorder, end - start)))
+      return true;
+    const bool apart = time[delayed] - time[prompt] > end - start;
+    return around == Around::kEither && hit(apart ? far_cursor : cursor, delayed, delayed, 0);
   }
 };
 
@@ -197,14 +200,14 @@ struct Search {
     const auto apply = [&](auto veto) {
       if (!prompts && veto.around == Around::kPrompt) return;
       veto.around = Around::kPrompt;
-      std::erase_if(members, [&](Row row) { return veto.drops(job.time, row, row, job.time[row]); });
+      std::erase_if(members, [&](Row row) { return veto.drops(job.time, row, row, 0); });
     };
     std::apply([&](const auto&... vetoes) { (apply(vetoes), ...); }, early);
   }
 
   void add(Row prompt, Row delayed) {
     const auto vetoed = [&](auto&... vetoes) {
-      return (vetoes.drops(job.time, prompt, delayed, job.time[delayed] - end) || ...);
+      return (vetoes.drops(job.time, prompt, delayed, end - start) || ...);
     };
     if ((!early_done && std::apply(vetoed, early)) || std::apply(vetoed, late)) return;
     ++count;
@@ -244,6 +247,7 @@ struct Search {
     gather(buffers);
     if (std::tuple_size_v<Early> > 0 && pairs_outnumber_members(buffers)) {
       drop_early(delayed, false);
+      if (delayed.empty()) return;
       drop_early(prompts, true);
       gather(buffers);
       early_done = true;
@@ -283,14 +287,15 @@ struct Search {
     return found;
   }
 
-  // Judged from one delayed event in 32.
+  // Judged from a few of the delayed events.
   bool pairs_outnumber_members(const Buffers& buffers) const {
     const auto& [delayed, prompts, times, axes] = buffers;
     const auto from = [&](Nanos time) { return std::ranges::lower_bound(times, time) - times.begin(); };
     uint64_t found = 0;
-    for (size_t i = 16; i < delayed.size(); i += 32)
-      found += 32 * count_close(buffers, delayed[i], from(job.time[delayed[i]] - end),
-                                from(job.time[delayed[i]] - start));
+    const size_t step = 1 + delayed.size() / 16;
+    for (size_t i = step / 2; i < delayed.size(); i += step)
+      found += step * count_close(buffers, delayed[i], from(job.time[delayed[i]] - end),
+                                  from(job.time[delayed[i]] - start));
     return found > prompts.size() + delayed.size();
   }
 };

@@ -12,11 +12,12 @@ from threading import Timer
 
 from corrow.local import LocalCluster
 
-from bench.harness import history, observatory, report
+from bench.harness import history, observatory, report, setup
 
 
 def add_arguments(parser: ArgumentParser) -> None:
     history.add_arguments(parser)
+    setup.add_detector(parser)
     observatory.add_arguments(parser)
     parser.add_argument("--rounds", type=int, default=2, help="of each fault")
 
@@ -44,6 +45,8 @@ def run(options: Namespace) -> None:
         for fault in ("killed", "paused"):
             disturbance = partial(two_nodes_down, cluster, fault, options.seconds / 5)
             rounds = [busy.phase(f"two nodes {fault}", disturbance) for _ in range(options.rounds)]
+            p99s = [report.p99(observatory.seconds_of_small(outcomes)) for outcomes in rounds]
+            report.at_most(f"two {fault}: p99 under a million pairs", p99s, 1, "s")
             for latest, snapshot, target in ((False, "a named snapshot", 1), (True, "latest", 3)):
                 p99s = [
                     report.p99(observatory.seconds_of(outcomes, "reactor", latest)) for outcomes in rounds

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import AbstractContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from threading import Barrier
 
 import corrow
@@ -16,10 +16,13 @@ from corrow.config import Config
 
 from bench.harness import report
 from bench.harness.answers import Times, check_records, require, times_of
+from bench.harness.audit import Stretches
 from bench.harness.history import History
 from bench.harness.mix import Request
+from bench.harness.selection import Search
 
 _MOST_IN_FLIGHT = 512  # For each process. A request that waits here still counts from when it was due.
+_MOST_ROWS = 3_000_000
 _RECORDS_COMPARED = 100  # Of a fetch. The client itself verifies the checksums of all.
 
 
@@ -27,12 +30,14 @@ _RECORDS_COMPARED = 100  # Of a fetch. The client itself verifies the checksums 
 class Outcome:
     request: Request
     seconds: float  # From when the request was due to its last row, or to its refusal.
-    times: Times | None = None  # None if refused. Just those in the stretch, unless the truth judges all.
+    pairs: int = 0
+    times: Times | None = None  # None if refused. Just those in the stretches, unless the truth judges all.
     fetch_seconds: float | None = None
 
 
 def send(
     history: History,
+    stretches: Stretches,
     users: Sequence[Config],
     requests: Sequence[Request],
     processes: int,
@@ -48,14 +53,18 @@ def send(
         shares[processes if request.kind == "big fetch" else request.user % processes].append(request)
     with context.Manager() as manager, ProcessPoolExecutor(len(shares), context) as pool:
         ready = manager.Barrier(len(shares) + 1, timeout=300)
-        futures = [pool.submit(_send_share, history, users, share, ready) for share in shares]
+        futures = [pool.submit(_send_share, history, stretches, users, share, ready) for share in shares]
         ready.wait()
         with meanwhile():
             return [outcome for future in futures for outcome in future.result()]
 
 
 def _send_share(
-    history: History, users: Sequence[Config], requests: Sequence[Request], ready: Barrier
+    history: History,
+    stretches: Stretches,
+    users: Sequence[Config],
+    requests: Sequence[Request],
+    ready: Barrier,
 ) -> list[Outcome]:
     snapshots = {
         user: corrow.Database(users[user], history.dataset, timeout=60).snapshot()
@@ -70,34 +79,51 @@ def _send_share(
         for request in requests:
             due = start + request.at
             time.sleep(max(0, due - time.monotonic()))
-            futures.append(pool.submit(_ask, history, snapshots[request.user], request, due))
+            futures.append(pool.submit(_ask, history, stretches, snapshots[request.user], request, due))
     return [future.result() for future in futures]
 
 
-def _ask(history: History, named: corrow.Snapshot, request: Request, due: float) -> Outcome:
+def _ask(
+    history: History, stretches: Stretches, named: corrow.Snapshot, request: Request, due: float
+) -> Outcome:
     db = named.db
     try:
-        table = (db.snapshot() if request.latest else named).search(**request.search).table
-        outcome = Outcome(request, time.monotonic() - due)
-        if request.records and (wanted := table.slice(0, request.records)):
-            outcome.fetch_seconds, batches = report.timed(lambda: list(db.fetch(wanted["prompt_address"])))
-            head = wanted.slice(0, min(_RECORDS_COMPARED, len(batches[0])))
+        batches = first_rows(db.snapshot() if request.latest else named, request.search)
+        outcome = Outcome(request, time.monotonic() - due, sum(map(len, batches)))
+        if request.records and outcome.pairs:
+            wanted = pa.Table.from_batches(batches).slice(0, request.records)
+            outcome.fetch_seconds, fetched = report.timed(lambda: list(db.fetch(wanted["prompt_address"])))
+            head = wanted.slice(0, min(_RECORDS_COMPARED, len(fetched[0])))
             if head["prompt_time"][-1].as_py() < history.end:
-                fetched = [batches[0].slice(0, len(head))]
-                check_records(fetched, head["prompt_run"], head["prompt_event"], history.detector)
+                records = [fetched[0].slice(0, len(head))]
+                check_records(records, head["prompt_run"], head["prompt_event"], history.detector)
     except corrow.RetryableError:
         return Outcome(request, time.monotonic() - due)
 
     if request.kind == "picks":
         found = [
-            list(pick)
-            for pick in zip(table["prompt_run"].to_pylist(), table["prompt_event"].to_pylist(), strict=True)
+            [row["prompt_run"], row["prompt_event"]]
+            for batch in batches
+            for row in batch.select(["prompt_run", "prompt_event"]).to_pylist()
         ]
         require(found == request.search["events"], f"{request} returns the events picked")
-    times = times_of(table)
+    members = 2 if "window" in request.search else 1
+    times = np.concatenate([np.empty((0, members), np.int64), *map(times_of, batches)])
     prompts = times[:, 0]
     in_scope = (prompts >= request.scope[0]) & (prompts < request.scope[1])
     require(in_scope.all() and (np.diff(prompts) >= 0).all(), f"{request} returns rows in scope and in order")
-    kept = slice(None) if request.cuts else slice(*np.searchsorted(prompts, request.stretch))
-    outcome.times = times[kept].copy()
+    if outcome.pairs > _MOST_ROWS:
+        outcome.request = replace(request, scope=(request.scope[0], int(prompts[-1])))
+        times = times[prompts < prompts[-1]]
+    outcome.times = times if request.cuts else stretches.within(times)
     return outcome
+
+
+def first_rows(snapshot: corrow.Snapshot, search: Search) -> list[pa.RecordBatch]:
+    """An analyst who is sent millions of rows stops the search."""
+    batches, rows = [], 0
+    for batch in snapshot.stream(**search):
+        batches.append(batch)
+        if (rows := rows + len(batch)) > _MOST_ROWS:
+            break
+    return batches

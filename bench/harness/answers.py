@@ -23,7 +23,7 @@ def require(holds: object, claim: str) -> None:
         raise WrongAnswerError(f"it should be true that {claim}")
 
 
-def times_of(table: pa.Table) -> Times:
+def times_of(table: pa.Table | pa.RecordBatch) -> Times:
     names = [name for name in ("prompt_time", "delayed_time") if name in table.column_names]
     return np.column_stack([table[name].to_numpy() for name in names])
 

@@ -72,9 +72,10 @@ class Detector:
     def events(self, runs: range) -> pa.Table:
         return pa.Table.from_batches(self.batches(runs))
 
-    def truth(self, runs: range) -> pa.Table:
+    def truth(self, runs: range, bi_po: bool = True) -> pa.Table:
         with tempfile.TemporaryDirectory() as folder:
-            subprocess.run(self._command(runs, "--truth", f"{folder}/truth.parquet"), check=True)
+            outputs = ["--truth", f"{folder}/truth.parquet", *["--truth-without-bi-po"] * (not bi_po)]
+            subprocess.run(self._command(runs, *outputs), check=True)
             return pq.read_table(f"{folder}/truth.parquet")
 
     def raw_record(self, run: int, event: int) -> bytes:

@@ -24,6 +24,7 @@ from bench.harness.sql_cuts import float32_limit
 Columns = dict[str, NDArray[Any]]
 
 WAYS = range(2)  # By lists of both members; or by walking back from each delayed event.
+_NEVER = 2**62
 _COMPILER = (
     "g++ -std=c++23 -O3 -march=native -ffp-contract=off -fno-math-errno -shared -fPIC -pthread -x c++ -"
 )
@@ -100,14 +101,14 @@ class EventLoop:
     def _run(self, selection: Selection, way: int, take: object) -> int:
         source = _Source(selection, self._types)
         times = self.columns["time"]
-        start, end = selection.times or (0, 2**62)
+        start, end = selection.times or (0, _NEVER)
         job = _Job(
             (ctypes.c_void_p * len(self.columns))(*(values.ctypes.data for values in self.columns.values())),
             (ctypes.c_double * len(source.values))(*source.values),
             times.ctypes.data,
             len(times),
             start,
-            end - 1,
+            min(end, _NEVER) - 1,
             setup.cores(),
             way == 0,
             take,

@@ -4,13 +4,14 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 import corrow
 from corrow.local import LocalCluster
 
 from bench.harness import setup
-from bench.harness.detector import Detector
+from bench.harness.detector import Description, Detector
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,10 @@ class History:
     def end(self) -> int:
         return self.detector.start(self.runs.stop)
 
+    @cached_property
+    def described(self) -> Description:
+        return self.detector.describe(self.runs)
+
     def connect(self) -> corrow.Database:
         return corrow.connect(self.config, self.dataset)
 
@@ -42,7 +47,7 @@ def add_arguments(parser: ArgumentParser, remote: bool = False) -> None:
             "--config",
             type=Path,
             help="use this cluster, which corrow-sim has loaded from run 1 with the same --seed, --dirt, "
-            "--run-seconds and --raw-bytes, and at least --entries",
+            "--detector, --run-seconds and --raw-bytes, and at least --entries",
         )
 
 

@@ -11,8 +11,8 @@ from bench.harness.processes import cpu_seconds
 
 T = TypeVar("T")
 
-_STEP = 0.02  # Seconds.
-_BUSY = 0.15  # Of a core, beyond what idle nodes use.
+_STEP = 0.04  # Seconds.
+_BUSY = 0.2  # Of a core, beyond what idle nodes use. Their heartbeats come in bunches of half as much.
 
 
 class Meter:
@@ -21,7 +21,7 @@ class Meter:
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
         self._idle = 0.0
-        self._idle = median(self._share_in(0.2) for _ in range(5))
+        self._idle = median(self._share_in(0.3) for _ in range(3))
 
     def measure(self, work: Callable[[], T]) -> tuple[float, T]:
         """Waits for the nodes to fall quiet afterwards."""
@@ -29,7 +29,7 @@ class Meter:
         result = work()
         after = self._reading()
         quiet = 0
-        while quiet < 3:
+        while quiet < 2:
             quiet += 1
             if self._share_in(_STEP) > _BUSY:
                 quiet, after = 0, self._reading()

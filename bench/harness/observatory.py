@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import replace
+from functools import partial
 
 from bench.harness import analysts, report, setup
 from bench.harness.analysts import Outcome
@@ -34,7 +35,7 @@ class Observatory:
         self._history = history
         self._options = options
         self._audit = Audit(history)
-        self._mix = Mix(history, self._audit.stretches, int.from_bytes(os.urandom(4)), options.users)
+        self._mix = Mix(history, self._audit.stretches.spans(), int.from_bytes(os.urandom(4)), options.users)
         self._db = history.connect()
         self._names = [f"bench-{os.urandom(4).hex()}-{user}" for user in range(options.users)]
         with ThreadPoolExecutor(8) as pool:
@@ -45,11 +46,17 @@ class Observatory:
             list(pool.map(self._db.remove_user, self._names))
 
     def warm_up(self) -> None:
-        """One search of each kind over the whole history, whose times show what a cold start costs."""
-        for kind in self._options.kinds:
-            search = self._mix.requests(rate=100, seconds=1, kinds=[kind], whole=True)[0].search
-            seconds, _ = report.timed(lambda: self._db.snapshot().search(**search))  # noqa: B023
-            report.note(f"first {kind} search", f"{report.number(1000 * seconds)} ms")
+        """Each of the analysts' selections over the whole history. The times show what a cold start costs."""
+        firsts = {kind: self._mix.each_form(kind) for kind in self._options.kinds}
+        self._audit.loop.compile(
+            filter(None, (request.selection for each in firsts.values() for request in each))
+        )
+        for kind, requests in firsts.items():
+            searches = [
+                partial(analysts.first_rows, self._db.snapshot(), request.search) for request in requests
+            ]
+            times = (report.number(1000 * report.timed(search)[0]) for search in searches)
+            report.note(f"  first {kind} searches", f"{'; '.join(times)} ms")
 
     def phase(self, title: str, disturbance: Disturbance = nullcontext) -> list[Outcome]:
         """Runs the traffic for `--seconds`, prints the latencies, and checks the answers."""
@@ -67,10 +74,13 @@ class Observatory:
                 if delays:
                     report.latencies("  live batches acknowledged", delays.result())
 
-        outcomes = analysts.send(self._history, self._users, requests, options.processes, meanwhile)
+        outcomes = analysts.send(
+            self._history, self._audit.stretches, self._users, requests, options.processes, meanwhile
+        )
         for kind in options.kinds:
             if seconds := seconds_of(outcomes, kind):
                 report.latencies(f"  {kind}", seconds)
+        report.latencies("  all of under a million pairs", seconds_of_small(outcomes))
         if fetches := [outcome.fetch_seconds for outcome in outcomes if outcome.fetch_seconds]:
             report.latencies("  fetches", fetches)
         self._check([outcome for outcome in outcomes if outcome.times is not None], len(outcomes))
@@ -89,14 +99,14 @@ class Observatory:
         def compared(outcome: Outcome) -> tuple[int, int]:
             request, times, audit = outcome.request, outcome.times, self._audit
             assert times is not None
-            if request.kind == "picks":  # Those were checked on arrival.
+            if not request.selection:  # Picks were checked on arrival.
                 return 0, 0
-            rows = audit.check_stretch(times, request.search, request.stretch, request.scope)
+            rows = audit.check_stretches(times, request.selection, request.scope)
             return rows, audit.check_truth(times, request.cuts, request.scope) if request.cuts else 0
 
         with ThreadPoolExecutor(setup.cores()) as pool:
             rows, planted = map(sum, zip((0, 0), *pool.map(compared, answered), strict=True))
-        checked = f"{rows:,} rows compared with Polars, {planted:,} with the truth"
+        checked = f"{rows:,} rows compared with the C++ loop, {planted:,} with the truth"
         report.note("  answers", f"{len(answered)} right ({checked}), {asked - len(answered)} refused")
 
 
@@ -104,6 +114,10 @@ def seconds_of(outcomes: Sequence[Outcome], kind: str, latest: bool | None = Non
     """A refused search counts with the whole time that its client kept trying."""
     chosen = (outcome for outcome in outcomes if outcome.request.kind == kind)
     return [outcome.seconds for outcome in chosen if latest in (None, outcome.request.latest)]
+
+
+def seconds_of_small(outcomes: Sequence[Outcome]) -> list[float]:
+    return [outcome.seconds for outcome in outcomes if outcome.pairs < 1_000_000]
 
 
 def judge_slowdown(quiet: Sequence[Outcome], disturbed: Sequence[Outcome]) -> None:

@@ -75,13 +75,16 @@ def _whole(score: Score) -> list[Kind]:
     return [kind for name, kind in score.kinds.items() if not name.startswith("shower")]
 
 
-def _price_of_vetoes(score: Score, *names: str) -> Figures:
+def _price_of_vetoes(score: Score) -> Figures:
     kinds = score.kinds
-    return [
-        (kinds[name].later / kinds[bare].later, name)
-        for name in names
-        if {name, bare := WITHOUT_VETOES[name]} <= set(kinds)
-    ]
+    both = (name for name, bare in WITHOUT_VETOES.items() if {name, bare} <= set(kinds))
+    return [(kinds[name].later / kinds[WITHOUT_VETOES[name]].later, name) for name in both]
+
+
+def _in_a_shower(score: Score) -> Figures:
+    """The loop drops vetoed events before it pairs any, so its cost follows the events and the answer."""
+    kind = score.kinds.get("shower")
+    return [(kind.later / kind.usual(kind.all_events), "")] if kind else []
 
 
 def _traffic(score: Score, dirty: bool) -> Figures:
@@ -115,8 +118,8 @@ _ROWS = [
         False,
         1,
     ),
-    _Row("Adding vetoes: cost", lambda s: _price_of_vetoes(s, "standard", "off-time"), "x", False, 2),
-    _Row("Adding vetoes that empty a shower: cost", lambda s: _price_of_vetoes(s, "shower"), "x", False, 1),
+    _Row("Adding vetoes: cost", _price_of_vetoes, "x", False, 2),
+    _Row("In a shower, with vetoes: cost by the full loop", _in_a_shower, "x", False, 1),
     _Row("Mixed traffic, under a million pairs: p99", lambda s: _traffic(s, False), " s", False, 0.1),
     _Row("The same on the dirtiest detectors", lambda s: _traffic(s, True), " s", False, 0.25),
     _Row("The default detector: cost by --baseline's", _slowdown, "x", False, 1),

@@ -6,6 +6,7 @@ import tempfile
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -21,12 +22,17 @@ def add_arguments(parser: ArgumentParser, cores: int, entries: float | None = No
     parser.add_argument("--seed", type=int, default=random.randrange(2**31), help="fresh each time")
     parser.add_argument("--dirt", type=float, default=1, help="multiplies the detector's radioactivity")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=NUMBER", help="a node setting")
+    parser.set_defaults(detector="juno")
     if entries is not None:
         parser.add_argument("--entries", type=float, default=entries, help="in the index, such as 3e8")
 
 
+def add_detector(parser: ArgumentParser) -> None:
+    parser.add_argument("--detector", default="juno", help="juno, harsh, or a number from which to draw one")
+
+
 def detector(options: Namespace, **changes: Any) -> Detector:
-    return Detector(seed=options.seed, dirt=options.dirt, **changes)
+    return replace(Detector(options.detector, options.seed, dirt=options.dirt), **changes)
 
 
 def settings(options: Namespace) -> dict[str, float]:
