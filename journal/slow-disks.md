@@ -52,6 +52,8 @@ A second reader broke the first version in two ways, on local clusters:
 
 ## What remains
 
+The rule for holders has since become [a ranking by health](peer-health.md).
+
 The first two or three seconds of such a fault are still slow. Every 30 s each gateway tries a laggard again, which costs one append 0.4 s.
 A holder that takes under 0.3 s is not avoided, nor is one that a coded pack needs: with one of twelve nodes dead and two
 at 1 s a sync, appends took 2 s.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
+#include <ranges>
 #include <utility>
 
 namespace corrow {
@@ -66,6 +68,18 @@ Json Health::report() const {
     }
   }
   return report;
+}
+
+Json sum_up_health(const Json& reports, std::span<const NodeId> nodes_to_show) {
+  std::map<std::tuple<NodeId, std::string, std::string>, Json> troubles;
+  for (const Json& report : reports) {
+    const NodeId node = report["node"];
+    if (!std::ranges::contains(nodes_to_show, node)) continue;
+    Json& trouble = troubles.try_emplace({node, report["work"], report["state"]}, report).first->second;
+    trouble["seconds"] = std::max(trouble["seconds"], report["seconds"]);
+    trouble["seen_by"] = trouble.value("seen_by", 0) + 1;
+  }
+  return std::vector(std::from_range, troubles | std::views::values);
 }
 
 Duration Health::usual(Work work, size_t bytes) const {

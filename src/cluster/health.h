@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -34,7 +35,7 @@ class Health {
  public:
   // A caller for whom going round a node is costly may have silence count only after `least_silence`.
   Standing standing(NodeId node, Work work, Duration least_silence = {}) const;
-  // For the status: the peers that are not sound, as in docs/protocol.md.
+  // What is held against any peer, for sum_up_health().
   Json report() const;
 
   // The median of the latest calls of about this size, to any node. It follows a cluster that is busy
@@ -97,5 +98,8 @@ class Health {
   std::array<std::unordered_map<NodeId, Lapse>, kKindsOfWork> lapses_;
   std::array<std::array<Times, 8>, kKindsOfWork> times_;  // By work, and by size.
 };
+
+// The key "health" of the status in docs/protocol.md, from all nodes' reports end to end.
+Json sum_up_health(const Json& reports, std::span<const NodeId> nodes_to_show);
 
 }  // namespace corrow

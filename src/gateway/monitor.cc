@@ -16,16 +16,16 @@ constexpr size_t kFewestClocks = 3;
 
 }  // namespace
 
-Monitor::Monitor(NodeId self, const Admission& searches, const Counters& counters, Transport& transport,
+Monitor::Monitor(const Admission& searches, const Counters& counters, Peers& peers,
                  const Directory& directory)
-    : self_(self), searches_(searches), counters_(counters), transport_(transport), directory_(directory) {
-  transport.serve(std::string(kActivity),
-                  [this](const Bytes&, const std::stop_token&) { return activity().dump(); });
-  transport.serve(std::string(kCancel), [this](const Bytes& request, const std::stop_token&) {
+    : searches_(searches), counters_(counters), peers_(peers), directory_(directory) {
+  peers.serve(std::string(kActivity),
+              [this](const Bytes&, const std::stop_token&) { return activity().dump(); });
+  peers.serve(std::string(kCancel), [this](const Bytes& request, const std::stop_token&) {
     return Bytes(cancel_here(Json::parse(request)) ? "cancelled" : "");
   });
-  transport.serve(std::string(kClock),
-                  [](const Bytes&, const std::stop_token&) { return std::to_string(wall_clock()); });
+  peers.serve(std::string(kClock),
+              [](const Bytes&, const std::stop_token&) { return std::to_string(wall_clock()); });
 }
 
 void Monitor::add_operations(Api& api) {
@@ -33,7 +33,7 @@ void Monitor::add_operations(Api& api) {
       Role::kRead, [this](const Caller& caller, const Json& request) {
         const std::string id = request.at("id");
         const Json order = {{"id", id}, {"user", caller.user}, {"any", caller.role == Role::kAdmin}};
-        if (std::ranges::all_of(broadcast(transport_, directory_, kCancel, order.dump()) | std::views::values,
+        if (std::ranges::all_of(broadcast(peers_, directory_, kCancel, order.dump()) | std::views::values,
                                 &Bytes::empty)) {
           fail(Fault::kInput, "no search '{}' is running that user '{}' may cancel", id, caller.user);
         }
@@ -42,20 +42,25 @@ void Monitor::add_operations(Api& api) {
 }
 
 void Monitor::add_activity(Json& status) {
-  const std::map<NodeId, Bytes> replies = broadcast(transport_, directory_, kActivity, {});
+  const std::map<NodeId, Bytes> replies = broadcast(peers_, directory_, kActivity, {});
+  Json reports = Json::array();
+  std::vector<NodeId> running;
   for (Json& node : status["nodes"]) {
+    if (node["state"] != "down") running.push_back(node["id"]);
     auto reply = replies.find(node["id"]);
     if (reply == replies.end()) continue;
     Json activity = Json::parse(reply->second);
     node["counters"] = std::move(activity["counters"]);
     status["searches"].insert(status["searches"].end(), activity["searches"].begin(),
                               activity["searches"].end());
+    for (Json& report : activity["health"]) reports.push_back(std::move(report));
   }
+  status["health"] = sum_up_health(reports, running);
 }
 
 Nanos Monitor::cluster_clock() {
   std::vector<Nanos> clocks;
-  for (const auto& [node, reply] : broadcast(transport_, directory_, kClock, {}))
+  for (const auto& [node, reply] : broadcast(peers_, directory_, kClock, {}))
     clocks.push_back(leading_number<Nanos>(reply));
   if (clocks.size() < kFewestClocks) fail(Fault::kRetry, "too few nodes answer to tell the time");
   std::ranges::sort(clocks);
@@ -66,9 +71,10 @@ Json Monitor::activity() const {
   Json searches = Json::array();
   for (const Admission::Call& call : searches_.calls()) {
     const std::chrono::duration<double> age = Clock::now() - call.started;
-    searches.push_back({{"id", call.id}, {"user", call.user}, {"node", self_}, {"seconds", age.count()}});
+    searches.push_back(
+        {{"id", call.id}, {"user", call.user}, {"node", peers_.self()}, {"seconds", age.count()}});
   }
-  return {{"counters", counters_.read()}, {"searches", searches}};
+  return {{"counters", counters_.read()}, {"searches", searches}, {"health", peers_.health().report()}};
 }
 
 bool Monitor::cancel_here(const Json& request) const {

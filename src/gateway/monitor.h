@@ -3,7 +3,7 @@
 #include "base/api.h"
 #include "base/counters.h"
 #include "base/directory.h"
-#include "base/transport.h"
+#include "cluster/peers.h"
 #include "worker/admission.h"
 
 namespace corrow {
@@ -11,16 +11,15 @@ namespace corrow {
 // For a node of a status with activity: it did not answer, but is not down yet.
 inline bool is_silent(const Json& node) { return node["counters"].is_null() && node["state"] != "down"; }
 
-// Shows what every node is doing, and cancels searches wherever they run. Close `transport` before destroying
+// Shows what every node is doing, and cancels searches wherever they run. Close `peers` before destroying
 // it.
 class Monitor {
  public:
-  Monitor(NodeId self, const Admission& searches, const Counters& counters, Transport& transport,
-          const Directory& directory);
+  Monitor(const Admission& searches, const Counters& counters, Peers& peers, const Directory& directory);
 
   void add_operations(Api& api);
 
-  // Adds "searches", and each node's "counters", to a status of docs/protocol.md.
+  // Adds "searches", "health", and each node's "counters", to a status of docs/protocol.md.
   void add_activity(Json& status);
 
   // The median of the nodes' wall clocks. Throws kRetry if too few answer.
@@ -30,10 +29,9 @@ class Monitor {
   Json activity() const;
   bool cancel_here(const Json& request) const;
 
-  const NodeId self_;
   const Admission& searches_;
   const Counters& counters_;
-  Transport& transport_;
+  Peers& peers_;
   const Directory& directory_;
 };
 

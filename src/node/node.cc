@@ -28,7 +28,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       searches_(datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
-      monitor_(peers.self(), searches_.running(), counters, peers, directory),
+      monitor_(searches_.running(), counters, peers, directory),
       warmer_(keep_skims_warm(peers.self(), catalog_, datasets_, storage_.reader(), cache_)) {}
 
 Node::~Node() { peers_.close(); }
@@ -51,6 +51,7 @@ Json Node::status(bool activity) {
   Json status = storage_.status();
   status["datasets"] = datasets_.status();
   status["searches"] = Json::array();
+  status["health"] = Json::array();
   std::vector<NodeId> running;
   for (Json& node : status["nodes"]) {
     node["counters"] = nullptr;

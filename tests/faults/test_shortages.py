@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import corrow
 import pytest
+from corrow.cli.status_report import report
 
 from tests.waiting import eventually
 
@@ -31,8 +32,7 @@ def test_a_full_cluster_says_so_and_takes_writes_again_once_there_is_room(tmp_pa
                 return "the disks are full" in str(refusal.value)
 
             eventually(is_told, 15)  # A load would go on trying for longer.
-        troubles = {node.get("disk_trouble", "").rpartition(": ")[2] for node in db.status()["nodes"]}
-        assert "No space left on device" in troubles
+        assert "No space left on device" in report(db.status())
         for machine in machines:
             machine.control("disk_full", 0)
         db.load(run_of(1))

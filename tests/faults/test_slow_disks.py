@@ -1,11 +1,14 @@
 """A disk that is slow, but works, must not set the pace of the cluster."""
 
+import re
 import time
 from itertools import count, islice
 
 import pyarrow as pa
+from corrow.cli.status_report import report
 
 from tests.catalog import probes
+from tests.waiting import eventually
 
 from .machines import faulty_cluster
 
@@ -45,6 +48,21 @@ def test_appends_go_round_two_slow_disks(tmp_path):
                 waited += time.monotonic() - start > SYNC_SECONDS
         assert waited < 10  # Nine in ten would have a copy on one of them, if they were placed at random.
         assert len(db.snapshot().search(window=["0 ns", "1 ns"]).table) == 29
+
+
+def test_the_status_names_a_slow_disk_until_it_is_well_again(tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 5) as machines, machines.cluster.connect() as db:
+        live, events = db.through(0).open_run(1), count()
+
+        def is_named():
+            event = next(events)
+            live.append({"event": [event], "time": [event]}, until=event + 1)
+            return re.search(r"^ +3 +slow +write ", report(db.status()), re.MULTILINE)
+
+        machines[3].control("sync_delay_ms", 1000 * SYNC_SECONDS)
+        eventually(is_named)
+        machines[3].control("sync_delay_ms", 0)
+        eventually(lambda: not is_named())
 
 
 def test_coded_appends_go_round_two_slow_disks_after_a_third_was_slow(tmp_path):

@@ -27,6 +27,8 @@ def report(status: Json) -> str:
     sections = [
         "\n".join(summary),
         _nodes(status),
+        _health(status["health"]),
+        _unwritable(status["nodes"]),
         _datasets(status["datasets"]),
         _searches(status["searches"]),
     ]
@@ -89,6 +91,17 @@ def _nodes(status: Json) -> str:
         for node in shown
     ]
     return text_table(["node", "address", "rack", "state", "catalog", "stored", "free"], rows) if rows else ""
+
+
+def _health(troubles: list[Json]) -> str:
+    worst = sorted(troubles, key=lambda trouble: -trouble["seconds"])[:_MOST_NODES]
+    rows = [[trouble[key] for key in ("node", "state", "work", "seconds", "seen_by")] for trouble in worst]
+    return text_table(["node", "health", "at", "seconds", "seen by"], rows) if rows else ""
+
+
+def _unwritable(nodes: list[Json]) -> str:
+    troubled = [node for node in nodes if node["state"] == "unwritable"][:_MOST_NODES]
+    return "\n".join(f"Node {node['id']} takes no writes: {node['disk_trouble']}" for node in troubled)
 
 
 def _disk(counters: Json | None) -> list[str | None]:

@@ -21,7 +21,18 @@ TEST(Health, RanksSoundThenSlowThenFailingThenSilent) {
     EXPECT_LT(health.standing(node, Work::kWrite), health.standing(node + 1, Work::kWrite));
   EXPECT_EQ(health.standing(2, Work::kSearch), Standing());
   EXPECT_TRUE(health.standing(4, Work::kSearch).silent);
-  EXPECT_EQ(health.report().size(), 4U);
+}
+
+TEST(Health, TheStatusJoinsWhatSeveralNodesSee) {
+  Json reports = Json::array();
+  for (const Duration waited : {20s, 10s}) {
+    Health health;
+    health.overdue(1, Work::kWrite, waited);
+    health.failed(2, Work::kWrite, waited);
+    for (const Json& report : health.report()) reports.push_back(report);
+  }
+  EXPECT_EQ(sum_up_health(reports, std::array<NodeId, 2>{0, 1}),
+            Json::parse(R"([{"node": 1, "work": "write", "state": "slow", "seconds": 20, "seen_by": 2}])"));
 }
 
 TEST(Health, OnlyAnAnswerShowsANodeToBeQuicker) {
