@@ -68,7 +68,7 @@ class Bug:
 BUGS = {
     "acknowledges_before_the_sync": Bug(
         "src/store/fragment_store.cc",
-        "sync([&] { file.sync(); });",
+        "sync(file);",
         """std::thread([late = files_.open(path_of(id, false))] {
              std::this_thread::sleep_for(1s);
              late->sync();
