@@ -60,8 +60,13 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     } else if (const RunTable::Entry* old = base.find(run.number)) {
       const CatalogView view = context.catalog.view();
       const auto replaced = version_of(view, old->id);
-      if (replaced->declared())
-        declared = inherit_recorded(recorded_of(view, old->id, *replaced), uploaded.runs, index);
+      if (replaced->declared()) {
+        std::vector<Interval> before = recorded_of(view, old->id, *replaced);
+        if (const auto segments = segments_of(view, old->id); !segments.empty())
+          before = follow_shift(std::move(before),
+                                {segments.front().first_time, segments.back().last_time + 1}, run.events);
+        declared = inherit_recorded(std::move(before), uploaded.runs, index);
+      }
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
     pb::Version version;

@@ -57,8 +57,8 @@ def written(snapshot):
     return {"id": snapshot.id, "watermark": snapshot.watermark}
 
 
-# Each version of a run draws its events and their times anew.
-REDRAWN = {"trust_numbers": True, "drop_events": True}
+# Each version of a run draws its events, their times and its optional columns anew.
+REDRAWN = {"trust_numbers": True, "drop_events": True, "drop_columns": ["charge", "flags", "energy", "z"]}
 MUON = "(flags & 1) != 0"
 PAIRS = {"prompt": "0.7 <= energy <= 12", "delayed": "1.9 <= energy <= 2.5", "window": ["0 ns", "1 ms"]}
 SEARCHES = [

@@ -90,6 +90,15 @@ def test_events_that_come_back_are_compared_with_the_version_that_had_them(db):
     assert_holds(db.reprocess(events(RANDOM + SECOND)), events(RANDOM + SECOND, raw=True))
 
 
+@pytest.mark.parametrize("shift", [SECOND, -SECOND, -8 * 3600 * SECOND])
+def test_declared_live_time_moves_with_a_shift_of_the_events(db, shift):
+    live = EPOCH + np.array([[0, 1], [2, 3]]) * SECOND
+    times = PULSED[(ROW < 1000) | (ROW >= 2000)]
+    db.load(events(times), live=live.tolist())
+    db.reprocess(events(times + shift))
+    assert db.runs()[0]["recorded"] == (live + shift).tolist()
+
+
 def test_numbers_are_free_where_no_record_depends_on_them(db):
     db.load(events(RANDOM))
     db.reprocess(events(RANDOM[::-1]))
