@@ -6,6 +6,7 @@ worst detector and the median beside each target. It needs about 100 bytes of di
 """
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -22,13 +23,12 @@ from unittest.mock import patch
 from corrow import Snapshot
 from corrow.local import LocalCluster
 
-from bench.harness import observatory, processes, report, scorecard, setup
+from bench.harness import meter, observatory, processes, report, scorecard, setup
 from bench.harness.answers import require
 from bench.harness.detector import SECOND, Description, Detector
 from bench.harness.drawn import Analyst
 from bench.harness.event_loop import EventLoop, generated
 from bench.harness.history import History
-from bench.harness.meter import Meter
 from bench.harness.mix import SHARES
 from bench.harness.scorecard import Kind, Score
 from bench.harness.selection import Selection
@@ -119,6 +119,9 @@ class Trial:
         random = Random(f"{options.seed} {detector.detector}")
         self._analyst = Analyst(self._described, random)
         plan = _plan(self._analyst, self._described, random, options.turns)
+        kinds = dict.fromkeys([*plan, *scorecard.WITHOUT_VETOES, *scorecard.WITHOUT_VETOES.values()])
+        if unknown := set(options.searches or ()) - set(kinds):
+            raise SystemExit(f"there is no kind of search {min(unknown)!r}, only: {'; '.join(kinds)}")
         self._plan = {name: turns for name, turns in plan.items() if name in (options.searches or plan)}
 
         events = generated(detector, [range(run, run + 1) for run in self._runs])
@@ -172,19 +175,17 @@ class Trial:
 
     def _measure(self, cluster: LocalCluster, plan: Plan) -> Score:
         empty = processes.disk_bytes(cluster)
-        meter = Meter(cluster)
-        cpu, (seconds, _) = meter.measure(
-            partial(report.timed, partial(self._detector.load, cluster.config, self._runs))
-        )
+        load = partial(self._detector.load, cluster.config, self._runs)
+        cpu, (seconds, _) = meter.measure(cluster, partial(report.timed, load), quiet_seconds=2)
         score = Score(self._detector.detector, self._entries / cpu)
         print(f"  Loaded in {seconds:.1f} s, and {cpu:.1f} s of the nodes' CPU", flush=True)
         with cluster.connect() as db:
             snapshot = db.snapshot()
             require(sum(run["rows"] for run in db.runs()) == self._entries, "every entry is loaded")
-            meter = Meter(cluster)
-            print(Kind.heading() * bool(plan), end="\n" * bool(plan))
+            if plan:
+                print(Kind.heading())
             for name, turns in plan.items():
-                score.kinds[name] = self._kind(name, turns, snapshot, meter)
+                score.kinds[name] = self._kind(name, turns, snapshot, cluster)
                 print(score.kinds[name], flush=True)
         score.bytes_an_entry = (processes.disk_bytes(cluster) - empty) / _COPIES / self._entries
         print(f"  {score.bytes_an_entry:.1f} bytes an entry a copy on disk", flush=True)
@@ -200,20 +201,22 @@ class Trial:
         with observatory.warmed_up(history, Namespace(seconds=seconds, **_TRAFFIC)) as busy:
             return report.p99(observatory.seconds_of_small(busy.phase("  Mixed traffic")))
 
-    def _kind(self, name: str, turns: list[Selection], snapshot: Snapshot, meter: Meter) -> Kind:
+    def _kind(self, name: str, turns: list[Selection], snapshot: Snapshot, cluster: LocalCluster) -> Kind:
         ours, counts = [], []
         for selection in turns:
-            seconds, count = meter.measure(partial(_count, snapshot, selection, self._options.give_up))
-            ours.append(seconds)
+            seconds, count = meter.measure(
+                cluster, partial(_count, snapshot, selection, self._options.give_up)
+            )
+            ours.append(math.inf if count is None else seconds)
             counts.append(count)
             if count is None:
                 break
         asked = turns[: len(counts)]
         loops = [self._all_events, *[self._skim] * all(map(self._analyst.skim_serves, turns))]
-        stray, theirs = meter.stray(lambda: [_time_loop(loop, asked, counts) for loop in loops])
+        stray, theirs = meter.stray(cluster, lambda: [_time_loop(loop, asked, counts) for loop in loops])
         ours[0] += stray
         skim = theirs[1] if theirs[1:] else []
-        return Kind(name, ours, theirs[0], skim, counts[-1] or 0, counts[-1] is None)
+        return Kind(name, ours, theirs[0], skim, counts[-1])
 
 
 class _GivenUp(KeyboardInterrupt):

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from statistics import median
+from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from corrow.local import LocalCluster
@@ -12,40 +12,39 @@ from bench.harness.processes import cpu_seconds
 T = TypeVar("T")
 
 _STEP = 0.04  # Seconds.
-_BUSY = 0.2  # Of a core, beyond what idle nodes use. Their heartbeats come in bunches of half as much.
+_BUSY = 0.045  # Of a core, for each node. An idle one uses a quarter of that, in bunches.
+_LONGEST_WAIT = 120
 
 
-class Meter:
-    """What idle nodes use is measured at the start, and left out."""
+def measure(
+    cluster: LocalCluster, work: Callable[[], T], quiet_seconds: float = 2 * _STEP
+) -> tuple[float, T]:
+    """Goes on counting afterwards, until the nodes have been quiet for so long."""
+    before = cpu_seconds(cluster)
+    result = work()
+    used = cpu_seconds(cluster) - before
+    done = last_busy = time.monotonic()
+    while time.monotonic() - last_busy < quiet_seconds:
+        if busy := _busy_step(cluster):
+            used, last_busy = used + busy, time.monotonic()
+        if last_busy - done > _LONGEST_WAIT:
+            raise SystemExit(f"the nodes are still busy {_LONGEST_WAIT} s after their work")
+    return used, result
 
-    def __init__(self, cluster: LocalCluster) -> None:
-        self._cluster = cluster
-        self._idle = 0.0
-        self._idle = median(self._share_in(0.3) for _ in range(3))
 
-    def measure(self, work: Callable[[], T]) -> tuple[float, T]:
-        """Waits for the nodes to fall quiet afterwards."""
-        before = self._reading()
-        result = work()
-        after = self._reading()
-        quiet = 0
-        while quiet < 2:
-            quiet += 1
-            if self._share_in(_STEP) > _BUSY:
-                quiet, after = 0, self._reading()
-        return max(after - before, 1e-5), result
+def stray(cluster: LocalCluster, work: Callable[[], T]) -> tuple[float, T]:
+    """What the nodes use while they are busy during `work`, which asks nothing of them."""
+    used = 0.0
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(work)
+        while not result.done():
+            used += _busy_step(cluster)
+    return used, result.result()
 
-    def stray(self, work: Callable[[], T]) -> tuple[float, T]:
-        """What the nodes use during `work`, which asks nothing of them; 0 unless clearly more than idle."""
-        start, before = time.monotonic(), self._reading()
-        result = work()
-        used = self._reading() - before
-        return used * (used > 0.01 + self._idle * (time.monotonic() - start)), result
 
-    def _reading(self) -> float:
-        return cpu_seconds(self._cluster) - self._idle * time.monotonic()
-
-    def _share_in(self, seconds: float) -> float:
-        start, before = time.monotonic(), self._reading()
-        time.sleep(seconds)
-        return (self._reading() - before) / (time.monotonic() - start)
+def _busy_step(cluster: LocalCluster) -> float:
+    """Waits a step. Returns the nodes' CPU time in it, or 0 if they were quiet."""
+    start, before = time.monotonic(), cpu_seconds(cluster)
+    time.sleep(_STEP)
+    used = cpu_seconds(cluster) - before
+    return used if used > _BUSY * len(cluster.nodes) * (time.monotonic() - start) else 0

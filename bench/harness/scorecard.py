@@ -1,5 +1,6 @@
 """What `detectors` measured, and its table: for each target, the worst detector beside the median."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from statistics import mean, median
@@ -17,8 +18,7 @@ class Kind:
     corrow: list[float]
     all_events: list[float]
     skim: list[float]  # Empty if the skim would not serve.
-    answer: int
-    given_up: bool  # Then Corrow would have needed more than its last figure.
+    answer: int | None  # None if Corrow was given up on. Its last figure is then infinite.
 
     def usual(self, seconds: Sequence[float]) -> float:
         """After the first. Each step of a sweep is another search, so all count."""
@@ -26,7 +26,7 @@ class Kind:
 
     @property
     def later(self) -> float:
-        return self.usual(self.corrow)
+        return math.inf if self.answer is None else self.usual(self.corrow)
 
     @property
     def gain(self) -> float:
@@ -43,9 +43,10 @@ class Kind:
 
     def __str__(self) -> str:
         corrow = self.corrow[0], self.later, max(self.corrow[1:] or self.corrow)
-        figures = [">" * self.given_up + number(1000 * seconds) for seconds in corrow]
+        figures = [number(1000 * seconds) for seconds in corrow]
         figures += [number(1000 * self.usual(loop)) if loop else "-" for loop in (self.all_events, self.skim)]
-        return _columns(f"  {self.name}", *figures, f"{number(self.gain)}x", f"{self.answer:,}")
+        answer = "given up" if self.answer is None else f"{self.answer:,}"
+        return _columns(f"  {self.name}", *figures, f"{number(self.gain)}x", answer)
 
 
 @dataclass
@@ -77,7 +78,11 @@ def _whole(score: Score) -> list[Kind]:
 
 def _price_of_vetoes(score: Score) -> Figures:
     kinds = score.kinds
-    both = (name for name, bare in WITHOUT_VETOES.items() if {name, bare} <= set(kinds))
+    both = (
+        name
+        for name, bare in WITHOUT_VETOES.items()
+        if name in kinds and bare in kinds and kinds[bare].answer is not None
+    )
     return [(kinds[name].later / kinds[WITHOUT_VETOES[name]].later, name) for name in both]
 
 
@@ -93,7 +98,11 @@ def _traffic(score: Score, dirty: bool) -> Figures:
 
 def _slowdown(score: Score) -> Figures:
     before = score.baseline.kinds if score.baseline else {}
-    return [(score.kinds[name].later / kind.later, name) for name, kind in before.items()]
+    return [
+        (score.kinds[name].later / kind.later, name)
+        for name, kind in before.items()
+        if kind.answer is not None
+    ]
 
 
 _ROWS = [
