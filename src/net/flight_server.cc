@@ -328,7 +328,7 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
         .AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60000);
   };
   if (arrow::Status status = server_->Init(options); !status.ok()) {
-    fail(Fault::kInput, "can't listen on {}: {}", host_and_port(listen, port), status.message());
+    fail(Fault::kRetry, "can't listen on {}: {}", host_and_port(listen, port), status.message());
   }
 }
 

@@ -49,10 +49,14 @@ class TlsTransport : public Transport {
         accept_pause_(loops_.front().context),
         service_(self) {
     const uint16_t port = directory.find(self)->peer_port;
+    std::error_code malformed;
+    const asio::ip::address address = asio::ip::make_address(listen, malformed);
+    if (malformed) fail(Fault::kInput, "can't listen on {:?}: it is not an IP address", listen);
     try {
-      acceptor_ = tcp::acceptor(acceptor_.get_executor(), {asio::ip::make_address(listen), port});
+      acceptor_ = tcp::acceptor(acceptor_.get_executor(), {address, port});
     } catch (const std::system_error& error) {
-      fail(Fault::kInput, "can't listen on {}: {}", host_and_port(listen, port), error.what());
+      // The address may yet come up, or the port come free.
+      fail(Fault::kRetry, "can't listen on {}: {}", host_and_port(listen, port), error.what());
     }
     link_to(self).lead_to(service_);
     accept();

@@ -39,7 +39,7 @@ def edit_config(folder, **changes):
         ({"id": 77}, "does not list node 77"),
         ({"listen": 7}, "'listen' is missing or has the wrong type"),
         ({"tls": {"authority": "no.pem", "certificate": "node.pem", "key": "node.key"}}, "can't read"),
-        ({}, "can't listen"),
+        ({"listen": "not an address"}, "not an IP address"),
     ],
 )
 def test_a_bad_configuration_is_refused_with_its_cause(cluster, tmp_path, changes, cause):
@@ -50,6 +50,17 @@ def test_a_bad_configuration_is_refused_with_its_cause(cluster, tmp_path, change
     ended = run_node(folder)
     assert ended.returncode == 2
     assert cause in ended.stderr
+
+
+@pytest.mark.parametrize("listen", ["192.0.2.1", "127.0.0.1"], ids=["address not up", "port taken"])
+def test_a_node_that_cannot_listen_yet_ends_so_that_systemd_tries_again(cluster, tmp_path, listen):
+    folder = shutil.copytree(
+        cluster.nodes[0].folder, tmp_path / "node", ignore=shutil.ignore_patterns("data")
+    )
+    edit_config(folder, listen=listen)
+    ended = run_node(folder)
+    assert ended.returncode == 1
+    assert "can't listen" in ended.stderr
 
 
 def test_a_disk_from_another_cluster_or_node_is_refused_and_left_alone(make_cluster):
