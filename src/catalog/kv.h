@@ -63,7 +63,7 @@ class Kv {
   virtual void watch(Revision after, const std::stop_token& stop,
                      const std::function<void(Revision, std::vector<Change>)>& apply) = 0;
 
-  // Makes `key` hold `value` until `lifetime` passes without another call. Renewing changes no revision.
+  // Makes `key` hold `value` until `lifetime` passes without another call. Renewing seldom makes a revision.
   // Throws kRetry if the key must be written and `guard` does not hold.
   virtual void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
                           const Guard& guard) = 0;

@@ -61,6 +61,10 @@ void expect_ok(const grpc::Status& status) {
   if (!status.ok()) throw Error(Fault::kRetry, status.error_message());
 }
 
+bool is_compacted(const grpc::Status& status) {
+  return status.error_code() == grpc::OUT_OF_RANGE && status.error_message().contains("compacted");
+}
+
 api::LeaseResponse renew_lease(Link& member, Context& context, uint64_t lease) {
   api::IdRequest request;
   request.set_id(lease);
@@ -87,6 +91,7 @@ void Client::call(const Try& attempt, size_t bytes) {
   const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
   auto give_up = Clock::now() + kCallTimeout;
   Duration patience = std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry);
+  bool full = false;
   for (int tries = 1, timeouts = 0;; ++tries) {
     Link& member = best();
     const auto start = Clock::now();
@@ -101,9 +106,9 @@ void Client::call(const Try& attempt, size_t bytes) {
       blame(member);
       // Time that a try may have spent moving bytes does not count, up to a point.
       if (tries <= 2) give_up += std::min(transfer, Clock::now() - start);
+      full |= std::string_view(error.what()).contains(kNoSpace);
       if (Clock::now() > give_up) {
-        if (std::string_view(error.what()).contains(kNoSpace))
-          fail(Fault::kRetry, "the catalog is full: it may hold {} MiB", options_.quota_bytes >> 20);
+        if (full) fail(Fault::kRetry, "the catalog is full: it may hold {} MiB", options_.quota_bytes >> 20);
         fail(Fault::kRetry, "the catalog has no quorum in reach ({})", error.what());
       }
     }
@@ -224,6 +229,7 @@ std::vector<Seat> Client::seats_of(const google::protobuf::RepeatedPtrField<api:
     seat.set_member(member.id());
     seat.set_node(node_at(directory_, member.peer_urls(0)));
     seat.set_learner(member.is_learner());
+    seat.set_parked(member.peer_urls(0) == parking_url(seat.node()));
   }
   std::ranges::sort(seats, {}, &Seat::node);
   return seats;

@@ -43,6 +43,8 @@ struct Context : grpc::ClientContext {
 
 // Throws kRetry unless `status` is OK.
 void expect_ok(const grpc::Status& status);
+// The request named a revision whose history is gone.
+bool is_compacted(const grpc::Status& status);
 
 // One try. The answer gives no seconds if the lease does not exist. Throws kRetry.
 api::LeaseResponse renew_lease(Link& member, Context& context, uint64_t lease);

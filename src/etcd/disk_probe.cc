@@ -29,7 +29,15 @@ Duration DiskProbe::sample() {
   latest_[samples_++ % latest_.size()] = disk;
   verdict_ = std::ranges::count(latest_, disk) == std::ssize(latest_) ? disk : Report::UNSURE;
   late_at_ = Clock::time_point::max();
+  std::error_code error;
+  const auto space = std::filesystem::space(file_.parent_path(), error);
+  free_bytes_ = error ? 0 : space.available;
   return took;
+}
+
+void DiskProbe::rest() {
+  latest_ = {};
+  verdict_ = Report::UNSURE;
 }
 
 // A disk that hangs ends no sample.

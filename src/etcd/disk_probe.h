@@ -19,12 +19,17 @@ class DiskProbe {
   Duration sample();
   // The latest samples must agree, so that a stall which all disks share singles out none.
   Report::Disk verdict() const;
+  // Forgets the samples, for a time in which none are taken. Call from sample()'s thread.
+  void rest();
+  // As of the last sample.
+  int64_t free_bytes() const { return free_bytes_; }
 
  private:
   const std::filesystem::path file_;
   std::array<Report::Disk, 3> latest_{};
   size_t samples_ = 0;
   std::atomic<Clock::time_point> late_at_ = Clock::time_point::max();  // Of the sample under way.
+  std::atomic<int64_t> free_bytes_ = 0;
   std::atomic<Report::Disk> verdict_ = Report::UNSURE;
 };
 

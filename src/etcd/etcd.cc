@@ -5,6 +5,7 @@
 #include "etcd/etcd_kv.h"
 #include "etcd/member.h"
 #include "etcd/orders.h"
+#include "etcd/parking.h"
 #include "etcd/starter.h"
 #include "etcd/steward.h"
 
@@ -149,6 +150,7 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
     if (report.running()) state->start_supervising();
     return report.SerializeAsString();
   });
+  serve_name_checks(transport, directory);
   if (state->has_a_part(state->member.report())) state->start_supervising();
   state->discoverer =
       run_periodically("catalog discovery", kBusyPeriod, std::bind_front(&State::discover, state));

@@ -112,7 +112,7 @@ std::optional<Kv::Revision> EtcdKv::commit(const std::vector<Guard>& guards,
   return write(request);
 }
 
-uint64_t EtcdKv::grant(Duration lifetime) {
+EtcdKv::Kept EtcdKv::grant(Duration lifetime) {
   api::LeaseGrantRequest request;
   request.set_seconds(std::chrono::ceil<std::chrono::seconds>(lifetime).count());
   api::LeaseResponse response;
@@ -120,16 +120,18 @@ uint64_t EtcdKv::grant(Duration lifetime) {
     expect_ok(member.lease.LeaseGrant(&context, request, &response));
     note(response.header());
   });
-  return response.id();
+  return {.lease = response.id(), .term = response.header().term(), .lifetime = lifetime};
 }
 
-bool EtcdKv::renew(uint64_t lease) {
+// A leader that was paused has missed the renewals, and on waking may revoke every lease that it knew. So a
+// lease serves for one leader's term only.
+bool EtcdKv::renew(const Kept& kept) {
   api::LeaseResponse response;
   client_.call([&](Link& member, Context& context) {
-    response = renew_lease(member, context, lease);
+    response = renew_lease(member, context, kept.lease);
     note(response.header());
   });
-  return response.seconds() > 0;
+  return response.seconds() > 0 && response.header().term() <= kept.term;
 }
 
 bool EtcdKv::still_holds(const std::string& key, const Kept& kept) {
@@ -149,9 +151,8 @@ void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lif
   std::unique_lock lock(mutex_);
   Kept kept = kept_[key];
   lock.unlock();
-  if (kept.lifetime != lifetime || !renew(kept.lease)) {
-    kept.lease = grant(lifetime);
-    kept.lifetime = lifetime;
+  if (kept.lifetime != lifetime || !renew(kept)) {
+    kept = grant(lifetime);
   } else if (kept.value == value && still_holds(key, kept)) {
     return;
   }

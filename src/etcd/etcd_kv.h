@@ -22,6 +22,7 @@ class EtcdKv : public Kv {
   // What keep_alive() last wrote to a key.
   struct Kept {
     uint64_t lease = 0;
+    uint64_t term = 0;  // In which the lease was granted.
     Duration lifetime{};
     Bytes value;
     Revision written = 0;
@@ -33,9 +34,9 @@ class EtcdKv : public Kv {
   Revision note(const api::ResponseHeader& header);
 
   std::optional<Revision> write(const api::TxnRequest& request);
-  uint64_t grant(Duration lifetime);
-  // False if the lease has expired.
-  bool renew(uint64_t lease);
+  Kept grant(Duration lifetime);
+  // False if the key needs a new lease.
+  bool renew(const Kept& kept);
   bool still_holds(const std::string& key, const Kept& kept);
 
   Client& client_;

@@ -69,7 +69,9 @@ class Membership {
     auto clashes = [&](const Json& other) {
       return other.at("peerURLs") == member.at("peerURLs") || (is_learner(other) && is_learner(member));
     };
-    if (member.value("isPromote", false)) {
+    if (change.type() == disk::MemberChange::UPDATE) {
+      if (members_.contains(id)) members_[id]["peerURLs"] = member.at("peerURLs");
+    } else if (member.value("isPromote", false)) {
       if (members_.contains(id)) members_[id]["isLearner"] = false;
     } else if (!removed_.contains(id) && std::ranges::none_of(members_ | std::views::values, clashes)) {
       members_.emplace(id, member);

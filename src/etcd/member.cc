@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 constexpr int kMarksVersion = 1;
 constexpr Duration kUnusableFor = 30s;
+constexpr Duration kPauseAfterFailedDefragmenting = 10min;
+constexpr int64_t kRoomForLog = 128 << 20;
 
 bool has_quorum(Kv& kv) {
   try {
@@ -59,6 +61,8 @@ Report Member::obey(const Order& order) {
   stop();
   if (order.kind() == Order::ERASE) {
     erase_disk(order);
+  } else if (order.kind() == Order::DEFRAGMENT) {
+    defragment();
   } else if (order.kind() != Order::STOP) {
     start(order);
   }
@@ -94,6 +98,14 @@ bool Member::poll() {
   return true;
 }
 
+Duration Member::probe_disk() {
+  if (std::lock_guard lock(mutex_); !process_) {
+    disk_.rest();
+    return {};
+  }
+  return disk_.sample();
+}
+
 void Member::mark_founded() {
   std::lock_guard lock(mutex_);
   if (!std::exchange(founded_, true)) save_marks();
@@ -122,6 +134,25 @@ void Member::start(const Order& order) {
   ++starts_;
   unusable_until_ = {};
   has_answered_ = false;
+}
+
+// A running etcd 3.4 that defragments may put its old database over one that the leader has just sent it, and
+// crashes if the disk fills. A stopped one risks neither. The disk is trusted, since this process had it all
+// along.
+void Member::defragment() {
+  bool shrunk = false;
+  try {
+    shrunk = Process(defragment_command(options_, data_), {}).wait();
+  } catch (const Error& error) {
+    spdlog::warn("catalog: {}", error.what());
+  }
+  if (!shrunk) {
+    spdlog::warn("catalog: this node's database could not be defragmented, and stays as it was");
+    no_defragmenting_until_ = Clock::now() + kPauseAfterFailedDefragmenting;
+  }
+  Order resume;
+  resume.set_kind(Order::RESUME);
+  start(resume);
 }
 
 // The old log is gone before the new generation is recorded, so it can never pass for a newer one.
@@ -175,6 +206,8 @@ Report Member::make_report() {
   report.set_revision(status_.header().revision());
   report.set_bytes(status_.bytes());
   report.set_bytes_in_use(status_.bytes_in_use());
+  report.set_can_defragment(disk_.free_bytes() > 2 * status_.bytes_in_use() + kRoomForLog &&
+                            Clock::now() > no_defragmenting_until_);
   report.set_generation(generation_);
   report.set_founded(founded_);
   if (backup_checksum_) report.set_backup(*backup_checksum_);

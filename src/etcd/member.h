@@ -23,8 +23,8 @@ class Member {
   // Asks the running member how it is, for later reports, and notices its end. False while it
   // runs without a leader.
   bool poll();
-  // Times a sync, for later reports, and returns how long it took. Call from one thread.
-  Duration probe_disk() { return disk_.sample(); }
+  // While the member runs, times a sync for later reports. Returns how long it took. Call from one thread.
+  Duration probe_disk();
   // Records that the catalog has worked, after which this node objects to founding it again.
   void mark_founded();
   void set_leaving(bool leaving) { leaving_ = leaving; }
@@ -32,6 +32,7 @@ class Member {
  private:
   void stop();
   void start(const Order& order);
+  void defragment();
   void erase_disk(const Order& order);
   void load_marks();
   void save_marks() const;
@@ -56,6 +57,7 @@ class Member {
   api::StatusResponse status_;
   Clock::time_point led_at_;          // When it last had a leader, or started.
   Clock::time_point unusable_until_;  // It ended before it ever answered, so its disk may be at fault.
+  Clock::time_point no_defragmenting_until_;
   bool has_answered_ = false;
   uint32_t starts_ = 0;
   std::atomic<bool> leaving_ = false;

@@ -13,7 +13,7 @@ std::vector<std::string> identity_flags(const EtcdOptions& options, const Direct
   std::string members;
   for (const Seat& seat : order.seats()) {
     members += std::format("{}{}={}", members.empty() ? "" : ",",
-                           member_name(options.cluster_id, seat.node()), peer_url(directory, seat.node()));
+                           member_name(options.cluster_id, seat.node()), peer_url(directory, seat));
   }
   std::vector<std::string> flags = {
       "--name=" + member_name(options.cluster_id, options.self),
@@ -47,8 +47,6 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
       std::format("--max-txn-ops={}", Kv::kMaxOperations),
       std::format("--max-request-bytes={}", 2 * Kv::kMaxCommitBytes),
       std::format("--quota-backend-bytes={}", options.quota_bytes),
-      "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=2m",
       "--snapshot-count=2000",
       "--logger=zap",
       "--log-level=error",
@@ -70,6 +68,10 @@ std::vector<std::string> member_environment() {
       // This is no flag because its name changes between releases, and only an unknown flag is an error.
       "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
   };
+}
+
+std::vector<std::string> defragment_command(const EtcdOptions& options, const std::filesystem::path& data) {
+  return {options.program + "ctl", "defrag", "--data-dir=" + data.string()};
 }
 
 std::vector<std::string> restore_command(const EtcdOptions& options, const Directory& directory,

@@ -12,6 +12,9 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
                                         const std::filesystem::path& data, const Order& order);
 std::vector<std::string> member_environment();
 
+// The command line that shrinks the database of a stopped member.
+std::vector<std::string> defragment_command(const EtcdOptions& options, const std::filesystem::path& data);
+
 // The command line that makes `data` from a backup.
 std::vector<std::string> restore_command(const EtcdOptions& options, const Directory& directory,
                                          const std::filesystem::path& data, const Order& order,

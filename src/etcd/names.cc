@@ -13,9 +13,15 @@ std::string peer_url(const Directory& directory, NodeId node) {
   return url(address->host, address->etcd_peer_port);
 }
 
+std::string parking_url(NodeId node) { return std::format("unixs://parked-{}:0", node); }
+
+std::string peer_url(const Directory& directory, const Seat& seat) {
+  return seat.parked() ? parking_url(seat.node()) : peer_url(directory, seat.node());
+}
+
 NodeId node_at(const Directory& directory, const std::string& peer_url) {
   for (const NodeAddress& node : directory.all()) {
-    if (url(node.host, node.etcd_peer_port) == peer_url) return node.id;
+    if (url(node.host, node.etcd_peer_port) == peer_url || parking_url(node.id) == peer_url) return node.id;
   }
   return kUnknownNode;
 }

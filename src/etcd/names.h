@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/directory.h"
+#include "etcd_supervisor.pb.h"
 
 // How Corrow's nodes appear in etcd's membership.
 namespace corrow::etcd {
@@ -11,6 +12,9 @@ constexpr NodeId kUnknownNode = std::numeric_limits<NodeId>::max();
 
 std::string url(const std::string& host, uint16_t port);
 std::string peer_url(const Directory& directory, NodeId node);
+// Where nothing listens, and which needs no resolving.
+std::string parking_url(NodeId node);
+std::string peer_url(const Directory& directory, const Seat& seat);
 // kUnknownNode if the directory has no node with this peer URL.
 NodeId node_at(const Directory& directory, const std::string& peer_url);
 std::string member_name(const std::string& cluster_id, NodeId node);

@@ -15,10 +15,12 @@ struct EtcdOptions {
   // catalog. If it is not given, they are those that the directory has at the start.
   std::function<std::vector<NodeAddress>()> listed_nodes;
   std::string directory;         // For this node's member, if it runs one; made if absent.
-  std::string program = "etcd";  // Restoring a backup also runs this name with "ctl" added.
+  std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.
   TlsFiles tls;
   std::string listen;  // The IP address that the member binds; if empty, the node's host.
   Duration election_timeout = 500ms;
+  Duration history = 2min;             // etcd keeps once to twice this much.
+  Duration comparison_period = 10min;  // For the members' databases.
   int64_t quota_bytes = int64_t{8} << 30;
 };
 

@@ -4,6 +4,7 @@
 
 #include "etcd/names.h"
 #include "etcd/orders.h"
+#include "etcd/parking.h"
 
 namespace corrow::etcd {
 namespace {
@@ -15,8 +16,8 @@ constexpr Duration kShunnedFor = 3s;
 constexpr Duration kShortestSlowDiskPause = 1s;
 constexpr Duration kLongestSlowDiskPause = 60s;
 constexpr size_t kCandidatesPerStep = 8;
-constexpr Duration kComparisonPeriod = 10min;
 constexpr Duration kComparisonPause = 2s;
+constexpr int kFailedComparisonsToWarn = 30;
 
 // etcd's start waits 10 s for each paused member, and then the database must cross the network.
 Duration catch_up_time(int64_t bytes) { return 30s + bytes * 200ns; }
@@ -44,6 +45,7 @@ Steward::Steward(const EtcdOptions& options, const Directory& directory, Transpo
       transport_(transport),
       client_(client),
       probe_(client, options.election_timeout),
+      compactor_(options.history),
       eligible_(directory.all()) {}
 
 bool Steward::step(const Report& own) {
@@ -57,35 +59,39 @@ bool Steward::step(const Report& own) {
   if (!std::ranges::equal(before, seats_, {}, &Seat::member, &Seat::member)) return true;
 
   const std::vector<SeatHealth> health = assess(seats_, reports);
-  following_.clear();
+  Reports following;
   for (const SeatHealth& each : health) {
-    if (each.state == State::kFollowing) following_[each.seat.node()] = reports.at(each.seat.node());
+    if (each.state == State::kFollowing) following[each.seat.node()] = reports.at(each.seat.node());
   }
-  const bool all_following = following_.size() == seats_.size();
+  const bool all_following = following.size() == seats_.size();
   all_staying_ = all_following && std::ranges::none_of(health, &SeatHealth::leaving);
   note_voters(health);
-  if (loses_renewals()) {
+  if (loses_renewals(following)) {
     spdlog::warn("catalog: heartbeats don't reach this node, so it gives up the lead");
     hand_over(own.member());
     return true;
   }
-  if (leave_slow_disk(own)) return true;
+  if (leave_slow_disk(own, following)) return true;
+  compactor_.step(client_.link(options_.self), own.revision());
   if (!all_staying_ && !wants_spares) return true;  // Look for spares before deciding.
   if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
-  if (admitting || !change) compare_databases(admitting);
+  if (admitting || !change) compare_databases(following, admitting);
   if (compared_.diverged.contains(own.member()) ||
       change == MemberChange{MemberChange::Kind::kRemove, options_.self}) {
     hand_over(own.member());
   } else if (admitting) {
+    park_for(change->node, reports);
     admit(change->node, reports.at(change->node), own.generation());
   } else if (change) {
     carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node));
+  } else if (const auto parked = std::ranges::find_if(seats_, &Seat::parked); parked != seats_.end()) {
+    if (std::ranges::none_of(seats_, &Seat::learner)) unpark(*parked);
   } else if (all_following) {
-    free_space(own);
+    free_space(own, following);
   }
   if (change) seats_ = read_seats();
   return change || probe_.in_doubt() || std::ranges::any_of(seats_, &Seat::learner);
@@ -147,13 +153,13 @@ std::set<NodeId> Steward::voters_following() const {
 }
 
 // Ever more seldom, since a try holds up commits, and the lead may come straight back for another reason.
-bool Steward::leave_slow_disk(const Report& own) {
+bool Steward::leave_slow_disk(const Report& own, const Reports& following) {
   if (own.disk() == Report::QUICK) slow_disk_pause_ = {};
   if (own.disk() != Report::SLOW || Clock::now() < left_slow_disk_at_ + slow_disk_pause_) return false;
   std::vector<Seat> heirs = seats_;
-  std::erase_if(heirs, [this](const Seat& seat) {
-    const auto report = following_.find(seat.node());
-    return seat.learner() || report == following_.end() || report->second.disk() != Report::QUICK ||
+  std::erase_if(heirs, [&](const Seat& seat) {
+    const auto report = following.find(seat.node());
+    return seat.learner() || report == following.end() || report->second.disk() != Report::QUICK ||
            report->second.leaving();
   });
   if (heirs.empty()) return false;
@@ -164,10 +170,10 @@ bool Steward::leave_slow_disk(const Report& own) {
   return true;
 }
 
-bool Steward::loses_renewals() {
+bool Steward::loses_renewals(const Reports& following) {
   std::vector<NodeId> followers;
   for (const Seat& seat : seats_) {
-    if (!seat.learner() && seat.node() != options_.self && following_.contains(seat.node()))
+    if (!seat.learner() && seat.node() != options_.self && following.contains(seat.node()))
       followers.push_back(seat.node());
   }
   return probe_.blames_leader(followers);
@@ -200,6 +206,23 @@ std::vector<NodeId> Steward::candidates(const std::vector<Seat>& seats) {
   });
   return free | std::views::take(kCandidatesPerStep) | std::views::transform(&NodeAddress::id) |
          std::ranges::to<std::vector>();
+}
+
+void Steward::park_for(NodeId joiner, const Reports& reports) {
+  std::vector<Seat> silent = seats_;
+  std::erase_if(silent, [&](const Seat& seat) { return seat.parked() || reports.contains(seat.node()); });
+  for (Seat seat : unresolved_by(joiner, silent, transport_)) {
+    spdlog::warn("catalog: the name of node {} does not resolve, so node {} joins without it", seat.node(),
+                 joiner);
+    seat.set_parked(true);
+    set_address(client_.link(options_.self), seat, directory_);
+  }
+}
+
+// As soon as may be, since a parked member that comes back can't be sent a database.
+void Steward::unpark(Seat seat) {
+  seat.set_parked(false);
+  set_address(client_.link(options_.self), seat, directory_);
 }
 
 void Steward::admit(NodeId node, const Report& report, uint32_t generation) {
@@ -241,27 +264,36 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat) {
 }
 
 // Before a learner copies this member's database, soon after a member is first seen, and now and again.
-void Steward::compare_databases(bool admitting) {
-  auto members =
-      following_ | std::views::values | std::views::transform(&Report::member) | std::ranges::to<std::set>();
-  const Duration period =
-      std::ranges::includes(compared_.answered, members) ? kComparisonPeriod : kComparisonPause;
+void Steward::compare_databases(const Reports& following, bool admitting) {
+  const auto all_checked = [&] {
+    return std::ranges::all_of(following | std::views::values, [this](const Report& report) {
+      return compared_.checked.contains(report.member());
+    });
+  };
+  const Duration period = all_checked() ? options_.comparison_period : kComparisonPause;
   if (!admitting && Clock::now() < compared_at_ + period) return;
-  compared_ = compare_hashes(client_, following_);
+  compared_ = compare_hashes(client_, following);
   compared_at_ = Clock::now();
+  failed_comparisons_ = all_checked() ? 0 : failed_comparisons_ + 1;
+  if (failed_comparisons_ % kFailedComparisonsToWarn == kFailedComparisonsToWarn - 1)
+    spdlog::warn("catalog: the members' databases can't all be compared, so rot may go unnoticed");
 }
 
 // etcd counts pages as free only as it goes on writing. So under an alarm, only trying tells if there are
 // any.
-void Steward::free_space(const Report& own) {
-  const auto crowded = own.alarmed() ? find_full(following_, options_.quota_bytes) : find_bloated(following_);
-  if (!crowded) {
-    if (own.alarmed()) lift_alarms(client_.link(options_.self));
-  } else if (crowded == options_.self && following_.size() > 1) {
-    hand_over(own.member());
-  } else if (Clock::now() > next_defragment_[*crowded]) {
-    defragment(client_.link(*crowded), following_.at(*crowded));
-    next_defragment_[*crowded] = Clock::now() + time_to_read(following_.at(*crowded));
+void Steward::free_space(const Report& own, const Reports& following) {
+  const auto is_crowded = [&](const Report& report) {
+    return own.alarmed() ? is_full(report, options_.quota_bytes) : is_bloated(report);
+  };
+  if (own.alarmed() && std::ranges::none_of(following | std::views::values, is_crowded))
+    return lift_alarms(client_.link(options_.self));
+  for (const auto& [node, report] : following) {
+    if (!is_crowded(report) || !report.can_defragment()) continue;
+    if (node == options_.self && following.size() > 1) return hand_over(own.member());
+    if (Clock::now() < next_defragment_[node]) return;
+    defragment(transport_, node, report);
+    next_defragment_[node] = Clock::now() + time_to_read(report);
+    return;
   }
 }
 

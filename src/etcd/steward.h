@@ -3,6 +3,7 @@
 #include "base/transport.h"
 #include "etcd/change_plan.h"
 #include "etcd/client.h"
+#include "etcd/compactor.h"
 #include "etcd/renewal_probe.h"
 #include "etcd/upkeep.h"
 
@@ -30,23 +31,25 @@ class Steward {
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   void note_voters(const std::vector<SeatHealth>& health);
   void hand_over_among(const std::vector<Seat>& seats, uint64_t own_member);
-  bool leave_slow_disk(const Report& own);
-  bool loses_renewals();
+  bool leave_slow_disk(const Report& own, const Reports& following);
+  bool loses_renewals(const Reports& following);
   void refresh_eligible();
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
+  void park_for(NodeId joiner, const Reports& reports);
+  void unpark(Seat seat);
   void admit(NodeId node, const Report& report, uint32_t generation);
   void carry_out(const MemberChange& change, const Seat& seat);
-  void free_space(const Report& own);
-  void compare_databases(bool admitting);
+  void free_space(const Report& own, const Reports& following);
+  void compare_databases(const Reports& following, bool admitting);
 
   const EtcdOptions& options_;
   const Directory& directory_;
   Transport& transport_;
   Client& client_;
   RenewalProbe probe_;
+  Compactor compactor_;
   std::vector<NodeAddress> eligible_;
   std::vector<Seat> seats_;                             // As of the last step.
-  Reports following_;                                   // Likewise.
   bool all_staying_ = false;                            // Every seat follows, and none is leaving.
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
@@ -55,6 +58,7 @@ class Steward {
   Clock::time_point left_slow_disk_at_;
   Duration slow_disk_pause_{};
   Clock::time_point compared_at_;
+  int failed_comparisons_ = 0;  // In a row.
   Comparison compared_;
 
   mutable std::mutex mutex_;

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "etcd/orders.h"
+
 namespace corrow::etcd {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr int64_t kQuotaParts = 16;
 
 std::optional<api::HashResponse> hash_of(Link& member, const Report& report, int64_t revision) {
   Context context(time_to_read(report));
-  api::HashRequest request;
+  api::RevisionRequest request;
   request.set_revision(revision);
   api::HashResponse response;
   return member.maintenance.HashKV(&context, request, &response).ok() ? std::optional(response)
@@ -23,26 +25,19 @@ std::optional<api::HashResponse> hash_of(Link& member, const Report& report, int
 
 Duration time_to_read(const Report& report) { return 2s + report.bytes() * 30ns; }
 
-std::optional<NodeId> find_full(const Reports& following, int64_t quota) {
-  for (const auto& [node, report] : following) {
-    if (report.bytes() > quota - quota / kQuotaParts) return node;
-  }
-  return std::nullopt;
+bool is_full(const Report& report, int64_t quota) { return report.bytes() > quota - quota / kQuotaParts; }
+
+bool is_bloated(const Report& report) {
+  return report.bytes() - report.bytes_in_use() > std::max(kWorthDefragmenting, report.bytes_in_use());
 }
 
-std::optional<NodeId> find_bloated(const Reports& following) {
-  for (const auto& [node, report] : following) {
-    if (report.bytes() - report.bytes_in_use() > std::max(kWorthDefragmenting, report.bytes_in_use()))
-      return node;
-  }
-  return std::nullopt;
-}
-
-void defragment(Link& member, const Report& report) {
-  spdlog::info("catalog: defragmenting the member on node {}", member.node);
-  Context context(5 * time_to_read(report));
-  api::Nothing response;
-  expect_ok(member.maintenance.Defragment(&context, {}, &response));
+void defragment(Transport& transport, NodeId node, const Report& report) {
+  spdlog::info("catalog: defragmenting the member on node {}", node);
+  Order order;
+  order.set_kind(Order::DEFRAGMENT);
+  order.set_ticket(report.ticket());
+  if (send_orders(transport, {{node, order}}, 5 * time_to_read(report)).empty())
+    fail(Fault::kRetry, "node {} has not defragmented its member", node);
 }
 
 void lift_alarms(Link& leader) {
@@ -78,15 +73,15 @@ Comparison compare_hashes(Client& client, const Reports& following) {
 
   Comparison comparison;
   for (const auto& [node, own] : hashes) {
-    comparison.answered.insert(following.at(node).member());
+    const uint64_t member = following.at(node).member();
     std::map<uint32_t, size_t> votes;
     for (const auto& [other, theirs] : hashes) {
       // Hashes of histories that were compacted at different points can't be compared.
-      const bool contradicts = theirs.compacted() == own.compacted() && theirs.hash() != own.hash();
-      if (contradicts && ++votes[theirs.hash()] == quorum(hashes.size())) {
-        spdlog::warn("catalog: the database on node {} differs from the others", node);
-        comparison.diverged.insert(following.at(node).member());
-      }
+      if (theirs.compacted() != own.compacted() || ++votes[theirs.hash()] != quorum(hashes.size())) continue;
+      comparison.checked.insert(member);
+      if (theirs.hash() == own.hash()) continue;
+      spdlog::warn("catalog: the database on node {} differs from the others", node);
+      comparison.diverged.insert(member);
     }
   }
   return comparison;

@@ -49,21 +49,36 @@ class EtcdKv::Watch {
     request.mutable_create()->set_start_revision(std::max<Revision>(applied_, 1));
     auto stream = member.watch.Watch(&context);
     stream->Write(request);
-    for (api::WatchResponse response; stream->Read(&response);) deliver(response);
+    for (api::WatchResponse response; stream->Read(&response);) deliver(member, response);
     if (!stop.stop_requested() && &kv_.client_.best() == &member) fail(Fault::kRetry, "the watch ended");
   }
 
-  void deliver(const api::WatchResponse& response) {
+  // A compaction takes the erasures of its own revision too, and a watch that is catching up is then sent the
+  // rest of that revision as if it were all. Throws kMissing if that may have happened to `revision`.
+  static void require_whole(Link& member, Revision revision) {
+    api::RangeRequest request;
+    request.set_key(kAllKeys);
+    request.set_revision(revision - 1);
+    request.set_serializable(true);
+    Context context(1s);
+    api::RangeResponse response;
+    const grpc::Status status = member.kv.Range(&context, request, &response);
+    if (is_compacted(status)) fail(Fault::kMissing, "the catalog's history has been compacted");
+    expect_ok(status);
+  }
+
+  void deliver(Link& member, const api::WatchResponse& response) {
     kv_.note(response.header());
     if (response.compact_revision() != 0) fail(Fault::kMissing, "the catalog's history has been compacted");
     if (response.canceled()) fail(Fault::kRetry, "the member cancelled the watch");
     auto same_revision = [](const auto& a, const auto& b) {
       return a.kv().mod_revision() == b.kv().mod_revision();
     };
+    const Revision first = std::max<Revision>(applied_, 1) + 1;  // Revision 1 is the empty store.
+    if (!response.events().empty() && first < response.header().revision()) require_whole(member, first);
     for (const auto& events : response.events() | std::views::chunk_by(same_revision)) {
       const Revision revision = events.front().kv().mod_revision();
       if (revision <= applied_) continue;
-      // Revision 1 is the empty store.
       if (revision != std::max<Revision>(applied_, 1) + 1)
         fail(Fault::kMissing, "the catalog's history has a gap");
       std::vector<Change> changes;

@@ -1,0 +1,162 @@
+// The faults of etcd 3.4 that its supervisors keep it from.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/read_file.h"
+#include "etcd/client.h"
+#include "support/errors.h"
+#include "test_members.h"
+
+namespace corrow::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Upkeep : public testing::Test {
+ protected:
+  void found(NodeId founders, EtcdOptions options) {
+    members.emplace(founders, founders, std::move(options));
+    client.emplace(members->options, members->directory);
+    ASSERT_TRUE(eventually([&] { return (*members)[0].status()["following"].size() == founders; }));
+  }
+  Kv& kv() { return (*members)[0].kv(); }
+  fs::path database_of(NodeId node) { return members->folder_of(node) / "data/member/snap/db"; }
+
+  bool has_lost(Kv::Revision revision) {
+    api::RangeRequest request;
+    request.set_key("any");
+    request.set_revision(revision);
+    api::RangeResponse response;
+    Context context(1s);
+    return is_compacted(client->link(0).kv.Range(&context, request, &response));
+  }
+  // 0 if it does not answer.
+  uint64_t member_on(NodeId node) {
+    api::StatusResponse status;
+    Context context(1s);
+    std::ignore = client->link(node).maintenance.Status(&context, {}, &status);
+    return status.header().member_id();
+  }
+  void bloat() {
+    for (int i = 0; i < 24; ++i) kv().commit({}, {{"big", Bytes(3 << 20, 'x')}});
+    kv().commit({}, {{"big", "small"}});
+  }
+  // etcd frees pages only as it goes on writing.
+  bool while_writing(const std::function<bool()>& holds) {
+    return eventually([&] {
+      fault_of([&] { kv().commit({}, {{"small", "1"}}); });
+      return holds();
+    });
+  }
+
+  std::optional<TestMembers> members;
+  std::optional<Client> client;
+};
+
+TEST_F(Upkeep, TheLatestRevisionIsNeverCompacted) {
+  found(1, {.history = 100ms});
+  kv().commit({}, {{"a", "1"}});
+  kv().commit({}, {{"a", "2"}});
+  // Once compacted, an erasure leaves no trace of its revision among the keys.
+  const Kv::Revision last = kv().commit({}, {{"a", std::nullopt}}).value();
+  ASSERT_TRUE(eventually([&] { return has_lost(last - 2); }));
+  std::this_thread::sleep_for(1s);
+  EXPECT_FALSE(has_lost(last - 1));
+}
+
+TEST_F(Upkeep, RotIsFoundInAnIdleCatalog) {
+  found(3, {.history = 100ms, .comparison_period = 100ms});
+  kv().commit({}, {{"a", "1"}});
+  kv().commit({}, {{"a", "2"}});
+  const Kv::Revision last = kv().commit({}, {{"key", "spelt-right"}}).value();
+  ASSERT_TRUE(eventually([&] { return has_lost(last - 2); }));
+
+  const NodeId node = (*members)[0].status()["leader"] == 1 ? 2 : 1;
+  const uint64_t rotten = member_on(node);
+  ASSERT_NE(rotten, 0);
+  // The member may move the page meanwhile.
+  EXPECT_TRUE(eventually([&] {
+    if (const uint64_t now = member_on(node); now != rotten) return now != 0;
+    std::fstream file(database_of(node), std::ios::in | std::ios::out | std::ios::binary);
+    const Bytes content(std::istreambuf_iterator<char>(file), {});
+    for (size_t at = 0; (at = content.find("-right", at)) != Bytes::npos; ++at) file.seekp(at) << "-wrong";
+    return false;
+  }));
+  EXPECT_EQ(kv().revision(), last);
+}
+
+TEST_F(Upkeep, AWatchThatCatchesUpAcrossACompactionLosesNoErasure) {
+  constexpr Kv::Revision kSecondBatch = 1002;  // etcd sends a thousand revisions at a time, from revision 2.
+  found(1, {});
+  while (kv().commit({}, {{"a", "1"}}) < kSecondBatch - 1) continue;
+  kv().commit({}, {{"a", std::nullopt}, {"b", "1"}});
+  kv().commit({}, {{"b", "2"}});
+  const auto apply = [&](Kv::Revision revision, const std::vector<Kv::Change>&) {
+    if (revision == 2) members->etcdctl({"compact", "--physical", std::to_string(kSecondBatch)});
+    if (revision == kSecondBatch) fail(Fault::kInput, "this may be just a part of the revision");
+  };
+  EXPECT_EQ(fault_of([&] { kv().watch(1, {}, apply); }), Fault::kMissing);
+}
+
+TEST_F(Upkeep, EveryMemberIsDefragmentedInItsSeat) {
+  found(3, {.history = 100ms});
+  const std::vector before = {member_on(0), member_on(1), member_on(2)};
+  bloat();
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_TRUE(while_writing([&] { return fs::file_size(database_of(node)) < 40 << 20; }));
+    EXPECT_TRUE(eventually([&] { return member_on(node) == before[node]; }));
+  }
+}
+
+TEST_F(Upkeep, ADefragmentingThatFailsCostsNothing) {
+  const Loopback scripts;
+  const fs::path program = scripts.folder / "etcd";
+  const fs::path tries = scripts.folder / "tries";
+  std::ofstream(program) << std::format("#!/bin/sh\nPATH='{}'\nexec etcd \"$@\"\n", getenv("PATH"));
+  // What a full disk leaves.
+  std::ofstream(scripts.folder / "etcdctl") << std::format(
+      "#!/bin/sh\necho half > \"${{2#*=}}/member/snap/db.tmp.1\"\necho tried >> '{}'\nexit 1\n",
+      tries.string());
+  for (const char* name : {"etcd", "etcdctl"}) fs::permissions(scripts.folder / name, fs::perms::owner_all);
+
+  found(1, {.program = program, .history = 100ms});
+  bloat();
+  ASSERT_TRUE(while_writing([&] { return fs::exists(tries); }));
+  ASSERT_TRUE(eventually([&] { return !fault_of([&] { kv().revision(); }); }));
+  EXPECT_EQ(kv().list().entries.front().value, "small");
+  EXPECT_FALSE(fs::exists(database_of(0) += ".tmp.1"));
+  std::this_thread::sleep_for(6s);  // Longer than the pause after a success.
+  EXPECT_EQ(read_file(tries, Fault::kMissing), "tried\n");
+}
+
+// A leader that was paused revokes, when it wakes, every lease that it knew.
+TEST_F(Upkeep, AKeptKeyLeavesTheLeaseThatAFormerLeaderKnew) {
+  found(3, {});
+  const auto read_key = [&] {
+    api::RangeRequest request;
+    request.set_key("alive");
+    api::RangeResponse response;
+    client->call(
+        [&](Link& member, Context& context) { expect_ok(member.kv.Range(&context, request, &response)); });
+    return response.kvs();
+  };
+  kv().keep_alive("alive", "1", 1h, {"unset", 0});
+  const uint64_t lease = read_key().at(0).lease();
+
+  const NodeId leader = (*members)[0].status()["leader"];
+  const NodeId heir = (leader + 1) % 3;
+  api::IdRequest request;
+  request.set_id(member_on(heir));
+  api::Nothing response;
+  Context context(10s);
+  expect_ok(client->link(leader).maintenance.MoveLeader(&context, request, &response));
+  kv().commit({}, {{"a", "1"}});  // So that the member which is asked knows of the election.
+
+  kv().keep_alive("alive", "1", 1h, {"unset", 0});
+  ASSERT_TRUE(members->etcdctl({"lease", "revoke", std::format("{:x}", lease)}));
+  EXPECT_EQ(read_key().size(), 1);
+}
+
+}  // namespace
+}  // namespace corrow::etcd
