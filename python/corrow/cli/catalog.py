@@ -34,7 +34,7 @@ def restore(options: Options) -> None:
 
     catalog.restore(LocalCluster(options.folder), options.file)
     print(
-        "Restored. The users are suspended and nothing is deleted until you agree: run `corrow catalog review`.",
+        "The users are suspended, and nothing is deleted, until you agree: run `corrow catalog review`.",
         file=sys.stderr,
     )
 
