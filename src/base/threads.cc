@@ -6,6 +6,11 @@
 #include <algorithm>
 
 namespace corrow {
+namespace {
+
+thread_local bool has_left_pool = false;
+
+}  // namespace
 
 unsigned core_count() {
   cpu_set_t allowed;
@@ -58,6 +63,13 @@ void ThreadPool::post(std::move_only_function<void()> task) {
   find_thread();
 }
 
+void ThreadPool::leave() {
+  std::lock_guard lock(mutex_);
+  has_left_pool = true;
+  ++leaving_;
+  find_thread();
+}
+
 // The thread that worked last goes first, so that spare ones stay idle and end. New ones start one after
 // another: a burst of short tasks is then mostly done before it has set off many.
 void ThreadPool::find_thread() {
@@ -66,7 +78,7 @@ void ThreadPool::find_thread() {
     idle_.back()->notify_one();
     idle_.pop_back();
     ++woken_;
-  } else if (!starting_ && threads_.size() < most_) {
+  } else if (!starting_ && threads_.size() - leaving_ < most_) {
     auto self = threads_.emplace(threads_.end());
     *self = std::jthread([this, self] { work(self); });
     starting_ = true;
@@ -79,7 +91,7 @@ void ThreadPool::work(std::list<std::jthread>::iterator self) {
   std::unique_lock lock(mutex_);
   starting_ = false;
   for (bool wanted = true; wanted || !tasks_.empty();) {
-    while (!tasks_.empty()) {
+    while (!tasks_.empty() && !has_left_pool) {
       auto task = std::move(tasks_.front());
       tasks_.pop_front();
       find_thread();
@@ -87,6 +99,10 @@ void ThreadPool::work(std::list<std::jthread>::iterator self) {
       task();
       task = nullptr;
       lock.lock();
+    }
+    if (has_left_pool) {
+      --leaving_;
+      break;
     }
     idle_.push_back(&wake);
     wake.wait_for(lock, kLongestIdle, [&] { return closing_ || !std::ranges::contains(idle_, &wake); });

@@ -37,6 +37,9 @@ class ThreadPool {
   // `task` must not throw.
   void post(std::move_only_function<void()> task);
 
+  // For a task of this pool, once: another thread takes the place of its own, which ends with the task.
+  void leave();
+
   template <class Task>
   auto submit(Task task) {
     std::packaged_task<std::invoke_result_t<Task>()> packaged(std::move(task));
@@ -57,6 +60,7 @@ class ThreadPool {
   std::list<std::jthread> ended_;
   std::vector<std::condition_variable*> idle_;  // One for each idle thread, the longest idle first.
   size_t woken_ = 0;                            // Threads that were taken from `idle_`, and have not run yet.
+  size_t leaving_ = 0;                          // Those of `threads_` that no longer count.
   bool starting_ = false;                       // A new thread has not run yet.
   bool closing_ = false;
 };

@@ -50,15 +50,17 @@ class Reader {
     size_t stride_;
   };
 
-  Reader(const Plan& plan, SegmentCache& cache, std::stop_token abandoned)
+  Reader(const Plan& plan, SegmentCache& cache, std::stop_token abandoned, std::function<void()> give_way)
       : plan_(plan),
         cache_(cache),
         abandoned_(std::move(abandoned)),
+        give_way_(std::move(give_way)),
         stride_(plan.schema().size() + kOwnColumns) {}
 
   const Plan& plan() const { return plan_; }
   SegmentCache& cache() { return cache_; }
   void stop_if_abandoned() const {
+    if (give_way_) give_way_();
     if (abandoned_.stop_requested()) fail(Fault::kRetry, "the search was abandoned");
   }
 
@@ -129,6 +131,7 @@ class Reader {
   const Plan& plan_;
   SegmentCache& cache_;
   std::stop_token abandoned_;
+  std::function<void()> give_way_;
   size_t stride_;
   SegmentCache::Use use_ = SegmentCache::Use::kSearch;
   const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -40,6 +41,8 @@ struct PageLimits {
   size_t bytes;
   Clock::time_point until;
   std::stop_token abandoned;  // Ends even a page whose few pairs look through vast windows, with kRetry.
+  std::function<void()>
+      give_way;  // Called often, since such a page can't end on time. It may wait, or throw.
 };
 
 // One search on one snapshot. Knows nothing of the network. Safe to use from many threads.

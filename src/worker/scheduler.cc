@@ -27,10 +27,51 @@ constexpr std::array kNiceness = {16, 16, 3};
 constexpr double kSlip = 4;
 // Units wait for disks and for borrowed rows, so a few more threads than cores keep the cores at work.
 constexpr unsigned kSpareThreads = 2;
+// Of each turn after a unit's first. Changing turns takes some microseconds.
+constexpr Duration kLentTime = 10ms;
 
 thread_local int own_niceness = 0;
 
 }  // namespace
+
+// A unit that has given way is queued as a stand-in, which lends it a turn: that holds a thread of its lane
+// idle while the unit works on its own thread.
+class Scheduler::Loan {
+ public:
+  void lend() {
+    std::unique_lock lock(mutex_);
+    lent_ = true;
+    changed_.notify_all();
+    changed_.wait(lock, [this] { return given_back_; });
+  }
+
+  void borrow(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, stop, [this] { return lent_; });
+  }
+
+  void give_back() {
+    std::lock_guard lock(mutex_);
+    given_back_ = true;
+    changed_.notify_all();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool lent_ = false;
+  bool given_back_ = false;
+};
+
+struct Scheduler::Turn {
+  Account* account;
+  Lane lane;  // Where the unit began.
+  Duration charged_until = thread_time();
+  Clock::time_point lasts_until = Clock::now() + kShortWork;  // At least.
+  std::shared_ptr<Loan> loan;                                 // Once it has given way.
+};
+
+thread_local Scheduler::Turn* Scheduler::own_turn_ = nullptr;
 
 double Scheduler::Usage::at(Clock::time_point now) const {
   return seconds_ * std::exp((updated_ - now) / kMemory);
@@ -49,12 +90,16 @@ Scheduler::Scheduler(unsigned cores, const Admission& calls)
 
 void Scheduler::post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit) {
   std::unique_lock lock(mutex_);
-  Account& account = accounts_.try_emplace({user, long_running}, user).first->second;
+  Account& account = account_of(user, long_running);
   if (!floods(user)) note_analyst(user);
   const Lane lane = choose_lane(account, long_running);
   queues_[lane][&account].emplace(lane == kShort ? arrival : Clock::now(), std::move(unit));
   lock.unlock();
   threads_[lane].post([this, lane] { run_next(lane); });
+}
+
+Scheduler::Account& Scheduler::account_of(const std::string& user, bool long_running) {
+  return accounts_.try_emplace({user, long_running}, user).first->second;
 }
 
 bool Scheduler::floods(const std::string& user) const { return calls_.count(user) > kMostAnalystCalls; }
@@ -105,13 +150,51 @@ void Scheduler::run_next(Lane lane) {
   }
   ++running_[lane];
   lock.unlock();
-  const Duration before = thread_time();
+  Turn turn{.account = account, .lane = lane};
+  own_turn_ = &turn;
   unit();
-  const Duration work = thread_time() - before;
+  own_turn_ = nullptr;
+  if (turn.loan) turn.loan->give_back();
   std::lock_guard guard(mutex_);
-  account->usage.add(work, Clock::now());
-  if (--running_[lane] <= cores_ / 2 && lane == kShort && queues_[kShort].empty())
+  settle(turn);
+}
+
+void Scheduler::settle(Turn& turn) {
+  const Duration before = std::exchange(turn.charged_until, thread_time());
+  turn.account->usage.add(turn.charged_until - before, Clock::now());
+  if (turn.loan) return;  // The lender counts as running.
+  if (--running_[turn.lane] <= cores_ / 2 && turn.lane == kShort && queues_[kShort].empty())
     short_work_ebbed_.notify_all();
+}
+
+// The first turn is measured in processor time, so that neither a slow disk nor a busy machine makes a small
+// unit long work. That clock is slow to read.
+bool Scheduler::turn_is_over() {
+  Turn& turn = *own_turn_;
+  const auto now = Clock::now();
+  if (now < turn.lasts_until) return false;
+  if (!turn.loan) turn.lasts_until = now + kShortWork - (thread_time() - turn.charged_until);
+  return now >= turn.lasts_until;
+}
+
+void Scheduler::give_way(const std::stop_token& stop) {
+  Turn& turn = *own_turn_;
+  const std::string& user = turn.account->user;
+  std::unique_lock lock(mutex_);
+  settle(turn);
+  turn.account = &account_of(user, /*long_running=*/true);
+  lock.unlock();
+  // A thread can't get its priority back, so this one leaves its lane for good.
+  if (!turn.loan) {
+    threads_[turn.lane].leave();
+    own_niceness = kNiceness[kLong];
+    setpriority(PRIO_PROCESS, gettid(), own_niceness);
+  }
+  const auto last = std::exchange(turn.loan, std::make_shared<Loan>());
+  post(user, /*long_running=*/true, Clock::now(), [next = turn.loan] { next->lend(); });
+  if (last) last->give_back();
+  turn.loan->borrow(stop);
+  turn.lasts_until = Clock::now() + kLentTime;
 }
 
 }  // namespace corrow

@@ -2,11 +2,15 @@
 
 #include <array>
 #include <map>
+#include <stop_token>
 
 #include "base/threads.h"
 #include "worker/admission.h"
 
 namespace corrow {
+
+// A call that has had this much processor time is no short search, and a unit that has must give way.
+inline constexpr Duration kShortWork = 60ms;
 
 // Shares a node's cores between users, in units of work of a few milliseconds.
 //
@@ -15,7 +19,10 @@ namespace corrow {
 // priority in the kernel. There the user who has had the least lately goes next. So a short search
 // need not even wait for their units to end. A low priority does not keep a core free, or its caches, so
 // while others search, users who flood the node share a third set, with at most half the cores. It slows down
-// while short work needs more than the other half. Safe to use from many threads.
+// while short work needs more than the other half.
+//
+// A unit that can't end on time keeps its thread, but takes turns with the long work. Safe to use from many
+// threads.
 class Scheduler {
  public:
   using Unit = std::move_only_function<void()>;
@@ -27,6 +34,11 @@ class Scheduler {
 
   // `unit` must not throw. `arrival` is when its job came to this node.
   void post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit);
+
+  // These two are for a unit, about itself. The first takes nanoseconds.
+  static bool turn_is_over();
+  // Charges the unit's user, and waits for their next turn, or for `stop`. The unit is long work from now on.
+  void give_way(const std::stop_token& stop);
 
  private:
   // Their threads end in reverse order, since the others hand units to the flood's.
@@ -48,14 +60,21 @@ class Scheduler {
     Usage usage;
   };
 
+  class Loan;
+  struct Turn;
+
   // These need `mutex_`.
+  Account& account_of(const std::string& user, bool long_running);
   bool floods(const std::string& user) const;
   bool others_search(const std::string& user) const;
   void note_analyst(const std::string& user);
   Lane choose_lane(const Account& account, bool long_running) const;
   std::pair<Account*, Unit> take_next(Lane lane);
+  void settle(Turn& turn);
 
   void run_next(Lane lane);
+
+  static thread_local Turn* own_turn_;
 
   const unsigned cores_;
   const Admission& calls_;

@@ -8,21 +8,29 @@ namespace corrow {
 namespace {
 
 constexpr Duration kUnitTime = 3ms;
-// A call that has had this much processor time is no short search.
-constexpr Duration kShortWork = 60ms;
+// For a place in the budget. The gateway takes a call for lost when it has had no work for somewhat longer.
+constexpr Duration kLongestWait = 10s;
 constexpr size_t kLeastPageBytes = 64 << 10;
 constexpr size_t kMostPageBytes = 4 << 20;
 
+// Ends a page whose slice stays to do.
+struct Dropped : std::exception {};
+
 // Up to one runner for each core takes pages from the front of `todo_`. A runner may still be waiting in the
 // scheduler after finish() has returned; it then finds the job closed, and touches nothing that was borrowed.
+//
+// A page that outlasts its turn needs a place in the budget. If it gets none it is dropped, and the job goes
+// on with a runner for each place that it has. With none at all, it waits for one and holds no page
+// meanwhile.
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-      Scheduler& scheduler, std::shared_ptr<Effort> effort, std::stop_token abandoned)
+      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort, std::stop_token abandoned)
       : call_(call),
         timeline_(std::move(timeline)),
         cache_(cache),
         scheduler_(scheduler),
+        budget_(budget),
         effort_(std::move(effort)),
         abandoned_(std::move(abandoned)) {}
 
@@ -45,13 +53,22 @@ class Job : public std::enable_shared_from_this<Job> {
 
   SliceReply finish() {
     std::unique_lock lock(mutex_);
-    auto over = [this] { return running_ == 0 && !wants_work(); };
-    if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
-      rested_.wait_until(lock, abandoned_, arrival_ + kSliceQueueTime, [&] { return first_turn_ || over(); });
-      if (first_turn_) rested_.wait_until(lock, abandoned_, *first_turn_ + kSliceWorkTime, over);
+    await_pages(lock);
+    if (most_runners_ == 0 && done_.empty() && !failure_) {
+      lock.unlock();
+      SearchBudget::Place place =
+          budget_.await_place(call_.query.user, Clock::now() + kLongestWait, abandoned_);
+      lock.lock();
+      places_.push_back(std::move(place));
+      most_runners_ = 1;
+      closed_ = false;
+      first_turn_.reset();
+      arrival_ = Clock::now();
+      add_runners();
+      await_pages(lock);
     }
-    closed_ = true;
-    rested_.wait(lock, [this] { return running_ == 0; });
+    places_.clear();
+    const Admission::Ticket bins = std::move(bins_);
     if (failure_) std::rethrow_exception(failure_);
 
     SliceReply reply{.tally = std::move(tally_), .work = effort_->spent()};
@@ -67,7 +84,19 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
  private:
-  bool wants_work() const { return !closed_ && !failure_ && !todo_.empty() && bytes_ < call_.byte_budget; }
+  bool wants_work() const {
+    return !closed_ && !failure_ && most_runners_ > 0 && !todo_.empty() && bytes_ < call_.byte_budget;
+  }
+
+  void await_pages(std::unique_lock<std::mutex>& lock) {
+    auto over = [this] { return running_ == 0 && !wants_work(); };
+    if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
+      rested_.wait_until(lock, abandoned_, arrival_ + kSliceQueueTime, [&] { return first_turn_ || over(); });
+      if (first_turn_) rested_.wait_until(lock, abandoned_, *first_turn_ + kSliceWorkTime, over);
+    }
+    closed_ = true;
+    rested_.wait(lock, [this] { return running_ == 0; });
+  }
 
   // The first runner plans, so that a call which only waits costs nothing. Others could only wait for it, and
   // then for each other to wake, so they start afterwards.
@@ -75,6 +104,7 @@ class Job : public std::enable_shared_from_this<Job> {
     if (!search_) {
       search_.emplace(Json::parse(call_.query.request), timeline_);
       std::lock_guard lock(mutex_);
+      bins_ = budget_.admit_bins(call_.query.user, search_->bins());
       most_runners_ = scheduler_.cores() + 1;
       add_runners();
     }
@@ -97,25 +127,60 @@ class Job : public std::enable_shared_from_this<Job> {
       first_turn_ = start;
       if (start - arrival_ >= kSliceWorkTime) rested_.notify_all();
     }
-    while (wants_work() && Clock::now() < start + kUnitTime) {
+    while (wants_work() && running_ < most_runners_ && Clock::now() < start + kUnitTime) {
       const Slice slice{todo_.begin()->first, todo_.begin()->second};
       todo_.erase(todo_.begin());
       ++running_;
       lock.unlock();
+      bool placed = false;
+      auto give_way = [this, &placed] {
+        if (Scheduler::turn_is_over()) await_turn(placed);
+      };
       try {
-        Page page = search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_}, cache_);
+        Page page =
+            search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
         lock.lock();
         record(slice, std::move(page));
+      } catch (const Dropped&) {
+        lock.lock();
+        todo_[slice.from] = slice.end;
       } catch (...) {
         if (!lock) lock.lock();
         failure_ = std::current_exception();
       }
       --running_;
+      if (placed && --placed_pages_ > 0) places_.pop_back();
     }
     effort_->end();
     --runners_;
     add_runners();
     if (running_ == 0 && !wants_work()) rested_.notify_all();
+  }
+
+  void await_turn(bool& placed) {
+    std::unique_lock lock(mutex_);
+    if (failure_) throw Dropped();
+    if (Clock::now() - arrival_ > kLongestPage) {
+      fail(Fault::kInput,
+           "the search is too heavy: a node could not finish one batch of events in {} minutes. Narrow its "
+           "widest window, or tighten the cut on the events in it",
+           kLongestPage / 1min);
+    }
+    if (!placed) {
+      if (placed_pages_ == places_.size()) {
+        SearchBudget::Place place = budget_.take_place(call_.query.user, /*extra=*/!places_.empty());
+        if (!place) {
+          most_runners_ = places_.size();
+          throw Dropped();
+        }
+        places_.push_back(std::move(place));
+        most_runners_ = std::max(most_runners_, places_.size());
+      }
+      placed = true;
+      ++placed_pages_;
+    }
+    lock.unlock();
+    scheduler_.give_way(abandoned_);
   }
 
   void record(const Slice& slice, Page page) {
@@ -144,9 +209,9 @@ class Job : public std::enable_shared_from_this<Job> {
   const std::shared_ptr<const Timeline> timeline_;
   SegmentCache& cache_;
   Scheduler& scheduler_;
+  SearchBudget& budget_;
   const std::shared_ptr<Effort> effort_;
   const std::stop_token abandoned_;
-  const Clock::time_point arrival_ = Clock::now();
   size_t page_bytes_ = 0;
 
   std::optional<Search> search_;  // Set while there is only one runner.
@@ -157,6 +222,11 @@ class Job : public std::enable_shared_from_this<Job> {
   std::map<Cursor, Table> done_;
   Tally tally_;
   size_t bytes_ = 0;
+  Admission::Ticket bins_;
+  std::vector<SearchBudget::Place>
+      places_;  // One for each placed page. The job keeps the last until it ends.
+  size_t placed_pages_ = 0;
+  Clock::time_point arrival_ = Clock::now();  // Or when its wait for a place ended.
   std::optional<Clock::time_point> first_turn_;
   size_t most_runners_ = 1;
   size_t runners_ = 0;  // Waiting in the scheduler, or running.
@@ -168,9 +238,10 @@ class Job : public std::enable_shared_from_this<Job> {
 }  // namespace
 
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-                      Scheduler& scheduler, std::shared_ptr<Effort> effort,
+                      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort,
                       const std::stop_token& abandoned) {
-  auto job = std::make_shared<Job>(call, std::move(timeline), cache, scheduler, std::move(effort), abandoned);
+  auto job = std::make_shared<Job>(call, std::move(timeline), cache, scheduler, budget, std::move(effort),
+                                   abandoned);
   job->start();
   return job->finish();
 }

@@ -2,6 +2,7 @@
 
 #include "worker/effort.h"
 #include "worker/scheduler.h"
+#include "worker/search_budget.h"
 #include "worker/slice_call.h"
 
 namespace corrow {
@@ -10,10 +11,13 @@ namespace corrow {
 // then goes back to the gateway, so a search whose gateway has gone stops by itself.
 inline constexpr Duration kSliceQueueTime = 2s;
 inline constexpr Duration kSliceWorkTime = 500ms;
+// A page that has begun is finished, since it has no result before then. One that takes this long is refused.
+inline constexpr Duration kLongestPage = 10min;
 
 // Works through the call's slices on this node's cores, earliest first, until they are done, the call's time
 // or bytes are spent, or it is abandoned. The segments of `timeline` may differ from the gateway's.
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-                      Scheduler& scheduler, std::shared_ptr<Effort> effort, const std::stop_token& abandoned);
+                      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort,
+                      const std::stop_token& abandoned);
 
 }  // namespace corrow

@@ -11,6 +11,7 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, Transport& transport, Se
       cache_(cache),
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
+      budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
   transport.serve(std::string(kEffortMethod), std::bind_front(&Worker::tell_effort, this));
@@ -22,7 +23,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   SliceReply reply =
-      run_slices(call, std::move(timeline), cache_, scheduler_, new_effort(call.id), abandoned);
+      run_slices(call, std::move(timeline), cache_, scheduler_, budget_, new_effort(call.id), abandoned);
   seal_.apply(reply.rows);
   return encode(std::move(reply));
 }

@@ -6,6 +6,7 @@
 #include "worker/effort.h"
 #include "worker/scheduler.h"
 #include "worker/seal.h"
+#include "worker/search_budget.h"
 
 namespace corrow {
 
@@ -32,6 +33,7 @@ class Worker {
   const Seal seal_;
   Counter& slice_calls_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
+  SearchBudget budget_;
   std::mutex mutex_;
   std::multimap<uint64_t, Effort> efforts_;  // By call.
   Scheduler scheduler_;

@@ -75,6 +75,9 @@ class TestSnapshot {
     cache_.keep_resident(wanted);
   }
 
+  std::shared_ptr<const Timeline> timeline() const { return timeline_; }
+  SegmentCache& cache() { return cache_; }
+
   Counters counters;
 
  private:

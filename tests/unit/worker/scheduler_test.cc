@@ -1,6 +1,8 @@
 #include "worker/scheduler.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <latch>
 #include <semaphore>
@@ -118,6 +120,81 @@ TEST_F(Flood, SlowsDownButGoesOnWhileShortWorkNeedsMostCores) {
   for (int i = 0; i < 10; ++i) scheduler_.post("flooder", true, start, [this] { started_.release(); });
   for (int i = 0; i < 10; ++i) EXPECT_TRUE(started_.try_acquire_for(30s));
   EXPECT_GT(Clock::now() - start, 100ms);
+}
+
+// Units that compute until they are stopped, and more of them than any lane has threads.
+class Endless : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr int kUnits = 8;
+  static constexpr int kThreads = 3;
+
+  Endless() {
+    for (int i = 0; i < kUnits; ++i)
+      scheduler_.post("heavy", GetParam(), Clock::now(), [this] { compute(); });
+    resumed_.wait();
+  }
+  ~Endless() override {
+    stop_.request_stop();
+    ended_.wait();
+  }
+
+  void compute() {
+    for (int turn = 0; !stop_.stop_requested(); ++turn) {
+      if (turn > 0) {
+        EXPECT_LE(++at_work_, kThreads);
+      }
+      if (turn == 1) {
+        EXPECT_EQ(getpriority(PRIO_PROCESS, gettid()), std::max(16, niceness_));
+        resumed_.count_down();
+      }
+      while (!Scheduler::turn_is_over()) {
+      }
+      if (turn > 0) --at_work_;
+      scheduler_.give_way(stop_.get_token());
+    }
+    ended_.count_down();
+  }
+
+  const int niceness_ = getpriority(PRIO_PROCESS, gettid());
+  std::atomic<int> at_work_ = 0;
+  std::stop_source stop_;
+  std::latch resumed_{kUnits};
+  std::latch ended_{kUnits};
+  std::latch release_{1};
+  std::latch holding_{kThreads};
+  Scheduler scheduler_{1, no_calls};
+};
+INSTANTIATE_TEST_SUITE_P(Scheduler, Endless, testing::Bool());
+
+TEST_P(Endless, OthersGetEveryThreadOfTheShortLaneAtItsPriority) {
+  for (int i = 0; i < kThreads; ++i) {
+    scheduler_.post("analyst", false, Clock::now(), [this] {
+      EXPECT_EQ(getpriority(PRIO_PROCESS, gettid()), std::max(3, niceness_));
+      holding_.arrive_and_wait();
+    });
+  }
+  holding_.wait();
+}
+
+TEST_P(Endless, OthersGetLongTurnsAndAStoppedUnitNeedsNone) {
+  for (int i = 0; i < kThreads; ++i) {
+    scheduler_.post("scanner", true, Clock::now(), [this] {
+      holding_.count_down();
+      release_.wait();
+    });
+  }
+  holding_.wait();
+  EXPECT_EQ(at_work_, 0);
+  stop_.request_stop();
+  ended_.wait();
+  release_.count_down();
+}
+
+TEST(Scheduler, WaitingDoesNotUseUpTheFirstTurn) {
+  Scheduler(1, no_calls).post("analyst", false, Clock::now(), [] {
+    std::this_thread::sleep_for(2 * kShortWork);
+    EXPECT_FALSE(Scheduler::turn_is_over());
+  });
 }
 
 class EitherLane : public testing::TestWithParam<bool> {};
