@@ -5,7 +5,7 @@ paused, 40 records in under 100 ms, and at most 1.05 times the bytes read.
 
 ## Measured
 
-`experiments/storage/hedging.patch`, for release 0.3.0 or earlier, adds the other rules, chosen by the variable `HEDGING`.
+`experiments/storage/hedging.patch`, on the commit that added it, adds the other rules, chosen by the variable `HEDGING`.
 
     ./dev run python -m experiments.storage.measure --stored 10000 --set repair_delay_seconds=3600 fetch small
 
