@@ -38,12 +38,11 @@ class Prefetched : public ByteSource {
 
 std::vector<Address> pieces_of(const Footer& footer, uint32_t first, uint32_t count) {
   std::vector<Address> pieces;
-  for (const LayerKind kind : kBands) {
-    const Layer* band = footer.layer(kind);
-    for (size_t block = 0; band != nullptr && block < band->blocks.size(); ++block) {
-      if (band->blocks[block].last_row < first || band->blocks[block].first_row >= first + count) continue;
+  for (const Band& band : footer.bands) {
+    for (size_t block = 0; block < band.blocks.size(); ++block) {
+      if (band.blocks[block].last_row < first || band.blocks[block].first_row >= first + count) continue;
       for (size_t column = 0; column <= footer.row_column(); ++column) {
-        const PieceId piece{footer, *band, block, column};
+        const PieceId piece{footer, band, block, column};
         if (!piece.in_tail()) pieces.push_back(piece.address());
       }
     }

@@ -12,7 +12,6 @@ constexpr size_t kAdmitOneIn = 16;
 
 std::shared_ptr<const void> CacheShard::find(const Address& address) {
   std::lock_guard lock(mutex_);
-  if (auto pinned = pinned_.find(address); pinned != pinned_.end()) return pinned->second;
   auto found = entries_.find(address);
   if (found == entries_.end()) return nullptr;
   found->second.used = true;
@@ -25,7 +24,7 @@ int64_t CacheShard::keep(const Address& address, std::shared_ptr<const void> val
   bytes += kEntryOverhead;
   // A repeated scan of more than fits would evict each piece just before its next use. Once it could only
   // push out its own kind, few are admitted, so most of what the shard holds stays.
-  bool crowds_own_kind = tier != kSmallSkim && held() + bytes > capacity && giving_way(capacity) == tier;
+  bool crowds_own_kind = tier == kPiece && held() + bytes > capacity && giving_way(capacity) == tier;
   if (crowds_own_kind && ++offered_ % kAdmitOneIn != 0) return 0;
   if (!entries_.emplace(address, Entry{std::move(value), bytes}).second) return 0;
   int64_t before = held();
@@ -42,17 +41,8 @@ int64_t CacheShard::shrink_to(size_t capacity) {
   return static_cast<int64_t>(held()) - before;
 }
 
-void CacheShard::pin(const Address& address, std::shared_ptr<const void> value) {
-  std::lock_guard lock(mutex_);
-  if (value)
-    pinned_[address] = std::move(value);
-  else
-    pinned_.erase(address);
-}
-
 CacheShard::Tier CacheShard::giving_way(size_t capacity) const {
-  if (bytes_[kThinned] > 0) return kThinned;
-  return bytes_[kBand] > capacity / 8 ? kBand : bytes_[kLargeSkim] > capacity / 8 ? kLargeSkim : kSmallSkim;
+  return bytes_[kPiece] > capacity / 8 ? kPiece : kFinder;
 }
 
 void CacheShard::make_fit(size_t capacity) {

@@ -20,22 +20,18 @@ struct AddressHash {
 };
 
 // A part of the segment cache. Each tier is a queue, from which a value used since it last came round gets a
-// second chance. A tier gives way to those above it until it is down to an eighth of the room; the lowest,
-// altogether.
+// second chance. Pieces give way to the values that find them, until they are down to an eighth of the room.
 class CacheShard {
  public:
-  enum Tier : uint8_t { kThinned, kBand, kLargeSkim, kSmallSkim, kTiers };
+  enum Tier : uint8_t { kPiece, kFinder, kTiers };
 
-  // A pinned value if there is one, or else a kept one, or else null.
+  // Null if it is not kept.
   std::shared_ptr<const void> find(const Address& address);
 
   // These return the change in the bytes kept.
   int64_t keep(const Address& address, std::shared_ptr<const void> value, size_t bytes, Tier tier,
                size_t capacity);
   int64_t shrink_to(size_t capacity);
-
-  // Pinned values stay, and take none of the room. Null unpins.
-  void pin(const Address& address, std::shared_ptr<const void> value);
 
  private:
   struct Entry {
@@ -49,7 +45,6 @@ class CacheShard {
   void make_fit(size_t capacity);
 
   std::mutex mutex_;
-  std::unordered_map<Address, std::shared_ptr<const void>, AddressHash> pinned_;
   std::unordered_map<Address, Entry, AddressHash> entries_;
   std::array<std::deque<Address>, kTiers> queues_;
   std::array<size_t, kTiers> bytes_{};

@@ -64,13 +64,12 @@ class Tally {
 };
 
 template <class T>
-std::vector<ColumnSummary> summarise_values(std::span<const T> values,
-                                            std::span<const EncodeKernels::Subset> subsets) {
-  std::vector<Tally<T>> tallies(subsets.size());
+std::vector<ColumnSummary> summarise_values(std::span<const T> values, std::span<const uint8_t> marks,
+                                            size_t kinds) {
+  std::vector<Tally<T>> tallies(kinds);
   for (size_t first = 0; first < values.size(); first += kBlockRows) {
     const size_t count = std::min<size_t>(kBlockRows, values.size() - first);
-    for (size_t i = 0; i < subsets.size(); ++i)
-      tallies[i].add(&values[first], &subsets[i].marks[first], count, subsets[i].wanted);
+    for (size_t i = 0; i < kinds; ++i) tallies[i].add(&values[first], &marks[first], count, i);
   }
   std::vector<ColumnSummary> summaries;
   for (const Tally<T>& tally : tallies) summaries.push_back(tally.summary());
@@ -88,39 +87,17 @@ class TargetEncodeKernels final : public EncodeKernels {
     return {least, most};
   }
 
-  std::vector<ColumnSummary> summarise(const Column& column, std::span<const Subset> subsets) const override {
+  std::vector<ColumnSummary> summarise(const Column& column, std::span<const uint8_t> marks,
+                                       size_t kinds) const override {
     return visit_type(column.field.type, [&]<class T>(T) {
       if constexpr (std::is_same_v<T, bool>) {
-        return summarise_values(column.values<uint8_t>(), subsets);
+        return summarise_values(column.values<uint8_t>(), marks, kinds);
       } else if constexpr (std::is_arithmetic_v<T>) {
-        return summarise_values(column.values<T>(), subsets);
+        return summarise_values(column.values<T>(), marks, kinds);
       } else {
-        return std::vector<ColumnSummary>(subsets.size());
+        return std::vector<ColumnSummary>(kinds);
       }
     });
-  }
-
-  // A group of events is compared with those one place on, then two, until all of those are too late.
-  void mark_pairs(const Points& points, uint64_t time, double distance_squared,
-                  std::span<uint8_t, Points::kLeading + Points::kMostLag> marks) const override {
-    for (size_t first = 0; first < Points::kLeading; first += Points::kGroup) {
-      for (size_t lag = 1; lag < Points::kMostLag; ++lag) {
-        std::array<uint8_t, Points::kGroup> close;
-        uint64_t any_in_time = 0;
-        for (size_t i = 0; i < Points::kGroup; ++i) {
-          const size_t a = first + i;
-          const double dx = points.x[a] - points.x[a + lag];
-          const double dy = points.y[a] - points.y[a + lag];
-          const double dz = points.z[a] - points.z[a + lag];
-          const uint64_t in_time = points.time[a + lag] - points.time[a] <= time;
-          any_in_time |= in_time;
-          close[i] = in_time & uint64_t{dx * dx + dy * dy + dz * dz <= distance_squared};
-        }
-        if (any_in_time == 0) break;
-        for (size_t i = 0; i < Points::kGroup; ++i) marks[first + i] |= close[i];
-        for (size_t i = 0; i < Points::kGroup; ++i) marks[first + lag + i] |= close[i];
-      }
-    }
   }
 };
 

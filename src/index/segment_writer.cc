@@ -6,16 +6,16 @@
 #include "base/error.h"
 #include "base/fresh_pages.h"
 #include "base/parallel.h"
+#include "index/bands.h"
 #include "index/column_codec.h"
-#include "index/layers.h"
 
 namespace corrow {
 namespace {
 
 constexpr size_t kBlocksInStretch = 16;
 
-std::span<const uint32_t> rows_of_block(const std::vector<uint32_t>& rows, const Layer& layer, size_t block) {
-  return std::span(rows).subspan(block * kBlockRows, layer.block_rows(block));
+std::span<const uint32_t> rows_of_block(const std::vector<uint32_t>& rows, const Band& band, size_t block) {
+  return std::span(rows).subspan(block * kBlockRows, band.block_rows(block));
 }
 
 BlockBounds bounds_of(const Table& table, std::span<const uint32_t> rows) {
@@ -52,26 +52,26 @@ Buffer stored_values(const Table& table, size_t column, std::span<const uint32_t
   return values;
 }
 
-// Some consecutive blocks of one column of a layer: what one thread encodes at a time.
+// Some consecutive blocks of one column of a band: what one thread encodes at a time.
 struct Stretch {
-  Layer* layer;
-  const std::vector<uint32_t>* rows;  // Of the whole layer.
+  Band* band;
+  const std::vector<uint32_t>* rows;  // Of the whole band.
   size_t column;
   size_t first_block;
   std::span<PiecePlace> places;
 };
 
 // Column after column, so that a scan reads the disk in sequence.
-void add_stretches(Layer& layer, const std::vector<uint32_t>& rows, size_t columns,
+void add_stretches(Band& band, const std::vector<uint32_t>& rows, size_t columns,
                    std::vector<Stretch>& stretches) {
-  const size_t blocks = (layer.rows + kBlockRows - 1) / kBlockRows;
-  layer.blocks.resize(blocks);
-  layer.pieces.resize(columns * blocks);
+  const size_t blocks = (band.rows + kBlockRows - 1) / kBlockRows;
+  band.blocks.resize(blocks);
+  band.pieces.resize(columns * blocks);
   for (size_t column = 0; column < columns; ++column) {
     for (size_t first = 0; first < blocks; first += kBlocksInStretch) {
       const size_t count = std::min(kBlocksInStretch, blocks - first);
       stretches.push_back(
-          {&layer, &rows, column, first, std::span(layer.pieces).subspan(column * blocks + first, count)});
+          {&band, &rows, column, first, std::span(band.pieces).subspan(column * blocks + first, count)});
     }
   }
 }
@@ -79,11 +79,11 @@ void add_stretches(Layer& layer, const std::vector<uint32_t>& rows, size_t colum
 // Returns its pieces, and notes their places among them.
 Bytes write_stretch(const Table& table, Type type, const Stretch& stretch) {
   Bytes out;
-  const auto& [layer, all_rows, column, first_block, places] = stretch;
+  const auto& [band, all_rows, column, first_block, places] = stretch;
   const bool all_zero = column < table.columns.size() && table.columns[column].data.empty();
   for (size_t index = 0; index < places.size(); ++index) {
-    const std::span<const uint32_t> rows = rows_of_block(*all_rows, *layer, first_block + index);
-    if (column == kEventColumn) layer->blocks[first_block + index] = bounds_of(table, rows);
+    const std::span<const uint32_t> rows = rows_of_block(*all_rows, *band, first_block + index);
+    if (column == kEventColumn) band->blocks[first_block + index] = bounds_of(table, rows);
     const size_t start = out.size();
     if (all_zero && index > 0 && rows.size() == kBlockRows) {
       out.append(out, places[0].offset, places[0].length);
@@ -102,7 +102,7 @@ Bytes write_stretch(const Table& table, Type type, const Stretch& stretch) {
 size_t most_piece_bytes(const Table& table) {
   size_t row_bytes = sizeof(uint32_t);
   for (const Column& column : table.columns) row_bytes += width(column.field.type);
-  return most_layer_rows(table.rows) * row_bytes;
+  return table.rows * row_bytes;
 }
 
 // A stretch has its place once all before it are written. The thread that finds so copies it there.
@@ -148,21 +148,18 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room
     fresh.add(segment.bytes, 0, rows.bytes() * 2 / 5);
   }
   Footer footer{.schema = rows.schema()};
-  std::vector<LayerRows> layers;
-  run_all(helpers, {[&] { layers = choose_layers(rows, helpers); }, [&] { fresh.fetch(helpers); }});
+  std::vector<BandRows> chosen;
+  run_all(helpers, {[&] { chosen = choose_bands(rows, helpers); }, [&] { fresh.fetch(helpers); }});
+  for (BandRows& band : chosen) footer.bands.emplace_back(band.rows.size(), std::move(band.summary));
   std::vector<Stretch> stretches;
-  for (LayerRows& chosen : layers) {
-    if (chosen.kind == LayerKind::kCore) footer.core = chosen.core;
-    Layer& layer = footer.layers[std::to_underlying(chosen.kind)].emplace(
-        chosen.kind, static_cast<uint32_t>(chosen.rows.size()), std::move(chosen.summary));
-    add_stretches(layer, chosen.rows, footer.row_column() + 1, stretches);
-  }
+  for (size_t band = 0; band < chosen.size(); ++band)
+    add_stretches(footer.bands[band], chosen[band].rows, footer.row_column() + 1, stretches);
   write_stretches(rows, footer, stretches, segment.bytes, helpers);
-  if (const Layer* high = footer.layer(LayerKind::kHighBand)) segment.seldom_read = high->pieces[0].offset;
+  if (footer.bands.size() > 1) segment.seldom_read = footer.bands[1].pieces[0].offset;
   uint64_t min_event = ~uint64_t{0};
   uint64_t max_event = 0;
-  for (const LayerRows& chosen : layers) {
-    for (const BlockBounds& block : footer.layer(chosen.kind)->blocks) {
+  for (const Band& band : footer.bands) {
+    for (const BlockBounds& block : band.blocks) {
       min_event = std::min(min_event, block.min_event);
       max_event = std::max(max_event, block.max_event);
     }

@@ -9,7 +9,7 @@ namespace corrow {
 struct EncodedSegment {
   Bytes bytes;
   SegmentInfo info;        // Whoever stores `bytes` fills in the footer's volume and object.
-  size_t seldom_read = 0;  // The first bytes, which are the low band if there is a high one.
+  size_t seldom_read = 0;  // The first bytes, which are the lowest band unless that is the only one.
 };
 
 // `rows` has a run's schema and at least one row, in event order. The same rows give the same bytes.

@@ -1,7 +1,5 @@
 #include "node/node.h"
 
-#include "worker/warmer.h"
-
 namespace corrow {
 namespace {
 
@@ -28,8 +26,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       searches_(datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
-      monitor_(searches_.running(), counters, peers, directory),
-      warmer_(keep_skims_warm(peers.self(), catalog_, datasets_, storage_.reader(), cache_)) {}
+      monitor_(searches_.running(), counters, peers, directory) {}
 
 Node::~Node() { peers_.close(); }
 

@@ -52,7 +52,6 @@ class Node {
   Fetches fetches_;
   Users users_;
   Monitor monitor_;
-  std::jthread warmer_;
 };
 
 }  // namespace corrow

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -10,6 +11,23 @@
 namespace corrow {
 
 using Indices = std::vector<uint32_t>;
+
+inline Indices all_below(size_t count) {
+  return {std::from_range, std::views::iota(uint32_t{0}, static_cast<uint32_t>(count))};
+}
+
+// Those below `count` to keep. It has no branch for each, which would be mispredicted.
+template <class Keep>
+Indices indices_where(size_t count, Keep keep) {
+  Indices kept(count);
+  size_t found = 0;
+  for (uint32_t index = 0; index < count; ++index) {
+    kept[found] = index;
+    found += keep(index);
+  }
+  kept.resize(found);
+  return kept;
+}
 
 // A list of events. It holds only their places, and gathers a column when that is first asked for, so a
 // column is read only for the events that got far enough to need it.

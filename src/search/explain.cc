@@ -1,41 +1,42 @@
 #include <algorithm>
 
-#include "search/layer_choice.h"
+#include "search/band_choice.h"
+#include "search/listed_pairs.h"
 #include "search/output.h"
 #include "search/prompt_rows.h"
+#include "search/shortlists.h"
 
 namespace corrow {
 namespace {
 
-constexpr std::array kLayerNames = {"low band", "high band",        "neighbours", "high-band neighbours",
-                                    "flagged",  "close neighbours", "core"};
-static_assert(kLayerNames.size() == kLayerKinds);
+// What serves a role in some rows.
+enum Source : uint8_t { kOwnList, kWiderList, kNoListYet, kCrowded, kNeverListed, kSources };
 
-const char* name_of(LayerKind kind) { return kLayerNames[std::to_underlying(kind)]; }
+constexpr std::array<std::string_view, kSources> kReasons = {
+    "a search like it left a shortlist",
+    "a wider search left a shortlist",
+    "no shortlist serves it yet, so it reads the bands",
+    "too many pairs pass to list them, so it reads the bands",
+    "it reads the bands, since shortlists are off or of no use to it",
+};
 
-// Reads footers only. Tallies, for each role, the rows of each kind of layer that would serve it.
+// Reads footers only, and makes nothing. Tallies, for each role and source, the rows that it would test.
 class Explain : public Output {
  public:
   explicit Explain(const Plan& plan) : plan_(plan) {}
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
     Page page;
-    const Timeline::Segment& segment =
-        plan_.timeline->segments[plan_.timeline->segment_of(slice.from.prompt)];
-    auto footer = reader.cache().footer(segment.stored);
     PromptRows scope(reader, {slice.from.prompt, slice.end});
     while (const std::optional<RowRange> range = scope.next()) {
       page.count(kEntriesKey, range->end - range->first);
-      // Shares of the layer that add up to the whole, however the segment is sliced.
-      auto before = [&](const Layer* layer, uint64_t row) {
-        return (row - segment.first_row) * layer->rows / segment.stored.rows;
-      };
-      for (size_t role = 0; role < plan_.roles.size(); ++role)
-        for (const Layer* layer : layers_for(plan_, role, *footer)) {
-          const uint64_t rows_key = key(role, std::to_underlying(layer->kind));
-          page.count(rows_key, before(layer, range->end) - before(layer, range->first));
-          page.count(rows_key + kChosen, 1);
-        }
+      for (uint64_t first = range->first; first < range->end;) {
+        const auto found = plan_.shortlists ? plan_.shortlists->look_up(reader, first)
+                                            : Shortlists::Found{.end = range->end};
+        const RowRange rows{first, std::min(found.end, range->end)};
+        for (size_t role = 0; role < plan_.roles.size(); ++role) tally(reader, role, found, rows, page);
+        first = rows.end;
+      }
     }
     return page;
   }
@@ -51,50 +52,64 @@ class Explain : public Output {
   }
 
  private:
-  // Added to a key, it counts how often the layer was chosen, since its share of rows may be 0.
-  static constexpr uint64_t kChosen = kFirstOutputKey;
-  static uint64_t key(size_t role, size_t kind) { return kFirstOutputKey + role * kLayerKinds + kind; }
+  // Added to a key, it counts the entries in scope for which the source serves.
+  static constexpr uint64_t kEntries = kFirstOutputKey;
+  static uint64_t key(size_t role, size_t source) { return kFirstOutputKey + role * kSources + source; }
+
+  // Shares that add up to the whole, however `among` is sliced.
+  static uint64_t share(uint64_t whole, RowRange part, RowRange among) {
+    auto before = [&](uint64_t row) { return (row - among.first) * whole / (among.end - among.first); };
+    return before(part.end) - before(part.first);
+  }
+
+  // Nullopt if the list has nothing for the role.
+  std::optional<uint64_t> listed_rows(const Listed& listed, size_t role, RowRange rows) const {
+    if (plan_.is_member(role))
+      return first_pair_from(listed, {rows.end}) - first_pair_from(listed, {rows.first});
+    const Shortlist& list = *listed.list;
+    if (!listed.fit->suffices) return std::nullopt;
+    size_t most = 0;
+    for (size_t other : listed.fit->witnesses[role])
+      most = std::max(most, list.witnesses[other].events.size());
+    return share(most, rows, {listed.segment->first_row + list.first, listed.segment->first_row + list.end});
+  }
+
+  void tally(Reader& reader, size_t role, const Shortlists::Found& found, RowRange rows, Page& page) const {
+    Source source = !plan_.shortlists ? kNeverListed : found.sought ? kCrowded : kNoListYet;
+    std::optional<uint64_t> tested = found.listed ? listed_rows(*found.listed, role, rows) : std::nullopt;
+    if (tested) {
+      source = found.listed->fit->suffices ? kOwnList : kWiderList;
+    } else {
+      const Timeline::Segment& segment = reader.segment_at(rows.first);
+      const auto footer = reader.footer(segment);
+      uint64_t whole = 0;
+      for (const Band& band : footer->bands)
+        whole += may_pass(plan_.roles[role], *footer, band) ? band.rows : 0;
+      tested = share(whole, rows, {segment.first_row, segment.first_row + segment.stored.rows});
+    }
+    page.count(key(role, source), *tested);
+    page.count(key(role, source) + kEntries, rows.end - rows.first);
+  }
 
   Json describe(size_t role, const Tally& total) const {
     Json layers = Json::object();
-    Json skim;
     int64_t rows = 0;
-    int64_t most = -1;
-    for (size_t kind = 0; kind < kLayerKinds; ++kind) {
-      if (total.at(key(role, kind) + kChosen) == 0) continue;
-      const int64_t share = total.at(key(role, kind));
-      layers[kLayerNames[kind]] = share;
-      rows += share;
-      if (is_band(static_cast<LayerKind>(kind)) || share <= most) continue;
-      skim = kLayerNames[kind];
-      most = share;
+    std::string why;
+    for (size_t source = 0; source < kSources; ++source) {
+      const int64_t entries = total.at(key(role, source) + kEntries);
+      if (entries == 0) continue;
+      const char* layer = source <= kWiderList ? "shortlist" : "bands";
+      layers[layer] = layers.value(layer, int64_t{0}) + total.at(key(role, source));
+      rows += total.at(key(role, source));
+      if (!why.empty()) why += "; ";
+      if (entries < total.at(kEntriesKey)) why += std::format("for {} entries, ", entries);
+      why += kReasons[source];
     }
     return {{"role", plan_.roles[role].name},
-            {"skim", skim},
-            {"why", why(plan_.roles[role], skim, layers)},
+            {"skim", layers.contains("shortlist") ? Json("shortlist") : Json()},
+            {"why", why.empty() ? "no event is in scope" : why},
             {"rows", rows},
             {"layers", layers}};
-  }
-
-  std::string why(const Role& role, const Json& skim, const Json& layers) const {
-    bool low = layers.contains(name_of(LayerKind::kLowBand));
-    bool high = layers.contains(name_of(LayerKind::kHighBand));
-    if (layers.empty()) return "no event in scope can pass its cut";
-    if (!skim.is_null()) {
-      std::string reason = skim == name_of(LayerKind::kFlagged)
-                               ? "its cut passes only events with a rare flag"
-                           : skim == name_of(LayerKind::kCore)
-                               ? "its cut keeps away from the detector's wall, or passes only rare energies"
-                               : "only events with another close by in time and space can matter";
-      return reason + (low || high ? "; some segments lack that skim, as in a burst" : "");
-    }
-    std::string_view reason = !plan_.request.skims ? "skims are off"
-                              : role.needs_lone_events.empty()
-                                  ? "these segments are too crowded to have a neighbour skim"
-                                  : role.needs_lone_events;
-    return std::format(
-        "{}; {}", reason,
-        low ? "its cut passes low energies, so it reads the low band" : "its cut needs only the high band");
   }
 
   const Plan& plan_;

@@ -2,6 +2,7 @@
 #include "search/kernels.h"
 
 #include <algorithm>
+#include <vector>
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
 #undef HWY_TARGET_INCLUDE
@@ -79,43 +80,18 @@ size_t select_inside(std::span<const float> values, std::span<const FloatRange> 
   return found;
 }
 
-size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t first, size_t end,
-                      uint16_t* out) {
-  const hn::CappedTag<uint16_t, 32> d;
-  size_t found = 0;
-  for (size_t at = first; at < end; at += hn::Lanes(d)) {
-    auto passed = hn::FirstN(d, end - at);
-    for (const KeyTest& test : tests) {
-      read_ahead(test.keys + at);
-      auto key = hn::LoadU(d, test.keys + at);
-      passed =
-          hn::And(passed, hn::And(hn::Ge(key, hn::Set(d, test.low)), hn::Le(key, hn::Set(d, test.high))));
-    }
-    found += append_where(d, hn::Iota(d, at), passed, out + found);
-  }
-  return found;
-}
-
-// Each pass has no branch that waits for memory, so the processor overlaps its misses.
-void locate_by_table(const int64_t* times, const TimeTable& table, std::span<const int64_t> keys,
-                     uint32_t* out) {
-  constexpr size_t kAtOnce = 8;
-  const hn::CappedTag<int64_t, kAtOnce> d;
-  for (size_t i = 0; i < keys.size(); ++i)
-    std::memcpy(&out[i], &table.starts[table.step(keys[i])], sizeof out[i]);
-  for (size_t i = 0; i < keys.size(); ++i) __builtin_prefetch(times + (out[i] & 0xffff));
-  for (size_t i = 0; i < keys.size(); ++i) {
-    const size_t first = out[i] & 0xffff;
-    const size_t count = (out[i] >> 16) - first;
-    if (count > kAtOnce) [[unlikely]] {
-      out[i] = std::lower_bound(times + first, times + first + count, keys[i]) - times;
-      continue;
-    }
-    size_t below = 0;
-    for (size_t at = 0; at < kAtOnce; at += hn::Lanes(d))
-      below += hn::CountTrue(d, hn::And(hn::Lt(hn::LoadU(d, times + first + at), hn::Set(d, keys[i])),
-                                        hn::FirstN(d, count - std::min(count, at))));
-    out[i] = first + below;
+// A row's rank is the number of marks before its own, so nothing is compared.
+void order_by_row(std::span<uint32_t> places, std::span<const uint32_t> rows, uint32_t first, uint32_t end) {
+  std::vector<uint64_t> marks((end - first) / 64 + 1);
+  for (uint32_t row : rows) marks[(row - first) / 64] |= uint64_t{1} << (row - first) % 64;
+  std::vector<uint32_t> before(marks.size());
+  for (size_t word = 1; word < marks.size(); ++word)
+    before[word] = before[word - 1] + __builtin_popcountll(marks[word - 1]);
+  const std::vector<uint32_t> apart(places.begin(), places.end());
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const uint32_t at = rows[i] - first;
+    places[before[at / 64] + __builtin_popcountll(marks[at / 64] & ((uint64_t{1} << at % 64) - 1))] =
+        apart[i];
   }
 }
 
@@ -198,8 +174,7 @@ namespace corrow::kernels {
 
 HWY_EXPORT(select_in_ranges);
 HWY_EXPORT(select_inside);
-HWY_EXPORT(select_by_keys);
-HWY_EXPORT(locate_by_table);
+HWY_EXPORT(order_by_row);
 HWY_EXPORT(locate);
 HWY_EXPORT(find_close);
 
@@ -214,13 +189,8 @@ size_t select_in_ranges(std::span<const float> values, std::span<const FloatRang
   return HWY_DYNAMIC_DISPATCH(select_inside)(values, ranges, position, limit, first, out);
 }
 
-size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t first, size_t end,
-                      uint16_t* out) {
-  return HWY_DYNAMIC_DISPATCH(select_by_keys)(tests, first, end, out);
-}
-
-void locate(const int64_t* times, const TimeTable& table, std::span<const int64_t> keys, uint32_t* out) {
-  HWY_DYNAMIC_DISPATCH(locate_by_table)(times, table, keys, out);
+void order_by_row(std::span<uint32_t> places, std::span<const uint32_t> rows, uint32_t first, uint32_t end) {
+  HWY_DYNAMIC_DISPATCH(order_by_row)(places, rows, first, end);
 }
 
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {

@@ -4,8 +4,6 @@
 #include <cstdint>
 #include <span>
 
-#include "index/guides.h"
-
 // The search's inner loops, compiled for several instruction sets. All give the same results.
 namespace corrow::kernels {
 
@@ -34,21 +32,11 @@ size_t select_in_ranges(std::span<const float> values, std::span<const FloatRang
                         const std::array<const float*, 3>& position, double limit, uint32_t first,
                         uint32_t* out);
 
-// Passes the i for which keys[i] lies from `low` to `high`. 64 readable bytes follow the keys.
-struct KeyTest {
-  const uint16_t* keys;
-  uint16_t low;
-  uint16_t high;
-};
-
-// Writes each i from `first` to before `end` that passes all the tests, and returns how many.
-size_t select_by_keys(std::span<const KeyTest, PairList::kKeys> tests, size_t first, size_t end,
-                      uint16_t* out);
+// Puts `places` in the order of their `rows`, which are distinct, and lie from `first` to before `end`.
+void order_by_row(std::span<uint32_t> places, std::span<const uint32_t> rows, uint32_t first, uint32_t end);
 
 // For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out);
-// The same for a block's times, which 64 readable bytes follow, in two cache misses for each key.
-void locate(const int64_t* times, const TimeTable& table, std::span<const int64_t> keys, uint32_t* out);
 
 // The x, y and z of some events. Eight readable values follow each.
 using Positions = std::array<const double*, 3>;

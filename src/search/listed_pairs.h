@@ -1,18 +1,18 @@
 #pragma once
 
-#include "search/scan.h"
+#include "search/search.h"
+#include "search/vetoes.h"
 
 namespace corrow {
 
-// The pairs whose prompts lie from the start of some rows to before `end`.
-struct ListedPairs {
-  // Those that meet Plan::pair_condition, in order. Nullopt if no list has them.
-  std::optional<Tuples> pairs;
-  uint64_t end;
-};
+// The index of the list's first pair from `cursor` on, and the cursor of a pair.
+size_t first_pair_from(const Listed& listed, Cursor cursor);
+Cursor cursor_of_pair(const Listed& listed, size_t pair);
 
-// Where a neighbour skim serves the pair, takes the pairs from its PairList, and so looks at no event that is
-// in none. Makes progress through `rows`, which lie in one segment. Returns not many more than `most`.
-ListedPairs listed_pairs(Reader& reader, RowRange rows, size_t most);
+// At most kBlockRows of the list's pairs, as they are.
+Tuples open_pairs(Reader& reader, const Listed& listed, size_t first, size_t count);
+
+// Those of them that pass the search's own cuts and window, and Plan::listed_cut's share of `where`.
+Candidates passing_pairs(Reader& reader, const Listed& listed, size_t first, size_t count);
 
 }  // namespace corrow

@@ -75,24 +75,35 @@ void for_each_match(const Tuples& anchors, const Events& events, const Spans& sp
   }
 }
 
-// One match settles an anchor, so its span is tried in rounds of growing length.
-void mark_matched(const Tuples& anchors, const Events& events, Spans left, const Look& look,
-                  std::vector<uint8_t>& matched) {
+// An anchor is matched once its score reaches this. An event that may be its partner scores 1.
+constexpr uint8_t kMatched = 2;
+
+// Each span is tried in rounds of growing length, since one or two events settle it.
+void score_matches(const Tuples& anchors, const Events& events, Spans left, const Look& look,
+                   std::vector<uint8_t>& scores) {
+  const std::span<const Nanos> anchor_times = anchors[look.from.anchor].times();
+  const std::span<const Nanos> times = events.times();
+  auto score = [&](size_t anchor, size_t event) {
+    const bool may_be_partner = look.partner &&
+                                shifted(anchor_times[anchor], look.partner->low) <= times[event] &&
+                                times[event] <= shifted(anchor_times[anchor], look.partner->high);
+    scores[anchor] = may_be_partner && scores[anchor] == 0 ? 1 : kMatched;
+  };
   if (!look.condition.program) {
     const OwnEvents own(anchors, events);
     for (size_t anchor = 0; anchor < anchors.size(); ++anchor)
-      for (size_t event = left.first[anchor]; event < left.end[anchor] && !matched[anchor]; ++event)
-        matched[anchor] = !own.include(anchor, event);
+      for (size_t event = left.first[anchor]; event < left.end[anchor] && scores[anchor] < kMatched; ++event)
+        if (!own.include(anchor, event)) score(anchor, event);
     return;
   }
   for (uint32_t length = 16;; length *= 4) {
     Spans round = left;
     for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
-      left.first[anchor] += matched[anchor] ? 0 : std::min<size_t>(length, left.length(anchor));
+      left.first[anchor] += scores[anchor] == kMatched ? 0 : std::min<size_t>(length, left.length(anchor));
       round.end[anchor] = left.first[anchor];
     }
     if (round.total(anchors.size()) == 0) return;
-    for_each_match(anchors, events, round, look, [&](uint32_t anchor, uint32_t) { matched[anchor] = 1; });
+    for_each_match(anchors, events, round, look, score);
   }
 }
 
@@ -170,30 +181,20 @@ void compute_near(const Tuples& pairs, const NearPlan& near, std::span<Column> c
 
 }  // namespace
 
-Indices anchors_where(const Tuples& anchors, const Look& look, bool matched) {
-  std::vector<uint8_t> marks(anchors.size());
+Indices matched_anchors(const Tuples& anchors, const Look& look) {
+  std::vector<uint8_t> scores(anchors.size());
   for_each_chunk(anchors, look, [&](const Events& events, Spans spans) {
-    mark_matched(anchors, events, std::move(spans), look, marks);
-    return std::ranges::contains(marks, 0);
+    score_matches(anchors, events, std::move(spans), look, scores);
+    return std::ranges::min(scores) < kMatched;
   });
-  Indices indices;
-  for (uint32_t anchor = 0; anchor < marks.size(); ++anchor)
-    if (marks[anchor] == matched) indices.push_back(anchor);
-  return indices;
+  return indices_where(scores.size(), [&](uint32_t anchor) { return scores[anchor] == kMatched; });
 }
 
 Indices class_members(const Tuples& events, const ClassPlan& plan) {
   Indices candidates = events.select(plan.events);
-  Indices members = anchors_where(events.take(candidates), plan.look, true);
+  Indices members = matched_anchors(events.take(candidates), plan.look);
   for (uint32_t& member : members) member = candidates[member];
   return members;
-}
-
-Tuples apply_veto(Tuples pairs, const VetoPlan& veto) {
-  for (const Look& look : veto.looks)
-    if (Indices left = anchors_where(pairs, look, false); left.size() < pairs.size())
-      pairs = pairs.take(left);
-  return pairs;
 }
 
 Table near_columns(const Tuples& pairs, const Plan& plan) {

@@ -6,7 +6,8 @@
 #include "search/looks.h"
 #include "search/prompt_rows.h"
 #include "search/rarer_side.h"
-#include "search/window.h"
+#include "search/shortlists.h"
+#include "search/vetoes.h"
 
 namespace corrow {
 namespace {
@@ -23,9 +24,6 @@ constexpr Duration kLongestBatch = 30ms;
 // crowded that loading those would then dominate.
 constexpr size_t kSmallestGroup = 2048;
 constexpr size_t kGroupPerWindow = 4;
-
-// With more pairs than this for each prompt, vetoing prompts first costs little and may save much.
-constexpr size_t kCrowdedPairs = 4;
 
 // In a crowd a page works this many times as long as it took to get going, since the next must start anew.
 constexpr int kWorkPerLoad = 2;
@@ -49,14 +47,16 @@ class PairFinder {
 
   Page run() && {
     PromptRows scope(reader_, {slice_.from.prompt, slice_.end});
+    Shortlists::Found source;
     while (const std::optional<RowRange> next = scope.next()) {
       const RowRange range = *next;
       cursor_ = std::max(cursor_, {range.first});
       while (cursor_.prompt < range.end && !full()) {
-        uint64_t unlisted_end = cursor_.delayed > 0 ? cursor_.prompt + 1 : take_listed(range.end);
-        bool look_back = unlisted_end - cursor_.prompt > kBlockRows &&
-                         delayed_is_rarer(reader_, {cursor_.prompt, unlisted_end});
-        while (cursor_.prompt < unlisted_end && !full()) step(unlisted_end, look_back);
+        if (cursor_.prompt >= source.end)
+          source = plan_.shortlists ? plan_.shortlists->obtain(reader_, cursor_.prompt)
+                                    : Shortlists::Found{.end = slice_.end};
+        const uint64_t end = std::min(source.end, range.end);
+        source.listed ? take_listed(*source.listed, end) : take_from_bands(end);
       }
       page_.count(kEntriesKey, cursor_.prompt - range.first);
       if (cursor_.prompt < range.end) {
@@ -83,16 +83,35 @@ class PairFinder {
     limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
   }
 
-  // Takes the next pairs from a list, if there is one. Returns the row up to which there is none.
-  uint64_t take_listed(uint64_t end) {
-    Reader::Scope scope(reader_);
-    auto began = Clock::now();
-    ListedPairs listed = listed_pairs(reader_, {cursor_.prompt, end}, batch_);
-    if (!listed.pairs) return listed.end;
-    deliver(*std::move(listed.pairs));
-    cursor_ = {listed.end};
-    if (listed.end < end) pace(began);
-    return listed.end;
+  // These go on until row `end`, or until the page is full.
+  void take_listed(const Listed& listed, uint64_t end) {
+    const Reader::Using uses(reader_, listed);
+    const size_t last = first_pair_from(listed, {end});
+    for (size_t first = first_pair_from(listed, cursor_); first < last;) {
+      reader_.pause_point();
+      const Reader::Scope scope(reader_);
+      const auto began = Clock::now();
+      const size_t count = std::min({batch_, size_t{kBlockRows}, last - first});
+      Candidates found = passing_pairs(reader_, listed, first, count);
+      if (const auto& where = plan_.pair_condition.program; plan_.request.output == SearchOutput::kCutFlow) {
+        page_.count(kWindowStepKey, found.pairs.size());
+        if (where) found.keep(found.pairs.select(*where));
+      }
+      deliver(std::move(found));
+      first += count;
+      if (first == last) break;
+      pace(began);
+      cursor_ = cursor_of_pair(listed, first);
+      if (full()) return;
+    }
+    cursor_ = {end};
+  }
+
+  void take_from_bands(uint64_t end) {
+    const bool look_back =
+        end - cursor_.prompt > kBlockRows && delayed_is_rarer(reader_, {cursor_.prompt, end});
+    do step(end, look_back);
+    while (cursor_.prompt < end && !full());
   }
 
   // Works on the next chunk of prompts before row `end`.
@@ -121,7 +140,7 @@ class PairFinder {
     size_t count = singles.size();
     page_.count(kWindowStepKey, count);
     if (const auto& where = plan_.pair_condition.program) singles = singles.take(singles.select(*where));
-    deliver(std::move(singles));
+    deliver({std::move(singles)});
     if (count == batch_) pace(began);
     return count;
   }
@@ -147,15 +166,19 @@ class PairFinder {
 
   // False if the page filled up first.
   bool match(const Tuples& prompts, const Events& delayed, Spans& spans) {
-    bool may_veto_prompts = !plan_.vetoes.empty() && plan_.request.output != SearchOutput::kCutFlow;
+    // Screening costs about as much as vetoing a pair for each event, so it is done once that is spent.
+    const size_t screened_after = plan_.vetoes.empty() ? SIZE_MAX : prompts.size() + delayed.size();
+    std::optional<Screen> screen;
+    size_t matched = 0;
     Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
     while (!matcher.done()) {
       auto began = Clock::now();
-      Matches matches = matcher.next(batch_);
-      std::optional<Tuples> crowded = crowded_prompts(prompts, matches);
-      deliver(joined(prompts, delayed, matches, Subject::kDelayed), crowded);
-      if (crowded && !matcher.done() && std::exchange(may_veto_prompts, false)) {
-        veto_prompts(prompts, spans);
+      const Matches matches = matcher.next(screen ? batch_ : std::min(batch_, screened_after));
+      deliver(screen ? screen->sift(prompts, delayed, matches)
+                     : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)});
+      matched += matches.size();
+      if (!screen && !matcher.done() && matched >= screened_after) {
+        screen.emplace(prompts[Subject::kPrompt], delayed).skip_dead_prompts(spans);
         matcher.skip_finished_anchors();
       }
       if (matcher.done()) break;
@@ -168,23 +191,6 @@ class PairFinder {
     }
     page_.count(kWindowStepKey, spans.total(spans.first.size()));
     return true;
-  }
-
-  // The distinct prompts of `matches`, if there are vetoes and each prompt has many.
-  std::optional<Tuples> crowded_prompts(const Tuples& prompts, const Matches& matches) const {
-    if (plan_.vetoes.empty()) return std::nullopt;
-    Indices distinct;
-    std::ranges::unique_copy(matches.anchors, std::back_inserter(distinct));
-    if (matches.size() <= kCrowdedPairs * distinct.size()) return std::nullopt;
-    return prompts.take(distinct);
-  }
-
-  // Empties the spans of the prompts that are vetoed whatever their partner.
-  void veto_prompts(const Tuples& prompts, Spans& spans) const {
-    for (const VetoPlan& veto : plan_.vetoes)
-      for (const Look& look : veto.surely)
-        for (uint32_t vetoed : anchors_where(prompts, look, true))
-          if (vetoed < spans.end.size()) spans.end[vetoed] = 0;
   }
 
   // For the first `count` prompts, the delayed events in its window that come after it in event order.
@@ -209,20 +215,14 @@ class PairFinder {
     return {std::move(first), std::move(end)};
   }
 
-  // In a crowd, a veto that sees nothing around the pairs' prompts need not look at each pair.
-  void deliver(Tuples pairs, const std::optional<Tuples>& crowded = std::nullopt) {
-    if (pairs.size() == 0) return;
+  void deliver(Candidates found) {
+    if (found.pairs.size() == 0) return;
     if (plan_.near_where) {
-      pairs.near = near_columns(pairs, plan_);
-      pairs = pairs.take(pairs.select(*plan_.near_where));
+      found.pairs.near = near_columns(found.pairs, plan_);
+      found.keep(found.pairs.select(*plan_.near_where));
     }
-    page_.count(kWhereStepKey, pairs.size());
-    for (size_t veto = 0; veto < plan_.vetoes.size(); ++veto) {
-      auto sees_any = [&](const Look& look) { return !anchors_where(*crowded, look, true).empty(); };
-      if (!crowded || std::ranges::any_of(plan_.vetoes[veto].possibly, sees_any))
-        pairs = apply_veto(std::move(pairs), plan_.vetoes[veto]);
-      page_.count(kFirstVetoStepKey + veto, pairs.size());
-    }
+    page_.count(kWhereStepKey, found.pairs.size());
+    Tuples pairs = apply_vetoes(std::move(found), page_);
     if (pairs.size() == 0) return;
     if (output_.needs_near() && !plan_.near_where) pairs.near = near_columns(pairs, plan_);
     page_.count(kCountKey, pairs.size());

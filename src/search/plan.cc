@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
-#include "index/layers.h"
 #include "search/reach.h"
+#include "search/shortlists.h"
 
 namespace corrow {
 namespace {
@@ -17,9 +18,18 @@ std::optional<double> proved_radius(const Expression& where, const expr::Input& 
                                     expr::Assumptions known) {
   expr::ValueSet values = expr::implied(where, distance);
   if (double radius = values.hull().high; !values.nan && radius >= 0 && radius < kFarthest) return radius;
-  // A cut on distance and time together may still keep within the skim.
-  known[distance] = expr::ValueSet::between(kNeighbourDistance, expr::kInfinity, true);
-  return expr::can_pass(where, known) ? std::nullopt : std::optional(kNeighbourDistance);
+  // A cut on distance and time together may imply one too. It is sought from 1 um to 1,000 km.
+  auto holds_within = [&](double exponent) {
+    known[distance] = expr::ValueSet::between(std::exp2(exponent), expr::kInfinity, true);
+    return !expr::can_pass(where, known);
+  };
+  expr::Range exponents{-10, 30};
+  if (!holds_within(exponents.high)) return std::nullopt;
+  while (exponents.high - exponents.low > 0.2) {
+    const double middle = std::midpoint(exponents.low, exponents.high);
+    (holds_within(middle) ? exponents.high : exponents.low) = middle;
+  }
+  return std::exp2(exponents.high);
 }
 
 std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
@@ -29,6 +39,10 @@ std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
     if (columns[axis] == schema.size()) return std::nullopt;
   }
   return columns;
+}
+
+SearchSpec pairs_of(const SearchSpec& search) {
+  return {search.prompt, search.delayed, search.window, search.where, search.classes};
 }
 
 // Fills in the roles of a plan, and everything that refers to them.
@@ -44,8 +58,23 @@ class Planner {
     for (const LookSpec& spec : search.vetoes) add_veto(spec);
     for (const NearSpec& spec : search.near) add_near(spec);
     add_where();
-    if (plan_.request.output == SearchOutput::kLiveTime)
-      plan_.roles[plan_.sample_role = add_role("sample", {})].needs_lone_events = "it samples all events";
+    if (plan_.request.output == SearchOutput::kLiveTime) plan_.sample_role = add_role("sample", {});
+    plan_.veto_yields = std::vector<VetoYield>(plan_.vetoes.size());
+  }
+
+  void use_shortlists(Question question) {
+    const SearchSpec& asked = question.search;
+    std::vector cuts{asked.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
+                     asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed),
+                     split_by(asked.where, expr::Source::kNear).first};
+    if (asked.window)
+      cuts.push_back(expr::parse_cut(
+          {"window", std::format("{} ns <= dt <= {} ns", asked.window->low, asked.window->high)},
+          {.context = expr::Context::kPair}));
+    const auto [own, by_class] = split_by(Expression::all_of(cuts), expr::Source::kClass);
+    plan_.listed_cut = plan_.compile(own);
+    plan_.listed_class_cut = plan_.compile_cut(by_class);
+    plan_.shortlists = std::make_unique<Shortlists>(plan_, std::move(question));
   }
 
  private:
@@ -68,18 +97,11 @@ class Planner {
     auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
     plan_.near_where = plan_.compile_cut(near_where);
     plan_.pair_condition = condition(where, Subject::kDelayed);
-    Role& prompt = plan_.roles[Plan::kPromptRole];
-    if (!plan_.search().window) {
-      prompt.needs_lone_events = "it is a search for single events";
-      return;
-    }
-    Look pairing{Plan::kDelayedRole,
-                 {Subject::kPrompt, pair_window().low},
-                 {Subject::kPrompt, pair_window().high},
-                 plan_.pair_condition};
-    prompt.needs_lone_events = plan_.roles[Plan::kDelayedRole].needs_lone_events =
-        plan_.request.output == SearchOutput::kCutFlow ? "a cut flow counts pairs at any distance"
-                                                       : why_not_neighbours(pairing);
+  }
+
+  Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
+            Subject visitor = Subject::kEvent) const {
+    return {role, from, to, where, condition(where, visitor)};
   }
 
   // Finds the sphere that `where` implies, if any.
@@ -104,63 +126,50 @@ class Planner {
     return whole;
   }
 
-  // Empty if every match of `look` is a neighbour of one of its anchor's events, as the skim defines them.
-  std::string_view why_not_neighbours(const Look& look) const {
-    const auto& sphere = look.condition.sphere;
-    if (plan_.request.output == SearchOutput::kLiveTime) return "live time looks around moments, not events";
-    if (!sphere)
-      return "`where` is not proved to limit the distance (a negated limit passes events without a position)";
-    if (sphere->radius > kNeighbourDistance) return "`where` allows more than 3 m";
-    bool short_enough = measured_from(sphere->centre, look.from).low >= -kNeighbourTime &&
-                        measured_from(sphere->centre, look.to).high <= kNeighbourTime;
-    return short_enough ? "" : "its window reaches further than 2 ms";
-  }
-
-  void note_neighbours(const Look& look) {
-    if (std::string_view why = why_not_neighbours(look); !why.empty())
-      plan_.roles[look.role].needs_lone_events = why;
-  }
-
   void add_veto(const LookSpec& spec) {
     VetoPlan veto{spec.name, looks_of(spec, add_role(spec.name, spec.events))};
-    for (const Look& look : veto.looks) {
-      note_neighbours(look);
-      add_prompt_looks(look, veto);
-    }
+    if (plan_.search().window)
+      for (const Look& each : veto.looks) add_member_looks(each, veto);
     plan_.vetoes.push_back(std::move(veto));
   }
 
-  void add_prompt_looks(const Look& look, VetoPlan& veto) const {
-    Offsets from = measured_from(Subject::kPrompt, look.from);
-    Offsets to = measured_from(Subject::kPrompt, look.to);
-    const auto& program = look.condition.program;
-    bool needs_delayed =
-        program && std::ranges::contains(program->inputs(), Subject::kDelayed, &expr::Input::subject);
-    veto.possibly.push_back({look.role,
-                             {Subject::kPrompt, from.low},
-                             {Subject::kPrompt, to.high},
-                             needs_delayed ? Condition{} : look.condition});
-    // The times that all the prompt's pairs look at, short of those at which the event might be their own.
-    Offsets shared{from.high, std::min<Nanos>(to.low, -1)};
-    if (!needs_delayed && shared.low <= shared.high)
-      veto.surely.push_back(
-          {look.role, {Subject::kPrompt, shared.low}, {Subject::kPrompt, shared.high}, look.condition});
+  void add_member_looks(const Look& whole, VetoPlan& veto) const {
+    const bool by_delayed = !whole.where.uses(Subject::kPrompt) &&
+                            (whole.where.uses(Subject::kDelayed) || (whole.from.anchor == Subject::kDelayed &&
+                                                                     whole.to.anchor == Subject::kDelayed));
+    const Subject member = by_delayed ? Subject::kDelayed : Subject::kPrompt;
+    const Subject other = by_delayed ? Subject::kPrompt : Subject::kDelayed;
+    const Offsets from = measured_from(member, whole.from);
+    const Offsets to = measured_from(member, whole.to);
+    if (whole.where.uses(other)) {
+      std::vector<Expression> parts = whole.where.conjuncts();
+      std::erase_if(parts, [&](const Expression& part) { return part.uses(other); });
+      veto.possibly.push_back(
+          look(whole.role, {member, from.low}, {member, to.high}, Expression::all_of(parts)));
+      return;
+    }
+    veto.possibly.push_back(
+        {whole.role, {member, from.low}, {member, to.high}, whole.where, whole.condition});
+    // The times that all the member's pairs look at.
+    if (from.high <= to.low)
+      veto.surely.push_back({whole.role,
+                             {member, from.high},
+                             {member, to.low},
+                             whole.where,
+                             whole.condition,
+                             measured_from(member, {other, 0})});
   }
 
   void add_class(const ClassSpec& spec) {
-    Look look{add_role("with of " + spec.name, spec.with),
-              {Subject::kEvent, spec.window.low},
-              {Subject::kEvent, spec.window.high},
-              condition(spec.where, Subject::kOther)};
-    note_neighbours(look);
-    plan_.classes.push_back({spec.name, plan_.compile(spec.events), std::move(look)});
+    plan_.classes.push_back(
+        {spec.name, plan_.compile(spec.events),
+         look(add_role("with of " + spec.name, spec.with), {Subject::kEvent, spec.window.low},
+              {Subject::kEvent, spec.window.high}, spec.where, Subject::kOther)});
   }
 
   Look around_member(const LookSpec& spec, size_t role, Subject member) const {
-    return {role,
-            {member, spec.from.offset},
-            {member, spec.to.offset},
-            condition(spec.where.with_subject(Subject::kMember, member), Subject::kEvent)};
+    return look(role, {member, spec.from.offset}, {member, spec.to.offset},
+                spec.where.with_subject(Subject::kMember, member));
   }
 
   // The delayed event is the later, so the two windows overlap from its start to the prompt's end.
@@ -170,16 +179,13 @@ class Planner {
             ? spec.where
             : Expression::all_of({spec.where.with_subject(Subject::kMember, Subject::kPrompt),
                                   spec.where.with_subject(Subject::kMember, Subject::kDelayed)});
-    return {role,
-            {Subject::kDelayed, spec.from.offset},
-            {Subject::kPrompt, spec.to.offset},
-            condition(where, Subject::kEvent)};
+    return look(role, {Subject::kDelayed, spec.from.offset}, {Subject::kPrompt, spec.to.offset}, where);
   }
 
   std::vector<Look> looks_of(const LookSpec& spec, size_t role) const {
     switch (spec.around) {
       case Around::kNone:
-        return {{role, spec.from, spec.to, condition(spec.where, Subject::kEvent)}};
+        return {look(role, spec.from, spec.to, spec.where)};
       case Around::kEither:
         return {around_member(spec, role, Subject::kPrompt), around_member(spec, role, Subject::kDelayed)};
       case Around::kBoth:
@@ -191,7 +197,6 @@ class Planner {
   void add_near(const NearSpec& spec) {
     size_t role = add_role(spec.look.name, spec.look.events);
     NearPlan near{.looks = looks_of(spec.look, role), .pick_last = spec.pick_last};
-    for (const Look& look : near.looks) note_neighbours(look);
     if (spec.look.around == Around::kEither) near.overlap = around_both(spec.look, role);
     plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
     for (const NearSpec::Output& output : spec.outputs) {
@@ -213,8 +218,28 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
                 ? common_schema(*timeline, json[kVariantsKey].get<std::vector<uint32_t>>())
                 : common_schema(*timeline, scope, reach);
   position_columns = find_position(schema());
-  Planner(*this).plan_search();
+  Planner planner(*this);
+  planner.plan_search();
+  if (!request.skims || search().events || request.output == SearchOutput::kLiveTime) return;
+  Question question{pairs_of(search()), request.output != SearchOutput::kCutFlow};
+  question.search.vetoes = search().vetoes;
+  question.search.near = search().near;
+  if (!question.drops_vetoed) question.search.where = {};
+  planner.use_shortlists(std::move(question));
 }
+
+Plan::Plan(const Plan& asked, SearchSpec wide)
+    : timeline(asked.timeline),
+      request{std::move(wide)},
+      reach(reach_of(request)),
+      columns(asked.columns),
+      position_columns(asked.position_columns) {
+  Planner planner(*this);
+  planner.plan_search();
+  if (!search().vetoes.empty()) planner.use_shortlists({pairs_of(search()), true});
+}
+
+Plan::~Plan() = default;
 
 expr::Program Plan::compile(const Expression& expression) const {
   auto in_run = [&](const Timeline::Run* run) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <vector>
 
@@ -32,7 +33,11 @@ struct Look {
   size_t role = 0;  // Index into Plan::roles.
   WindowEnd from;
   WindowEnd to;
+  expr::Expression where;
   Condition condition;
+  // Given only where the anchor is one member of a pair: the times from it at which the other may lie. That
+  // one never counts, so it takes two events there to match.
+  std::optional<Offsets> partner;
 };
 
 struct ClassPlan {
@@ -45,9 +50,15 @@ struct VetoPlan {
   std::string name;
   std::vector<Look> looks;  // A match in any drops the pair.
 
-  // For crowds, where each prompt has many pairs, two sets of looks from the prompt alone.
-  std::vector<Look> surely;    // With a match in any, the veto drops all its pairs.
-  std::vector<Look> possibly;  // With a match in none, the veto drops none of them.
+  // For crowds, where each event has many pairs, two sets of looks from one member alone.
+  std::vector<Look> surely;    // With a match in any, the veto drops all that member's pairs.
+  std::vector<Look> possibly;  // It drops no pair whose members have a match in none.
+};
+
+// What a veto has done so far.
+struct VetoYield {
+  std::atomic<uint64_t> nanoseconds = 0;
+  std::atomic<uint64_t> dropped = 0;
 };
 
 struct NearPlan {
@@ -57,13 +68,18 @@ struct NearPlan {
   std::vector<expr::Program> outputs;
 };
 
-// A search request, compiled for the runs in its reach. Immutable.
+class Shortlists;
+
+// A search request, compiled for the runs in its reach. Safe to use from many threads.
 struct Plan {
   static constexpr size_t kPromptRole = 0;
   static constexpr size_t kDelayedRole = 1;  // Unless the search is for single events.
 
   // Throws kInput if the request is refused.
   Plan(const Json& json, std::shared_ptr<const Timeline> snapshot);
+  // For making shortlists: `wide` over all of the other plan's snapshot, with the same columns.
+  Plan(const Plan& asked, SearchSpec wide);
+  ~Plan();
 
   // Throws kInput if some run in reach lacks a column that `expression` uses.
   expr::Program compile(const expr::Expression& expression) const;
@@ -93,6 +109,14 @@ struct Plan {
 
   Condition pair_condition;                 // The part of `where` that needs no near output.
   std::optional<expr::Program> near_where;  // The rest.
+
+  // For a shortlist's pairs: what their own columns decide of the cuts, the window and `pair_condition`; and
+  // what classes decide. For a cut flow, neither has any of `where`.
+  std::optional<expr::Program> listed_cut;
+  std::optional<expr::Program> listed_class_cut;
+  std::unique_ptr<Shortlists> shortlists;  // Null if it uses none.
+
+  mutable std::vector<VetoYield> veto_yields;
 };
 
 }  // namespace corrow

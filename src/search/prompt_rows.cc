@@ -21,6 +21,14 @@ bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment) {
   return !picks || !picks_within(*picks, run, segment.stored.min_event, segment.stored.max_event).empty();
 }
 
+double share_in_scope(const Plan& plan, const Timeline::Segment& segment) {
+  const Interval whole{segment.stored.first_time, shifted(segment.stored.last_time, 1)};
+  double inside = 0;
+  for (const Interval& each : common_times({&whole, 1}, times_within(plan, segment)))
+    inside += static_cast<double>(time_between(each.start, each.end));
+  return inside / static_cast<double>(time_between(whole.start, whole.end));
+}
+
 PromptRows::PromptRows(Reader& reader, RowRange rows)
     : reader_(reader),
       rows_(rows),

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "search/layer_choice.h"
 #include "search/window.h"
 
 namespace corrow {
@@ -44,10 +43,6 @@ bool only_tallies_singles(const Plan& plan) {
 bool delayed_is_rarer(Reader& reader, RowRange rows) {
   const Plan& plan = reader.plan();
   if (!plan.search().window) return false;
-  auto footer = reader.footer(reader.segment_at(rows.first));
-  // One block of prompts is paired as soon as it is sampled.
-  auto is_short = [](const Layer* layer) { return layer->blocks.size() < 2; };
-  if (std::ranges::all_of(layers_for(plan, Plan::kPromptRole, *footer), is_short)) return false;
   Reader::Scope scope(reader);
   return sampled_share(reader, Plan::kDelayedRole, rows) * kRarerBy <
          sampled_share(reader, Plan::kPromptRole, rows);

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "search/events.h"
+#include "search/list_columns.h"
 
 namespace corrow {
 namespace {
@@ -18,16 +19,31 @@ Buffer absent_values(Type type, size_t rows) {
   return values;
 }
 
-Buffer take(const Buffer& values, Type type, std::span<const uint16_t> indices) {
-  Buffer taken(indices.size() * width(type));
-  visit_type(type, [&]<class T>(T) {
-    std::ranges::transform(indices, taken.as<T>().begin(),
-                           [all = values.as<T>()](size_t i) { return all[i]; });
+bool covers(std::span<const Interval> all, std::span<const Interval> some) {
+  auto at = all.begin();
+  return std::ranges::all_of(some, [&](const Interval& wanted) {
+    if (at != all.end() && at->end < wanted.end)
+      at = std::ranges::lower_bound(at, all.end(), wanted.end, {}, &Interval::end);
+    return at != all.end() && at->start <= wanted.start;
   });
-  return taken;
 }
 
 }  // namespace
+
+Reader::Using::~Using() {
+  reader_.listed_ = nullptr;
+  reader_.list_columns_.clear();
+}
+
+Reader::Reader(const Plan& plan, SegmentCache& cache, const PageLimits& limits)
+    : plan_(plan), cache_(cache), limits_(limits), stride_(plan.schema().size() + 1) {}
+
+Reader::~Reader() = default;
+
+void Reader::pause_point() const {
+  if (limits_.give_way) limits_.give_way();
+  if (limits_.abandoned.stop_requested()) fail(Fault::kRetry, "the search was abandoned");
+}
 
 const Timeline::Segment& Reader::segment_at(uint64_t row) {
   if (!segment_ || row - segment_->first_row >= segment_->rows) {
@@ -43,37 +59,42 @@ std::shared_ptr<const Footer> Reader::footer(const Timeline::Segment& segment) {
   return footer_;
 }
 
-uint32_t Reader::open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
-                      const Layer& layer, size_t block, float floor) {
-  auto found = std::ranges::find_if(blocks_, [&](const Block& open) {
-    return open.index == block && open.segment == &segment && open.layer->kind == layer.kind &&
-           open.layer->covers == layer.covers && open.floor == floor;
-  });
-  if (found != blocks_.end()) return found - blocks_.begin();
-  blocks_.push_back(
-      {&segment,
-       footer,
-       &layer,
-       block,
-       footer->schema == plan_.schema(),
-       layer.resident.empty() ? nullptr : &layer.resident[block * footer->block_columns()],
-       {},
-       floor,
-       floor > 0 ? rows_from(floor, {*footer, layer, block, index_of(footer->schema, "energy")}) : nullptr});
+uint32_t Reader::add(Block block) {
+  blocks_.push_back(std::move(block));
   data_.resize(blocks_.size() * stride_);
   return blocks_.size() - 1;
 }
 
-// A band has no pair list, so the indices are kept under that name.
-std::shared_ptr<const Buffer> Reader::rows_from(float floor, const PieceId& energies) {
-  return cache_.thinned(energies.beside(energies.footer.pairs_column()), floor, [&] {
-    std::array<uint32_t, kBlockRows + kernels::kSlack> found;
-    const size_t count =
-        kernels::select_in_ranges(piece(energies)->as<float>(), {{{floor, INFINITY}}}, 0, found.data());
-    Buffer indices(count * sizeof(uint16_t));
-    std::copy_n(found.begin(), count, indices.as<uint16_t>().begin());
-    return indices;
+uint32_t Reader::open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
+                      const Band& band, size_t block) {
+  auto found = std::ranges::find_if(blocks_, [&](const Block& open) {
+    return open.index == block && open.segment == &segment && open.band &&
+           open.band - open.footer->bands.data() == &band - footer->bands.data();
   });
+  if (found != blocks_.end()) return found - blocks_.begin();
+  return add({&segment, segment.first_row, block, nullptr, &band, footer});
+}
+
+uint32_t Reader::open(const EventList& events, size_t first) {
+  return add({listed_->segment, listed_->first_row, first, &events});
+}
+
+const EventList* Reader::witnesses_for(size_t role, std::span<const Interval> times) const {
+  if (!listed_ || listed_->list->witnesses.empty()) return nullptr;
+  for (size_t other : listed_->fit->witnesses[role])
+    if (const Witnesses& each = listed_->list->witnesses[other]; covers(each.times, times))
+      return &each.events;
+  return nullptr;
+}
+
+const Buffer& Reader::column_of(const EventList& events, size_t column) {
+  if (const Buffer* values = events.column(column)) return *values;
+  const auto began = Clock::now();
+  auto& stored = list_columns_[&events];
+  if (!stored) stored = std::make_unique<ListColumns>(*this, events, listed_->first_row);
+  if (events.add(column, stored->read(column)))
+    cache_.derived().charge(*listed_->list, events.column(column)->size(), Clock::now() - began);
+  return *events.column(column);
 }
 
 void Reader::close_from(size_t block) {
@@ -82,7 +103,8 @@ void Reader::close_from(size_t block) {
 }
 
 bool Reader::has_column(uint32_t block, size_t column) const {
-  return std::ranges::contains(blocks_[block].footer->schema, plan_.schema()[column].name, &Field::name);
+  return std::ranges::contains(*plan_.timeline->runs[blocks_[block].segment->run].schema,
+                               plan_.schema()[column].name, &Field::name);
 }
 
 std::vector<expr::Values> Reader::bind(uint32_t block, const expr::Program& cut, uint32_t first,
@@ -97,39 +119,35 @@ std::vector<expr::Values> Reader::bind(uint32_t block, const expr::Program& cut,
   return inputs;
 }
 
-const void* Reader::time_table(uint32_t block) const {
-  const Block& open = blocks_[block];
-  return open.resident ? open.resident[open.footer->time_table_column()] : nullptr;
-}
-
 const void* Reader::load(uint32_t block, size_t column) {
   Block& open = blocks_[block];
   const Schema& schema = plan_.schema();
-  return data_[block * stride_ + column] =
-             column >= schema.size() ? stored_values(open, open.footer->row_column() + column - schema.size())
-             : open.has_plan_schema  ? stored_values(open, column)
-                                     : converted_values(open, schema[column]);
+  const void*& values = data_[block * stride_ + column];
+  if (column == schema.size())
+    return values = open.list ? &open.list->rows[open.index] : stored_values(open, open.footer->row_column());
+  if (open.list)
+    return values = column_of(*open.list, column).data() + open.index * width(schema[column].type);
+  const Schema& stored = open.footer->schema;
+  return values = column < stored.size() && stored[column] == schema[column]
+                      ? stored_values(open, column)
+                      : converted_values(open, schema[column]);
 }
 
 const void* Reader::stored_values(Block& block, size_t stored_column) {
-  if (block.resident && block.resident[stored_column]) return block.resident[stored_column];
-  const PieceId id{*block.footer, *block.layer, block.index, stored_column};
-  auto thin = [&] { return take(*piece(id), id.footer.type(stored_column), block.kept->as<uint16_t>()); };
-  return block.pieces.emplace_back(block.kept ? cache_.thinned(id, block.floor, thin) : piece(id))->data();
+  return block.pieces.emplace_back(piece({*block.footer, *block.band, block.index, stored_column}))->data();
 }
 
 std::shared_ptr<const Buffer> Reader::piece(const PieceId& piece) {
   if (!session_) session_ = cache_.session();
-  if (!is_band(piece.layer.kind)) return cache_.piece(piece, use_, session_.get());
-  auto& last = last_pieces_[{piece.layer.kind, piece.column}];
+  auto& last = last_pieces_[{&piece.band - piece.footer.bands.data(), piece.column}];
   if (!last.second || last.first != piece.address())
-    last = {piece.address(), cache_.piece(piece, use_, session_.get())};
+    last = {piece.address(), cache_.piece(piece, session_.get())};
   return last.second;
 }
 
 const void* Reader::converted_values(Block& block, const Field& field) {
   const Schema& schema = block.footer->schema;
-  const size_t rows = block.rows();
+  const size_t rows = block.band->block_rows(block.index);
   const size_t column = index_of(schema, field.name);
   const void* values = column < schema.size() ? stored_values(block, column) : nullptr;
   if (values && schema[column].type == field.type) return values;

@@ -69,10 +69,7 @@ Expression left_to_test(const Expression& cut, const expr::Assumptions& known) {
 }
 
 Role::Role(std::string role_name, const Expression& whole_cut, const Plan& plan)
-    : name(std::move(role_name)),
-      cut(whole_cut),
-      energies(expr::implied(cut, expr::Input::column("energy"))),
-      radii(expr::implied(cut, {.source = expr::Source::kR})) {
+    : name(std::move(role_name)), cut(whole_cut) {
   auto [own, by_class] = split_by(cut, expr::Source::kClass);
   own_cut = plan.compile_cut(own);
   class_cut = plan.compile_cut(by_class);

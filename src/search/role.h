@@ -39,12 +39,8 @@ struct Role {
   std::optional<EnergyFilter> energy_filter;
 
   std::vector<Limit> limits;
-  expr::ValueSet energies;  // Of the events that pass.
-  expr::ValueSet radii;
   // If not empty, no event passes while all these integer columns are 0.
   std::vector<std::string> flag_columns;
-  // Why an event without a neighbour might matter in this role; empty if it is proved that none does.
-  std::string_view needs_lone_events;
 };
 
 // The largest float64 whose square root is at most `radius`, which is from 0 to kFarthest.

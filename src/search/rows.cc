@@ -87,8 +87,6 @@ class Rows : public Output {
   }
 
   void add(const Tuples& pairs, Page& page) const override {
-    Reader& reader = pairs[Subject::kPrompt].reader();
-    reader.set_use(SegmentCache::Use::kResult);
     for (const Source& source : sources_)
       if (source.kind == Source::Kind::kMember) pairs[source.member].prefetch(source.column);
     Table& rows = page.rows;
@@ -109,7 +107,6 @@ class Rows : public Output {
       out.valid.resize(rows.rows + pairs.size(), '\1');
     }
     rows.rows += pairs.size();
-    reader.set_use(SegmentCache::Use::kSearch);
   }
 
  private:

@@ -3,18 +3,18 @@
 #include <algorithm>
 #include <ranges>
 
-#include "index/guides.h"
-#include "search/layer_choice.h"
+#include "search/band_choice.h"
 
 namespace corrow {
 namespace {
 
 // Finding a window in a block costs about as much as testing this many rows, or merging this many with
-// those of the other band.
+// those of other bands.
 constexpr size_t kRowsPerLookup = 16;
 constexpr size_t kMergedRowsPerLookup = 4;
 // And gathering one row's position, as much as reading this many in order.
 constexpr size_t kRowsPerGather = 12;
+constexpr size_t kOpenBlocksPerShrinking = 64;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
 
@@ -22,6 +22,15 @@ uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + 
 template <class T>
 uint32_t first_at_least(const T* values, uint32_t first, uint32_t end, T key) {
   return std::lower_bound(values + first, values + end, key) - values;
+}
+
+// For each interval, the indices of the first of `times` from its start on, and from its end on.
+Indices ends_of(std::span<const Interval> intervals, std::span<const Nanos> times) {
+  std::vector<Nanos> edges(2 * intervals.size());
+  std::ranges::copy(std::as_bytes(intervals), std::as_writable_bytes(std::span(edges)).begin());
+  Indices found(edges.size());
+  kernels::locate(times, edges, found.data());
+  return found;
 }
 
 }  // namespace
@@ -38,26 +47,60 @@ std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_
 }
 
 Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows)
-    : reader_(reader), role_(role), all_times_(std::move(times)), times_(all_times_), rows_(rows) {}
+    : reader_(reader),
+      role_(role),
+      all_times_(std::move(times)),
+      times_(all_times_),
+      rows_(rows),
+      done_(times_.empty()),
+      witnesses_(done_ ? nullptr : reader.witnesses_for(role, times_)) {}
 
 Events Scan::next(const ChunkLimits& limits) {
+  Events events(reader_, witnesses_ ? from_witnesses(*witnesses_) : from_bands(limits));
+  const Role& role = reader_.plan().roles[role_];
+  if (!role.class_cut) return events;
+  Tuples candidates(expr::Subject::kEvent, std::move(events));
+  return candidates[expr::Subject::kEvent].take(candidates.select(*role.class_cut));
+}
+
+std::vector<Place> Scan::from_bands(const ChunkLimits& limits) {
+  const size_t shrinking = 1 + reader_.open_blocks() / kOpenBlocksPerShrinking;
   std::vector<Place> places;
   size_t kept = 0;
   for (size_t seen = 0; seek(); ++seen) {
-    if (places.size() >= limits.events || kept >= limits.blocks_kept * kBlockRows ||
-        seen >= limits.blocks_seen)
+    if (places.size() * shrinking >= limits.events ||
+        kept * shrinking * shrinking >= limits.blocks_kept * kBlockRows || seen >= limits.blocks_seen)
       break;
     size_t open = reader_.open_blocks();
     size_t found = places.size();
     read_stretch(places);
     if (places.size() == found) reader_.close_from(open);
-    if (reader_.open_blocks() > open) kept += std::min(segment_->stored.rows, kBlockRows);
+    kept += (reader_.open_blocks() - open) * std::min(segment_->stored.rows, kBlockRows);
   }
-  Events events(reader_, std::move(places));
-  const Role& role = reader_.plan().roles[role_];
-  if (!role.class_cut) return events;
-  Tuples candidates(expr::Subject::kEvent, std::move(events));
-  return candidates[expr::Subject::kEvent].take(candidates.select(*role.class_cut));
+  return places;
+}
+
+// All at once, since they are few and in memory.
+std::vector<Place> Scan::from_witnesses(const EventList& events) {
+  done_ = true;
+  const Indices ends = ends_of(times_, reader_.column_of(events, kTimeColumn).as<Nanos>());
+  std::vector<Place> places;
+  Indices among;
+  uint32_t first = 0;
+  auto test = [&] {
+    reader_.cache().listed_rows += std::ssize(among);
+    append_passing(reader_.open(events, first), reader_.plan().roles[role_].own_cut, among, places);
+    among.clear();
+  };
+  for (size_t i = 0; i < ends.size(); i += 2) {
+    for (uint32_t at = ends[i]; at < ends[i + 1]; ++at) {
+      if (!among.empty() && at - first >= kBlockRows) test();
+      if (among.empty()) first = at;
+      among.push_back(at - first);
+    }
+  }
+  if (!among.empty()) test();
+  return places;
 }
 
 // Moves on to the next blocks that may hold a wanted event. False at the end.
@@ -91,33 +134,26 @@ bool Scan::enter_segment() {
 }
 
 void Scan::choose_tracks() {
-  const Interval wanted{times_.front().start, times_.back().end};
-  footer_ = reader_.cache().edge(segment_->stored, wanted);
-  Layers layers = footer_ ? layers_for(reader_.plan(), role_, *footer_, wanted) : Layers();
-  if (!footer_ ||
-      !std::ranges::all_of(layers, [&](const Layer* layer) { return layer->covers_all(wanted); })) {
-    footer_ = reader_.footer(*segment_);
-    layers = layers_for(reader_.plan(), role_, *footer_);
-  }
+  footer_ = reader_.footer(*segment_);
   tracks_.clear();
-  for (const Layer* layer : layers)
-    tracks_.push_back({layer, 0, thinning_floor(reader_.plan(), role_, *footer_, *layer)});
+  for (const Band& band : footer_->bands)
+    if (may_pass(reader_.plan().roles[role_], *footer_, band)) tracks_.push_back({&band, 0});
 }
 
 bool Scan::seek_in_segment() {
-  reader_.stop_if_abandoned();
+  reader_.pause_point();
   uint64_t first = rows_.first - segment_->first_row;
   uint64_t end = std::min(rows_.end, end_row(*segment_)) - segment_->first_row;
   while (!times_.empty() && first < end) {
     for (Track& track : tracks_) {
-      std::span<const BlockBounds> blocks = track.layer->blocks;
+      std::span<const BlockBounds> blocks = track.band->blocks;
       auto passed = [&](const BlockBounds& block) {
         return block.last_row < first || block.last_time < times_.front().start;
       };
       track.block = std::ranges::partition_point(blocks.subspan(track.block), passed) - blocks.begin();
     }
     std::erase_if(tracks_, [&](const Track& track) {
-      return track.block == track.layer->blocks.size() || track.bounds().first_row >= end;
+      return track.block == track.band->blocks.size() || track.bounds().first_row >= end;
     });
     if (tracks_.empty()) break;
     Nanos earliest = kAllTime.end;
@@ -129,51 +165,33 @@ bool Scan::seek_in_segment() {
   return false;
 }
 
-// Reads up to the first end of a current block, and interleaves the layers by row.
+// Reads up to the first end of a current block, and interleaves the bands by row.
 void Scan::read_stretch(std::vector<Place>& out) {
   const BlockBounds& shortest =
       std::ranges::min(tracks_, {}, [](const Track& track) { return track.bounds().last_row; }).bounds();
   uint64_t base = segment_->first_row;
   uint32_t end = std::min({base + shortest.last_row + 1, end_row(*segment_), rows_.end}) - base;
-  size_t start = out.size();
+  const size_t start = out.size();
+  size_t bands = 0;
   for (const Track& track : tracks_) {
-    size_t middle = out.size();
+    const size_t before = out.size();
     if (track.bounds().first_row < end) read_block(track, rows_.first - base, end, out);
-    if (ordered_ && start < middle && middle < out.size())
-      interleave(std::span(out).subspan(start), middle - start);
+    bands += out.size() > before;
   }
+  if (ordered_ && bands > 1) interleave(std::span(out).subspan(start), rows_.first - base, end);
   rows_.first = base + end;
   if (end > shortest.last_row) time_ = std::max(time_, shortest.last_time);
 }
 
-// Merges two blocks' events, which meet at `middle`, by row.
-void Scan::interleave(std::span<Place> places, size_t middle) {
-  const std::vector<Place> apart(std::from_range, places);
-  const uint32_t first_block = apart.front() / kBlockRows;
-  const uint32_t second_block = apart.back() / kBlockRows;
-  auto merge = [&](auto precedes) {
-    size_t first = 0;
-    auto out = places.begin();
-    for (Place second : std::span(apart).subspan(middle)) {
-      while (first < middle && precedes(apart[first], second)) *out++ = apart[first++];
-      *out++ = second;
-    }
-    std::copy(apart.begin() + first, apart.begin() + middle, out);
-  };
-  // Times that are at hand spare reading the rows' numbers, but for ties.
-  if (reader_.has_read(first_block, kTimeColumn)) {
-    const auto* first_times = reader_.values<Nanos>(first_block, kTimeColumn);
-    const auto* second_times = reader_.values<Nanos>(second_block, kTimeColumn);
-    return merge([&](Place first, Place second) {
-      const Nanos time = first_times[first % kBlockRows], other = second_times[second % kBlockRows];
-      return time == other ? reader_.row(first) < reader_.row(second) : time < other;
-    });
+void Scan::interleave(std::span<Place> places, uint32_t first_row, uint32_t end_row) {
+  Indices rows(places.size());
+  for (size_t i = 0; i < places.size();) {
+    const uint32_t block = places[i] / kBlockRows;
+    const uint32_t* numbers = reader_.local_rows(block);
+    for (; i < places.size() && places[i] / kBlockRows == block; ++i)
+      rows[i] = numbers[places[i] % kBlockRows];
   }
-  const uint32_t* first_rows = reader_.local_rows(first_block);
-  const uint32_t* second_rows = reader_.local_rows(second_block);
-  merge([&](Place first, Place second) {
-    return first_rows[first % kBlockRows] < second_rows[second % kBlockRows];
-  });
+  kernels::order_by_row(places, rows, first_row, end_row);
 }
 
 void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, std::vector<Place>& out) {
@@ -185,9 +203,8 @@ void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, 
                          bounds.max_event);
     if (picks.empty()) return;
   }
-  uint32_t block = reader_.open(*segment_, footer_, *track.layer, track.block, track.floor);
-  Stretch stretch{0, reader_.rows(block)};
-  if (stretch.end == 0) return;
+  uint32_t block = reader_.open(*segment_, footer_, *track.band, track.block);
+  Stretch stretch{0, track.band->block_rows(track.block)};
   if (first_row > bounds.first_row)
     stretch.first = first_at_least(reader_.local_rows(block), 0, stretch.end, first_row);
   if (end_row <= bounds.last_row)
@@ -195,7 +212,7 @@ void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, 
 
   Indices among = picks.empty() ? rows_in_times(block, bounds, stretch) : picked(block, picks, stretch);
   if (among.empty() && (!picks.empty() || stretch.first == stretch.end)) return;
-  reader_.cache().count_rows(*track.layer, among.empty() ? stretch.end - stretch.first : among.size());
+  reader_.cache().band_rows += among.empty() ? stretch.end - stretch.first : std::ssize(among);
   apply_cut(block, stretch, among.empty() ? nullptr : &among, out);
 }
 
@@ -206,35 +223,26 @@ Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& 
     stretch.end = stretch.first;
     return {};
   }
-  const void* table = reader_.time_table(block);
-  auto find = [&](std::span<const Nanos> keys, uint32_t* found) {
+  auto find = [&](std::span<const Interval> intervals) {
     const auto* times = reader_.values<Nanos>(block, kTimeColumn);
-    if (table) {
-      kernels::locate(times, TimeTable(table, bounds.first_time, bounds.last_time), keys, found);
-      for (uint32_t& at : std::span(found, keys.size())) at = std::clamp(at, stretch.first, stretch.end);
-    } else {
-      kernels::locate({times + stretch.first, times + stretch.end}, keys, found);
-      for (uint32_t& at : std::span(found, keys.size())) at += stretch.first;
-    }
+    Indices found = ends_of(intervals, {times + stretch.first, times + stretch.end});
+    for (uint32_t& at : found) at += stretch.first;
+    return found;
   };
   if (wanted.front().start > bounds.first_time || wanted.back().end <= bounds.last_time) {
-    std::array<uint32_t, 2> ends{};
-    find(std::array{wanted.front().start, wanted.back().end}, ends.data());
+    const Indices ends = find(std::array{Interval{wanted.front().start, wanted.back().end}});
     stretch = {ends[0], ends[1]};
   }
   size_t rows = stretch.end - stretch.first;
   if (wanted.size() == 1 || rows == 0) return {};
   const bool merged = tracks_.size() > 1;
-  if (merged) {  // The other band's blocks cut this one into many stretches.
+  if (merged) {  // Other bands' blocks cut this one into many stretches.
     const auto* times = reader_.values<Nanos>(block, kTimeColumn);
     wanted = reaching(wanted, times[stretch.first], times[stretch.end - 1]);
   }
   if (wanted.size() * (merged ? kMergedRowsPerLookup : kRowsPerLookup) > rows) return {};
 
-  std::vector<Nanos> edges(2 * wanted.size());
-  std::ranges::copy(std::as_bytes(wanted), std::as_writable_bytes(std::span(edges)).begin());
-  Indices found(edges.size());
-  find(edges, found.data());
+  const Indices found = find(wanted);
   size_t count = 0;
   for (size_t i = 0; i < found.size(); i += 2) count += found[i + 1] - found[i];
   if (count * 2 > rows) return {};

@@ -12,13 +12,14 @@ struct RowRange {
 };
 
 // A chunk of a scan ends once it has this many events, or has them in this many blocks, or has looked at this
-// many. That bounds the memory and the time of one step, however wide a window is.
+// many. That bounds the memory and the time of one step, however wide a window is. Scans nest as classes
+// do, so the limits shrink with the blocks that are already open.
 struct ChunkLimits {
   size_t events;
   size_t blocks_kept;
   size_t blocks_seen;
 };
-inline constexpr ChunkLimits kWindowChunk{1 << 19, 128, 4096};
+inline constexpr ChunkLimits kWindowChunk{1 << 18, 128, 4096};
 
 // The events of a role, in event order and a chunk at a time, across any number of segments and runs.
 // It reads nothing of a segment or block that lies outside `times` or `rows`.
@@ -39,10 +40,9 @@ class Scan {
 
  private:
   struct Track {
-    const Layer* layer;
+    const Band* band;
     size_t block;
-    float floor;  // See thinning_floor().
-    const BlockBounds& bounds() const { return layer->blocks[block]; }
+    const BlockBounds& bounds() const { return band->blocks[block]; }
   };
   // [first, end) of a block's indices.
   struct Stretch {
@@ -50,12 +50,14 @@ class Scan {
     uint32_t end;
   };
 
+  std::vector<Place> from_bands(const ChunkLimits& limits);
+  std::vector<Place> from_witnesses(const EventList& events);
   bool seek();
   bool enter_segment();
   void choose_tracks();
   bool seek_in_segment();
   void read_stretch(std::vector<Place>& out);
-  void interleave(std::span<Place> places, size_t middle);
+  void interleave(std::span<Place> places, uint32_t first_row, uint32_t end_row);
   void read_block(const Track& track, uint32_t first_row, uint32_t end_row, std::vector<Place>& out);
   Indices rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& stretch);
   Indices picked(uint32_t block, std::span<const EventId> picks, Stretch stretch);
@@ -71,10 +73,11 @@ class Scan {
   Nanos time_ = kAllTime.start;
   bool done_ = false;
   bool ordered_ = true;
+  const EventList* witnesses_;  // If they serve in place of the bands.
 
   const Timeline::Segment* segment_ = nullptr;
   std::shared_ptr<const Footer> footer_;
-  std::vector<Track> tracks_;  // The chosen layers that have blocks left.
+  std::vector<Track> tracks_;  // The chosen bands that have blocks left.
 };
 
 // Those of `times`, which are ascending and disjoint, that hold any time from `first` to `last`.

@@ -67,7 +67,7 @@ Json Search::scope_of(std::span<const Slice> slices) const {
 Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
-  Reader reader(state_->plan, cache, limits.abandoned, limits.give_way);
+  Reader reader(state_->plan, cache, limits);
   return state_->output->run(slice, limits, reader);
 }
 

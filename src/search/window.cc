@@ -140,7 +140,7 @@ Matches Matcher::look_up_close(size_t most) {
 }
 
 Matches Matcher::next(size_t most) {
-  events_.reader().stop_if_abandoned();
+  events_.reader().pause_point();
   Matches found = grid_               ? look_up_close(most)
                   : condition_.sphere ? scan_for_close(walk_, most, kMostTried)
                                       : all_candidates(most);

@@ -1,0 +1,213 @@
+#include "search/envelope.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <map>
+#include <ranges>
+
+#include "base/mix.h"
+#include "search/implication.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Node;
+using expr::NodePtr;
+using expr::Op;
+
+// The margin is the greater of these shares: of a limit's scale, and of the range of its values so far.
+constexpr double kMarginOfScale = 1.0 / 12;
+constexpr double kMarginOfRange = 0.5;
+
+template <class T>
+struct Both {
+  T loose;
+  T strict;
+};
+
+NodePtr with_operands(const Node& node, std::vector<NodePtr> operands) {
+  auto copy = std::make_shared<Node>(node);
+  copy->operands = std::move(operands);
+  return copy;
+}
+
+// Walks a question, takes its outline, and makes its envelope from the range that `range_of` gives each
+// limit.
+class Widener {
+ public:
+  using RangeOf = std::function<expr::Range(size_t index, const Outline::Limit&)>;
+
+  Widener(const Question& question, RangeOf range_of)
+      : asked_(question.search), range_of_(std::move(range_of)) {
+    note(question.drops_vetoed);
+    wide.prompt = cut(asked_.prompt).loose;
+    wide.delayed = cut(asked_.delayed).loose;
+    wide.where = cut(asked_.where).loose;
+    if (asked_.window) {
+      const Offsets loose = window(*asked_.window).loose;
+      wide.window = {std::max<Nanos>(loose.low, 0), loose.high};
+    }
+    for (const LookSpec& veto : asked_.vetoes) {
+      Both<LookSpec> both = look(veto);
+      wide.near.push_back({std::move(both.loose)});
+      if (question.drops_vetoed) wide.vetoes.push_back(std::move(both.strict));
+    }
+    note(asked_.vetoes.size());
+    for (const NearSpec& near : asked_.near) wide.near.push_back({look(near.look).loose});
+  }
+
+  Outline outline;
+  SearchSpec wide;
+
+ private:
+  void note(uint64_t word) { outline.shape = mix(outline.shape + word + 1); }
+
+  expr::Range limit(Outline::Limit limit) {
+    outline.limits.push_back(limit);
+    return range_of_(outline.limits.size() - 1, limit);
+  }
+
+  // An end at 0 stays there: it is a boundary in kind, and no cut value.
+  Both<Offsets> window(Offsets offsets) {
+    const double length = std::abs(static_cast<double>(offsets.high - offsets.low));
+    auto end = [&](Nanos offset) -> Offsets {
+      const auto value = static_cast<double>(offset);
+      const expr::Range range = limit({value, std::min(std::abs(value), length), length / 2});
+      auto held = [](double time) {
+        return static_cast<Nanos>(std::clamp<double>(time, -kMaxOffset, kMaxOffset));
+      };
+      return {std::min(held(range.low), offset), std::max(held(range.high), offset)};
+    };
+    const Offsets low = end(offsets.low);
+    const Offsets high = end(offsets.high);
+    return {{low.low, high.high}, {low.high, high.low}};
+  }
+
+  Both<LookSpec> look(const LookSpec& spec) {
+    note(std::to_underlying(spec.around));
+    note(std::to_underlying(spec.from.anchor));
+    note(std::to_underlying(spec.to.anchor));
+    const auto events = cut(spec.events);
+    const auto where = cut(spec.where);
+    const auto ends = window({spec.from.offset, spec.to.offset});
+    auto made = [&](const Expression& its_events, Offsets its_ends, const Expression& its_where) -> LookSpec {
+      return {spec.name,   its_events, {spec.from.anchor, its_ends.low}, {spec.to.anchor, its_ends.high},
+              spec.around, its_where};
+    };
+    return {made(events.loose, ends.loose, where.loose), made(events.strict, ends.strict, where.strict)};
+  }
+
+  // The index of its looser form. The stricter follows.
+  size_t class_called(const std::string& name) {
+    if (const auto known = classes_.find(name); known != classes_.end()) return known->second;
+    const ClassSpec& spec = *std::ranges::find(asked_.classes, name, &ClassSpec::name);
+    const auto events = cut(spec.events);
+    const auto with = cut(spec.with);
+    const auto where = cut(spec.where);
+    const auto ends = window(spec.window);
+    const size_t index = wide.classes.size();
+    wide.classes.push_back({std::to_string(index), events.loose, with.loose, ends.loose, where.loose});
+    wide.classes.push_back(
+        {std::to_string(index + 1), events.strict, with.strict, ends.strict, where.strict});
+    return classes_[name] = index;
+  }
+
+  Both<Expression> cut(const Expression& expression) {
+    auto [loose, strict] = condition(expression.shared_root());
+    return {Expression(std::move(loose)), Expression(std::move(strict))};
+  }
+
+  Both<NodePtr> condition(const NodePtr& node) {
+    note(std::to_underlying(node->op));
+    if (node->op == Op::kAnd || node->op == Op::kOr || node->op == Op::kNot) return logic(*node);
+    if (node->op == Op::kInput && node->input.source == expr::Source::kClass) return membership(*node);
+    const std::optional<Bound> bound = Bound::of(*node);
+    if (!note_value(bound ? *node->operands[bound->term] : *node))
+      return {std::make_shared<Node>(Node{.op = Op::kAnd}), std::make_shared<Node>(Node{.op = Op::kOr})};
+    if (!bound) return {node, node};
+    note(bound->term);
+    const double size = std::abs(bound->constant);
+    const expr::Range range = limit({bound->constant, size, size / 2});
+    auto against = [&](double value) {
+      std::vector<NodePtr> operands = node->operands;
+      auto constant = std::make_shared<Node>(*operands[1 - bound->term]);
+      constant->number = expr::Number::of(value);
+      operands[1 - bound->term] = std::move(constant);
+      return with_operands(*node, std::move(operands));
+    };
+    if (bound->term == 0) return {against(range.high), against(range.low)};
+    return {against(range.low), against(range.high)};
+  }
+
+  Both<NodePtr> logic(const Node& node) {
+    note(node.operands.size());
+    Both<std::vector<NodePtr>> parts;
+    for (const NodePtr& operand : node.operands) {
+      auto [loose, strict] = condition(operand);
+      parts.loose.push_back(std::move(loose));
+      parts.strict.push_back(std::move(strict));
+    }
+    if (node.op == Op::kNot) std::swap(parts.loose, parts.strict);
+    return {with_operands(node, std::move(parts.loose)), with_operands(node, std::move(parts.strict))};
+  }
+
+  Both<NodePtr> membership(const Node& node) {
+    const size_t index = class_called(node.input.name);
+    note(index);
+    note(std::to_underlying(node.input.subject));
+    auto of = [&](size_t form) {
+      auto copy = std::make_shared<Node>(node);
+      copy->input.name = wide.classes[form].name;
+      return copy;
+    };
+    return {of(index), of(index + 1)};
+  }
+
+  // False if it reads a class or a near output, of which nothing can then be said.
+  bool note_value(const Node& node) {
+    const expr::Input& input = node.input;
+    note(std::to_underlying(node.op));
+    if (node.op == Op::kNumber) note(std::bit_cast<uint64_t>(node.number.real));
+    if (node.op != Op::kInput)
+      return std::ranges::all_of(node.operands, [&](const NodePtr& operand) { return note_value(*operand); });
+    note(std::hash<std::string>()(input.name));
+    note(std::to_underlying(input.source));
+    note(std::to_underlying(input.subject));
+    return input.source != expr::Source::kClass && input.source != expr::Source::kNear;
+  }
+
+  const SearchSpec& asked_;
+  RangeOf range_of_;
+  std::map<std::string, size_t> classes_;
+};
+
+}  // namespace
+
+Outline Outline::of(const Question& question) {
+  return Widener(question, [](size_t, const Limit& limit) { return expr::Range{limit.value, limit.value}; })
+      .outline;
+}
+
+bool Outline::is_like(const Outline& other) const {
+  return shape == other.shape && std::ranges::equal(limits, other.limits, [](const Limit& a, const Limit& b) {
+           return std::abs(a.value - b.value) <= std::max(a.tolerance, b.tolerance);
+         });
+}
+
+Envelope Envelope::around(const Question& question, std::span<const Envelope* const> relatives) {
+  std::vector<expr::Range> asked;
+  Widener widened(question, [&](size_t index, const Outline::Limit& limit) {
+    expr::Range& range = asked.emplace_back(limit.value, limit.value);
+    for (const Envelope* relative : relatives)
+      range = {std::min(range.low, relative->asked[index].low),
+               std::max(range.high, relative->asked[index].high)};
+    const double margin = std::max(kMarginOfScale * limit.scale, kMarginOfRange * (range.high - range.low));
+    return expr::Range{range.low - margin, range.high + margin};
+  });
+  return {std::move(widened.wide), question.search.vetoes.size(),
+          relatives.empty() ? widened.outline : relatives.front()->founder, std::move(asked)};
+}
+
+}  // namespace corrow

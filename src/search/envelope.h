@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "expr/analysis.h"
+#include "search/spec.h"
+
+// Analysts repeat a search with other cut values. An envelope is one search that holds the pairs of all those
+// that are likely to come. Nothing here bears on exactness: implication.h decides what an envelope may serve.
+namespace corrow {
+
+// What a search needs from a list of pairs.
+struct Question {
+  SearchSpec search;  // Without a scope.
+  bool drops_vetoed;  // A cut flow counts the vetoed pairs too.
+};
+
+// A search with its cut values and window ends set apart.
+struct Outline {
+  struct Limit {
+    double value;
+    double scale;      // Margins are a share of this.
+    double tolerance;  // A value further away belongs to another analysis.
+  };
+  uint64_t shape = 0;  // A hash of all the rest.
+  std::vector<Limit> limits;
+
+  static Outline of(const Question& question);
+  bool is_like(const Outline& other) const;
+};
+
+struct Envelope {
+  // Its cuts, window and `where` are looser than the question's. Its `vetoes` are stricter, so they drop
+  // less. Its `near` has each veto made looser, and then each near. Its classes come in twos: looser,
+  // stricter.
+  SearchSpec search;
+  size_t loose_vetoes = 0;
+  Outline founder;                 // Of the first search of its kind.
+  std::vector<expr::Range> asked;  // For each limit, the values that it was made for.
+
+  // Leaves a margin around the question's values, and around those that `relatives` were made for. The more
+  // they differ the wider it is, so a sweep soon stays inside.
+  static Envelope around(const Question& question, std::span<const Envelope* const> relatives);
+};
+
+}  // namespace corrow

@@ -1,0 +1,51 @@
+#include "search/shortlist.h"
+
+#include <algorithm>
+
+namespace corrow {
+
+bool EventList::add(size_t index, Buffer values) const {
+  auto made = std::make_unique<const Buffer>(std::move(values));
+  const Buffer* none = nullptr;
+  return columns_[index].values.compare_exchange_strong(none, made.get()) && made.release() != nullptr;
+}
+
+size_t EventList::bytes() const {
+  size_t total = rows.size() * sizeof(uint32_t) + columns_.size() * sizeof(Slot);
+  for (size_t index = 0; index < columns_.size(); ++index)
+    if (const Buffer* values = column(index)) total += values->size() + Buffer::kPadding;
+  return total;
+}
+
+std::optional<Surroundings> Surroundings::of(const Timeline& timeline, const Timeline::Segment& segment,
+                                             Offsets reach) {
+  const auto& segments = timeline.segments;
+  const Nanos from = shifted(segment.stored.first_time, reach.low);
+  const Nanos to = shifted(segment.stored.last_time, reach.high);
+  size_t index = timeline.segment_of(segment.first_row);
+  while (index > 0 && segments[index - 1].stored.last_time >= from) --index;
+
+  Surroundings found{.first_row = segments[index].first_row};
+  const auto& schema = timeline.runs[segment.run].schema;
+  for (; index < segments.size() && segments[index].stored.first_time <= to; ++index) {
+    const Timeline::Segment& other = segments[index];
+    const auto& its_schema = timeline.runs[other.run].schema;
+    if ((its_schema != schema && *its_schema != *schema) ||
+        other.first_row + other.rows - found.first_row > UINT32_MAX)
+      return std::nullopt;
+    found.segments.emplace_back(other.stored.footer, other.rows);
+  }
+  return found;
+}
+
+size_t Shortlist::bytes() const {
+  size_t total = sizeof(Shortlist) + std::span(surroundings).size_bytes() + prompts.bytes() +
+                 delayed.bytes() + doubts.size();
+  for (const Witnesses& each : witnesses)
+    total += sizeof each + std::span(each.times).size_bytes() + each.events.bytes();
+  // The lists of many segments share a recipe, but any one may be the last to hold it.
+  for (const expr::Expression& cut : recipe->role_cuts) total += cut.root().size * sizeof(expr::Node);
+  return total;
+}
+
+}  // namespace corrow

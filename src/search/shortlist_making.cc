@@ -1,0 +1,318 @@
+#include "search/shortlist_making.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "search/implication.h"
+#include "search/listed_pairs.h"
+#include "search/looks.h"
+#include "search/pairs.h"
+#include "search/window.h"
+
+namespace corrow {
+namespace {
+
+using expr::Subject;
+
+// Pairs are listed if they take no more than this. Beyond it, finding them again is nearly as quick.
+constexpr size_t kBytesPerRow = 4;
+constexpr size_t kBytesPerList = 4096;
+// A list may be over that by this much for a while, so that a short crowd does not cut it in two.
+constexpr size_t kPassingExcess = 2 << 20;
+constexpr size_t kPageBytes = 256 << 10;
+// Well within a call's time, so that a slow search is not begun again and again.
+constexpr Duration kLongestMaking = 250ms;
+constexpr size_t kMostWitnesses = 1 << 19;
+
+// What the envelope's search asks of the events in each role.
+class Needs {
+ public:
+  struct OfRole {
+    std::set<size_t> columns{kTimeColumn};
+    std::set<size_t> classes;  // Their looser forms.
+  };
+
+  explicit Needs(const Plan& plan) : plan_(plan), roles_(plan.roles.size()) {
+    for (size_t role = 0; role < roles_.size(); ++role) add(role, plan.roles[role].cut, Subject::kEvent);
+    add_members(plan.search().where);
+    for (const NearPlan& near : plan.near) {
+      for (const Look& look : near.looks) {
+        add(look.role, look.where, Subject::kEvent);
+        add_members(look.where);
+      }
+    }
+  }
+
+  const OfRole& operator[](size_t role) const { return roles_[role]; }
+
+ private:
+  void add_members(const expr::Expression& cut) {
+    add(Plan::kPromptRole, cut, Subject::kPrompt);
+    if (plan_.search().window) add(Plan::kDelayedRole, cut, Subject::kDelayed);
+  }
+
+  void add(size_t role, const expr::Expression& cut, Subject subject) {
+    for (const expr::Input& input : cut.inputs()) {
+      if (input.subject != subject) continue;
+      if (input.source == expr::Source::kColumn) {
+        roles_[role].columns.insert(index_of(plan_.schema(), input.name));
+        continue;
+      }
+      const size_t looser = index_of(plan_.classes, input.name) / 2 * 2;
+      if (!roles_[role].classes.insert(looser).second) continue;
+      const ClassSpec& spec = plan_.search().classes[looser];
+      add(role, spec.events, Subject::kEvent);
+      add(role, spec.where, Subject::kEvent);
+      add(plan_.classes[looser].look.role, spec.where, Subject::kOther);
+    }
+  }
+
+  const Plan& plan_;
+  std::vector<OfRole> roles_;
+};
+
+// Copies events into columns of a table: their rows, and then the columns that their role needs.
+class Copier {
+ public:
+  Copier(const Plan& plan, const Needs::OfRole& needs, uint64_t first_row)
+      : plan_(plan), columns_(std::from_range, needs.columns), first_row_(first_row) {}
+
+  Schema schema() const {
+    Schema schema{{"", Type::kUInt32}};
+    for (size_t column : columns_) schema.push_back(plan_.schema()[column]);
+    return schema;
+  }
+
+  void append(const Events& events, std::span<Column> out) const {
+    out[0].data.resize(out[0].data.size() + events.size() * sizeof(uint32_t));
+    const std::span<uint32_t> rows = out[0].values<uint32_t>().last(events.size());
+    for (size_t i = 0; i < rows.size(); ++i) rows[i] = events.row(i) - first_row_;
+    for (size_t i = 0; i < columns_.size(); ++i) events.append_to(out[i + 1].data, columns_[i]);
+  }
+
+  EventList list(std::span<const Column> copied, size_t count) const {
+    EventList events({std::from_range, copied[0].values<uint32_t>().first(count)}, plan_.schema().size());
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      Buffer values(count * width(copied[i + 1].field.type));
+      copied[i + 1].data.copy(values.as<char>().data(), values.size());
+      events.add(columns_[i], std::move(values));
+    }
+    return events;
+  }
+
+ private:
+  const Plan& plan_;
+  std::vector<size_t> columns_;
+  uint64_t first_row_;
+};
+
+class PairCopier : public Output {
+ public:
+  PairCopier(const Plan& plan, const Needs& needs, uint64_t first_row)
+      : prompts_(plan, needs[Plan::kPromptRole], first_row),
+        schema_(prompts_.schema()),
+        split_(schema_.size()) {
+    if (plan.search().window)
+      schema_.append_range(delayed_.emplace(plan, needs[Plan::kDelayedRole], first_row).schema());
+  }
+
+  const Schema& schema() const override { return schema_; }
+
+  void add(const Tuples& pairs, Page& page) const override {
+    prompts_.append(pairs[Subject::kPrompt], page.rows.columns);
+    if (delayed_) delayed_->append(pairs[Subject::kDelayed], std::span(page.rows.columns).subspan(split_));
+    page.rows.rows += pairs.size();
+  }
+
+  void fill(Shortlist& list, const Table& pairs, size_t count) const {
+    list.prompts = prompts_.list(pairs.columns, count);
+    if (delayed_) list.delayed = delayed_->list(std::span(pairs.columns).subspan(split_), count);
+  }
+
+ private:
+  Copier prompts_;
+  std::optional<Copier> delayed_;
+  Schema schema_;
+  size_t split_;
+};
+
+class Making {
+ public:
+  Making(const Plan& wide, const std::shared_ptr<const Recipe>& recipe, const Surroundings& around,
+         RowRange rows, Reader& asker)
+      : plan_(wide),
+        recipe_(recipe),
+        around_(around),
+        rows_(rows),
+        reader_(wide, asker),
+        needs_(wide),
+        segment_(reader_.segment_at(rows.first)) {}
+
+  DerivedCache::Entries run() && {
+    const PairCopier copier(plan_, needs_, around_.first_row);
+    Table pairs = Table::zeros(copier.schema());
+    auto allowed = [&](uint64_t end) { return kBytesPerList + kBytesPerRow * (end - rows_.first); };
+    const PageLimits limits{kPageBytes, began_ + kLongestMaking};
+    Cursor cursor{rows_.first};
+    uint64_t listed_end = rows_.first;
+    bool crowded = false;
+    for (bool more = true; more;) {
+      const Page page = find_pairs({cursor, rows_.end}, limits, reader_, copier);
+      pairs.append(page.rows);
+      cursor = page.resume.value_or(Cursor{rows_.end});
+      crowded = pairs.bytes() > allowed(cursor.prompt);
+      if (!crowded) listed_end = cursor.prompt;
+      more = page.resume && Clock::now() < limits.until &&
+             pairs.bytes() <= std::min(allowed(rows_.end), allowed(cursor.prompt) + kPassingExcess);
+    }
+    if (listed_end > rows_.first) {
+      const auto list = blank(rows_.first, listed_end);
+      const auto prompts = pairs.columns[0].values<uint32_t>();
+      copier.fill(*list, pairs,
+                  std::ranges::lower_bound(prompts, listed_end - around_.first_row) - prompts.begin());
+      add_witnesses(list);
+      keep(list);
+    }
+    if (crowded || made_.empty()) note_crowd(listed_end, cursor.prompt + 1);
+    return std::move(made_);
+  }
+
+ private:
+  std::shared_ptr<Shortlist> blank(uint64_t first, uint64_t end) const {
+    auto list = std::make_shared<Shortlist>();
+    list->recipe = recipe_;
+    list->surroundings = around_.segments;
+    list->first = first - segment_.first_row;
+    list->end = end - segment_.first_row;
+    return list;
+  }
+
+  void keep(const std::shared_ptr<Shortlist>& list) {
+    reader_.cache().derived().keep(segment_.stored, list, list->bytes(), Clock::now() - began_);
+    ++reader_.cache().lists_built;
+    made_.push_back(list);
+  }
+
+  // Twice as long as a crowd just before it, so that a long one is tried only a few times.
+  void note_crowd(uint64_t first, uint64_t end) {
+    for (const auto entries = reader_.cache().derived().beside(segment_.stored);
+         const auto& entry : *entries) {
+      const auto& before = static_cast<const Shortlist&>(*entry);
+      if (before.recipe == recipe_ && before.crowded && segment_.first_row + before.end == first)
+        end = std::max(end, first + uint64_t{2} * (before.end - before.first));
+    }
+    const auto list = blank(first, std::min(end, rows_.end));
+    list->crowded = true;
+    keep(list);
+  }
+
+  // The bands are read once, around all pairs. Most of those witnesses only show that a pair is beyond doubt.
+  void add_witnesses(const std::shared_ptr<Shortlist>& list) {
+    if (plan_.near.empty() && plan_.classes.empty()) return;
+    const Fit fit{.witnesses = witness_roles(plan_, *recipe_)};
+    const Listed listed{list, &fit, &segment_, around_.first_row};
+    list->witnesses.resize(plan_.roles.size());
+    list->doubts.assign(list->prompts.size(), ~Doubt{0});
+    const Reader::Using uses(reader_, listed);
+    list->witnesses = find_witnesses(listed);
+    std::ranges::fill(list->doubts, 0);
+    for_each_batch(listed, [&](const Tuples& pairs, size_t first) {
+      for (size_t veto = 0; veto < recipe_->envelope.loose_vetoes; ++veto)
+        for (const Look& look : plan_.near[veto].looks)
+          for (uint32_t pair : matched_anchors(pairs, look)) list->doubts[first + pair] |= doubt_of(veto);
+    });
+    list->witnesses = find_witnesses(listed);
+  }
+
+  template <class Visit>
+  void for_each_batch(const Listed& listed, Visit visit) {
+    for (size_t first = 0, size = listed.list->prompts.size(); first < size; first += kBlockRows) {
+      const Reader::Scope scope(reader_);
+      visit(open_pairs(reader_, listed, first, std::min<size_t>(kBlockRows, size - first)), first);
+    }
+  }
+
+  std::vector<Witnesses> find_witnesses(const Listed& listed) {
+    std::vector<std::vector<Interval>> wanted(plan_.roles.size());
+    auto want = [&](const Tuples& anchors, const Look& look) {
+      wanted[look.role].append_range(Windows::of(anchors, look.from, look.to).united());
+    };
+    auto want_classes = [&](const Events& events, size_t role) {
+      for (size_t index : needs_[role].classes)
+        want({Subject::kEvent, events.part(0, events.size())}, plan_.classes[index].look);
+    };
+    for_each_batch(listed, [&](const Tuples& pairs, size_t first) {
+      want_classes(pairs[Subject::kPrompt], Plan::kPromptRole);
+      if (pairs.has(Subject::kDelayed)) want_classes(pairs[Subject::kDelayed], Plan::kDelayedRole);
+      for (size_t index = 0; index < plan_.near.size(); ++index) {
+        Indices some;
+        for (uint32_t pair = 0; pair < pairs.size(); ++pair)
+          if (index >= recipe_->envelope.loose_vetoes ||
+              (listed.list->doubts[first + pair] & doubt_of(index)) != 0)
+            some.push_back(pair);
+        const Tuples anchors = pairs.take(some);
+        for (const Look& look : plan_.near[index].looks) want(anchors, look);
+      }
+    });
+
+    // A role's classes have earlier roles.
+    std::vector<Witnesses> all(plan_.roles.size());
+    for (size_t role = all.size(); role-- > 0;) {
+      TimeSet times = united(std::move(wanted[role]));
+      if (times.empty()) continue;
+      const Copier copier(plan_, needs_[role], around_.first_row);
+      Table copied = Table::zeros(copier.schema());
+      for (Scan scan(reader_, role, times); !scan.done() && copied.rows <= kMostWitnesses;) {
+        const Reader::Scope scope(reader_);
+        const Events events = scan.next(kWindowChunk);
+        copier.append(events, copied.columns);
+        copied.rows += events.size();
+        want_classes(events, role);
+      }
+      if (copied.rows <= kMostWitnesses)
+        all[role] = {std::move(times), copier.list(copied.columns, copied.rows)};
+    }
+    return all;
+  }
+
+  const Plan& plan_;
+  const std::shared_ptr<const Recipe>& recipe_;
+  const Surroundings& around_;
+  const RowRange rows_;
+  Reader reader_;
+  const Needs needs_;
+  const Timeline::Segment& segment_;
+  const Clock::time_point began_ = Clock::now();
+  DerivedCache::Entries made_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Recipe> recipe_of(const Plan& wide, Envelope envelope) {
+  // Witnesses are kept for a class's looser form, whichever is used.
+  SearchRequest farthest{envelope.search};
+  std::vector<ClassSpec>& classes = farthest.search.classes;
+  for (size_t strict = 1; strict < classes.size(); strict += 2)
+    classes[strict] = {classes[strict].name, classes[strict - 1].events, classes[strict - 1].with, classes[strict - 1].window, classes[strict - 1].where};
+  return std::make_shared<Recipe>(std::move(envelope), wide.schema(), reach_of(farthest),
+                                  std::vector(std::from_range, wide.roles | std::views::transform(&Role::cut)));
+}
+
+std::vector<std::vector<size_t>> witness_roles(const Plan& plan, const Recipe& recipe) {
+  std::vector<std::vector<size_t>> found(plan.roles.size());
+  for (size_t role = 0; role < found.size(); ++role)
+    for (size_t other = 0; other < recipe.role_cuts.size(); ++other)
+      if (!plan.is_member(role) && !plan.is_member(other) &&
+          implies(plan.roles[role].cut, plan.search().classes, recipe.role_cuts[other],
+                  recipe.envelope.search.classes))
+        found[role].push_back(other);
+  return found;
+}
+
+DerivedCache::Entries make_shortlists(const Plan& wide, const std::shared_ptr<const Recipe>& recipe,
+                                      const Surroundings& around, RowRange rows, Reader& asker) {
+  return Making(wide, recipe, around, rows, asker).run();
+}
+
+}  // namespace corrow

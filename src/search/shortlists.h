@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "search/reader.h"
+
+namespace corrow {
+
+// Finds the shortlists that serve one plan, and has those made that it lacks. Safe to use from many threads.
+//
+// A search with vetoes leaves two lists. The one without them is made first, and serves the same pairs under
+// any other vetoes. The other is made from it, and holds little more than the answer.
+class Shortlists {
+ public:
+  Shortlists(const Plan& plan, Question question);
+  ~Shortlists();
+
+  struct Found {
+    std::optional<Listed> listed;  // Nullopt: the bands must serve.
+    uint64_t end = 0;              // That holds up to this row, in the same segment.
+    bool sought = false;           // There is a list that suffices, or these rows are known to be crowded.
+    uint64_t unsought_from = 0;    // Otherwise, the rows around for which that is not so.
+    uint64_t unsought_end = 0;
+  };
+  // What serves the prompts from `row` on. The first makes nothing.
+  Found look_up(Reader& reader, uint64_t row);
+  Found obtain(Reader& reader, uint64_t row);
+
+ private:
+  struct Maker;
+
+  Found choose(const Timeline::Segment& segment, uint64_t row, const DerivedCache::Entries& entries);
+  const Fit& fit_of(const std::shared_ptr<const Recipe>& recipe);
+  const Maker* maker_for(uint64_t row);
+
+  const Plan& plan_;
+  const Question question_;
+  const Outline outline_;
+  std::mutex mutex_;
+  std::map<std::shared_ptr<const Recipe>, Fit> fits_;
+  std::unique_ptr<const Maker> maker_;
+  std::set<uint64_t> begun_;  // The rows at which it has begun a list.
+};
+
+}  // namespace corrow
