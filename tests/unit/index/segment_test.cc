@@ -4,10 +4,9 @@
 #include <cmath>
 #include <fstream>
 #include <random>
-#include <set>
 #include <thread>
 
-#include "index/layers.h"
+#include "index/bands.h"
 #include "index/segment_cache.h"
 #include "index/segment_rows.h"
 #include "support/memory_segments.h"
@@ -94,7 +93,6 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
   }
 }
 
-// The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.
 TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
   Table rows = detector_rows(600'000, 1);
   ThreadPool helpers(8);
@@ -107,6 +105,7 @@ TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
   EXPECT_TRUE(encode_segment(rows, &helpers).bytes == without_records);
 }
 
+// The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.
 TEST(Segment, VersionOneStillOpens) {
   Table rows = hostile_rows(250, 3);
   std::ifstream file(CORROW_TESTS_FOLDER "/data/segment-v1.bin", std::ios::binary);
@@ -124,88 +123,31 @@ TEST(Segment, VersionOneStillOpens) {
 TEST(Segment, StandardColumnsFitTheirBudget) {
   constexpr size_t kRows = 300'000;
   MemorySegments store;
-  Footer footer = read_footer(store, store.add(detector_rows(kRows, 1)));
-  double skims = 0;
-  for (const auto& layer : footer.layers) {
-    ASSERT_TRUE(layer);
-    for (const PiecePlace& piece : layer->pieces)
-      skims += layer->kind > LayerKind::kHighBand ? piece.length : 0;
-  }
-  double bands = store.objects[0].size() - skims;
-  EXPECT_LE(bands / kRows, 26);
-  EXPECT_LE(skims / bands, 0.15);
+  store.add(detector_rows(kRows, 1));
+  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 27);
 }
 
-TEST(Segment, NeighbourSkimHoldsBothEventsOfEveryClosePair) {
-  Table rows = detector_rows(20000, 2);
-  std::span<Nanos> times = rows.columns[0].values<Nanos>();
-  std::fill(times.begin() + 5000, times.begin() + 5200, times[5000]);  // A crowd.
-  std::vector<LayerRows> layers = choose_layers(rows);
-  auto skim = std::ranges::find(layers, LayerKind::kNeighbours, &LayerRows::kind);
-  ASSERT_NE(skim, layers.end());
-  auto apart = [&](size_t column, size_t a, size_t b) {
-    return double{rows.columns[column].values<float>()[a]} - rows.columns[column].values<float>()[b];
-  };
-  size_t pairs = 0;
-  for (uint32_t a = 0; a < rows.rows; ++a) {
-    for (uint32_t b = a + 1; b < rows.rows && times[b] - times[a] <= kNeighbourTime; ++b) {
-      if (!(std::hypot(apart(4, a, b), apart(5, a, b), apart(6, a, b)) <= kNeighbourDistance)) continue;
-      ++pairs;
-      EXPECT_TRUE(std::ranges::binary_search(skim->rows, a) && std::ranges::binary_search(skim->rows, b));
-    }
-  }
-  EXPECT_GT(pairs, 100);
-  EXPECT_EQ(skim->rows.front(), 0);
-  EXPECT_EQ(skim->rows.back(), rows.rows - 1);
+TEST(Segment, FlaggedAndEnergeticRowsLieApartFromTheBulk) {
+  const Table rows = detector_rows(50'000, 1);
+  const std::vector<BandRows> bands = choose_bands(rows);
+  const BandRows& bulk = bands.front();
+  EXPECT_GT(bulk.rows.size(), rows.rows / 2);
+  EXPECT_EQ(bulk.summary[7].bits, 0);
+  EXPECT_LT(std::bit_cast<double>(bulk.summary[3].high), std::bit_cast<double>(bands.back().summary[3].low));
 }
 
-// With checksums off, damage reaches the decoder. It must refuse or return, and the sanitizers watch it.
-// The rule of docs/formats/segment.md, for rows that all have the same `y` and `z`.
-std::vector<uint32_t> neighbours_by_plain_loop(std::span<const Nanos> times, std::span<const float> x) {
-  std::set<uint32_t> kept;
-  for (uint32_t a = 0; a < times.size(); ++a) {
-    const auto in_time = [&](uint32_t b) {
-      return b < times.size() && times[b] - times[a] <= kNeighbourTime;
-    };
-    if (times[a] - times.front() <= kNeighbourTime || in_time(times.size() - 1)) kept.insert(a);
-    for (uint32_t b = a + 1; in_time(b); ++b)
-      if (in_time(a + 48) || std::abs(x[a] - x[b]) <= kNeighbourDistance) kept.insert({a, b});
-  }
-  return {kept.begin(), kept.end()};
-}
-
-TEST(Segment, PairsAndCrowdsAreFoundAcrossTheRangesThatThreadsShare) {
-  constexpr size_t kEdgeEvery = 1 << 16;
-  Table rows = Table::zeros(kStandard, 8 * kEdgeEvery + 200);
-  const std::span<Nanos> times = rows.columns[0].values<Nanos>();
-  const std::span<float> x = rows.columns[4].values<float>();
-  ThreadPool helpers(4);
-  std::mt19937 random(1);
-  // Near each edge, a window holds from a few rows to more than make a crowd.
-  for (const Nanos rows_in_window : {2, 44, 47, 48, 120}) {
-    for (size_t row = 1; row < rows.rows; ++row) {
-      const bool near_edge = (row + 150) % kEdgeEvery < 300;
-      times[row] = times[row - 1] +
-                   (near_edge ? random() % (2 * kNeighbourTime / rows_in_window) : 2 * kNeighbourTime);
-      x[row] = static_cast<float>(random() % (200 * rows_in_window)) * 100;
-    }
-    const std::vector<LayerRows> layers = choose_layers(rows, &helpers);
-    const auto skim = std::ranges::find(layers, LayerKind::kNeighbours, &LayerRows::kind);
-    ASSERT_NE(skim, layers.end());
-    EXPECT_EQ(skim->rows, neighbours_by_plain_loop(times, x)) << rows_in_window;
-  }
-}
-
-TEST(Segment, ItsSeldomReadBytesAreTheLowBandUnlessThatIsAll) {
+TEST(Segment, ItsSeldomReadBytesAreTheBulkUnlessThatIsAll) {
   Table rows = detector_rows(50'000, 1);
   const EncodedSegment segment = encode_segment(rows);
   const Footer footer = parse_footer(segment.bytes.substr(segment.info.footer.offset), segment.info);
-  const PiecePlace& last = footer.layer(LayerKind::kLowBand)->pieces.back();
+  const PiecePlace& last = footer.bands.front().pieces.back();
   EXPECT_EQ(segment.seldom_read, last.offset + last.length);
   rows.columns[3].field.name = "charge";
+  std::ranges::fill(rows.columns[7].data, 0);
   EXPECT_EQ(encode_segment(rows).seldom_read, 0);
 }
 
+// With checksums off, damage reaches the decoder. It must refuse or return, and the sanitizers watch it.
 TEST(Segment, DecoderSurvivesMalformedBytes) {
   size_t refused = 0;
   for (uint64_t seed = 0; seed < 20; ++seed) {
@@ -230,43 +172,6 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
   EXPECT_GT(refused, 1000);
 }
 
-TEST(Segment, SkimsGuidesAndEdgesSurviveMalformedBytes) {
-  MemorySegments store;
-  store.verify = false;
-  const SegmentInfo info = store.add(detector_rows(12'000, 1));
-  const Bytes sound = store.objects[0];
-  const Footer whole = read_footer(store, info);
-  const PiecePlace& last_piece = whole.layers.back().value().pieces.back();  // The core's.
-  const size_t annex = last_piece.offset + last_piece.length;
-  const size_t skims = whole.layer(LayerKind::kNeighbours)->pieces.front().offset;
-  const std::array<std::pair<size_t, size_t>, 3> targets = {
-      {{annex, info.footer.offset + whole.tail.size()}, {annex, sound.size()}, {skims, annex}}};
-
-  std::mt19937_64 random(1);
-  size_t refused = 0;
-  constexpr size_t kTrials = 1500;
-  for (size_t trial = 0; trial < kTrials; ++trial) {
-    Bytes& bytes = store.objects[0] = sound;
-    const auto [start, end] = targets[trial % targets.size()];
-    for (size_t hits = 1 + random() % 4; hits > 0; --hits)
-      bytes[start + random() % (end - start)] = static_cast<char>(random());
-    try {
-      for (auto part : {Resident::Part::kSkims, Resident::Part::kStart, Resident::Part::kEnd})
-        read_resident(store, {info, part});
-      const Footer footer = read_footer(store, info);
-      for (const auto& layer : footer.layers) {
-        if (!layer || is_band(layer->kind) || layer->rows == 0) continue;
-        for (size_t column = 0; column < footer.block_columns(); ++column)
-          read_piece(store, {footer, *layer, 0, column});
-      }
-    } catch (const Error&) {
-      ++refused;
-    }
-  }
-  EXPECT_GT(refused, kTrials / 10);
-  EXPECT_LT(refused, kTrials);
-}
-
 TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
   MemorySegments store;
   std::vector<Table> tables;
@@ -280,7 +185,7 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
     threads.emplace_back([&, thread] {
       for (size_t turn = 0; turn < 300; ++turn) {
         size_t which = turn * (thread + 1) % segments.size();
-        cache.keep_resident(std::array{Resident{segments[which]}});
+        cache.derived().keep(segments[which], std::make_shared<Derived>(), 20'000, 1ms);
         const Nanos time = tables[which].columns[0].values<Nanos>()[turn];
         auto count = [&] {
           return rows_before(*cache.footer(segments[which]), time,
@@ -292,61 +197,42 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
   }
 }
 
-TEST(SegmentCache, ResidentSkimsOutlastAnyScanAndKeepToTheirShare) {
-  constexpr int64_t kCapacity = 1 << 20;
+TEST(SegmentCache, DerivedDataOutlastsAnyScanAndAllKeepsToTheCapacity) {
+  constexpr int64_t kCapacity = 4 << 20;
   MemorySegments store;
-  Table rows = detector_rows(50'000, 3);
-  std::vector<Resident> wanted;
-  for (int i = 0; i < 30; ++i) wanted.push_back({store.add(rows)});
+  const Table rows = detector_rows(100'000, 3);
   Counters counters;
   SegmentCache cache(store, kCapacity, counters);
-  auto is_resident = [&](const Resident& what) { return cache.footer(what.segment)->memory != nullptr; };
-  cache.keep_resident(wanted);
-  EXPECT_LE(counters["index_cache_bytes"], kCapacity / 4 * 3);
-  const auto fitted = std::ranges::count_if(wanted, is_resident);
-  EXPECT_GT(fitted, 2);
-  EXPECT_FALSE(is_resident(wanted.back()));
-  for (const Resident& what : wanted) {
-    auto footer = cache.footer(what.segment);
-    for (const auto& layer : footer->layers)
-      for (size_t column = 0; column <= footer->row_column(); ++column)
-        cache.piece({*footer, *layer, 0, column});
+  const SegmentInfo first = store.add(rows);
+  auto scan = [&] {
+    const auto footer = cache.footer(store.add(rows));
+    for (const Band& band : footer->bands)
+      for (size_t block = 0; block < band.blocks.size(); ++block)
+        for (size_t column = 0; column <= footer->row_column(); ++column) cache.piece({*footer, band, block, column});
+  };
+  for (int turn = 0; turn < 10; ++turn) {
+    scan();
+    if (turn == 5) cache.derived().keep(first, std::make_shared<Derived>(), kCapacity / 2, 1ms);
+    EXPECT_LE(counters["index_cache_bytes"] + counters["derived_bytes"], kCapacity);
   }
-  EXPECT_LE(counters["index_cache_bytes"], kCapacity);
-  EXPECT_TRUE(std::ranges::all_of(std::span(wanted).first(fitted), is_resident));
-
-  std::ranges::reverse(wanted);
-  cache.keep_resident(wanted);
-  EXPECT_TRUE(std::ranges::all_of(std::span(wanted).first(fitted), is_resident));
-  EXPECT_FALSE(is_resident(wanted.back()));
-  cache.keep_resident({});
-  EXPECT_FALSE(is_resident(wanted.front()));
+  EXPECT_EQ(cache.derived().beside(first)->size(), 1);
 }
 
-TEST(SegmentCache, ScanningTheBandsLeavesSkimsInMemory) {
-  constexpr int64_t kCapacity = 8 << 20;
-  MemorySegments store;
-  Table rows = detector_rows(100'000, 3);
-  std::vector<SegmentInfo> segments;
-  for (int i = 0; i < 10; ++i) segments.push_back(store.add(rows));
+TEST(DerivedCache, WhatSavesLeastForItsBytesGoesFirstAndWhatIsUnusedSinks) {
   Counters counters;
-  SegmentCache cache(store, kCapacity, counters);
-  auto read_all = [&](LayerKind kind) {
-    for (const SegmentInfo& segment : segments) {
-      auto footer = cache.footer(segment);
-      const Layer& layer = *footer->layer(kind);
-      for (size_t block = 0; block < layer.blocks.size(); ++block)
-        for (size_t column = 0; column <= footer->row_column(); ++column)
-          cache.piece({*footer, layer, block, column});
-    }
-  };
-  read_all(LayerKind::kFlagged);
-  read_all(LayerKind::kLowBand);
-  read_all(LayerKind::kHighBand);
-  int64_t read = counters["index_bytes_searched"];
-  read_all(LayerKind::kFlagged);
-  EXPECT_EQ(counters["index_bytes_searched"], read);
-  EXPECT_LE(counters["index_cache_bytes"], kCapacity);
+  DerivedCache cache(1000, counters, [] {});
+  auto segment = [](uint32_t object) { return SegmentInfo{.footer = {.volume = 1, .object = object}}; };
+  const auto used = std::make_shared<Derived>();
+  cache.keep(segment(0), used, 100, 10ms);
+  cache.keep(segment(1), std::make_shared<Derived>(), 100, 10ms);
+  for (uint32_t object = 2; object < 500; ++object) {
+    cache.keep(segment(object), std::make_shared<Derived>(), 100, 1ms);
+    cache.note_use(*used);
+    EXPECT_LE(cache.bytes(), 1000);
+    EXPECT_TRUE(object != 30 || cache.beside(segment(1))->size() == 1);
+  }
+  EXPECT_EQ(cache.beside(segment(0))->size(), 1);
+  EXPECT_TRUE(cache.beside(segment(1))->empty());
 }
 
 }  // namespace

@@ -71,44 +71,20 @@ TEST_P(Kernels, LocateIsLowerBoundForKeysInAnyOrder) {
   }
 }
 
-TEST_P(Kernels, LocateByTableIsLowerBound) {
-  for (int trial = 0; trial < 600; ++trial) {
-    const uint64_t range = (~uint64_t{0} >> random() % 64) - 1 + (trial % 7 == 0);
-    auto draw = [&] { return static_cast<int64_t>(range == 0 ? 0 : random() % range); };
-    Buffer block((1 + random() % (trial % 2 ? kBlockRows : 30)) * sizeof(int64_t));
-    std::span<int64_t> times = block.as<int64_t>();
-    for (int64_t& time : times) time = draw() / (random() % 4 ? 1 : 1000);
-    std::ranges::sort(times);
-    std::vector<int64_t> keys = {kAllTime.start, kAllTime.end, times.back(), shifted(times.back(), 1)};
-    for (int i = 0; i < 100; ++i) keys.push_back(i % 2 ? draw() : times[random() % times.size()]);
-    const Buffer table = TimeTable::make(times);
-    std::vector<uint32_t> found(keys.size());
-    kernels::locate(times.data(), {table.data(), times.front(), times.back()}, keys, found.data());
-    for (size_t i = 0; i < keys.size(); ++i)
-      ASSERT_EQ(found[i], std::ranges::lower_bound(times, keys[i]) - times.begin());
+TEST_P(Kernels, OrderByRowSorts) {
+  std::mt19937 random(1);
+  for (uint32_t span : {1, 63, 64, 65, 5000}) {
+    std::vector<uint32_t> rows;
+    for (uint32_t row = 77; row < 77 + span; ++row)
+      if (row == 77 || row == 76 + span || random() % 3 == 0) rows.push_back(row);
+    const std::vector<uint32_t> sorted = rows;
+    std::ranges::shuffle(rows, random);
+    std::vector<uint32_t> places = rows;
+    kernels::order_by_row(places, rows, 77, 77 + span);
+    EXPECT_EQ(places, sorted);
   }
 }
 
-TEST_P(Kernels, SelectByKeysKeepsWhatPassesAllTests) {
-  std::array<std::vector<uint16_t>, PairList::kKeys> keys;
-  std::array<kernels::KeyTest, PairList::kKeys> tests{};
-  for (auto [column, test] : std::views::zip(keys, tests)) {
-    for (int i = 0; i < 200; ++i) column.push_back(random() % 8 * 9000);
-    test = {column.data(), 9000, 54000};
-  }
-  for (size_t first = 0, end = 160; first < end; first += 3, --end) {
-    std::vector<uint16_t> expected;
-    for (size_t i = first; i < end; ++i)
-      if (std::ranges::all_of(keys,
-                              [i](const auto& column) { return column[i] >= 9000 && column[i] <= 54000; }))
-        expected.push_back(i);
-    std::vector<uint16_t> found(end + kernels::kSlack);
-    found.resize(kernels::select_by_keys(tests, first, end, found.data()));
-    EXPECT_EQ(found, expected);
-  }
-}
-
-// Points on a lattice, so that many lie exactly on the limit; a few are NaN, infinite or vast.
 TEST_P(Kernels, ScanAndGridFindExactlyTheCloseEvents) {
   constexpr uint32_t kCount = 700;
   for (double radius : {0.0, 5.0, 13.0}) {

@@ -17,7 +17,6 @@ struct Driving {
   bool hurried = false;     // Every page is out of time at once.
   uint64_t slice_rows = 0;  // Splits the slices into parts of this many rows, unless 0.
   std::stop_token abandoned;
-  size_t slice_step = 1;  // Searches only every so many slices.
   bool narrowed = false;  // Each slice is run with only its own part of the scope.
 };
 
@@ -31,16 +30,16 @@ class TestSnapshot {
  public:
   // Each table is a run. `segment_rows` gives the size of each segment in turn.
   TestSnapshot(const std::vector<Table>& runs, const std::function<size_t()>& segment_rows,
-               Nanos watermark = std::numeric_limits<Nanos>::max()) {
-    timeline_->watermark = watermark;
-    for (const Table& run : runs) add_run(run, segment_rows);
+               Nanos watermark = std::numeric_limits<Nanos>::max(), size_t cache_bytes = 256 << 20)
+      : cache_(store_, cache_bytes, counters) {
+    replace_runs(runs, segment_rows, watermark);
   }
 
   Answer search(const Json& request, const Driving& driving = {}) {
     Search search(request, timeline_);
     Answer answer{Table::zeros(search.schema())};
     Tally total;
-    for (Slice whole : search.slices() | std::views::stride(driving.slice_step)) {
+    for (Slice whole : search.slices()) {
       std::optional<Search> own;
       if (driving.narrowed) own.emplace(narrowed(request, search.scope_of({&whole, 1})), timeline_);
       const Search& runner = own ? *own : search;
@@ -61,18 +60,12 @@ class TestSnapshot {
     return answer;
   }
 
-  // As on a node that holds every `step`-th segment.
-  void warm(size_t step = 1) {
-    std::vector<Resident> wanted;
-    for (size_t index = 0; index < timeline_->segments.size(); ++index) {
-      const SegmentInfo& segment = timeline_->segments[index].stored;
-      if (index % step == 0)
-        wanted.push_back({segment});
-      else
-        wanted.append_range(
-            std::array<Resident, 2>{{{segment, Resident::Part::kStart}, {segment, Resident::Part::kEnd}}});
-    }
-    cache_.keep_resident(wanted);
+  // The next snapshot on the same node. Runs that are as they were keep their segments.
+  void replace_runs(const std::vector<Table>& runs, const std::function<size_t()>& segment_rows,
+                    Nanos watermark = std::numeric_limits<Nanos>::max()) {
+    timeline_ = std::make_shared<Timeline>();
+    timeline_->watermark = watermark;
+    for (const Table& run : runs) add_run(run, segment_rows);
   }
 
   std::shared_ptr<const Timeline> timeline() const { return timeline_; }
@@ -102,14 +95,22 @@ class TestSnapshot {
       timeline_->segments.push_back({.first_row = timeline_->rows(),
                                      .rows = static_cast<uint32_t>(std::min(count, visible - first)),
                                      .run = static_cast<uint32_t>(timeline_->runs.size() - 1),
-                                     .stored = store_.add(rows.slice(first, count))});
+                                     .stored = segment_of(rows.slice(first, count))});
       first += count;
     }
   }
 
+  SegmentInfo segment_of(const Table& rows) {
+    Bytes content;
+    for (const Column& column : rows.columns) content += column.data;
+    const auto [at, is_new] = stored_.try_emplace(std::move(content));
+    return is_new ? at->second = store_.add(rows) : at->second;
+  }
+
   MemorySegments store_;
-  SegmentCache cache_{store_, 256 << 20, counters};
-  std::shared_ptr<Timeline> timeline_ = std::make_shared<Timeline>();
+  std::map<Bytes, SegmentInfo> stored_;
+  SegmentCache cache_;
+  std::shared_ptr<Timeline> timeline_;
 };
 
 struct TestEvent {
