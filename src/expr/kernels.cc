@@ -214,7 +214,10 @@ class TargetKernels final : public Kernels {
     size_t count = 0;
     for (size_t i = 0; i < rows; i += hn::Lanes(numbers)) {
       auto keep = hn::Ne(hn::PromoteTo(numbers, hn::Load(bytes, flags + i)), hn::Zero(numbers));
-      count += hn::CompressStore(row, hn::And(keep, hn::FirstN(numbers, rows - i)), numbers, out + count);
+      keep = hn::And(keep, hn::FirstN(numbers, rows - i));
+      // A whole vector: CompressStore is many times slower on some processors.
+      hn::StoreU(hn::Compress(row, keep), numbers, out + count);
+      count += hn::CountTrue(numbers, keep);
       row = hn::Add(row, hn::Set(numbers, hn::Lanes(numbers)));
     }
     return count;

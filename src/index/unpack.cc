@@ -46,6 +46,46 @@ void unpack_fields(const char* bytes, unsigned bits, std::span<uint32_t> out) {
   }
 }
 
+// Each lane gets the sum of those up to it.
+template <size_t kStep, class D>
+HWY_INLINE hn::Vec<D> running_sums(D d, hn::Vec<D> values) {
+  if constexpr (kStep >= hn::MaxLanes(D())) {
+    return values;
+  } else {
+    return running_sums<2 * kStep>(d, hn::Add(values, hn::SlideUpLanes(d, values, kStep)));
+  }
+}
+
+template <class T>
+uint64_t add_up(std::span<const uint32_t> fields, uint64_t base, uint64_t sum, T* out) {
+  const hn::CappedTag<T, 16> d;
+  const hn::Rebind<uint32_t, decltype(d)> narrow;
+  constexpr size_t kLanes = hn::MaxLanes(decltype(d)());
+  const auto last_lane = hn::IndicesFromVec(d, hn::Set(d, kLanes - 1));
+  auto before = hn::Set(d, static_cast<T>(sum));
+  size_t done = 0;
+  for (; done + kLanes <= fields.size(); done += kLanes) {
+    auto steps = hn::Set(d, static_cast<T>(base));
+    if constexpr (sizeof(T) == sizeof(uint32_t))
+      steps = hn::Add(steps, hn::LoadU(d, &fields[done]));
+    else
+      steps = hn::Add(steps, hn::PromoteTo(d, hn::LoadU(narrow, &fields[done])));
+    const auto sums = running_sums<1>(d, steps);
+    hn::StoreU(hn::Add(before, sums), d, out + done);
+    before = hn::Add(before, hn::TableLookupLanes(sums, last_lane));
+  }
+  for (sum = hn::GetLane(before); done < fields.size(); ++done) out[done] = sum += base + fields[done];
+  return sum;
+}
+
+uint64_t add_up_32(std::span<const uint32_t> fields, uint64_t base, uint64_t sum, uint32_t* out) {
+  return add_up(fields, base, sum, out);
+}
+
+uint64_t add_up_64(std::span<const uint32_t> fields, uint64_t base, uint64_t sum, uint64_t* out) {
+  return add_up(fields, base, sum, out);
+}
+
 // Plain loops, of which the compiler vectorises all but the second.
 void join_addresses(std::span<const uint64_t> volumes, std::span<uint32_t> others, std::span<Address> out) {
   const size_t rows = out.size();
@@ -88,6 +128,16 @@ namespace corrow {
 
 HWY_EXPORT(unpack_fields);
 HWY_EXPORT(join_addresses);
+HWY_EXPORT(add_up_32);
+HWY_EXPORT(add_up_64);
+
+uint64_t add_up(std::span<const uint32_t> fields, uint64_t base, uint64_t sum, uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(add_up_32)(fields, base, sum, out);
+}
+
+uint64_t add_up(std::span<const uint32_t> fields, uint64_t base, uint64_t sum, uint64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(add_up_64)(fields, base, sum, out);
+}
 
 void join_addresses(std::span<const uint64_t> volumes, std::span<uint32_t> others, std::span<Address> out) {
   HWY_DYNAMIC_DISPATCH(join_addresses)(volumes, others, out);

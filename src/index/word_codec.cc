@@ -52,33 +52,64 @@ void pack(std::span<const uint64_t> words, Frame frame, Bytes& out) {
   out.resize(end);
 }
 
-// Calls `take(index, word)` for each of `count` packed words.
-template <class Take>
-void unpack(WireReader& in, size_t count, Take take) {
-  Frame frame{in.get<uint64_t>(), in.get<uint8_t>()};
-  require_well_formed(frame.bits <= kWidestField || frame.bits == 64, "a packed width is 0 to 56, or 64");
-  const char* bytes = in.bytes(frame.bytes(count)).data();
-  if (frame.bits == 0) {
-    for (size_t i = 0; i < count; ++i) take(i, frame.base);
-    return;
+// Packed words, taken off the front of some bytes.
+class Packed {
+ public:
+  Packed(WireReader& in, size_t count) : frame_{in.get<uint64_t>(), in.get<uint8_t>()}, count_(count) {
+    require_well_formed(frame_.bits <= kWidestField || frame_.bits == 64, "a packed width is 0 to 56, or 64");
+    bytes_ = in.bytes(frame_.bytes(count)).data();
   }
-  if (frame.bits <= 32) {
-    std::array<uint32_t, 1024> fields;
-    for (size_t first = 0; first < count; first += fields.size()) {
-      const size_t some = std::min(fields.size(), count - first);
-      unpack_fields(bytes + first / 8 * frame.bits, frame.bits, std::span(fields).first(some));
-      for (size_t i = 0; i < some; ++i) take(first + i, frame.base + fields[i]);
-    }
-    return;
-  }
-  uint64_t mask = ~uint64_t{0} >> (64 - frame.bits);
+
+  // Calls `take(index, word)` for each.
+  template <class Take>
+  void for_each(Take take) const {
+    const uint64_t base = frame_.base;
+    if (frame_.bits == 0) {
+      for (size_t i = 0; i < count_; ++i) take(i, base);
+    } else if (is_narrow()) {
+      in_batches([&](size_t first, std::span<const uint32_t> fields) {
+        for (size_t i = 0; i < fields.size(); ++i) take(first + i, base + fields[i]);
+      });
+    } else {
+      const uint64_t mask = ~uint64_t{0} >> (64 - frame_.bits);
 #pragma GCC unroll 4
-  for (size_t i = 0, bit = 0; i < count; ++i, bit += frame.bits) {
-    uint64_t field;
-    std::memcpy(&field, bytes + bit / 8, sizeof field);
-    take(i, frame.base + ((field >> (bit % 8)) & mask));
+      for (size_t i = 0, bit = 0; i < count_; ++i, bit += frame_.bits) {
+        uint64_t field;
+        std::memcpy(&field, bytes_ + bit / 8, sizeof field);
+        take(i, base + ((field >> (bit % 8)) & mask));
+      }
+    }
   }
-}
+
+  // Writes their running totals from `sum`.
+  template <class T>
+  void add_up(uint64_t sum, T* out) const {
+    if constexpr (sizeof(T) >= sizeof(uint32_t)) {
+      if (is_narrow())
+        return in_batches([&](size_t first, std::span<const uint32_t> fields) {
+          sum = corrow::add_up(fields, frame_.base, sum, out + first);
+        });
+    }
+    for_each([out, sum](size_t i, uint64_t step) mutable { out[i] = sum += step; });
+  }
+
+ private:
+  bool is_narrow() const { return frame_.bits > 0 && frame_.bits <= 32; }
+
+  template <class Take>
+  void in_batches(Take take) const {
+    std::array<uint32_t, 1024> room;
+    for (size_t first = 0; first < count_; first += room.size()) {
+      const std::span fields = std::span(room).first(std::min(room.size(), count_ - first));
+      unpack_fields(bytes_ + first / 8 * frame_.bits, frame_.bits, fields);
+      take(first, fields);
+    }
+  }
+
+  Frame frame_;
+  size_t count_;
+  const char* bytes_;
+};
 
 // The value that most of a spread sample has, if one does.
 std::optional<uint64_t> common_value(std::span<const uint64_t> words) {
@@ -153,14 +184,14 @@ void decode_exceptions(WireReader& in, std::span<T> out) {
   size_t count = in.get<uint32_t>();
   require_well_formed(count <= out.size(), "there are no more exceptions than values");
   std::vector<uint32_t> places(count);
-  unpack(in, count,
-         [at = places.data(), size = out.size(), next = size_t{0}](size_t i, uint64_t gap) mutable {
-           require_well_formed(gap < size - next, "an exception lies within its block");
-           at[i] = next + gap;
-           next += gap + 1;
-         });
-  unpack(in, count,
-         [at = places.data(), out](size_t i, uint64_t word) { out[at[i]] = static_cast<T>(word); });
+  Packed(in, count).for_each(
+      [at = places.data(), size = out.size(), next = size_t{0}](size_t i, uint64_t gap) mutable {
+        require_well_formed(gap < size - next, "an exception lies within its block");
+        at[i] = next + gap;
+        next += gap + 1;
+      });
+  Packed(in, count).for_each(
+      [at = places.data(), out](size_t i, uint64_t word) { out[at[i]] = static_cast<T>(word); });
 }
 
 }  // namespace
@@ -193,13 +224,12 @@ void decode_words(WireReader& in, std::span<T> out) {
   require_well_formed(mode <= (kDifferences | kExceptions), "a column's encoding is known");
   if (mode == kExceptions) return decode_exceptions(in, out);
   if (mode == 0)
-    return unpack(in, out.size(), [out](size_t i, uint64_t word) { out[i] = static_cast<T>(word); });
+    return Packed(in, out.size()).for_each([out](size_t i, uint64_t word) { out[i] = static_cast<T>(word); });
 
   auto sum = in.get<uint64_t>();
   out.front() = static_cast<T>(sum);
   std::span<T> rest = out.subspan(1);
-  if (mode == kDifferences)
-    return unpack(in, rest.size(), [rest, sum](size_t i, uint64_t step) mutable { rest[i] = sum += step; });
+  if (mode == kDifferences) return Packed(in, rest.size()).add_up(sum, rest.data());
   decode_exceptions(in, rest);
   for (T& value : rest) value = sum += value;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <map>
 #include <ranges>
 
@@ -19,7 +18,9 @@ using expr::Op;
 
 // The margin is the greater of these shares: of a limit's scale, and of the range of its values so far.
 constexpr double kMarginOfScale = 1.0 / 12;
-constexpr double kMarginOfRange = 0.5;
+constexpr double kMarginOfRange = 0.4;
+// The limits that have moved share this much more. A sweep moves one, and goes on.
+constexpr double kSharedMargin = 1.6;
 
 template <class T>
 struct Both {
@@ -33,14 +34,12 @@ NodePtr with_operands(const Node& node, std::vector<NodePtr> operands) {
   return copy;
 }
 
-// Walks a question, takes its outline, and makes its envelope from the range that `range_of` gives each
-// limit.
+// Walks a question, takes its outline, and makes its envelope from a range for each limit, if those are
+// given.
 class Widener {
  public:
-  using RangeOf = std::function<expr::Range(size_t index, const Outline::Limit&)>;
-
-  Widener(const Question& question, RangeOf range_of)
-      : asked_(question.search), range_of_(std::move(range_of)) {
+  Widener(const Question& question, std::span<const expr::Range> ranges)
+      : asked_(question.search), ranges_(ranges) {
     note(question.drops_vetoed);
     wide.prompt = cut(asked_.prompt).loose;
     wide.delayed = cut(asked_.delayed).loose;
@@ -66,7 +65,7 @@ class Widener {
 
   expr::Range limit(Outline::Limit limit) {
     outline.limits.push_back(limit);
-    return range_of_(outline.limits.size() - 1, limit);
+    return ranges_.empty() ? expr::Range{limit.value, limit.value} : ranges_[outline.limits.size() - 1];
   }
 
   // An end at 0 stays there: it is a boundary in kind, and no cut value.
@@ -179,35 +178,45 @@ class Widener {
   }
 
   const SearchSpec& asked_;
-  RangeOf range_of_;
+  std::span<const expr::Range> ranges_;
   std::map<std::string, size_t> classes_;
 };
 
 }  // namespace
 
-Outline Outline::of(const Question& question) {
-  return Widener(question, [](size_t, const Limit& limit) { return expr::Range{limit.value, limit.value}; })
-      .outline;
-}
+Outline Outline::of(const Question& question) { return Widener(question, {}).outline; }
 
-bool Outline::is_like(const Outline& other) const {
-  return shape == other.shape && std::ranges::equal(limits, other.limits, [](const Limit& a, const Limit& b) {
-           return std::abs(a.value - b.value) <= std::max(a.tolerance, b.tolerance);
-         });
+bool Envelope::is_for(const Outline& outline) const {
+  if (outline.shape != founder.shape || outline.limits.size() != covered.size()) return false;
+  for (auto [limit, first, range] : std::views::zip(outline.limits, founder.limits, covered))
+    if (std::abs(limit.value - first.value) > std::max(limit.tolerance, first.tolerance) &&
+        (limit.value < range.low || limit.value > range.high))
+      return false;
+  return true;
 }
 
 Envelope Envelope::around(const Question& question, std::span<const Envelope* const> relatives) {
-  std::vector<expr::Range> asked;
-  Widener widened(question, [&](size_t index, const Outline::Limit& limit) {
-    expr::Range& range = asked.emplace_back(limit.value, limit.value);
+  const Outline outline = Outline::of(question);
+  Envelope made{.loose_vetoes = question.search.vetoes.size(),
+                .founder = relatives.empty() ? outline : relatives.front()->founder};
+  size_t moving = 0;
+  for (size_t index = 0; index < outline.limits.size(); ++index) {
+    expr::Range& range = made.asked.emplace_back(outline.limits[index].value, outline.limits[index].value);
     for (const Envelope* relative : relatives)
       range = {std::min(range.low, relative->asked[index].low),
                std::max(range.high, relative->asked[index].high)};
-    const double margin = std::max(kMarginOfScale * limit.scale, kMarginOfRange * (range.high - range.low));
-    return expr::Range{range.low - margin, range.high + margin};
-  });
-  return {std::move(widened.wide), question.search.vetoes.size(),
-          relatives.empty() ? widened.outline : relatives.front()->founder, std::move(asked)};
+    moving += range.low < range.high;
+  }
+  const double of_range = kMarginOfRange + kSharedMargin / static_cast<double>(std::max<size_t>(moving, 1));
+  for (auto [range, limit] : std::views::zip(made.asked, outline.limits)) {
+    const double margin = std::max(kMarginOfScale * limit.scale, of_range * (range.high - range.low));
+    // A threshold that goes down by steps is not taken to 0 in one.
+    made.covered.push_back(
+        {range.low > 0 ? std::max(range.low - margin, range.low / 2) : range.low - margin,
+         range.high < 0 ? std::min(range.high + margin, range.high / 2) : range.high + margin});
+  }
+  made.search = Widener(question, made.covered).wide;
+  return made;
 }
 
 }  // namespace corrow

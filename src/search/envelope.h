@@ -27,7 +27,6 @@ struct Outline {
   std::vector<Limit> limits;
 
   static Outline of(const Question& question);
-  bool is_like(const Outline& other) const;
 };
 
 struct Envelope {
@@ -36,8 +35,12 @@ struct Envelope {
   // stricter.
   SearchSpec search;
   size_t loose_vetoes = 0;
-  Outline founder;                 // Of the first search of its kind.
-  std::vector<expr::Range> asked;  // For each limit, the values that it was made for.
+  Outline founder;                   // Of the first search of its kind.
+  std::vector<expr::Range> asked;    // For each limit, the values that it was made for.
+  std::vector<expr::Range> covered;  // The same with the margins.
+
+  // Whether the search is of the same kind. It may still lie outside.
+  bool is_for(const Outline& outline) const;
 
   // Leaves a margin around the question's values, and around those that `relatives` were made for. The more
   // they differ the wider it is, so a sweep soon stays inside.

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "search/kernels.h"
 #include "search/reader.h"
 
 namespace corrow {

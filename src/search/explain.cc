@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "search/band_choice.h"
 #include "search/listed_pairs.h"
 #include "search/output.h"
 #include "search/prompt_rows.h"
@@ -84,7 +83,7 @@ class Explain : public Output {
       const auto footer = reader.footer(segment);
       uint64_t whole = 0;
       for (const Band& band : footer->bands)
-        whole += may_pass(plan_.roles[role], *footer, band) ? band.rows : 0;
+        whole += plan_.roles[role].sieve.tests_for(plan_, *footer, band) ? band.rows : 0;
       tested = share(whole, rows, {segment.first_row, segment.first_row + segment.stored.rows});
     }
     page.count(key(role, source), *tested);

@@ -2,6 +2,8 @@
 #include "search/kernels.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 #include <vector>
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
@@ -31,51 +33,108 @@ HWY_INLINE size_t append_where(D d, hn::Vec<D> values, hn::Mask<D> keep, hn::TFr
   return hn::CountTrue(d, keep);
 }
 
-template <class D>
-HWY_INLINE hn::Mask<D> in_ranges(D d, hn::Vec<D> value, std::span<const FloatRange> ranges) {
-  auto inside = hn::MaskFalse(d);
-  for (FloatRange range : ranges)
-    inside =
-        hn::Or(inside, hn::And(hn::Ge(value, hn::Set(d, range.low)), hn::Le(value, hn::Set(d, range.high))));
-  return inside;
-}
-
-size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
-                        uint32_t* out) {
-  const hn::ScalableTag<float> d;
-  const hn::RebindToUnsigned<decltype(d)> du;
-  const size_t lanes = hn::Lanes(d);
-  auto indices = hn::Iota(du, first);
-  size_t found = 0;
-  for (size_t at = 0; at < values.size(); at += lanes) {
-    size_t left = values.size() - at;
-    read_ahead(&values[at]);
-    auto value = left >= lanes ? hn::LoadU(d, &values[at]) : hn::LoadNOr(hn::NaN(d), d, &values[at], left);
-    found += append_where(du, indices, hn::RebindMask(du, in_ranges(d, value, ranges)), out + found);
-    indices = hn::Add(indices, hn::Set(du, lanes));
+// `test(row)` gives the mask of a vector of rows. Words without a row are passed over.
+template <class D, class Test>
+HWY_INLINE void keep_where(D d, Rows rows, Test test) {
+  constexpr size_t kLanes = hn::MaxLanes(D());
+  for (size_t first = 0; first < rows.count; first += 64) {
+    uint64_t& word = rows.bits[first / 64];
+    if (word == 0) continue;
+    uint64_t passed = 0;
+    if (first + 64 <= rows.count) {
+      HWY_UNROLL(8)
+      for (size_t at = 0; at < 64; at += kLanes) passed |= hn::BitsFromMask(d, test(first + at)) << at;
+    } else {
+      for (size_t at = 0; first + at < rows.count; at += kLanes)
+        passed |= hn::BitsFromMask(d, test(first + at)) << at;
+    }
+    word &= passed;
   }
-  return found;
 }
 
-size_t select_inside(std::span<const float> values, std::span<const FloatRange> ranges,
-                     const std::array<const float*, 3>& position, double limit, uint32_t first,
-                     uint32_t* out) {
+// Exactly the values of T that lie in `range`; nullopt if there is none.
+template <class T>
+std::optional<std::pair<T, T>> rounded_inward(expr::Range range) {
+  if constexpr (std::is_floating_point_v<T>) {
+    constexpr T kEnd = std::numeric_limits<T>::infinity();
+    const auto low = static_cast<T>(range.low);
+    const auto high = static_cast<T>(range.high);
+    return {{low < range.low ? std::nextafter(low, kEnd) : low,
+             high > range.high ? std::nextafter(high, -kEnd) : high}};
+  } else {
+    const double low = std::max<double>(std::ceil(range.low), std::numeric_limits<T>::min());
+    const double high = std::min<double>(std::floor(range.high), std::numeric_limits<T>::max());
+    if (low > high) return std::nullopt;
+    return {{static_cast<T>(low), static_cast<T>(high)}};
+  }
+}
+
+template <class T>
+void keep_values_in(const T* values, std::span<const expr::Range> ranges, Rows rows) {
+  const hn::CappedTag<T, 64> d;
+  std::vector<std::pair<T, T>> limits;
+  for (expr::Range range : ranges)
+    if (const auto inside = rounded_inward<T>(range)) limits.push_back(*inside);
+  keep_where(d, rows, [&](size_t row) HWY_ATTR {
+    const auto value = hn::LoadU(d, values + row);
+    auto inside = hn::MaskFalse(d);
+    for (auto [low, high] : limits)
+      inside = hn::Or(inside, hn::And(hn::Ge(value, hn::Set(d, low)), hn::Le(value, hn::Set(d, high))));
+    return inside;
+  });
+}
+
+void keep_in_ranges(Type type, const void* values, std::span<const expr::Range> ranges, Rows rows) {
+  visit_type(type, [&]<class T>(T) {
+    using Stored = std::conditional_t<std::is_same_v<T, bool>, uint8_t, T>;
+    if constexpr (std::is_arithmetic_v<T>) keep_values_in(static_cast<const Stored*>(values), ranges, rows);
+  });
+}
+
+template <class T>
+void keep_words(const void* values, uint64_t mask, bool some, Rows rows) {
+  const hn::CappedTag<T, 64> d;
+  const auto flip = hn::FirstN(d, some ? 64 : 0);
+  keep_where(d, rows, [&](size_t row) HWY_ATTR {
+    const auto set =
+        hn::And(hn::LoadU(d, static_cast<const T*>(values) + row), hn::Set(d, static_cast<T>(mask)));
+    return hn::Xor(hn::Eq(set, hn::Zero(d)), flip);
+  });
+}
+
+void keep_by_bits(size_t width, const void* values, uint64_t mask, bool some, Rows rows) {
+  constexpr std::array kByWidth = {keep_words<uint8_t>, keep_words<uint16_t>, keep_words<uint32_t>,
+                                   keep_words<uint64_t>};
+  kByWidth[std::countr_zero(width)](values, mask, some, rows);
+}
+
+void keep_inside(const std::array<const float*, 3>& position, double limit, Rows rows) {
   const hn::CappedTag<double, 8> d;
   const hn::Rebind<float, decltype(d)> df;
-  const hn::Rebind<uint32_t, decltype(d)> du;
-  size_t found = 0;
-  for (size_t at = 0; at < values.size(); at += hn::Lanes(d)) {
-    auto square = [&](const float* axis) {
-      read_ahead(axis + at);
-      auto value = hn::PromoteTo(d, hn::LoadU(df, axis + at));
+  keep_where(d, rows, [&](size_t row) HWY_ATTR {
+    auto square = [&](const float* axis) HWY_ATTR {
+      const auto value = hn::PromoteTo(d, hn::LoadU(df, axis + row));
       return hn::Mul(value, value);
     };
     // These are the very roundings of `r` in a cut.
-    auto squared = hn::Add(hn::Add(square(position[0]), square(position[1])), square(position[2]));
-    auto inside = hn::And(hn::Le(squared, hn::Set(d, limit)), hn::FirstN(d, values.size() - at));
-    auto passed = hn::And(hn::DemoteMaskTo(du, d, inside),
-                          hn::RebindMask(du, in_ranges(df, hn::LoadU(df, &values[at]), ranges)));
-    found += append_where(du, hn::Iota(du, first + at), passed, out + found);
+    return hn::Le(hn::Add(hn::Add(square(position[0]), square(position[1])), square(position[2])),
+                  hn::Set(d, limit));
+  });
+}
+
+size_t list_rows(Rows rows, uint32_t first, uint32_t* out) {
+  const hn::CappedTag<uint32_t, 16> d;
+  constexpr size_t kLanes = hn::MaxLanes(decltype(d)());
+  size_t found = 0;
+  for (size_t start = 0; start < rows.count; start += 64) {
+    const uint64_t word = rows.bits[start / 64];
+    if (word == 0) continue;
+    HWY_UNROLL(4)
+    for (size_t at = 0; at < 64; at += kLanes) {
+      const uint64_t part = word >> at;
+      found += append_where(d, hn::Iota(d, first + start + at),
+                            hn::LoadMaskBits(d, reinterpret_cast<const uint8_t*>(&part)), out + found);
+    }
   }
   return found;
 }
@@ -132,37 +191,59 @@ void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, u
   }
 }
 
-size_t find_close(Walk& walk, const Positions& anchors, const Positions& events, double limit, size_t most,
-                  size_t most_tried, uint32_t* anchors_out, uint32_t* events_out) {
-  const hn::CappedTag<double, 8> d;
-  const hn::Rebind<uint32_t, decltype(d)> du;
+using Doubles = hn::CappedTag<double, 8>;
+
+// Calls `take(anchor, event, close)` for each vector of events, while it returns true.
+template <class Take>
+HWY_INLINE void walk_on(Walk& walk, const Positions& anchors, const Positions& events, double limit,
+                        size_t most_tried, Take take) {
+  const Doubles d;
   const size_t lanes = hn::Lanes(d);
   const auto [xs, ys, zs] = events;
-  size_t found = 0;
   size_t tried = 0;
   size_t event = walk.event;
   size_t anchor = walk.anchor;
-  while (anchor < walk.first.size() && tried < most_tried) {
+  for (bool more = true; more && anchor < walk.first.size() && tried < most_tried;) {
     const size_t end = walk.end[anchor];
     const auto x = hn::Set(d, anchors[0][anchor]);
     const auto y = hn::Set(d, anchors[1][anchor]);
     const auto z = hn::Set(d, anchors[2][anchor]);
-    for (; event < end && found < most; event += lanes, tried += lanes) {
+    for (; event < end && more; event += lanes, tried += lanes) {
       // No fused multiply-add: these are the very roundings of `distance` in a cut.
       auto dx = hn::Sub(hn::LoadU(d, xs + event), x);
       auto dy = hn::Sub(hn::LoadU(d, ys + event), y);
       auto dz = hn::Sub(hn::LoadU(d, zs + event), z);
       auto squared = hn::Add(hn::Add(hn::Mul(dx, dx), hn::Mul(dy, dy)), hn::Mul(dz, dz));
-      auto close = hn::And(hn::Le(squared, hn::Set(d, limit)), hn::FirstN(d, end - event));
-      if (hn::AllFalse(d, close)) continue;
-      hn::StoreU(hn::Set(du, anchor), du, anchors_out + found);
-      found += append_where(du, hn::Iota(du, event), hn::DemoteMaskTo(du, d, close), events_out + found);
+      more = take(anchor, event, hn::And(hn::Le(squared, hn::Set(d, limit)), hn::FirstN(d, end - event)));
     }
     if (event < end) break;
     if (++anchor < walk.first.size()) event = walk.first[anchor];
   }
   walk.anchor = anchor;
   walk.event = event;
+}
+
+size_t find_close(Walk& walk, const Positions& anchors, const Positions& events, double limit, size_t most,
+                  size_t most_tried, uint32_t* anchors_out, uint32_t* events_out) {
+  const hn::Rebind<uint32_t, Doubles> du;
+  size_t found = 0;
+  walk_on(walk, anchors, events, limit, most_tried, [&](size_t anchor, size_t event, auto close) HWY_ATTR {
+    if (hn::AllFalse(Doubles(), close)) return true;
+    hn::StoreU(hn::Set(du, anchor), du, anchors_out + found);
+    found +=
+        append_where(du, hn::Iota(du, event), hn::DemoteMaskTo(du, Doubles(), close), events_out + found);
+    return found < most;
+  });
+  return found;
+}
+
+size_t count_close(Walk& walk, const Positions& anchors, const Positions& events, double limit,
+                   size_t most_tried) {
+  size_t found = 0;
+  walk_on(walk, anchors, events, limit, most_tried, [&](size_t, size_t, auto close) HWY_ATTR {
+    found += hn::CountTrue(Doubles(), close);
+    return true;
+  });
   return found;
 }
 
@@ -172,21 +253,34 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace corrow::kernels {
 
-HWY_EXPORT(select_in_ranges);
-HWY_EXPORT(select_inside);
+HWY_EXPORT(keep_in_ranges);
+HWY_EXPORT(keep_by_bits);
+HWY_EXPORT(keep_inside);
+HWY_EXPORT(list_rows);
 HWY_EXPORT(order_by_row);
 HWY_EXPORT(locate);
 HWY_EXPORT(find_close);
+HWY_EXPORT(count_close);
 
-size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
-                        uint32_t* out) {
-  return HWY_DYNAMIC_DISPATCH(select_in_ranges)(values, ranges, first, out);
+void keep_in_ranges(Type type, const void* values, std::span<const expr::Range> ranges, Rows rows) {
+  HWY_DYNAMIC_DISPATCH(keep_in_ranges)(type, values, ranges, rows);
 }
 
-size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges,
-                        const std::array<const float*, 3>& position, double limit, uint32_t first,
-                        uint32_t* out) {
-  return HWY_DYNAMIC_DISPATCH(select_inside)(values, ranges, position, limit, first, out);
+void keep_by_bits(size_t width, const void* values, uint64_t mask, bool some, Rows rows) {
+  HWY_DYNAMIC_DISPATCH(keep_by_bits)(width, values, mask, some, rows);
+}
+
+void keep_inside(const std::array<const float*, 3>& position, double limit, Rows rows) {
+  HWY_DYNAMIC_DISPATCH(keep_inside)(position, limit, rows);
+}
+
+size_t list_rows(Rows rows, uint32_t first, uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(list_rows)(rows, first, out);
+}
+
+size_t count_close(Walk& walk, const Positions& anchors, const Positions& events, double limit,
+                   size_t most_tried) {
+  return HWY_DYNAMIC_DISPATCH(count_close)(walk, anchors, events, limit, most_tried);
 }
 
 void order_by_row(std::span<uint32_t> places, std::span<const uint32_t> rows, uint32_t first, uint32_t end) {

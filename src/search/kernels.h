@@ -4,6 +4,9 @@
 #include <cstdint>
 #include <span>
 
+#include "base/table.h"
+#include "expr/analysis.h"
+
 // The search's inner loops, compiled for several instruction sets. All give the same results.
 namespace corrow::kernels {
 
@@ -16,21 +19,21 @@ inline void read_ahead(const void* now) {
   __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(now) + 2048));
 }
 
-// Both ends are included.
-struct FloatRange {
-  float low;
-  float high;
+// A bit for each of `count` rows; those beyond are 0. 64 readable bytes follow each of the rows' columns.
+struct Rows {
+  uint64_t* bits;
+  size_t count;
 };
 
-// Writes `first + i` for each values[i] that lies in one of `ranges`, and returns how many.
-size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges, uint32_t first,
-                        uint32_t* out);
+// These clear the bits of the rows that fail. The first is not for 64-bit integers.
+void keep_in_ranges(Type type, const void* values, std::span<const expr::Range> ranges, Rows rows);
+// Those that have some bit of `mask`, or those that have none.
+void keep_by_bits(size_t width, const void* values, uint64_t mask, bool some, Rows rows);
+// Those whose `x*x + y*y + z*z` in float64 is at most `limit`.
+void keep_inside(const std::array<const float*, 3>& position, double limit, Rows rows);
 
-// The same, for those whose `x*x + y*y + z*z` in float64 is also at most `limit`. 64 readable bytes follow
-// each column.
-size_t select_in_ranges(std::span<const float> values, std::span<const FloatRange> ranges,
-                        const std::array<const float*, 3>& position, double limit, uint32_t first,
-                        uint32_t* out);
+// Writes `first + i` for each row i whose bit is set, and returns how many.
+size_t list_rows(Rows rows, uint32_t first, uint32_t* out);
 
 // Puts `places` in the order of their `rows`, which are distinct, and lie from `first` to before `end`.
 void order_by_row(std::span<uint32_t> places, std::span<const uint32_t> rows, uint32_t first, uint32_t end);
@@ -53,5 +56,9 @@ struct Walk {
 // after `most` are found or `most_tried` are tried, and returns how many it found.
 size_t find_close(Walk& walk, const Positions& anchors, const Positions& events, double limit, size_t most,
                   size_t most_tried, uint32_t* anchors_out, uint32_t* events_out);
+
+// The same, but only counts them.
+size_t count_close(Walk& walk, const Positions& anchors, const Positions& events, double limit,
+                   size_t most_tried);
 
 }  // namespace corrow::kernels

@@ -168,15 +168,21 @@ class PairFinder {
   bool match(const Tuples& prompts, const Events& delayed, Spans& spans) {
     // Screening costs about as much as vetoing a pair for each event, so it is done once that is spent.
     const size_t screened_after = plan_.vetoes.empty() ? SIZE_MAX : prompts.size() + delayed.size();
+    const bool only_counts =
+        plan_.request.output == SearchOutput::kCount && plan_.vetoes.empty() && !plan_.near_where;
     std::optional<Screen> screen;
     size_t matched = 0;
     Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
     while (!matcher.done()) {
       auto began = Clock::now();
-      const Matches matches = matcher.next(screen ? batch_ : std::min(batch_, screened_after));
-      deliver(screen ? screen->sift(prompts, delayed, matches)
-                     : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)});
-      matched += matches.size();
+      if (only_counts) {
+        page_.count(kCountKey, matcher.count_next(batch_));
+      } else {
+        const Matches matches = matcher.next(screen ? batch_ : std::min(batch_, screened_after));
+        deliver(screen ? screen->sift(prompts, delayed, matches)
+                       : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)});
+        matched += matches.size();
+      }
       if (!screen && !matcher.done() && matched >= screened_after) {
         screen.emplace(prompts[Subject::kPrompt], delayed).skip_dead_prompts(spans);
         matcher.skip_finished_anchors();

@@ -41,8 +41,23 @@ std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
   return columns;
 }
 
-SearchSpec pairs_of(const SearchSpec& search) {
-  return {search.prompt, search.delayed, search.window, search.where, search.classes};
+// The question of a search without vetoes. Analysts differ most in the flags that they shut out, and few
+// events have those, so one list serves them all.
+Question pairs_of(const SearchSpec& search, const Schema& schema) {
+  return {{without_cleaning(search.prompt, schema), without_cleaning(search.delayed, schema), search.window,
+           search.where, search.classes},
+          true};
+}
+
+Question question_of(const SearchRequest& request, const Schema& schema) {
+  const SearchSpec& search = request.search;
+  if (request.output == SearchOutput::kCutFlow)
+    return {{search.prompt, search.delayed, search.window, {}, search.classes, search.vetoes, search.near},
+            false};
+  if (search.vetoes.empty() && search.near.empty()) return pairs_of(search, schema);
+  return {{search.prompt, search.delayed, search.window, search.where, search.classes, search.vetoes,
+           search.near},
+          true};
 }
 
 // Fills in the roles of a plan, and everything that refers to them.
@@ -63,10 +78,10 @@ class Planner {
   }
 
   void use_shortlists(Question question) {
-    const SearchSpec& asked = question.search;
+    const SearchSpec& asked = plan_.search();
     std::vector cuts{asked.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
-                     asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed),
-                     split_by(asked.where, expr::Source::kNear).first};
+                     asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed)};
+    if (question.drops_vetoed) cuts.push_back(split_by(asked.where, expr::Source::kNear).first);
     if (asked.window)
       cuts.push_back(expr::parse_cut(
           {"window", std::format("{} ns <= dt <= {} ns", asked.window->low, asked.window->high)},
@@ -220,12 +235,8 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
   position_columns = find_position(schema());
   Planner planner(*this);
   planner.plan_search();
-  if (!request.skims || search().events || request.output == SearchOutput::kLiveTime) return;
-  Question question{pairs_of(search()), request.output != SearchOutput::kCutFlow};
-  question.search.vetoes = search().vetoes;
-  question.search.near = search().near;
-  if (!question.drops_vetoed) question.search.where = {};
-  planner.use_shortlists(std::move(question));
+  if (request.skims && !search().events && request.output != SearchOutput::kLiveTime)
+    planner.use_shortlists(question_of(request, schema()));
 }
 
 Plan::Plan(const Plan& asked, SearchSpec wide)
@@ -236,7 +247,7 @@ Plan::Plan(const Plan& asked, SearchSpec wide)
       position_columns(asked.position_columns) {
   Planner planner(*this);
   planner.plan_search();
-  if (!search().vetoes.empty()) planner.use_shortlists({pairs_of(search()), true});
+  if (!search().near.empty()) planner.use_shortlists(pairs_of(search(), schema()));
 }
 
 Plan::~Plan() = default;

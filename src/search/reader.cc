@@ -35,8 +35,8 @@ Reader::Using::~Using() {
   reader_.list_columns_.clear();
 }
 
-Reader::Reader(const Plan& plan, SegmentCache& cache, const PageLimits& limits)
-    : plan_(plan), cache_(cache), limits_(limits), stride_(plan.schema().size() + 1) {}
+Reader::Reader(const Plan& plan, PagePieces& pieces, const PageLimits& limits)
+    : plan_(plan), pieces_(pieces), limits_(limits), stride_(plan.schema().size() + 1) {}
 
 Reader::~Reader() = default;
 
@@ -54,8 +54,8 @@ const Timeline::Segment& Reader::segment_at(uint64_t row) {
 }
 
 std::shared_ptr<const Footer> Reader::footer(const Timeline::Segment& segment) {
-  if (&segment != segment_) return cache_.footer(segment.stored);
-  if (!footer_) footer_ = cache_.footer(segment.stored);
+  if (&segment != segment_) return cache().footer(segment.stored);
+  if (!footer_) footer_ = cache().footer(segment.stored);
   return footer_;
 }
 
@@ -66,13 +66,13 @@ uint32_t Reader::add(Block block) {
 }
 
 uint32_t Reader::open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
-                      const Band& band, size_t block) {
+                      const Band& band, size_t block, bool may_recur) {
   auto found = std::ranges::find_if(blocks_, [&](const Block& open) {
     return open.index == block && open.segment == &segment && open.band &&
            open.band - open.footer->bands.data() == &band - footer->bands.data();
   });
   if (found != blocks_.end()) return found - blocks_.begin();
-  return add({&segment, segment.first_row, block, nullptr, &band, footer});
+  return add({&segment, segment.first_row, block, nullptr, &band, footer, may_recur});
 }
 
 uint32_t Reader::open(const EventList& events, size_t first) {
@@ -93,7 +93,7 @@ const Buffer& Reader::column_of(const EventList& events, size_t column) {
   auto& stored = list_columns_[&events];
   if (!stored) stored = std::make_unique<ListColumns>(*this, events, listed_->first_row);
   if (events.add(column, stored->read(column)))
-    cache_.derived().charge(*listed_->list, events.column(column)->size(), Clock::now() - began);
+    cache().derived().charge(*listed_->list, events.column(column)->size(), Clock::now() - began);
   return *events.column(column);
 }
 
@@ -107,15 +107,11 @@ bool Reader::has_column(uint32_t block, size_t column) const {
                                plan_.schema()[column].name, &Field::name);
 }
 
-std::vector<expr::Values> Reader::bind(uint32_t block, const expr::Program& cut, uint32_t first,
-                                       const uint32_t* rows) {
-  const Schema& schema = plan_.schema();
+std::vector<expr::Values> Reader::bind(uint32_t block, const expr::Program& cut, const uint32_t* rows) {
   std::vector<expr::Values> inputs;
   inputs.reserve(cut.inputs().size());
-  for (const expr::Input& input : cut.inputs()) {
-    size_t column = index_of(schema, input.name);
-    inputs.push_back({values<char>(block, column) + first * width(schema[column].type), rows});
-  }
+  for (const expr::Input& input : cut.inputs())
+    inputs.push_back({values<char>(block, index_of(plan_.schema(), input.name)), rows});
   return inputs;
 }
 
@@ -134,15 +130,8 @@ const void* Reader::load(uint32_t block, size_t column) {
 }
 
 const void* Reader::stored_values(Block& block, size_t stored_column) {
-  return block.pieces.emplace_back(piece({*block.footer, *block.band, block.index, stored_column}))->data();
-}
-
-std::shared_ptr<const Buffer> Reader::piece(const PieceId& piece) {
-  if (!session_) session_ = cache_.session();
-  auto& last = last_pieces_[{&piece.band - piece.footer.bands.data(), piece.column}];
-  if (!last.second || last.first != piece.address())
-    last = {piece.address(), cache_.piece(piece, session_.get())};
-  return last.second;
+  const PieceId id{*block.footer, *block.band, block.index, stored_column};
+  return block.pieces.emplace_back(pieces_.read(id, block.may_recur))->data();
 }
 
 const void* Reader::converted_values(Block& block, const Field& field) {

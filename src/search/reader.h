@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "index/segment_cache.h"
+#include "search/page_pieces.h"
 #include "search/plan.h"
 #include "search/search.h"
 #include "search/shortlist.h"
@@ -65,14 +65,14 @@ class Reader {
     Reader& reader_;
   };
 
-  // Both keep a reference to the limits.
-  Reader(const Plan& plan, SegmentCache& cache, const PageLimits& limits);
+  // Keeps references to its arguments.
+  Reader(const Plan& plan, PagePieces& pieces, const PageLimits& limits);
   // For other work within the same page.
-  Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.cache_, outer.limits_) {}
+  Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.pieces_, outer.limits_) {}
   ~Reader();
 
   const Plan& plan() const { return plan_; }
-  SegmentCache& cache() { return cache_; }
+  SegmentCache& cache() { return pieces_.cache(); }
   // Any loop that may be long calls this. Throws kRetry if the search was abandoned.
   void pause_point() const;
 
@@ -80,12 +80,12 @@ class Reader {
   const Timeline::Segment& segment_at(uint64_t row);
   std::shared_ptr<const Footer> footer(const Timeline::Segment& segment);
 
-  std::shared_ptr<const Buffer> piece(const PieceId& piece);
+  std::shared_ptr<const Buffer> piece(const PieceId& piece) { return pieces_.read(piece, false); }
 
   // These return the block's number among the open ones. The second has the events from `first` on of a list
   // of the shortlist in use.
   uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
-                const Band& band, size_t block);
+                const Band& band, size_t block, bool may_recur = false);
   uint32_t open(const EventList& events, size_t first);
   // Witnesses that hold every event of the role in `times`. Null if the shortlist in use has none.
   const EventList* witnesses_for(size_t role, std::span<const Interval> times) const;
@@ -102,9 +102,8 @@ class Reader {
     return static_cast<const T*>(data ? data : load(block, column));
   }
   bool has_column(uint32_t block, size_t column) const;
-  // The inputs of `cut`, which reads one event's columns, for the block's `rows`, or else those from `first`.
-  std::vector<expr::Values> bind(uint32_t block, const expr::Program& cut, uint32_t first,
-                                 const uint32_t* rows);
+  // The inputs of `cut`, which reads one event's columns, for the block's `rows`.
+  std::vector<expr::Values> bind(uint32_t block, const expr::Program& cut, const uint32_t* rows);
 
   // The events' row numbers within their segment, or for a list, its surroundings.
   const uint32_t* local_rows(uint32_t block) { return values<uint32_t>(block, stride_ - 1); }
@@ -122,6 +121,7 @@ class Reader {
     const EventList* list = nullptr;
     const Band* band = nullptr;
     std::shared_ptr<const Footer> footer;
+    bool may_recur = false;  // See PagePieces.
     std::vector<std::shared_ptr<const Buffer>> pieces;
   };
 
@@ -131,14 +131,11 @@ class Reader {
   const void* converted_values(Block& block, const Field& field);
 
   const Plan& plan_;
-  SegmentCache& cache_;
+  PagePieces& pieces_;
   const PageLimits& limits_;
   const size_t stride_;                         // The schema's columns, and then the row numbers.
   const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.
   std::shared_ptr<const Footer> footer_;        // Its footer, once asked for.
-  std::unique_ptr<ByteSource> session_;
-  // The last read of each column of each band. The cache may not keep it, and the next window may lie in it.
-  std::map<std::pair<size_t, size_t>, std::pair<Address, std::shared_ptr<const Buffer>>> last_pieces_;
   std::vector<Block> blocks_;
   std::vector<const void*> data_;  // By block, then column; null until it is read.
   const Listed* listed_ = nullptr;

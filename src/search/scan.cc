@@ -3,17 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/band_choice.h"
-
 namespace corrow {
 namespace {
 
-// Finding a window in a block costs about as much as testing this many rows, or merging this many with
-// those of other bands.
+// Finding a window in a block costs about as much as sifting this many rows.
 constexpr size_t kRowsPerLookup = 16;
-constexpr size_t kMergedRowsPerLookup = 4;
-// And gathering one row's position, as much as reading this many in order.
-constexpr size_t kRowsPerGather = 12;
 constexpr size_t kOpenBlocksPerShrinking = 64;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
@@ -31,6 +25,20 @@ Indices ends_of(std::span<const Interval> intervals, std::span<const Nanos> time
   Indices found(edges.size());
   kernels::locate(times, edges, found.data());
   return found;
+}
+
+void set_bits(RowBits& bits, uint32_t first, uint32_t end) {
+  if (first >= end) return;
+  const uint64_t head = ~uint64_t{0} << first % 64;
+  const uint64_t tail = ~uint64_t{0} >> (63 - (end - 1) % 64);
+  const uint32_t last_word = (end - 1) / 64;
+  if (first / 64 == last_word) {
+    bits[last_word] |= head & tail;
+    return;
+  }
+  bits[first / 64] |= head;
+  std::fill(&bits[first / 64 + 1], &bits[last_word], ~uint64_t{0});
+  bits[last_word] |= tail;
 }
 
 }  // namespace
@@ -89,7 +97,13 @@ std::vector<Place> Scan::from_witnesses(const EventList& events) {
   uint32_t first = 0;
   auto test = [&] {
     reader_.cache().listed_rows += std::ssize(among);
-    append_passing(reader_.open(events, first), reader_.plan().roles[role_].own_cut, among, places);
+    const uint32_t block = reader_.open(events, first);
+    Indices passed;
+    if (const auto& cut = reader_.plan().roles[role_].own_cut)
+      cut->select(reader_.bind(block, *cut, among.data()), among.size(), passed);
+    else
+      passed = all_below(among.size());
+    for (uint32_t index : passed) places.push_back(block * kBlockRows + among[index]);
     among.clear();
   };
   for (size_t i = 0; i < ends.size(); i += 2) {
@@ -137,7 +151,8 @@ void Scan::choose_tracks() {
   footer_ = reader_.footer(*segment_);
   tracks_.clear();
   for (const Band& band : footer_->bands)
-    if (may_pass(reader_.plan().roles[role_], *footer_, band)) tracks_.push_back({&band, 0});
+    if (auto tests = reader_.plan().roles[role_].sieve.tests_for(reader_.plan(), *footer_, band))
+      tracks_.push_back({&band, *std::move(tests)});
 }
 
 bool Scan::seek_in_segment() {
@@ -203,111 +218,54 @@ void Scan::read_block(const Track& track, uint32_t first_row, uint32_t end_row, 
                          bounds.max_event);
     if (picks.empty()) return;
   }
-  uint32_t block = reader_.open(*segment_, footer_, *track.band, track.block);
+  uint32_t block =
+      reader_.open(*segment_, footer_, *track.band, track.block, /*may_recur=*/!plan.is_member(role_));
   Stretch stretch{0, track.band->block_rows(track.block)};
   if (first_row > bounds.first_row)
     stretch.first = first_at_least(reader_.local_rows(block), 0, stretch.end, first_row);
   if (end_row <= bounds.last_row)
     stretch.end = first_at_least(reader_.local_rows(block), stretch.first, stretch.end, end_row);
 
-  Indices among = picks.empty() ? rows_in_times(block, bounds, stretch) : picked(block, picks, stretch);
-  if (among.empty() && (!picks.empty() || stretch.first == stretch.end)) return;
-  reader_.cache().band_rows += among.empty() ? stretch.end - stretch.first : std::ssize(among);
-  apply_cut(block, stretch, among.empty() ? nullptr : &among, out);
+  if (stretch.first == stretch.end) return;
+
+  RowBits bits = picks.empty() ? rows_in_times(block, bounds, stretch) : picked(block, picks, stretch);
+  reader_.cache().band_rows += stretch.end - stretch.first;
+  plan.roles[role_].sieve.sift(reader_, block, track.band->block_rows(track.block), track.tests, bits, out);
 }
 
-// Narrows `stretch` to the wanted times. Where those leave wide gaps in it, also returns the rows in them.
-Indices Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& stretch) {
+// The rows of `stretch` in the wanted times; and those between, where that is quicker.
+RowBits Scan::rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch stretch) {
+  RowBits bits{};
   std::span wanted = reaching(times_, bounds.first_time, bounds.last_time);
-  if (wanted.empty()) {
-    stretch.end = stretch.first;
-    return {};
+  if (wanted.empty()) return bits;
+  if (wanted.front().start <= bounds.first_time && wanted.front().end > bounds.last_time) {
+    set_bits(bits, stretch.first, stretch.end);
+    return bits;
   }
-  auto find = [&](std::span<const Interval> intervals) {
-    const auto* times = reader_.values<Nanos>(block, kTimeColumn);
-    Indices found = ends_of(intervals, {times + stretch.first, times + stretch.end});
-    for (uint32_t& at : found) at += stretch.first;
-    return found;
-  };
-  if (wanted.front().start > bounds.first_time || wanted.back().end <= bounds.last_time) {
-    const Indices ends = find(std::array{Interval{wanted.front().start, wanted.back().end}});
-    stretch = {ends[0], ends[1]};
-  }
-  size_t rows = stretch.end - stretch.first;
-  if (wanted.size() == 1 || rows == 0) return {};
-  const bool merged = tracks_.size() > 1;
-  if (merged) {  // Other bands' blocks cut this one into many stretches.
-    const auto* times = reader_.values<Nanos>(block, kTimeColumn);
-    wanted = reaching(wanted, times[stretch.first], times[stretch.end - 1]);
-  }
-  if (wanted.size() * (merged ? kMergedRowsPerLookup : kRowsPerLookup) > rows) return {};
-
-  const Indices found = find(wanted);
-  size_t count = 0;
-  for (size_t i = 0; i < found.size(); i += 2) count += found[i + 1] - found[i];
-  if (count * 2 > rows) return {};
-  // Most windows hold one event or none, so the first is written without a branch.
-  Indices among(count + 1);
-  for (size_t i = 0, out = 0; i < found.size(); i += 2) {
-    among[out] = found[i];
-    for (uint32_t more = 1; more < found[i + 1] - found[i]; ++more) among[out + more] = found[i] + more;
-    out += found[i + 1] - found[i];
-  }
-  among.pop_back();
-  if (among.empty()) stretch.end = stretch.first;
-  return among;
+  const auto* all = reader_.values<Nanos>(block, kTimeColumn);
+  const std::span times(all + stretch.first, all + stretch.end);
+  wanted = reaching(wanted, times.front(), times.back());
+  if (wanted.empty()) return bits;
+  const std::array hull{Interval{wanted.front().start, wanted.back().end}};
+  const Indices ends = ends_of(wanted.size() * kRowsPerLookup > times.size() ? hull : wanted, times);
+  for (size_t i = 0; i < ends.size(); i += 2)
+    set_bits(bits, stretch.first + ends[i], stretch.first + ends[i + 1]);
+  return bits;
 }
 
-Indices Scan::picked(uint32_t block, std::span<const EventId> picks, Stretch stretch) {
+RowBits Scan::picked(uint32_t block, std::span<const EventId> picks, Stretch stretch) {
   const auto* events = reader_.values<uint64_t>(block, kEventColumn);
-  Indices among;
+  RowBits bits{};
   if (std::is_sorted(events + stretch.first, events + stretch.end)) {
     for (const EventId& pick : picks) {
-      stretch.first = first_at_least(events, stretch.first, stretch.end, pick.event);
-      if (stretch.first < stretch.end && events[stretch.first] == pick.event) among.push_back(stretch.first);
+      const uint32_t at = stretch.first = first_at_least(events, stretch.first, stretch.end, pick.event);
+      if (at < stretch.end && events[at] == pick.event) set_bits(bits, at, at + 1);
     }
-    return among;
+    return bits;
   }
   for (uint32_t at = stretch.first; at < stretch.end; ++at)
-    if (std::ranges::binary_search(picks, events[at], {}, &EventId::event)) among.push_back(at);
-  return among;
-}
-
-// Appends the rows of `among`, or else of `stretch`, that pass the role's own cut.
-void Scan::apply_cut(uint32_t block, Stretch stretch, const Indices* among, std::vector<Place>& out) {
-  const Role& role = reader_.plan().roles[role_];
-  if (among) return append_passing(block, role.own_cut, *among, out);
-  size_t rows = stretch.end - stretch.first;
-  if (const auto& filter = role.energy_filter) {
-    std::array<uint32_t, kBlockRows + kernels::kSlack> inside;
-    std::span energies(reader_.values<float>(block, filter->column) + stretch.first, rows);
-    size_t count = kernels::select_in_ranges(energies, filter->ranges, stretch.first, inside.data());
-    if (filter->r_squared && count * kRowsPerGather > rows) {
-      std::array<const float*, 3> position{};
-      for (auto [axis, column] : std::views::zip(position, *reader_.plan().position_columns))
-        axis = reader_.values<float>(block, column) + stretch.first;
-      count = kernels::select_in_ranges(energies, filter->ranges, position, *filter->r_squared, stretch.first,
-                                        inside.data());
-      return append_passing(block, filter->rest_inside, std::span(inside).first(count), out);
-    }
-    return append_passing(block, filter->rest, std::span(inside).first(count), out);
-  }
-  if (!role.own_cut)
-    return out.append_range(
-        std::views::iota(block * kBlockRows + stretch.first, block * kBlockRows + stretch.end));
-  Indices passed;
-  role.own_cut->select(reader_.bind(block, *role.own_cut, stretch.first, nullptr), rows, passed);
-  out.append_range(passed |
-                   std::views::transform([=](uint32_t i) { return block * kBlockRows + stretch.first + i; }));
-}
-
-void Scan::append_passing(uint32_t block, const std::optional<expr::Program>& cut,
-                          std::span<const uint32_t> rows, std::vector<Place>& out) {
-  auto place = std::views::transform([block](uint32_t row) { return block * kBlockRows + row; });
-  if (!cut || rows.empty()) return out.append_range(rows | place);
-  Indices passed;
-  cut->select(reader_.bind(block, *cut, 0, rows.data()), rows.size(), passed);
-  out.append_range(passed | std::views::transform([rows](uint32_t i) { return rows[i]; }) | place);
+    if (std::ranges::binary_search(picks, events[at], {}, &EventId::event)) set_bits(bits, at, at + 1);
+  return bits;
 }
 
 }  // namespace corrow

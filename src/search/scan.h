@@ -41,7 +41,8 @@ class Scan {
  private:
   struct Track {
     const Band* band;
-    size_t block;
+    Sieve::Tests tests;
+    size_t block = 0;
     const BlockBounds& bounds() const { return band->blocks[block]; }
   };
   // [first, end) of a block's indices.
@@ -59,11 +60,8 @@ class Scan {
   void read_stretch(std::vector<Place>& out);
   void interleave(std::span<Place> places, uint32_t first_row, uint32_t end_row);
   void read_block(const Track& track, uint32_t first_row, uint32_t end_row, std::vector<Place>& out);
-  Indices rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch& stretch);
-  Indices picked(uint32_t block, std::span<const EventId> picks, Stretch stretch);
-  void apply_cut(uint32_t block, Stretch stretch, const Indices* among, std::vector<Place>& out);
-  void append_passing(uint32_t block, const std::optional<expr::Program>& cut, std::span<const uint32_t> rows,
-                      std::vector<Place>& out);
+  RowBits rows_in_times(uint32_t block, const BlockBounds& bounds, Stretch stretch);
+  RowBits picked(uint32_t block, std::span<const EventId> picks, Stretch stretch);
 
   Reader& reader_;
   size_t role_;

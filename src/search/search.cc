@@ -67,7 +67,8 @@ Json Search::scope_of(std::span<const Slice> slices) const {
 Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
-  Reader reader(state_->plan, cache, limits);
+  PagePieces pieces(cache);
+  Reader reader(state_->plan, pieces, limits);
   return state_->output->run(slice, limits, reader);
 }
 

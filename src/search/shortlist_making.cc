@@ -16,11 +16,12 @@ namespace {
 using expr::Subject;
 
 // Pairs are listed if they take no more than this. Beyond it, finding them again is nearly as quick.
-constexpr size_t kBytesPerRow = 4;
-constexpr size_t kBytesPerList = 4096;
-// A list may be over that by this much for a while, so that a short crowd does not cut it in two.
-constexpr size_t kPassingExcess = 2 << 20;
-constexpr size_t kPageBytes = 256 << 10;
+constexpr int64_t kBytesPerRow = 4;
+constexpr int64_t kBytesPerList = 4096;
+// Pairs that take this much more than their rows allow are a crowd. A smaller one does not cut a list in two.
+constexpr int64_t kCrowdBytes = 1 << 20;
+// A crowd is taken to be this many times as long as is known so far, and at least a block.
+constexpr uint64_t kCrowdGrowth = 3;
 // Well within a call's time, so that a slow search is not begun again and again.
 constexpr Duration kLongestMaking = 250ms;
 constexpr size_t kMostWitnesses = 1 << 19;
@@ -33,7 +34,11 @@ class Needs {
     std::set<size_t> classes;  // Their looser forms.
   };
 
-  explicit Needs(const Plan& plan) : plan_(plan), roles_(plan.roles.size()) {
+  // `asked` is about to test the pairs, perhaps on columns that the envelope leaves alone.
+  Needs(const Plan& plan, const Plan& asked) : plan_(plan), roles_(plan.roles.size()) {
+    for (const expr::Input& input : asked.listed_cut->inputs())
+      roles_[input.subject == Subject::kPrompt ? Plan::kPromptRole : Plan::kDelayedRole].columns.insert(
+          index_of(plan.schema(), input.name));
     for (size_t role = 0; role < roles_.size(); ++role) add(role, plan.roles[role].cut, Subject::kEvent);
     add_members(plan.search().where);
     for (const NearPlan& near : plan.near) {
@@ -137,6 +142,32 @@ class PairCopier : public Output {
   size_t split_;
 };
 
+// The bytes that the rows so far allow, less those that their pairs take. A crowd begins where it was
+// highest.
+struct Balance {
+  uint64_t row;
+  int64_t now = kBytesPerList;
+  int64_t best = now;
+  uint64_t best_end = row;
+
+  // The first column has the prompts' rows, from `first_row`. They are all the pairs before row `end`, and
+  // perhaps some of its.
+  void add(const Table& pairs, uint64_t first_row, uint64_t end) {
+    const auto pair_bytes = static_cast<int64_t>(pairs.bytes() / std::max<size_t>(pairs.rows, 1));
+    for (uint32_t prompt : pairs.columns[0].values<uint32_t>()) {
+      go_to(first_row + prompt);
+      now -= pair_bytes;
+    }
+    go_to(end);
+  }
+
+  void go_to(uint64_t next) {
+    now += kBytesPerRow * static_cast<int64_t>(next - row);
+    row = next;
+    if (now > best) std::tie(best, best_end) = std::pair(now, next);
+  }
+};
+
 class Making {
  public:
   Making(const Plan& wide, const std::shared_ptr<const Recipe>& recipe, const Surroundings& around,
@@ -146,26 +177,26 @@ class Making {
         around_(around),
         rows_(rows),
         reader_(wide, asker),
-        needs_(wide),
+        needs_(wide, asker.plan()),
         segment_(reader_.segment_at(rows.first)) {}
 
   DerivedCache::Entries run() && {
     const PairCopier copier(plan_, needs_, around_.first_row);
     Table pairs = Table::zeros(copier.schema());
-    auto allowed = [&](uint64_t end) { return kBytesPerList + kBytesPerRow * (end - rows_.first); };
-    const PageLimits limits{kPageBytes, began_ + kLongestMaking};
+    const PageLimits limits{kCrowdBytes + kCrowdBytes / 4, began_ + kLongestMaking};
     Cursor cursor{rows_.first};
-    uint64_t listed_end = rows_.first;
-    bool crowded = false;
+    Balance balance{rows_.first};
     for (bool more = true; more;) {
-      const Page page = find_pairs({cursor, rows_.end}, limits, reader_, copier);
-      pairs.append(page.rows);
+      Page page = find_pairs({cursor, rows_.end}, limits, reader_, copier);
       cursor = page.resume.value_or(Cursor{rows_.end});
-      crowded = pairs.bytes() > allowed(cursor.prompt);
-      if (!crowded) listed_end = cursor.prompt;
-      more = page.resume && Clock::now() < limits.until &&
-             pairs.bytes() <= std::min(allowed(rows_.end), allowed(cursor.prompt) + kPassingExcess);
+      balance.add(page.rows, around_.first_row, cursor.prompt);
+      pairs.append(page.rows);
+      more = page.resume && balance.best - balance.now < kCrowdBytes && Clock::now() < limits.until;
     }
+    const bool crowded = balance.now < 0 || balance.best - balance.now >= kCrowdBytes;
+    uint64_t listed_end = crowded ? balance.best_end : cursor.prompt;
+    const uint64_t crowd_before = crowd_ending_at(rows_.first);
+    if (listed_end - rows_.first < crowd_before && crowded) listed_end = rows_.first;  // A mere lull.
     if (listed_end > rows_.first) {
       const auto list = blank(rows_.first, listed_end);
       const auto prompts = pairs.columns[0].values<uint32_t>();
@@ -174,7 +205,13 @@ class Making {
       add_witnesses(list);
       keep(list);
     }
-    if (crowded || made_.empty()) note_crowd(listed_end, cursor.prompt + 1);
+    if (listed_end < rows_.end && (crowded || made_.empty())) {
+      const uint64_t known = std::max(cursor.prompt - listed_end, made_.empty() ? crowd_before : 0);
+      const auto crowd = blank(
+          listed_end, std::min(listed_end + std::max<uint64_t>(kCrowdGrowth * known, kBlockRows), rows_.end));
+      crowd->crowded = true;
+      keep(crowd);
+    }
     return std::move(made_);
   }
 
@@ -194,17 +231,15 @@ class Making {
     made_.push_back(list);
   }
 
-  // Twice as long as a crowd just before it, so that a long one is tried only a few times.
-  void note_crowd(uint64_t first, uint64_t end) {
+  // Its rows; 0 if there is none.
+  uint64_t crowd_ending_at(uint64_t row) {
     for (const auto entries = reader_.cache().derived().beside(segment_.stored);
          const auto& entry : *entries) {
       const auto& before = static_cast<const Shortlist&>(*entry);
-      if (before.recipe == recipe_ && before.crowded && segment_.first_row + before.end == first)
-        end = std::max(end, first + uint64_t{2} * (before.end - before.first));
+      if (before.recipe == recipe_ && before.crowded && segment_.first_row + before.end == row)
+        return before.end - before.first;
     }
-    const auto list = blank(first, std::min(end, rows_.end));
-    list->crowded = true;
-    keep(list);
+    return 0;
   }
 
   // The bands are read once, around all pairs. Most of those witnesses only show that a pair is beyond doubt.
@@ -294,9 +329,11 @@ std::shared_ptr<const Recipe> recipe_of(const Plan& wide, Envelope envelope) {
   SearchRequest farthest{envelope.search};
   std::vector<ClassSpec>& classes = farthest.search.classes;
   for (size_t strict = 1; strict < classes.size(); strict += 2)
-    classes[strict] = {classes[strict].name, classes[strict - 1].events, classes[strict - 1].with, classes[strict - 1].window, classes[strict - 1].where};
-  return std::make_shared<Recipe>(std::move(envelope), wide.schema(), reach_of(farthest),
-                                  std::vector(std::from_range, wide.roles | std::views::transform(&Role::cut)));
+    classes[strict] = {classes[strict].name, classes[strict - 1].events, classes[strict - 1].with,
+                       classes[strict - 1].window, classes[strict - 1].where};
+  return std::make_shared<Recipe>(
+      std::move(envelope), wide.schema(), reach_of(farthest),
+      std::vector(std::from_range, wide.roles | std::views::transform(&Role::cut)));
 }
 
 std::vector<std::vector<size_t>> witness_roles(const Plan& plan, const Recipe& recipe) {

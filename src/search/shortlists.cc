@@ -46,8 +46,7 @@ Fit fit(const Recipe& recipe, const Plan& plan, const Question& question, const 
   };
 
   Fit found{.serves = true,
-            .suffices = outline.is_like(envelope.founder) &&
-                        std::ranges::all_of(question.search.vetoes, has_wider) &&
+            .suffices = envelope.is_for(outline) && std::ranges::all_of(question.search.vetoes, has_wider) &&
                         std::ranges::all_of(question.search.near, has_wider, &NearSpec::look)};
   for (const LookSpec& veto : asked.vetoes) {
     const size_t loose = first_wider(veto, envelope.loose_vetoes);
@@ -133,7 +132,7 @@ const Shortlists::Maker* Shortlists::maker_for(uint64_t row) {
   if (!maker_) {
     std::vector<const Envelope*> relatives;
     for (const auto& recipe : fits_ | std::views::keys)
-      if (outline_.is_like(recipe->envelope.founder)) relatives.push_back(&recipe->envelope);
+      if (recipe->envelope.is_for(outline_)) relatives.push_back(&recipe->envelope);
     maker_ = std::make_unique<Maker>(plan_, Envelope::around(question_, relatives));
   }
   lock.unlock();

@@ -150,6 +150,20 @@ Matches Matcher::next(size_t most) {
   return found.take(joined(anchors_, events_, found, condition_.visitor).select(*left));
 }
 
+size_t Matcher::count_next(size_t most) {
+  if (grid_ || (condition_.sphere ? condition_.sphere->rest : condition_.program)) return next(most).size();
+  events_.reader().pause_point();
+  size_t count = 0;
+  if (const auto& sphere = condition_.sphere) {
+    count = kernels::count_close(walk_, anchors_[sphere->centre].positions(), events_.positions(),
+                                 sphere->squared, kMostTried);
+    skip_finished_anchors();
+  }
+  for (; !condition_.sphere && !done(); skip_finished_anchors())
+    count += walk_.end[walk_.anchor] - std::exchange(walk_.event, walk_.end[walk_.anchor]);
+  return count;
+}
+
 Tuples joined(const Tuples& anchors, const Events& events, const Matches& matches, expr::Subject visitor) {
   Tuples tuples = anchors.take(matches.anchors);
   tuples.add(visitor, events.take(matches.events));

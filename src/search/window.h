@@ -49,6 +49,8 @@ class Matcher {
 
   // At most about `most` matches. May be empty before the matcher is done.
   Matches next(size_t most);
+  // The number of the next matches, which is quicker to find than they are.
+  size_t count_next(size_t most);
 
   bool done() const { return walk_.anchor == walk_.first.size(); }
   // The next to be tried.

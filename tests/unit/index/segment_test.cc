@@ -208,7 +208,8 @@ TEST(SegmentCache, DerivedDataOutlastsAnyScanAndAllKeepsToTheCapacity) {
     const auto footer = cache.footer(store.add(rows));
     for (const Band& band : footer->bands)
       for (size_t block = 0; block < band.blocks.size(); ++block)
-        for (size_t column = 0; column <= footer->row_column(); ++column) cache.piece({*footer, band, block, column});
+        for (size_t column = 0; column <= footer->row_column(); ++column)
+          cache.piece({*footer, band, block, column});
   };
   for (int turn = 0; turn < 10; ++turn) {
     scan();

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <random>
 
+#include "base/error.h"
 #include "expr/program.h"
 
 namespace corrow {
@@ -16,7 +17,9 @@ bool proved(const Json& search, const Json& wider) {
   return implies(ours.prompt, ours.classes, theirs.prompt, theirs.classes);
 }
 
-bool proved_cut(const std::string& cut, const std::string& wider) { return proved({{"prompt", cut}}, {{"prompt", wider}}); }
+bool proved_cut(const std::string& cut, const std::string& wider) {
+  return proved({{"prompt", cut}}, {{"prompt", wider}});
+}
 
 TEST(Implication, AStricterLimitImpliesALooserAndNotTheReverse) {
   for (auto [strict, loose] : std::vector<std::pair<std::string, std::string>>{

@@ -23,36 +23,72 @@ class Kernels : public testing::TestWithParam<int64_t> {
 };
 INSTANTIATE_TEST_SUITE_P(Targets, Kernels, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()));
 
-TEST_P(Kernels, SelectKeepsBothEndsAndDropsNan) {
-  const std::array<kernels::FloatRange, 2> ranges = {{{-INFINITY, 1}, {3, 4}}};
-  for (size_t count = 0; count < 70; ++count) {
-    std::vector<float> values(count);
-    std::vector<uint32_t> expected;
-    for (size_t i = 0; i < count; ++i) {
-      values[i] = random() % 8 == 0 ? NAN : random() % 6;
-      if (values[i] <= 1 || values[i] == 3 || values[i] == 4) expected.push_back(100 + i);
-    }
-    std::vector<uint32_t> found(count + kernels::kSlack);
-    found.resize(kernels::select_in_ranges(values, ranges, 100, found.data()));
-    EXPECT_EQ(found, expected);
+// The rows that `keep` leaves of every third word of a block's, and those that `passes` says it should.
+template <class Keep, class Passes>
+void expect_kept(size_t count, Keep keep, Passes passes) {
+  std::vector<uint64_t> bits(count / 64 + 1);
+  std::vector<uint32_t> expected;
+  for (uint32_t row = 0; row < count; ++row) {
+    if (row / 64 % 3 == 1 || row % 7 == 0) continue;
+    bits[row / 64] |= uint64_t{1} << row % 64;
+    if (passes(row)) expected.push_back(100 + row);
+  }
+  keep(kernels::Rows{bits.data(), count});
+  std::vector<uint32_t> found(count + kernels::kSlack);
+  found.resize(kernels::list_rows({bits.data(), count}, 100, found.data()));
+  EXPECT_EQ(found, expected);
+  EXPECT_TRUE(count < 100 || !expected.empty());
+}
+
+TEST_P(Kernels, RangesAndMasksKeepWhatAPlainLoopKeepsInEveryType) {
+  std::mt19937 random(1);
+  const std::array<expr::Range, 3> ranges = {{{-INFINITY, -2}, {0.7, 1}, {2.5, 1e30}}};
+  for (uint8_t number = 1; number < std::to_underlying(Type::kAddress); ++number) {
+    visit_type(Type{number}, [&]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) {
+        for (size_t count : {1, 63, 64, 333}) {
+          std::vector<T> values(count + 64);
+          for (T& value : values) {
+            value = static_cast<T>(static_cast<int>(random() % 8) - 3);
+            if constexpr (std::is_floating_point_v<T>)
+              value = std::array<T, 4>{value, value, 0.7F, NAN}[random() % 4];
+          }
+          expect_kept(
+              count,
+              [&](auto rows) {
+                kernels::keep_in_ranges(
+                    Type{number}, values.data(),
+                    std::span(ranges).first(sizeof(T) == 8 && std::is_integral_v<T> ? 2 : 3), rows);
+              },
+              [&](size_t row) {
+                return std::ranges::any_of(
+                    std::span(ranges).first(sizeof(T) == 8 && std::is_integral_v<T> ? 2 : 3),
+                    [value = static_cast<double>(values[row])](expr::Range range) {
+                      return range.low <= value && value <= range.high;
+                    });
+              });
+          if constexpr (std::is_integral_v<T>)
+            for (bool some : {false, true})
+              expect_kept(
+                  count, [&](auto rows) { kernels::keep_by_bits(sizeof(T), values.data(), 6, some, rows); },
+                  [&](size_t row) { return ((values[row] & 6) != 0) == some; });
+        }
+      }
+    });
   }
 }
 
-TEST_P(Kernels, SelectInsideKeepsTheSurfaceAndDropsNan) {
-  const std::array<kernels::FloatRange, 1> ranges = {{{0, 4}}};
-  for (size_t count = 0; count < 200; ++count) {
-    std::array<std::vector<float>, 4> columns;
-    for (auto& column : columns)
-      for (size_t i = 0; i < count + 16; ++i) column.push_back(random() % 20 == 0 ? NAN : random() % 6);
-    const auto& [energy, x, y, z] = columns;
-    std::vector<uint32_t> expected;
-    for (size_t i = 0; i < count; ++i)
-      if (energy[i] <= 4 && x[i] * x[i] + y[i] * y[i] + z[i] * z[i] <= 25) expected.push_back(100 + i);
-    std::vector<uint32_t> found(count + kernels::kSlack);
-    found.resize(kernels::select_in_ranges(std::span(energy).first(count), ranges,
-                                           {x.data(), y.data(), z.data()}, 25, 100, found.data()));
-    EXPECT_EQ(found, expected);
-  }
+TEST_P(Kernels, KeepInsideKeepsTheSurfaceAndDropsNan) {
+  std::mt19937 random(1);
+  std::array<std::vector<float>, 3> axes;
+  for (auto& axis : axes)
+    for (int i = 0; i < 1064; ++i)
+      axis.push_back(random() % 30 == 0 ? NAN : static_cast<float>(random() % 4));
+  const auto& [x, y, z] = axes;
+  for (size_t count : {5, 64, 999})
+    expect_kept(
+        count, [&](auto rows) { kernels::keep_inside({x.data(), y.data(), z.data()}, 9, rows); },
+        [&](size_t row) { return x[row] * x[row] + y[row] * y[row] + z[row] * z[row] <= 9; });
 }
 
 TEST_P(Kernels, LocateIsLowerBoundForKeysInAnyOrder) {

@@ -24,7 +24,8 @@ class Shortcuts : public testing::Test {
 TEST_F(Shortcuts, LookingBackFromRareDelayedEventsLosesNoPair) {
   for (const Json& window : {Json::array({"0 ns", "1 ms"}), Json::array({"3 ms", "40 ms"})}) {
     Json search = {{"delayed", "energy >= 3.5"}, {"window", window}, {"where", "distance <= 4 m"}};
-    Table looked_back = quiet().search({{"search", search}, {"skims", false}}, {.hurried = true, .slice_rows = 70'001}).rows;
+    Table looked_back =
+        quiet().search({{"search", search}, {"skims", false}}, {.hurried = true, .slice_rows = 70'001}).rows;
     search["delayed"] = "";
     search["where"] = "distance <= 4 m and delayed.energy >= 3.5";
     EXPECT_GT(looked_back.rows, 10);
@@ -61,7 +62,10 @@ TEST_F(Shortcuts, VetoingByMemberDropsTheSamePairs) {
     EXPECT_GT(expected, 1000);
     for (const char* output : {"count", "cut_flow"})
       for (bool skims : {false, true})
-        EXPECT_EQ(crowded().search({{"search", vetoed}, {"output", output}, {"skims", skims}}).report["count"], expected) << look;
+        EXPECT_EQ(
+            crowded().search({{"search", vetoed}, {"output", output}, {"skims", skims}}).report["count"],
+            expected)
+            << look;
   }
 }
 
