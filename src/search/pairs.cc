@@ -78,7 +78,7 @@ class PairFinder {
   void pace(Clock::time_point began) {
     auto now = Clock::now();
     size_t affordable = batch_ * kLongestBatch / std::max(now - began, Duration(1));
-    batch_ = std::min(std::max(affordable, kFirstBatch), largest_batch_);
+    batch_ = std::clamp<size_t>(affordable, 1, largest_batch_);
     if (std::exchange(got_going_, true) || started_ >= limits_.until) return;
     limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
   }

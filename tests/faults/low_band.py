@@ -1,4 +1,4 @@
-"""A reader of the large runs whose cuts lie near the top of the low band, so that nodes keep that part."""
+"""A reader of the large runs whose cuts lie among the low energies, where the bands meet."""
 
 from contextlib import suppress
 
@@ -7,7 +7,7 @@ import numpy as np
 
 from . import large_runs, long_scopes, traffic
 
-THRESHOLDS = [0.32, 0.375, 0.4, 0.5, 0.55]  # Some share the floor from which rows are kept.
+THRESHOLDS = [0.32, 0.375, 0.4, 0.5, 0.55]
 AXIS = {"of": "prompt.energy", "edges": np.linspace(0.3, 0.6, 301).tolist()}
 
 

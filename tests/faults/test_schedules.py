@@ -5,6 +5,8 @@ import os
 import numpy as np
 import pytest
 
+from tests.waiting import eventually
+
 from . import large_runs, report, schedule
 from .faults import CLUSTER_FAULTS, FAULTS
 from .record import Record
@@ -36,7 +38,15 @@ def test_promises_hold_for_large_runs(tmp_path):
     assert any(call["request"]["reach"] == large_runs.REACH for call in searches)
 
 
-def test_the_large_runs_are_searched_through_every_skim(db):
+def test_the_large_runs_are_searched_through_shortlists(db):
     snapshot = db.load(large_runs.events(np.random.default_rng(0), large_runs.RUNS[0], 1, with_records=False))
-    skims = {role["skim"] for spec in large_runs.SEARCHES for role in snapshot.explain(**spec)["roles"]}
-    assert skims == {None, "neighbours", "high-band neighbours", "close neighbours", "flagged", "core"}
+
+    def reasons():
+        for spec in large_runs.SEARCHES:
+            snapshot.count(**spec)
+        return " ".join(
+            role["why"] for spec in large_runs.SEARCHES for role in snapshot.explain(**spec)["roles"]
+        )
+
+    eventually(lambda: "no shortlist" not in reasons())
+    assert "a search like it left a shortlist" in reasons()

@@ -29,6 +29,7 @@ ON_TIME = {
     "vetoes": [{"events": "(flags & 1) != 0", "window": ["prompt - 50 ms", "prompt"]}],
 }
 ENERGETIC = {"prompt": "energy > 1", "delayed": "energy > 1"}
+# Formats 1 and 2 have copies of rows for these, which must not be counted twice.
 SEARCH_BY_SKIM = {
     "neighbours": ON_TIME | {"where": "distance < 3 m"},
     "high-band neighbours": ON_TIME | ENERGETIC | {"where": "distance < 3 m"},
@@ -36,7 +37,6 @@ SEARCH_BY_SKIM = {
     "flagged": {"prompt": "(flags & 1) != 0"},
     "core": {"prompt": "energy > 1 and r < 8 m"},
 }
-FIRST_FORMAT_OF_SKIM = {"core": 2}
 
 
 class Stored:
@@ -119,14 +119,17 @@ def test_every_snapshot_has_its_runs_rows_and_records(stored):
 
 
 @pytest.mark.parametrize("skim", SEARCH_BY_SKIM)
-def test_every_skim_serves_and_is_right(stored, skim):
+def test_old_segments_gain_shortlists_and_are_right(stored, skim):
     search = SEARCH_BY_SKIM[skim]
     for snapshot, _, events in stored.snapshots("main"):
-        used = snapshot.explain(**search, runs=[1])["roles"][0]["skim"]
-        assert used == (skim if stored.format >= FIRST_FORMAT_OF_SKIM.get(skim, 1) else None)
         expected = reference.search(events.drop_columns("raw"), search)
         assert len(expected) > 5
-        reference.assert_same(snapshot.search(**search).table, expected)
+
+        def is_listed(snapshot=snapshot, expected=expected):
+            reference.assert_same(snapshot.search(**search).table, expected)
+            return snapshot.explain(**search, runs=[1])["roles"][0]["skim"] == "shortlist"
+
+        eventually(is_listed)
 
 
 def test_tags_and_users_remain(stored):
