@@ -129,7 +129,7 @@ class Snapshot:
         return pa.Table.from_pylist(rows, pa.schema(types))
 
     def explain(self, /, **search: Any) -> Json:
-        """Which skims would serve each role and why, and the rows that the search expects to read."""
+        """Whether a shortlist or the bands would serve each role and why, and the rows that it would test."""
         return dict(self._query(search, "explain").finish()["explain"])
 
     def compare(self, later: "Snapshot | str", /, **search: Any) -> "Comparison":
