@@ -101,11 +101,12 @@ Gather::Prospect Gather::prospect(const Ask& ask) {
   return known->second.lag > (coded ? kLagWorthRebuilding : 0s) ? Prospect::kSlow : Prospect::kSound;
 }
 
-// Among equals the order depends on the object alone, so that just one holder caches its pages.
+// Among equals the order depends on the object alone, so that just one holder caches its pages. For a
+// segment that is the first, which searches it.
 std::vector<std::pair<Gather::Prospect, Gather::Ask>> Gather::untried(size_t want) {
   const FragmentId& id = wants_[want].range.id;
   const int slots = wants_[want].volume->slots_size();
-  const uint64_t first = (id.volume + id.object) * kOddMixer >> 32;
+  const uint64_t first = tier_of(id.volume) == kIndex ? 0 : (id.volume + id.object) * kOddMixer >> 32;
   std::vector<std::pair<Prospect, Ask>> sources;
   for (int i = 0; i < slots; ++i) {
     const Ask ask{want, static_cast<int>((first + i) % slots)};
