@@ -4,11 +4,11 @@
 #include <random>
 
 #include "base/exit.h"
-#include "cluster/objects.h"
-#include "cluster/roster.h"
 #include "corrowd/config.h"
 #include "dataset/run_table.h"
 #include "etcd/etcd_kv.h"
+#include "volumes/objects.h"
+#include "volumes/roster.h"
 
 namespace corrow::dataset {
 namespace {

@@ -2,8 +2,8 @@
 // To run it, copy it into tests/unit/cluster/ and run `cluster_test --gtest_filter='Scale.*'`.
 #include <print>
 
-#include "cluster/placement.h"
-#include "cluster/rebalance.h"
+#include "volumes/placement.h"
+#include "repair/rebalance.h"
 #include "test_cluster.h"
 
 namespace corrow::cluster {

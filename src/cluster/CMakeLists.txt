@@ -1,1 +1,1 @@
-corrow_library(cluster PROTOS cluster.proto LINKS corrow_catalog corrow_store)
+corrow_library(cluster LINKS corrow_repair)

@@ -3,7 +3,7 @@
 #include "base/text.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
-#include "cluster/calls.h"
+#include "membership/calls.h"
 
 namespace corrow::cluster {
 namespace {

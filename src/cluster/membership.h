@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "cluster/context.h"
+#include "volumes/context.h"
 
 namespace corrow::cluster {
 

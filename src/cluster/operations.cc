@@ -1,7 +1,7 @@
 #include "cluster/operations.h"
 
 #include "base/text.h"
-#include "cluster/write_off.h"
+#include "repair/write_off.h"
 
 namespace corrow::cluster {
 namespace {

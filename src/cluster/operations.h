@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/api.h"
-#include "cluster/context.h"
+#include "volumes/context.h"
 
 namespace corrow::cluster {
 

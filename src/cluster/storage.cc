@@ -1,13 +1,13 @@
 #include "cluster/storage.h"
 
-#include "cluster/inspector.h"
 #include "cluster/membership.h"
 #include "cluster/operations.h"
-#include "cluster/reader.h"
-#include "cluster/repairer.h"
-#include "cluster/sweeper.h"
-#include "cluster/writer.h"
+#include "repair/inspector.h"
+#include "repair/repairer.h"
+#include "repair/sweeper.h"
 #include "store/erasure.h"
+#include "volumes/reader.h"
+#include "volumes/writer.h"
 
 namespace corrow {
 namespace {

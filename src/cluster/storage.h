@@ -7,10 +7,10 @@
 #include "base/counters.h"
 #include "base/directory.h"
 #include "catalog/catalog.h"
-#include "cluster/objects.h"
-#include "cluster/peers.h"
-#include "cluster/storage_options.h"
+#include "membership/peers.h"
 #include "store/file_system.h"
+#include "volumes/objects.h"
+#include "volumes/storage_options.h"
 
 namespace corrow {
 

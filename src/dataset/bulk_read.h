@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/objects.h"
 #include "index/timeline.h"
+#include "volumes/objects.h"
 
 namespace corrow::dataset {
 

@@ -5,8 +5,8 @@
 #include "base/api.h"
 #include "base/counters.h"
 #include "catalog/catalog.h"
-#include "cluster/objects.h"
 #include "index/timeline.h"
+#include "volumes/objects.h"
 
 namespace corrow {
 

@@ -6,8 +6,8 @@
 #include <span>
 
 #include "base/error.h"
-#include "cluster/objects.h"
 #include "index/timeline.h"
+#include "volumes/objects.h"
 
 namespace corrow::dataset {
 

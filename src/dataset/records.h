@@ -4,9 +4,9 @@
 #include <string>
 
 #include "catalog/catalog.h"
-#include "cluster/objects.h"
 #include "dataset.pb.h"
 #include "index/timeline.h"
+#include "volumes/objects.h"
 
 // The catalog keys of datasets, and conversions to and from their records. See docs/formats/datasets.md.
 namespace corrow::dataset {

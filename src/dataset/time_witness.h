@@ -3,8 +3,8 @@
 #include <optional>
 #include <span>
 
-#include "cluster/objects.h"
 #include "index/timeline.h"
+#include "volumes/objects.h"
 
 namespace corrow::dataset {
 

@@ -2,7 +2,7 @@
 
 #include "base/api.h"
 #include "base/threads.h"
-#include "cluster/objects.h"
+#include "volumes/objects.h"
 #include "worker/admission.h"
 #include "worker/seal.h"
 

@@ -3,7 +3,7 @@
 #include "base/api.h"
 #include "base/counters.h"
 #include "base/directory.h"
-#include "cluster/peers.h"
+#include "membership/peers.h"
 #include "worker/admission.h"
 
 namespace corrow {

@@ -6,10 +6,10 @@
 #include <unordered_map>
 
 #include "base/counters.h"
-#include "cluster/objects.h"
-#include "cluster/peers.h"
 #include "gateway/attention.h"
 #include "gateway/ledger.h"
+#include "membership/peers.h"
+#include "volumes/objects.h"
 
 namespace corrow {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/api.h"
-#include "cluster/peers.h"
 #include "dataset/datasets.h"
+#include "membership/peers.h"
 #include "worker/worker.h"
 
 namespace corrow {

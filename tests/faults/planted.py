@@ -177,7 +177,7 @@ BUGS = {
         trial=when_arranged,
     ),
     "sweeps_what_is_written_off": Bug(
-        "src/cluster/sweeper.cc",
+        "src/repair/sweeper.cc",
         "const VolumePtr volume = context_.map.volume(id);",
         "const VolumePtr volume = without_written_off(context_.map.volume(id));",
         DURABLE,

@@ -1,9 +1,9 @@
-#include "cluster/health.h"
+#include "membership/health.h"
 
 #include <gtest/gtest.h>
 
-#include "cluster/upload.h"
 #include "support/eventually.h"
+#include "volumes/upload.h"
 
 namespace corrow::cluster {
 namespace {

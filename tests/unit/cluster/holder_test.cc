@@ -1,4 +1,4 @@
-#include "cluster/holder.h"
+#include "volumes/holder.h"
 
 #include "base/plain.h"
 #include "test_cluster.h"

@@ -1,8 +1,8 @@
-#include "cluster/placement.h"
+#include "volumes/placement.h"
 
-#include "cluster/hedge_budget.h"
-#include "cluster/repair_plan.h"
+#include "repair/repair_plan.h"
 #include "test_cluster.h"
+#include "volumes/hedge_budget.h"
 
 namespace corrow::cluster {
 namespace {

@@ -1,5 +1,5 @@
-#include "cluster/holder.h"
 #include "test_cluster.h"
+#include "volumes/holder.h"
 
 namespace corrow::cluster {
 namespace {

@@ -3,13 +3,13 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/roster.h"
 #include "cluster/storage.h"
 #include "support/errors.h"
 #include "support/eventually.h"
 #include "support/lossy_network.h"
 #include "support/memory_file_system.h"
 #include "support/memory_kv.h"
+#include "volumes/roster.h"
 
 namespace corrow::cluster {
 

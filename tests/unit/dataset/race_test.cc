@@ -1,6 +1,6 @@
 #include <barrier>
 
-#include "cluster/volume.h"
+#include "volumes/volume.h"
 #include "writer.h"
 
 namespace corrow::dataset {

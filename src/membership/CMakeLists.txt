@@ -1,0 +1,1 @@
+corrow_library(membership PROTOS cluster.proto LINKS corrow_catalog)

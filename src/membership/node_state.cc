@@ -1,0 +1,20 @@
+#include "membership/node_state.h"
+
+namespace corrow::cluster {
+
+NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
+  if (!member) return {};
+  return {.rack = member->rack(),
+          .incarnation = member->incarnation(),
+          .disk_trouble = member->disk_trouble(),
+          .up = heartbeat && heartbeat->incarnation() == member->incarnation(),
+          .unwritable = member->unwritable(),
+          .draining = member->draining()};
+}
+
+NodeState state_of(Transaction& transaction, NodeId node) {
+  return state_of(transaction.get<Member>(member_key(node)).get(),
+                  transaction.get<Heartbeat>(alive_key(node)).get());
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/directory.h"
+#include "catalog/catalog.h"
+#include "cluster.pb.h"
+
+namespace corrow::cluster {
+
+inline constexpr std::string_view kMemberPrefix = "member/";
+inline constexpr std::string_view kAlivePrefix = "alive/";
+inline std::string member_key(NodeId node) { return std::format("{}{}", kMemberPrefix, node); }
+inline std::string alive_key(NodeId node) { return std::format("{}{}", kAlivePrefix, node); }
+
+// A node as the catalog shows it.
+struct NodeState {
+  std::string rack;
+  uint64_t incarnation = 0;
+  std::string disk_trouble;  // Why it is unwritable.
+  bool up = false;           // Its present incarnation has checked its disk, and has a heartbeat.
+  bool unwritable = false;
+  bool draining = false;
+  Clock::time_point down_since;  // As this node saw it.
+
+  bool takes_data() const { return up && !unwritable && !draining; }
+};
+
+// Either record may be null.
+NodeState state_of(const Member* member, const Heartbeat* heartbeat);
+// Makes the transaction depend on the answer.
+NodeState state_of(Transaction& transaction, NodeId node);
+
+}  // namespace corrow::cluster

@@ -1,0 +1,1 @@
+corrow_library(repair LINKS corrow_volumes)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <future>
+
+#include "repair/throttle.h"
+#include "volumes/context.h"
+
+namespace corrow::cluster {
+
+// Holds this node's disk against the catalog, and records there what it lacks, for repair to act on.
+// Safe to use from many threads.
+class Inspector {
+ public:
+  explicit Inspector(Context context) : context_(context) {}
+
+  // Looks for every fragment that this node should have, by name alone. Throws kRetry.
+  void take_inventory();
+  // Follows up suspicions, and starts a scrub if one is due. That runs until it is done or `stop` is set.
+  // For one thread at a time.
+  void tick(const std::stop_token& stop);
+  // A read of this fragment failed. That may be the reader's mistake, so it is checked first.
+  void suspect(FragmentId id);
+
+ private:
+  struct Loss {
+    uint64_t volume;
+    int slot;
+    NumberSet objects;
+  };
+
+  // The live objects of a slot that the catalog takes to be here, but that are absent or, if in `to_read`,
+  // damaged. Reads everything if that is nullopt.
+  std::optional<Loss> inspect(uint64_t id, const std::optional<NumberSet>& to_read,
+                              const std::function<void(size_t)>& pace);
+  void report(std::span<const Loss> losses);
+  void follow_up();
+  void scrub(const std::stop_token& stop);
+
+  Context context_;
+  Throttle scrub_rate_{context_.options.scrub_bytes_per_second};
+  std::mutex mutex_;
+  std::set<FragmentId> suspects_;
+  Clock::time_point next_scrub_;
+  std::future<void> scrubbing_;
+};
+
+}  // namespace corrow::cluster

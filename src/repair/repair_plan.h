@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+
+#include "volumes/roster.h"
+
+namespace corrow::cluster {
+
+// Something for this node to do about one slot.
+struct Job {
+  enum Kind {
+    kMend,       // Fetch what its own slot lacks.
+    kTakeOver,   // From a node that is down, draining or unable to mend it.
+    kRebalance,  // Take over from a node that has more than its share.
+    kGiveUp,     // Withdraw as heir, after a job that failed.
+  };
+  Kind kind;
+  uint64_t volume;
+  int slot;
+  NodeId holder;
+};
+
+// Some node is copying the slot, and seems able to finish.
+bool has_able_heir(const Roster& roster, const Slot& slot);
+// Some slot is not whole, or is on its way to another node.
+bool is_unsettled(const Roster& roster, const Volume& volume);
+
+// Finds this node's share of the cluster's repairs. Nodes need not agree: a claim in the catalog decides who
+// does a job, and a job that its first choice leaves undone falls to the next.
+class RepairPlanner {
+ public:
+  RepairPlanner(NodeId self, Duration delay) : self_(self), delay_(delay) {}
+  // The most endangered volume first.
+  std::vector<Job> plan(const Roster& roster, const VolumeList& unsettled, Clock::time_point now);
+  // The nodes whose repair the last plan held back, because too many went down at once.
+  const std::set<NodeId>& awaited() const { return awaited_; }
+
+ private:
+  std::set<NodeId> find_awaited(const Roster& roster, const VolumeList& unsettled,
+                                Clock::time_point now) const;
+  std::optional<Job> job_for(const Roster& roster, uint64_t id, const Volume& volume, Clock::time_point now);
+  bool is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot, Clock::time_point now);
+  bool needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
+                       Clock::time_point now) const;
+
+  const NodeId self_;
+  const Duration delay_;
+  std::set<NodeId> awaited_;
+  // For each slot that needs a successor and might fall to this node: since when.
+  std::map<std::pair<uint64_t, int>, Clock::time_point> vacant_since_, vacant_before_;
+};
+
+}  // namespace corrow::cluster

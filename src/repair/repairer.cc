@@ -1,0 +1,131 @@
+#include "repair/repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "repair/rebalance.h"
+
+namespace corrow::cluster {
+namespace {
+
+// After a failed job; long enough for the next choices of successor to have their turn.
+constexpr Duration kRest = 5s;
+// A look at the balance reads every volume, so a large cluster takes fewer.
+constexpr double kFillingGrowth = 1.02;
+constexpr Duration kRebalancePauseForEachVolume = 1ms;
+
+}  // namespace
+
+Repairer::Repairer(Context context, Reader& reader, VolumeLocks& locks)
+    : context_(context), reader_(reader), locks_(locks) {
+  subscription_ = context_.catalog.subscribe(std::string(kVolumePrefix), [this](const std::string& key) {
+    std::lock_guard lock(mutex_);
+    to_review_.insert(volume_id(key));
+  });
+}
+
+// Looks at every volume only after a node has changed.
+VolumeList Repairer::find_unsettled(const std::shared_ptr<const Roster>& roster) {
+  VolumeList unsettled;
+  const auto consider = [&](uint64_t id, const VolumePtr& stored) {
+    const VolumePtr volume = without_written_off(stored);
+    if (volume && is_unsettled(*roster, *volume)) unsettled.emplace_back(id, volume);
+  };
+  std::unique_lock lock(mutex_);
+  const std::set<uint64_t> ids = std::exchange(to_review_, {});
+  lock.unlock();
+  if (std::exchange(reviewed_roster_, roster) != roster) {
+    context_.map.volumes()(consider);
+    lock.lock();
+    resting_.clear();  // The node that a job lacked may be back.
+  } else {
+    for (const uint64_t id : ids) consider(id, context_.map.volume(id));
+    lock.lock();
+  }
+  to_review_.insert_range(unsettled | std::views::keys);
+  return unsettled;
+}
+
+std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
+  if (std::lock_guard lock(mutex_); working_ > 0 || Clock::now() < next_rebalance_) return std::nullopt;
+  const VolumeWalk volumes = context_.map.volumes();
+  const Balance balance = weigh(roster, volumes);
+  // A cluster that is filling fast is uneven by chance, and evens out by itself.
+  const bool filling = balance.bytes > kFillingGrowth * std::exchange(bytes_at_last_look_, balance.bytes);
+  const std::optional<Job> job =
+      filling ? std::nullopt : choose_rebalance(roster, balance, volumes, context_.self);
+  if (!job) {
+    std::lock_guard lock(mutex_);
+    next_rebalance_ = Clock::now() + std::max<Duration>(context_.options.rebalance_pause,
+                                                        kRebalancePauseForEachVolume * balance.volumes);
+  }
+  return job;
+}
+
+std::vector<Job> Repairer::find_jobs() {
+  const auto roster = context_.map.roster();
+  const auto unsettled = find_unsettled(roster);
+  std::vector<Job> jobs;
+  if ((*roster)[context_.self].up) jobs = planner_.plan(*roster, unsettled, Clock::now());
+  const int64_t awaited = std::ssize(planner_.awaited());
+  if (context_.counters["repair_nodes_awaited"].exchange(awaited) == 0 && awaited > 0)
+    spdlog::warn("{} nodes went down together; repair waits longer for them to return", awaited);
+  const bool all_repaired = std::ranges::all_of(unsettled | std::views::values, [&](const VolumePtr& volume) {
+    return std::ranges::all_of(volume->slots(), [&](const Slot& slot) {
+      return (*roster)[slot.node()].up &&
+             is_empty(missing_objects(*volume, slot) - roster->stranded(*volume, slot));
+    });
+  });
+  if (jobs.empty() && all_repaired) {
+    if (const auto job = find_rebalance(*roster)) jobs.push_back(*job);
+  }
+  return jobs;
+}
+
+void Repairer::tick(const std::stop_token& stop) {
+  const auto start = Clock::now();
+  if (start < next_review_) return;
+  std::vector<Job> jobs = find_jobs();
+  // After a whole rack is lost a review is real work, so reviews get at most a tenth of the time.
+  next_review_ = start + 10 * (Clock::now() - start);
+  context_.counters["repair_jobs_left"] = std::ssize(jobs);
+
+  std::lock_guard lock(mutex_);
+  std::erase_if(resting_, [](const auto& rest) { return rest.second < Clock::now(); });
+  std::erase_if(jobs,
+                [&](const Job& job) { return job.kind != Job::kGiveUp && resting_.contains(job.volume); });
+  queue_.assign_range(jobs);
+  for (size_t more = std::min<size_t>(kWorkers - working_, jobs.size()); more > 0; --more) {
+    ++working_;
+    workers_.post([this, stop] { work(stop); });
+  }
+}
+
+// With the lock on its volume. After nullopt the caller no longer counts as a worker.
+std::optional<std::pair<Job, std::shared_ptr<void>>> Repairer::next_job() {
+  std::lock_guard lock(mutex_);
+  while (!queue_.empty()) {
+    const Job job = queue_.front();
+    queue_.pop_front();
+    if (auto held = locks_.try_lock(job.volume)) return std::pair(job, std::move(held));
+  }
+  --working_;
+  return std::nullopt;
+}
+
+void Repairer::work(const std::stop_token& stop) {
+  while (const auto next = next_job()) {
+    const Job& job = next->first;
+    if (stop.stop_requested()) continue;
+    try {
+      run_job(context_, reader_, throttle_, job, stop);
+    } catch (const std::exception& error) {
+      if (stop.stop_requested()) continue;
+      spdlog::info("left off repair of volume {:016x}: {}", job.volume, error.what());
+      std::lock_guard lock(mutex_);
+      resting_[job.volume] = Clock::now() + kRest;
+      next_rebalance_ = Clock::now() + context_.options.rebalance_pause;
+    }
+  }
+}
+
+}  // namespace corrow::cluster

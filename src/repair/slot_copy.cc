@@ -1,0 +1,85 @@
+#include "repair/slot_copy.h"
+
+#include "base/plain.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr size_t kObjectsAtOnce = 256;
+// Small enough that a fetch never waits long behind one.
+constexpr uint32_t kStepBytes = 2 << 20;
+
+}  // namespace
+
+NumberSet SlotCopy::run(const NumberSet& objects, bool all_or_none) {
+  const std::vector<uint32_t> numbers = numbers_in(objects);
+  for (const auto some : std::span(numbers) | std::views::chunk(kObjectsAtOnce)) {
+    const std::vector<Part> parts = measure(some);
+    for (auto first = parts.begin(); first != parts.end() && (failed_.empty() || !all_or_none);) {
+      auto last = first;
+      for (size_t bytes = 0; last != parts.end() && bytes < kStepBytes; ++last) bytes += last->range.length;
+      transfer({first, last});
+      first = last;
+    }
+    if (all_or_none && !failed_.empty()) break;
+  }
+  return set_of(whole_);
+}
+
+VolumePtr SlotCopy::volume() const {
+  VolumePtr volume = context_.map.volume(id_);
+  if (!volume) fail(Fault::kRetry, "the volume is gone");
+  return volume;
+}
+
+// Cuts into parts the fragments that are not here already, as some are after an interrupted copy.
+std::vector<SlotCopy::Part> SlotCopy::measure(std::span<const uint32_t> objects) {
+  pace_(0);
+  const VolumePtr record = volume();
+  std::vector<Want> wants;
+  for (const uint32_t object : objects) {
+    const FragmentId id{id_, object, fragment_in_slot(*record, slot_)};
+    if (context_.store.verify(id, pace_)) {
+      whole_.push_back(object);
+    } else if (!contains(record->released(), object)) {
+      wants.push_back({.range = {.id = id, .purpose = Range::kRepair}, .volume = record});
+    }
+  }
+  reader_.gather(wants);
+
+  std::vector<Part> parts;
+  for (const Want& want : wants) {
+    if (want.outcome == kUnreadable) failed_.insert(want.range.id.object);
+    const auto length = static_cast<uint32_t>(want.outcome);
+    // An empty fragment has one part, and an unreadable one has none.
+    for (int64_t offset = 0; offset < (want.outcome == 0 ? 1 : want.outcome); offset += kStepBytes) {
+      Range range = want.range;
+      range.offset = offset;
+      range.length = std::min(kStepBytes, length - range.offset);
+      parts.push_back({range, length});
+    }
+  }
+  return parts;
+}
+
+void SlotCopy::transfer(std::span<const Part> parts) {
+  const VolumePtr record = volume();
+  std::vector<Bytes> buffers;
+  buffers.reserve(parts.size());
+  std::vector<Want> wants;
+  for (const Part& part : parts)
+    wants.push_back({part.range, record, buffers.emplace_back(part.range.length, 0)});
+  reader_.gather(wants);
+
+  for (const auto& [part, want] : std::views::zip(parts, wants)) {
+    const Range& range = part.range;
+    if (want.outcome == kUnreadable) failed_.insert(range.id.object);
+    if (failed_.contains(range.id.object)) continue;
+    context_.store.write(range.id, part.fragment_length, range.offset, bytes_of(want.out));
+    if (range.offset + range.length == part.fragment_length) whole_.push_back(range.id.object);
+    context_.counters["repair_bytes_written"] += range.length;
+    pace_(range.length);
+  }
+}
+
+}  // namespace corrow::cluster

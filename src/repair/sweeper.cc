@@ -1,0 +1,218 @@
+#include "repair/sweeper.h"
+
+#include "catalog/restore.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr Duration kLongestPause = 3s;
+// A raw volume outlasts many grace periods of idleness (a day, by default). Otherwise a writer with rare
+// batches would leave a volume behind for each.
+constexpr int kRawIdleGraces = 144;
+
+std::optional<int> part_of(const Volume* volume, NodeId node) {
+  if (!volume) return std::nullopt;
+  return slot_of(*volume, node).or_else([&] { return slot_inherited_by(*volume, node); });
+}
+
+bool is_former(const Volume& volume, NodeId node) {
+  return std::ranges::any_of(
+      volume.slots(), [&](const Slot& slot) { return slot.former() == node && needs_former(volume, slot); });
+}
+
+Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
+  const Record* record = view.find(volume_key(id));
+  return record ? record->changed() : 0;
+}
+
+}  // namespace
+
+void Sweeper::Tally::add(const FragmentStore::Entry& entry, bool committed) {
+  unknown_files += !committed;
+  (committed ? spare_bytes : unknown_bytes) += entry.size;
+}
+
+Sweeper::Sweeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {
+  if (context_.store.volumes().empty()) excuse_empty_disk(context_.catalog, context_.self);
+}
+
+bool Sweeper::past_grace(Clock::time_point since) const {
+  return Clock::now() - since > context_.options.sweep_grace;
+}
+
+void Sweeper::tick(const std::stop_token& stop) {
+  if (Clock::now() < next_pass_) return;
+  next_pass_ = Clock::now() + std::min(kLongestPause, context_.options.sweep_grace / 4);
+  const bool was_on_hold =
+      std::exchange(on_hold_, disk_awaits_review(context_.catalog.view(), context_.self));
+  std::set<uint64_t> ids = context_.map.holdings();
+  ids.insert_range(context_.store.volumes());
+  std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });
+  for (const uint64_t id : ids) {
+    if (stop.stop_requested()) return;
+    if (const auto lock = locks_.try_lock(id)) visit(id, memories_[id]);
+  }
+  if (on_hold_ ? memories_.size() == ids.size() : was_on_hold) publish_tally();
+}
+
+// The counters first appear once the whole disk has been seen.
+void Sweeper::publish_tally() {
+  const auto total = [this](int64_t Tally::* part) {
+    int64_t sum = 0;
+    for (const Memory& memory : memories_ | std::views::values) sum += memory.tally.*part;
+    return on_hold_ ? sum : 0;
+  };
+  context_.counters["restore_unknown_files"] = total(&Tally::unknown_files);
+  context_.counters["restore_unknown_bytes"] = total(&Tally::unknown_bytes);
+  context_.counters["restore_spare_bytes"] = total(&Tally::spare_bytes);
+}
+
+Sweeper::Tally Sweeper::tally_foreign(uint64_t id, const Volume* volume) {
+  Tally tally;
+  for (const FragmentStore::Entry& entry : context_.store.list(id))
+    tally.add(entry, volume && contains(volume->committed(), entry.id.object));
+  return tally;
+}
+
+void Sweeper::visit(uint64_t id, Memory& memory) {
+  const auto [revision, volume] = [&] {
+    const CatalogView view = context_.catalog.view();
+    return std::pair(revision_of(view, id), view.get<Volume>(volume_key(id)));
+  }();
+  const bool changed = revision != memory.revision || context_.store.size(id) != memory.size_on_disk;
+  if (changed) memory.unchanged_since = Clock::now();
+
+  const auto slot = part_of(volume.get(), context_.self);
+  if (!slot) {
+    if (volume && !is_former(*volume, context_.self)) offer_stranded(id, *volume);
+    if (!on_hold_) {
+      sweep_foreign(id, memory);
+    } else if (changed) {
+      memory.tally = tally_foreign(id, volume.get());
+    }
+  } else if (changed || (!on_hold_ && !memory.leftovers.empty())) {
+    memory.foreign_since.reset();
+    sweep_files(id, *volume, *slot, memory);
+  }
+  memory.revision = revision;
+  memory.size_on_disk = context_.store.size(id);
+  if (slot) tidy_record(id, *volume, memory);
+}
+
+// A node that was replaced, or that took the slot after a restored backup was made, may have a last fragment.
+void Sweeper::offer_stranded(uint64_t id, const Volume& volume) {
+  for (const auto& [index, slot] : std::views::enumerate(volume.slots())) {
+    if (is_empty(slot.missing()) || needs_former(volume, slot)) continue;
+    const NumberSet stranded = context_.map.roster()->stranded(volume, slot) & slot.missing();
+    const auto is_wanted = [&](const FragmentStore::Entry& entry) {
+      return entry.finished && entry.id.index == fragment_in_slot(volume, index) &&
+             contains(stranded, entry.id.object);
+    };
+    if (is_empty(stranded) || std::ranges::none_of(context_.store.list(id), is_wanted)) continue;
+    return context_.catalog.transact([&](Transaction& transaction) {
+      edit_volume(transaction, id, [&](Volume& now) {
+        if (needs_former(now, now.slots(index))) return false;
+        now.mutable_slots(index)->set_former(context_.self);
+        return true;
+      });
+    });
+  }
+}
+
+// Spare fragments stay for as long as the holders lack any.
+void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
+  if (!memory.foreign_since) {
+    memory.foreign_since = Clock::now();
+    context_.store.list(id);  // So that its bytes are counted.
+  } else if (past_grace(*memory.foreign_since)) {
+    // A volume is recorded before any file of it is written, so a synced catalog has the last word.
+    context_.catalog.sync();
+    const VolumePtr volume = context_.map.volume(id);
+    if (part_of(volume.get(), context_.self) || (volume && !context_.map.roster()->is_whole(*volume))) {
+      memory.foreign_since.reset();
+      return;
+    }
+    const uint64_t bytes = context_.store.size(id);
+    context_.store.remove_volume(id);
+    context_.counters["swept_bytes"] += bytes;
+  }
+}
+
+// `volume` may lag. That is safe, since a release is for good, and so is a seal.
+void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory) {
+  const NumberSet live = live_objects(volume);
+  std::map<Leftover, Clock::time_point> leftovers;
+  std::optional<FragmentId> abandoned;
+  std::vector<FragmentStore::Entry> due;
+  Tally tally;
+  uint64_t live_bytes = 0;
+  for (const FragmentStore::Entry& entry : context_.store.list(id)) {
+    if (entry.finished && contains(live, entry.id.object)) {
+      const bool own = entry.id.index == fragment_in_slot(volume, slot);
+      if (own) live_bytes += entry.size;
+      if (own || is_former(volume, context_.self)) continue;
+    }
+    const bool committed = contains(volume.committed(), entry.id.object);
+    const Leftover leftover(entry.id, entry.finished, committed);
+    const auto since = memory.leftovers.try_emplace(leftover, Clock::now()).first->second;
+    if (!on_hold_ && past_grace(since) && (committed || volume.sealed())) {
+      due.push_back(entry);
+      continue;
+    }
+    tally.add(entry, committed);
+    leftovers[leftover] = since;
+    if (!on_hold_ && past_grace(since)) abandoned = entry.id;
+  }
+  // A catalog that is out of reach may be lost, and its backup may need these files.
+  if (!due.empty()) context_.catalog.sync();
+  for (const FragmentStore::Entry& entry : due) {
+    context_.store.remove(entry);
+    context_.counters["swept_bytes"] += entry.size;
+  }
+  memory.tally = tally;
+  memory.leftovers = std::move(leftovers);
+  memory.live_bytes = live_bytes;
+  if (abandoned) seal_against(*abandoned);
+}
+
+// Its writer may only be paused. After the seal it can't commit, and a later pass deletes the file.
+void Sweeper::seal_against(FragmentId uncommitted) {
+  context_.catalog.transact([&](Transaction& transaction) {
+    edit_volume(transaction, uncommitted.volume, [&](Volume& volume) {
+      if (volume.sealed() || contains(volume.committed(), uncommitted.object)) return false;
+      volume.set_sealed(true);
+      return true;
+    });
+  });
+}
+
+// Keeps the size roughly right, seals a volume that its writer has left, and erases one that is used up.
+void Sweeper::tidy_record(uint64_t id, const Volume& volume, const Memory& memory) {
+  const auto roster = context_.map.roster();
+  const auto first =
+      std::ranges::find_if(volume.slots(), [&](const Slot& slot) { return roster->is_whole(volume, slot); });
+  if (first == volume.slots().end() || first->node() != context_.self) return;
+
+  const bool empty = !has_live_objects(volume);
+  const int graces = tier_of(id) == kRaw && !empty ? kRawIdleGraces : 1;
+  const bool idle =
+      !on_hold_ && Clock::now() - memory.unchanged_since > graces * context_.options.sweep_grace;
+  const auto [less, more] = std::minmax({memory.live_bytes, volume.slot_bytes()});
+  if (more - less <= more / 8 && !(idle && (empty || !volume.sealed()))) return;
+
+  context_.catalog.transact([&](Transaction& transaction) {
+    edit_volume(transaction, id, [&](Volume& now) {
+      const bool still_idle = idle && revision_of(transaction.unguarded(), id) == memory.revision;
+      if (still_idle && empty && now.sealed()) {
+        transaction.erase(volume_key(id));
+        return false;
+      }
+      const bool differs = now.slot_bytes() != memory.live_bytes || (still_idle && !now.sealed());
+      now.set_slot_bytes(memory.live_bytes);
+      now.set_sealed(now.sealed() || still_idle);
+      return differs;
+    });
+  });
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <stop_token>
+
+#include "repair/volume_locks.h"
+#include "volumes/context.h"
+
+namespace corrow::cluster {
+
+// Deletes from this node's disk what the catalog has no use for, each file once it has been useless for the
+// grace period. It is the only part that deletes. A volume's first whole holder also keeps the record tidy.
+// After a restore it only counts what it would delete, until an administrator has agreed.
+class Sweeper {
+ public:
+  // Make it before the node takes writes. Throws kRetry.
+  Sweeper(Context context, VolumeLocks& locks);
+
+  // Goes over the disk if it is time to. For one thread at a time.
+  void tick(const std::stop_token& stop);
+
+ private:
+  // A file, whether it is finished, and whether its object was committed when it was found useless.
+  using Leftover = std::tuple<FragmentId, bool, bool>;
+  // The files that this node has no reason to keep.
+  struct Tally {
+    void add(const FragmentStore::Entry& entry, bool committed);
+    int64_t unknown_files = 0;  // The catalog has no record of their objects.
+    int64_t unknown_bytes = 0;
+    int64_t spare_bytes = 0;  // Released, or another node's to hold.
+  };
+  // What earlier passes saw of a volume.
+  struct Memory {
+    Kv::Revision revision = -1;  // Of its record; 0 if there is none.
+    Clock::time_point unchanged_since;
+    uint64_t size_on_disk = 0;
+    uint64_t live_bytes = 0;
+    std::map<Leftover, Clock::time_point> leftovers;
+    Tally tally;
+    std::optional<Clock::time_point> foreign_since;  // Set while this node has no part in it.
+  };
+
+  void visit(uint64_t id, Memory& memory);
+  void offer_stranded(uint64_t id, const Volume& volume);
+  Tally tally_foreign(uint64_t id, const Volume* volume);
+  void publish_tally();
+  void sweep_foreign(uint64_t id, Memory& memory);
+  void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);
+  void seal_against(FragmentId uncommitted);
+  void tidy_record(uint64_t id, const Volume& volume, const Memory& memory);
+  bool past_grace(Clock::time_point since) const;
+
+  Context context_;
+  VolumeLocks& locks_;
+  std::map<uint64_t, Memory> memories_;
+  Clock::time_point next_pass_;
+  bool on_hold_ = false;  // As of this pass.
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,1 @@
+corrow_library(volumes LINKS corrow_membership corrow_store)

@@ -1,0 +1,260 @@
+#include "volumes/gather.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/plain.h"
+#include "store/erasure.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr Duration kCallTimeout = 4s;
+constexpr Duration kTick = 2ms;
+constexpr size_t kBulkBytes = 4 << 20;
+// A node that is short of processor time seems stalled for moments, and rebuilding reads k times the bytes.
+constexpr Duration kSilenceWorthRebuilding = 100ms;
+constexpr Duration kLagWorthRebuilding = 500ms;
+constexpr Duration kSilenceWorthGivingUp = 500ms;
+constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
+
+uint32_t bit(int slot) { return uint32_t{1} << slot; }
+
+bool is_bulk(std::span<const Want> wants) {
+  size_t bytes = 0;
+  for (const Want& want : wants) bytes += want.out.size();
+  return bytes >= kBulkBytes;
+}
+
+}  // namespace
+
+Gather::Gather(ReadState& state, std::span<Want> wants)
+    : state_(state),
+      wants_(wants),
+      health_(state.context.peers.health()),
+      work_(is_bulk(wants) ? Work::kBulkRead : Work::kRead),
+      budget_(work_ == Work::kBulkRead ? state.bulk_reads : state.small_reads),
+      least_silence_(work_ == Work::kBulkRead && wants.front().volume->data_fragments() > 1
+                         ? kSilenceWorthRebuilding
+                         : Duration()),
+      roster_(state.context.map.roster()),
+      progress_(wants.size()) {}
+
+Gather::Result Gather::run() {
+  for (size_t want = 0; want < wants_.size(); ++want) {
+    unfilled_ += wants_[want].outcome == kUnreadable;
+    plan(want);
+  }
+  while (unfilled_ > 0) {
+    send();
+    if (is_cut_off()) return Result::kCutOff;
+    if (!local_.empty()) {
+      read_locally();
+      continue;
+    }
+    if (under_way_ == 0) break;
+    std::vector<Calls::Answer> answers = calls_->wait(kTick);
+    standings_.clear();
+    for (Calls::Answer& answer : answers) receive(std::move(answer));
+    // Only when nothing has arrived, or the time taken here would count against the holders.
+    if (answers.empty()) hedge();
+  }
+  return unfilled_ == 0 ? Result::kFilled : Result::kLacking;
+}
+
+// Only for reads that someone awaits, and can ask of another node. Bulk reads fill a link, and so delay
+// pings.
+bool Gather::is_cut_off() const {
+  return work_ == Work::kRead && wants_.front().range.purpose == Range::kRecord && under_way_ > 0 &&
+         local_.empty() && std::ranges::all_of(sent_, [this](const Call& call) {
+           return !call.under_way ||
+                  (call.hedged && health_.standing(call.node, work_, kSilenceWorthGivingUp).silent);
+         });
+}
+
+bool Gather::is_direct(const Ask& ask) const {
+  const Want& want = wants_[ask.want];
+  return fragment_in_slot(*want.volume, ask.slot) == want.range.id.index;
+}
+
+Range Gather::range_for(const Ask& ask) const {
+  Range range = wants_[ask.want].range;
+  if (!is_direct(ask)) {
+    range.id.index = ask.slot;
+    if (range.purpose == Range::kRecord) range.purpose = Range::kRebuild;
+  }
+  return range;
+}
+
+Gather::Prospect Gather::prospect(const Ask& ask) {
+  const Want& want = wants_[ask.want];
+  const Slot& slot = want.volume->slots(ask.slot);
+  if (contains(slot.missing(), want.range.id.object)) return Prospect::kUnlikely;
+  if (slot.node() == state_.context.self) return Prospect::kLocal;
+  if (!(*roster_)[slot.node()].up) return Prospect::kUnlikely;
+  auto [known, fresh] = standings_.try_emplace(slot.node());
+  if (fresh) known->second = health_.standing(slot.node(), work_, least_silence_);
+  if (known->second.silent) return Prospect::kSilent;
+  // Going round a holder of copies is free, and going round a coded one is not.
+  const bool coded = want.volume->data_fragments() > 1 && is_direct(ask);
+  return known->second.lag > (coded ? kLagWorthRebuilding : 0s) ? Prospect::kSlow : Prospect::kSound;
+}
+
+// Among equals the order depends on the object alone, so that just one holder caches its pages. For a
+// segment that is the first, which searches it.
+std::vector<std::pair<Gather::Prospect, Gather::Ask>> Gather::untried(size_t want) {
+  const FragmentId& id = wants_[want].range.id;
+  const int slots = wants_[want].volume->slots_size();
+  const uint64_t first = tier_of(id.volume) == kIndex ? 0 : (id.volume + id.object) * kOddMixer >> 32;
+  std::vector<std::pair<Prospect, Ask>> sources;
+  for (int i = 0; i < slots; ++i) {
+    const Ask ask{want, static_cast<int>((first + i) % slots)};
+    if (!(progress_[want].asked & bit(ask.slot))) sources.emplace_back(prospect(ask), ask);
+  }
+  std::ranges::stable_sort(sources, {}, [](const auto& source) { return source.first; });
+  return sources;
+}
+
+// Asks for whatever more the want needs if no late call is ever answered.
+void Gather::plan(size_t want) {
+  if (wants_[want].outcome != kUnreadable) return;
+  const Volume& volume = *wants_[want].volume;
+  const Progress& progress = progress_[want];
+  const Slots expected = progress.awaited & ~progress.late;
+  const size_t in_hand = progress.shares.size() + std::popcount(expected);
+  const bool direct_expected = volume.data_fragments() > 1 && expected & bit(wants_[want].range.id.index);
+  if (direct_expected || in_hand >= volume.data_fragments()) return;
+
+  auto sources = untried(want);
+  const size_t needed = volume.data_fragments() - in_hand;
+  const auto direct = std::ranges::find_if(sources, [&](const auto& at) { return is_direct(at.second); });
+  if (direct != sources.end()) {
+    const auto [prospect, ask] = *direct;
+    sources.erase(direct);
+    // Rebuilding reads k times the bytes, so it must get around a holder in trouble.
+    if (sources.size() < needed || prospect <= std::max(Prospect::kSound, sources[needed - 1].first)) {
+      return enqueue(ask);
+    }
+  }
+  for (const auto& [prospect, ask] : sources | std::views::take(needed)) enqueue(ask);
+}
+
+void Gather::enqueue(const Ask& ask) {
+  progress_[ask.want].asked |= bit(ask.slot);
+  progress_[ask.want].awaited |= bit(ask.slot);
+  const NodeId node = source_of(wants_[ask.want].volume->slots(ask.slot), wants_[ask.want].range.id.object);
+  (node == state_.context.self ? local_ : unsent_[node]).push_back(ask);
+}
+
+void Gather::send() {
+  for (const auto& [node, asks] : std::exchange(unsent_, {})) {
+    for (auto next = asks.begin(); next != asks.end();) {
+      Call call{.node = node, .sent = Clock::now()};
+      std::vector<Range> ranges;
+      do {
+        call.asks.push_back(*next);
+        ranges.push_back(range_for(*next++));
+        call.bytes += ranges.back().length + sizeof(Range);
+      } while (next != asks.end() && call.bytes + wants_[next->want].range.length <= kCallBytes);
+      call.usual = health_.usual(work_, call.bytes);
+      if (!calls_) calls_.emplace(state_.context.peers);
+      calls_->start(sent_.size(), node, kReadMethod, Bytes(bytes_of(std::span(ranges))), kCallTimeout);
+      sent_.push_back(std::move(call));
+      ++under_way_;
+    }
+  }
+}
+
+void Gather::read_locally() {
+  std::optional<FragmentFile> last;
+  for (const Ask& ask : std::exchange(local_, {})) {
+    const Want& want = wants_[ask.want];
+    if (want.outcome != kUnreadable) continue;
+    const auto share = is_direct(ask) ? nullptr : std::make_shared<Bytes>(want.out.size(), '\0');
+    const std::span<char> out = share ? *share : want.out;
+    settle(ask, state_.holder.read(range_for(ask), out, last), bytes_of(out), share);
+  }
+}
+
+void Gather::receive(Calls::Answer answer) {
+  Call& call = sent_[answer.tag];
+  call.under_way = false;
+  --under_way_;
+  std::vector<Outcome> outcomes(call.asks.size(), kUnreadable);
+  const std::span<char> room = room_in(std::span(outcomes));
+  const size_t payload = call.bytes - call.asks.size() * sizeof(Range);
+  Owner reply;
+  std::string_view bytes;
+  if (answer.reply && answer.reply->size() == payload + room.size()) {
+    reply = std::make_shared<const Bytes>(*std::move(answer.reply));
+    bytes = *reply;
+    bytes.copy(room.data(), room.size(), payload);
+    budget_.earn(call.bytes);
+    health_.learn(work_, answer.arrived - call.sent, call.bytes);
+    health_.answered(call.node, work_, answer.arrived - call.sent, call.usual);
+  }
+  for (const auto& [ask, sent_outcome] : std::views::zip(call.asks, outcomes)) {
+    const Range range = range_for(ask);
+    const std::string_view piece = bytes.substr(0, range.length);
+    bytes.remove_prefix(piece.size());
+    const bool good =
+        sent_outcome >= 0 && (range.purpose != Range::kRecord || checksum(piece) == range.checksum);
+    settle(ask, good ? sent_outcome : kUnreadable, piece, reply);
+  }
+}
+
+void Gather::hedge() {
+  for (Call& call : sent_) {
+    if (!call.under_way || call.hedged) continue;
+    const Duration waited = Clock::now() - call.sent;
+    if (!health_.standing(call.node, work_, least_silence_).silent) {
+      size_t cost = 0;
+      for (const Ask& ask : call.asks) {
+        const Want& want = wants_[ask.want];
+        cost += want.out.size() * (is_direct(ask) ? want.volume->data_fragments() : 1);
+      }
+      if (!budget_.grant(waited, Health::late_after(work_, call.usual), cost)) continue;
+      health_.overdue(call.node, work_, waited);
+    }
+    call.hedged = true;
+    state_.hedged_bytes += call.bytes;
+    for (const Ask& ask : call.asks) {
+      progress_[ask.want].late |= bit(ask.slot);
+      plan(ask.want);
+    }
+  }
+}
+
+void Gather::settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner) {
+  Want& want = wants_[ask.want];
+  Progress& progress = progress_[ask.want];
+  progress.awaited &= ~bit(ask.slot);
+  if (want.outcome != kUnreadable) return;
+  if (outcome == kUnreadable) return plan(ask.want);
+  if (is_direct(ask)) {
+    if (bytes.data() != want.out.data()) bytes.copy(want.out.data(), bytes.size());
+    want.outcome = outcome;
+    --unfilled_;
+  } else {
+    progress.shares.push_back({ask.slot, bytes, owner, outcome});
+    if (progress.shares.size() == want.volume->data_fragments()) rebuild(ask.want);
+  }
+}
+
+void Gather::rebuild(size_t index) {
+  Want& want = wants_[index];
+  const auto shares = std::exchange(progress_[index].shares, {});
+  std::vector<KnownFragment> known;
+  for (const auto& share : shares) known.emplace_back(share.slot, share.bytes);
+  derive_fragments(known, std::array{WantedFragment{want.range.id.index, want.out}});
+  state_.rebuilt_bytes += want.out.size();
+  if (want.range.purpose == Range::kRecord && checksum(bytes_of(want.out)) != want.range.checksum) {
+    return plan(index);
+  }
+  // Parity is as long as the longest data fragment, and any k fragments include one of the two.
+  want.outcome = std::ranges::max(shares | std::views::transform(&Progress::Share::length));
+  --unfilled_;
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,106 @@
+#pragma once
+
+#include "membership/calls.h"
+#include "volumes/hedge_budget.h"
+#include "volumes/holder.h"
+
+namespace corrow::cluster {
+
+// A range of one fragment, to be had from wherever it can be.
+struct Want {
+  Range range;
+  VolumePtr volume;
+  std::span<char> out;
+  // Once it is not kUnreadable, `out` is filled. A rebuilt fragment's length counts the padding.
+  Outcome outcome = kUnreadable;
+};
+
+// What one node's reads have learned, and where they count.
+struct ReadState {
+  Context context;
+  Holder& holder;
+  // Apart, since bulk reads queue behind each other and would use up the budget of those that someone awaits.
+  HedgeBudget small_reads;
+  HedgeBudget bulk_reads;
+  Counter& hedged_bytes = context.counters["hedged_bytes"];
+  Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
+};
+
+// One try at a set of wants. It asks each slot at most once for each want: the best placed first, and more
+// as those fail or run late, until it has the range itself or the same range of k other fragments.
+class Gather {
+ public:
+  Gather(ReadState& state, std::span<Want> wants);
+  enum class Result {
+    kFilled,
+    kLacking,  // Some want is not.
+    kCutOff,   // The same, since all who could still answer are silent. This node may be the one that is cut
+               // off.
+  };
+  Result run();
+
+ private:
+  // Sets of slots, a bit each.
+  using Slots = uint32_t;
+  using Owner = std::shared_ptr<const Bytes>;  // Keeps a share's bytes until its rebuild.
+  struct Progress {
+    Slots asked = 0;
+    Slots awaited = 0;  // Under way, late or not.
+    Slots late = 0;
+    struct Share {
+      int slot;
+      std::string_view bytes;
+      Owner owner;
+      Outcome length;
+    };
+    std::vector<Share> shares;  // Of other fragments.
+  };
+  struct Ask {
+    size_t want;
+    int slot;
+  };
+  struct Call {
+    NodeId node = 0;
+    std::vector<Ask> asks;
+    size_t bytes = 0;
+    Clock::time_point sent;
+    Duration usual{};
+    bool under_way = true;
+    bool hedged = false;
+  };
+  // Of a slot as a source; the best first.
+  enum class Prospect { kLocal, kSound, kSlow, kSilent, kUnlikely };
+
+  bool is_direct(const Ask& ask) const;
+  Range range_for(const Ask& ask) const;
+  Prospect prospect(const Ask& ask);
+  std::vector<std::pair<Prospect, Ask>> untried(size_t want);
+  void plan(size_t want);
+  void enqueue(const Ask& ask);
+
+  void send();
+  void read_locally();
+  void receive(Calls::Answer answer);
+  void hedge();
+  bool is_cut_off() const;
+  void settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner);
+  void rebuild(size_t want);
+
+  ReadState& state_;
+  const std::span<Want> wants_;
+  Health& health_;
+  const Work work_;
+  HedgeBudget& budget_;
+  const Duration least_silence_;  // Of a silent node, before it is passed over.
+  const std::shared_ptr<const Roster> roster_;
+  std::vector<Progress> progress_;
+  size_t unfilled_ = 0;
+  std::map<NodeId, Standing> standings_;  // Looked up once between waits.
+  std::map<NodeId, std::vector<Ask>> unsent_;
+  std::vector<Ask> local_;
+  std::vector<Call> sent_;
+  size_t under_way_ = 0;
+  std::optional<Calls> calls_;  // Most reads of the index need none.
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+
+#include "volumes/context.h"
+
+namespace corrow::cluster {
+
+// A put's request is this header and the bytes of one part of a fragment. Its reply says that they are
+// synced, and by which incarnation, in decimal. Release 0.3.0 names none.
+inline constexpr std::string_view kPutMethod = "storage.put";
+// The same, for a part that is not worth a place in the cache.
+inline constexpr std::string_view kPutUncachedMethod = "storage.put_uncached";
+struct PutHeader {
+  FragmentId id;
+  uint32_t length = 0;  // Of the whole fragment.
+  uint32_t offset = 0;
+};
+
+// A read's request is an array of ranges. Its reply is the bytes of each, then an Outcome for each.
+inline constexpr std::string_view kReadMethod = "storage.read";
+struct Range {
+  enum Purpose : uint32_t {
+    kRecord = 0,   // For its own sake, checked against `checksum`.
+    kRebuild = 1,  // To rebuild a record of another fragment; checked by blocks, and zeros past the end.
+    kRepair = 2,   // The same, to restore redundancy.
+  };
+  FragmentId id;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+  uint32_t checksum = 0;
+  Purpose purpose = kRecord;
+};
+// The whole fragment's length (0 for a kRecord), or kUnreadable.
+using Outcome = int64_t;
+inline constexpr Outcome kUnreadable = -1;
+
+// Calls carry at most this much, unless one record is larger.
+inline constexpr size_t kCallBytes = 8 << 20;
+
+// Serves this node's fragments. Safe to use from many threads.
+class Holder {
+ public:
+  // `suspect` hears of each fragment that could not be read.
+  Holder(Context context, std::function<void(FragmentId)> suspect);
+
+  // Starts answering other nodes.
+  void serve();
+  Bytes answer_put(std::string_view request, Caching caching);
+  Bytes answer_read(std::string_view request);
+
+  // `last` keeps a file open from one range to the next.
+  Outcome read(const Range& range, std::span<char> out, std::optional<FragmentFile>& last);
+
+ private:
+  Context context_;
+  std::function<void(FragmentId)> suspect_;
+  std::array<Counter*, 2> bytes_read_;  // By tier.
+  Counter& records_read_;
+  Counter& repair_bytes_read_;
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,149 @@
+#include "volumes/open_volumes.h"
+
+#include <algorithm>
+
+namespace corrow::cluster {
+namespace {
+
+// Bounds a volume's record, whose sets of numbers can break up, and its directory.
+constexpr std::array<uint32_t, 2> kMostObjects = {4096, 65536};
+constexpr std::array<size_t, 2> kMostLanes = {256, 12};
+constexpr uint64_t kBytesToEarnRawLane = 4 << 20;
+constexpr int64_t kIndexCapacity = 64 << 20;
+constexpr int64_t kLeastRawCapacity = int64_t{1} << 30;
+constexpr int64_t kMostRawCapacity = int64_t{256} << 30;
+
+bool is_fit(const Standing& standing) { return !standing.silent && !standing.failing; }
+
+}  // namespace
+
+std::vector<std::pair<Standing, NodeId>> OpenVolumes::ranking() const {
+  const auto roster = context_.map.roster();
+  std::vector<std::pair<Standing, NodeId>> ranked;
+  for (const auto& [node, state] : roster->nodes) {
+    if (state.takes_data()) ranked.emplace_back(context_.peers.health().standing(node, Work::kWrite), node);
+  }
+  std::ranges::sort(ranked);
+  return ranked;
+}
+
+size_t OpenVolumes::fit_nodes() const { return std::ranges::count_if(ranking() | std::views::keys, is_fit); }
+
+void OpenVolumes::require_disks() const {
+  const auto roster = context_.map.roster();
+  auto troubled = roster->nodes | std::views::filter([](const auto& node) {
+                    return node.second.unwritable && !node.second.draining;
+                  });
+  const size_t count = std::ranges::distance(troubled);
+  if (count == 0 || roster->staying() - count >= Code().width()) return;
+  const auto& [node, state] =
+      *std::ranges::min_element(troubled, {}, [](const auto& at) { return at.first; });
+  fail(Fault::kRetry,
+       "the disks are full or failing on {} of the {} nodes, and a write needs {} sound ones: add machines, "
+       "or "
+       "make room (node {}: {})",
+       count, roster->staying(), Code().width(), node, state.disk_trouble);
+}
+
+// How many volumes to take turns on. With as many as there are nodes, all nodes get the same share.
+size_t OpenVolumes::lanes() const {
+  const size_t most = std::min(kMostLanes[tier_], context_.map.roster()->staying());
+  return tier_ == kIndex ? most : std::min(most, 1 + written_ / kBytesToEarnRawLane);
+}
+
+// Raw volumes grow with the cluster's data: a small cluster has enough of them to spread and to move, and
+// a large one's catalog stays small.
+int64_t OpenVolumes::capacity() const {
+  if (tier_ == kIndex) return kIndexCapacity;
+  uint64_t total = 0;
+  context_.map.volumes()(
+      [&](uint64_t, const VolumePtr& volume) { total += volume->slot_bytes() * volume->data_fragments(); });
+  const int64_t per_node = total / context_.map.roster()->nodes.size();
+  return std::clamp(per_node / 8, kLeastRawCapacity, kMostRawCapacity);
+}
+
+Place OpenVolumes::take(std::list<Open>::iterator volume, size_t bytes) {
+  Place place = volume->next;
+  written_ += bytes;
+  volume->room -= bytes;
+  if (++volume->next.object.number == kMostObjects[tier_] || volume->room <= 0) {
+    open_.erase(volume);
+  } else {
+    open_.splice(open_.end(), open_, volume);
+  }
+  return place;
+}
+
+std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, const std::vector<NodeId>& candidates) {
+  const auto roster = context_.map.roster();
+  std::erase_if(open_, [&](const Open& open) {
+    const VolumePtr volume = context_.map.volume(open.next.object.volume);
+    return !volume || volume->sealed() || std::ranges::any_of(volume->slots(), [&](const Slot& slot) {
+      return !(*roster)[slot.node()].takes_data();
+    });
+  });
+  if (std::ranges::count(open_, code, &Open::code) + opening_ < lanes()) return std::nullopt;
+  const auto usable = std::ranges::find_if(open_, [&](const Open& open) {
+    return open.code == code && std::ranges::all_of(open.next.nodes, [&](NodeId node) {
+             return std::ranges::binary_search(candidates, node);
+           });
+  });
+  return usable == open_.end() ? std::nullopt : std::optional(take(usable, bytes));
+}
+
+// It depends on the nodes' records, so a node that starts again either finds the volume or is not in it.
+Place OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
+  const uint64_t id = (random_id() | 2) >> 1 << 1 | tier_;
+  Place place{.object = {id}, .nodes = nodes, .incarnations = std::vector<uint64_t>(nodes.size())};
+  context_.catalog.transact([&](Transaction& transaction) {
+    if (transaction.get<Volume>(volume_key(id))) return;
+    Volume volume;
+    volume.set_data_fragments(code.data);
+    for (auto [node, incarnation] : std::views::zip(nodes, place.incarnations)) {
+      const NodeState state = state_of(transaction, node);
+      if (!state.takes_data()) fail(Fault::kRetry, "node {} takes no data", node);
+      incarnation = state.incarnation;
+      volume.add_slots()->set_node(node);
+    }
+    transaction.put(volume_key(id), std::move(volume));
+  });
+  return place;
+}
+
+Place OpenVolumes::reserve(Code code, size_t bytes) {
+  const auto ranked = ranking();
+  if (ranked.size() < code.width()) {
+    fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
+         ranked.size());
+  }
+  std::vector<NodeId> best;
+  for (const auto& [standing, node] : ranked) {
+    if (standing <= ranked[code.width() - 1].first) best.push_back(node);
+  }
+  std::ranges::sort(best);
+  Place place = place_among(code, bytes, std::move(best));
+  const auto spare = std::ranges::find_if(
+      ranked, [&](const auto& at) { return !std::ranges::contains(place.nodes, at.second); });
+  if (spare != ranked.end() && is_fit(spare->first)) place.spare_lag = spare->first.lag;
+  return place;
+}
+
+Place OpenVolumes::place_among(Code code, size_t bytes, std::vector<NodeId> nodes) {
+  std::unique_lock lock(mutex_);
+  if (auto place = reuse(code, bytes, nodes)) return *std::move(place);
+  nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width());
+  ++opening_;
+  lock.unlock();
+  try {
+    Open fresh{.next = create(code, nodes), .code = code, .room = capacity()};
+    lock.lock();
+    --opening_;
+    return take(open_.insert(open_.end(), std::move(fresh)), bytes);
+  } catch (const Error&) {
+    lock.lock();
+    --opening_;
+    throw;
+  }
+}
+
+}  // namespace corrow::cluster

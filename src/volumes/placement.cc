@@ -1,0 +1,49 @@
+#include "volumes/placement.h"
+
+#include <algorithm>
+
+#include "base/mix.h"
+
+namespace corrow::cluster {
+
+std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count) {
+  std::ranges::shuffle(candidates, random_);
+  // A node that is new or was away goes first, but does not make up for all the turns that it missed.
+  for (const NodeId node : candidates) turns_[node] = std::max(turns_[node] + 1, most_turns_) - 1;
+
+  std::vector<NodeId> hand;
+  std::map<std::string_view, int> in_rack;
+  while (hand.size() < count) {
+    const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
+      return std::tuple(in_rack[roster[node].rack], turns_[node], std::ranges::contains(last_hand_, node));
+    });
+    hand.push_back(*best);
+    most_turns_ = std::max(most_turns_, ++turns_[*best]);
+    if (!roster[*best].rack.empty()) ++in_rack[roster[*best].rack];
+    candidates.erase(best);
+  }
+  std::ranges::shuffle(hand, random_);
+  return last_hand_ = std::move(hand);
+}
+
+bool can_inherit(const Roster& roster, const Volume& volume, NodeId node) {
+  return roster[node].takes_data() && !slot_of(volume, node) && !slot_inherited_by(volume, node);
+}
+
+std::optional<Precedence> precedence(const Roster& roster, uint64_t id, const Volume& volume, int slot,
+                                     NodeId node, size_t most) {
+  if (!can_inherit(roster, volume, node)) return std::nullopt;
+  const auto draw = [id](NodeId of) { return mix(id ^ mix(of)); };
+  const std::pair own(roster.rack_mates(volume, slot, node), draw(node));
+  Precedence found;
+  for (const NodeId other : roster.nodes | std::views::keys) {
+    if ((own.first == 0 && draw(other) >= own.second) || !can_inherit(roster, volume, other)) continue;
+    const std::pair theirs(roster.rack_mates(volume, slot, other), draw(other));
+    if (theirs >= own) continue;
+    found.worse_rack |= theirs.first < own.first;
+    if (++found.behind == most) return std::nullopt;
+  }
+  return found;
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <random>
+
+#include "volumes/roster.h"
+
+namespace corrow::cluster {
+
+// Chooses the nodes of one writer's new volumes as if dealing cards: each node has its turn before any has
+// another, and one volume's nodes are not the next one's. Distinct racks come before either.
+class Dealer {
+ public:
+  // `count` of `candidates`, which has at least that many, in random order.
+  std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count);
+
+ private:
+  std::mt19937_64 random_{random_id()};
+  std::map<NodeId, uint64_t> turns_;
+  uint64_t most_turns_ = 0;
+  std::vector<NodeId> last_hand_;
+};
+
+bool can_inherit(const Roster& roster, const Volume& volume, NodeId node);
+
+// Where a node stands among those that could take over a slot.
+struct Precedence {
+  size_t behind = 0;        // This many others.
+  bool worse_rack = false;  // One of them would spread the volume over more racks.
+};
+
+// Every node works out the same order (rendezvous hashing), and it differs from volume to volume, which
+// spreads repair with no leader. nullopt if `node` is not among the first `most`, which is usually clear
+// after a few.
+std::optional<Precedence> precedence(const Roster& roster, uint64_t id, const Volume& volume, int slot,
+                                     NodeId node, size_t most);
+
+}  // namespace corrow::cluster

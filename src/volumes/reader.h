@@ -1,0 +1,28 @@
+#pragma once
+
+#include "volumes/gather.h"
+
+namespace corrow::cluster {
+
+class Reader : public ObjectReader {
+ public:
+  Reader(Context context, Holder& holder) : state_{context, holder} {}
+
+  void read(const Address& address, std::span<char> out) override;
+  std::unique_ptr<ByteSource> session() override;
+  void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) override;
+  std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
+    return state_.context.map.holders(volumes);
+  }
+
+  // Fills all that are within reach, following their volumes if those have moved. False if some are not.
+  bool gather(std::span<Want> wants);
+
+ private:
+  // Returns the first want, if any, that names nothing committed.
+  const Want* find_volumes(std::span<Want> wants);
+
+  ReadState state_;
+};
+
+}  // namespace corrow::cluster

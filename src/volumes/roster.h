@@ -1,0 +1,33 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "membership/node_state.h"
+#include "volumes/volume.h"
+
+namespace corrow::cluster {
+
+// All nodes at one moment.
+struct Roster {
+  std::unordered_map<NodeId, NodeState> nodes;
+
+  // A node that is not listed is down.
+  const NodeState& operator[](NodeId node) const;
+  // Up or down, but not draining.
+  size_t staying() const;
+
+  // The slot's node is up and has every live object.
+  bool is_whole(const Volume& volume, const Slot& slot) const;
+  // Every slot is, or there is no live object.
+  bool is_whole(const Volume& volume) const;
+  // How many more machines the volume can lose. Negative if some of it may be out of reach.
+  int tolerance(const Volume& volume) const;
+  // The live objects of which the nodes that are up have too few fragments.
+  NumberSet stranded(const Volume& volume) const;
+  // The live objects of which the nodes that are up can neither copy nor rebuild the fragment in `slot`.
+  NumberSet stranded(const Volume& volume, const Slot& slot) const;
+  // How many of the volume's slots, other than `slot`, lie in the rack of `node`.
+  int rack_mates(const Volume& volume, int slot, NodeId node) const;
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,96 @@
+#include "volumes/volume.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace corrow::cluster {
+namespace {
+
+void visit_volumes(const CatalogView& view, std::string_view prefix, const VolumeVisit& visit) {
+  view.scan<Volume>(prefix,
+                    [&](std::string_view key, const VolumePtr& volume) { visit(volume_id(key), volume); });
+}
+
+}  // namespace
+
+std::string volume_key(uint64_t volume) { return std::format("{}{:016x}", kVolumePrefix, volume); }
+
+uint64_t volume_id(std::string_view key) {
+  return leading_number<uint64_t>(key.substr(kVolumePrefix.size()), 16);
+}
+
+VolumeWalk all_volumes(const CatalogView& view) {
+  return [&view](const VolumeVisit& visit) { visit_volumes(view, kVolumePrefix, visit); };
+}
+
+VolumeWalk all_volumes(const Catalog& catalog) {
+  return [&catalog](const VolumeVisit& visit) {
+    for (int first_byte = 0; first_byte < 256; ++first_byte)
+      visit_volumes(catalog.view(), std::format("{}{:02x}", kVolumePrefix, first_byte), visit);
+  };
+}
+
+void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool(Volume&)>& edit) {
+  if (const auto stored = transaction.get<Volume>(volume_key(id))) {
+    Volume volume = *stored;
+    if (edit(volume)) transaction.put(volume_key(id), std::move(volume));
+  }
+}
+
+bool has_live_objects(const Volume& volume) {
+  return !std::ranges::equal(volume.committed().bounds(), volume.released().bounds());
+}
+
+VolumePtr without_written_off(const VolumePtr& volume) {
+  if (!volume || is_empty(volume->written_off())) return volume;
+  auto rest = std::make_shared<Volume>(*volume);
+  *rest->mutable_released() = volume->released() | volume->written_off();
+  return rest;
+}
+
+NumberSet missing_objects(const Volume& volume, const Slot& slot) {
+  return is_empty(slot.missing()) ? NumberSet() : slot.missing() - volume.released();
+}
+
+std::optional<int> slot_of(const Volume& volume, NodeId node) {
+  for (int i = 0; i < volume.slots_size(); ++i) {
+    if (volume.slots(i).node() == node) return i;
+  }
+  return std::nullopt;
+}
+
+std::optional<int> slot_inherited_by(const Volume& volume, NodeId node) {
+  for (int i = 0; i < volume.slots_size(); ++i) {
+    if (volume.slots(i).has_heir() && volume.slots(i).heir() == node) return i;
+  }
+  return std::nullopt;
+}
+
+}  // namespace corrow::cluster
+
+namespace corrow {
+
+Commit commit_object(Transaction& transaction, ObjectId object) {
+  Commit outcome = Commit::kSealed;  // Also for a volume that was sealed, emptied and erased.
+  cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
+    if (contains(volume.committed(), object.number)) {
+      outcome = Commit::kAlready;
+    } else if (!volume.sealed()) {
+      *volume.mutable_committed() = volume.committed() | cluster::set_of({object.number});
+      outcome = Commit::kDone;
+    }
+    return outcome == Commit::kDone;
+  });
+  return outcome;
+}
+
+void release_object(Transaction& transaction, ObjectId object) {
+  cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
+    if (!contains(live_objects(volume), object.number)) return false;
+    *volume.mutable_released() = volume.released() | cluster::set_of({object.number});
+    return true;
+  });
+}
+
+}  // namespace corrow

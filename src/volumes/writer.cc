@@ -1,0 +1,73 @@
+#include "volumes/writer.h"
+
+#include <thread>
+
+#include "volumes/upload.h"
+
+namespace corrow::cluster {
+namespace {
+
+// A smaller segment costs the cache too little to make its first reader wait for the disk.
+constexpr size_t kLeastUncachedSegment = 32 << 20;
+
+template <class Attempt>
+auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt attempt) {
+  std::optional<Clock::time_point> deadline;
+  for (int tries = 1;; ++tries) {
+    volumes.require_disks();  // The caller would give up before it heard the cause.
+    try {
+      return attempt(tries);
+    } catch (const Error& error) {
+      if (!deadline) deadline = Clock::now() + persistence.retry_for;
+      if (error.fault() != Fault::kRetry || tries == persistence.most_tries || Clock::now() > *deadline ||
+          persistence.gone())
+        throw;
+    }
+    std::this_thread::sleep_for(std::min<Duration>(tries * tries * 2ms, 1s));
+  }
+}
+
+}  // namespace
+
+ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
+                       size_t uncached, int tries) {
+  const Place place = volumes.reserve(code, fragments.back().size() * code.data);
+  if (const auto failure = upload(context_.peers, place, fragments, uncached, tries)) {
+    ++context_.counters["writes_moved"];
+    fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
+  }
+  return place.object;
+}
+
+// Copies also serve while too few nodes are well for the code: they survive two failures as well. A slow
+// node counts as well, since records that are stored as copies stay so.
+Code Writer::raw_code() const {
+  const Code code{context_.options.raw_data_fragments, context_.options.raw_parity_fragments};
+  const bool fits = code.data > 1 && context_.map.roster()->staying() >= code.width() + 2 &&
+                    packs_.fit_nodes() >= code.width();
+  return fits ? code : Code();
+}
+
+ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) {
+  check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
+  if (bytes.size() < kLeastUncachedSegment) seldom_read = 0;
+  return persist(segments_, persistence,
+                 [&](int tries) { return write(segments_, Code(), {&bytes, 1}, seldom_read, tries); });
+}
+
+ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
+                                      const Persistence& persistence) {
+  return persist(packs_, persistence, [&](int tries) {
+    const Code code = raw_code();
+    PackLayout layout = lay_out_pack(records, code);
+    const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
+    const ObjectId object = write(packs_, code, fragments, 0, tries);
+    for (Address& address : layout.addresses) {
+      address.volume = object.volume;
+      address.object = object.number;
+    }
+    return Pack{object, std::move(layout.addresses)};
+  });
+}
+
+}  // namespace corrow::cluster

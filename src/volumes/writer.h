@@ -1,0 +1,25 @@
+#pragma once
+
+#include "volumes/open_volumes.h"
+
+namespace corrow::cluster {
+
+class Writer : public ObjectWriter {
+ public:
+  explicit Writer(Context context) : context_(context) {}
+
+  ObjectId write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) override;
+  Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) override;
+
+ private:
+  // One try, on one volume. Throws kRetry.
+  ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
+                 size_t uncached, int tries);
+  Code raw_code() const;
+
+  Context context_;
+  OpenVolumes segments_{context_, kIndex};
+  OpenVolumes packs_{context_, kRaw};
+};
+
+}  // namespace corrow::cluster
