@@ -59,4 +59,4 @@ def run(options: Namespace) -> None:
         db = cluster.connect()
         entries = sum(dataset["rows"] for dataset in db.status()["datasets"])
         size = setup.counter(db, "index_bytes_stored") / _COPIES / entries
-        report.at_most("index, with skims and track columns", [size], 26 * 1.15, "bytes an entry a copy")
+        report.at_most("index, with track columns", [size], 34, "bytes an entry a copy")

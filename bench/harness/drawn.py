@@ -85,12 +85,11 @@ class Analyst:
     def any_column(self) -> Selection:
         """Neither member has a cut on the column that the standard search goes by."""
         clean = replace(self._clean(), radius=None)
-        prompt, delayed = (replace(clean, ranges=(self._other_range(),)) for _ in range(2))
+        prompt, other = (replace(clean, ranges=(self._other_range(),)) for _ in range(2))
         window = 0, round(self._log_uniform(0.001, 1) * MILLISECOND)
-        return self._within(
-            self._log_uniform(300, 3000),
-            Selection(prompt, replace(delayed, ranges=self._random.choice([prompt, delayed]).ranges), window),
-        )
+        distance = self._log_uniform(300, 3000)
+        delayed = prompt if self._modules else self._random.choice([prompt, other])
+        return self._within(distance, Selection(prompt, delayed, window))
 
     def far(self) -> Selection:
         """The standard search within up to 10 m or any distance, and a window up to ten times as long."""

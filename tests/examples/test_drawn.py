@@ -1,5 +1,7 @@
-"""The benchmarks' drawn searches on drawn detectors: the C++ loop against the brute-force reference."""
+"""Drawn searches on drawn detectors: the C++ loop against the brute-force reference, and the benchmark."""
 
+import subprocess
+import sys
 from random import Random
 
 import numpy as np
@@ -9,6 +11,7 @@ from bench.harness.answers import times_of
 from bench.harness.detector import Detector
 from bench.harness.drawn import Analyst
 from bench.harness.event_loop import WAYS, EventLoop, columns_of
+from bench.harness.searches import CHECKOUT
 from tests import reference
 
 RUNS = range(1, 2)
@@ -35,3 +38,14 @@ def test_the_loop_finds_the_pairs_of_the_reference(name):
             for way in WAYS:
                 assert np.array_equal(peer.times(selection, way), expected), selection
                 assert peer.count(selection, way) == len(expected), selection
+
+
+def test_the_benchmark_measures_every_target_that_needs_no_baseline_or_shower():
+    options = "detectors --detectors 8 --entries 4e6 --turns 1 --nodes 5"
+    output = subprocess.check_output(
+        [sys.executable, "-m", "bench", *options.split()], cwd=CHECKOUT, text=True
+    )
+    table = output.partition("Of 1 detectors")[2].splitlines()
+    judged = [line.split(":")[0] for line in table if " met " in line or " MISSED " in line]
+    assert judged[:3] == ["Standard search", "Any search seen before", "First of its kind, or dearest"]
+    assert len(judged) == 6 and "0 refused" in output
