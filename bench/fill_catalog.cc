@@ -5,8 +5,8 @@
 
 #include "base/exit.h"
 #include "corrowd/config.h"
-#include "dataset/run_table.h"
 #include "etcd/etcd_kv.h"
+#include "snapshots/run_table.h"
 #include "volumes/objects.h"
 #include "volumes/roster.h"
 

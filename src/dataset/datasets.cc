@@ -1,10 +1,10 @@
 #include "dataset/datasets.h"
 
-#include "dataset/appends.h"
-#include "dataset/compaction.h"
-#include "dataset/loads.h"
-#include "dataset/publication.h"
-#include "dataset/snapshots.h"
+#include "live/appends.h"
+#include "live/compaction.h"
+#include "load/loads.h"
+#include "load/publication.h"
+#include "snapshots/snapshots.h"
 
 namespace corrow {
 

@@ -94,7 +94,7 @@ BUGS = {
         trial=when_arranged,
     ),
     "tears_a_swap": Bug(
-        "src/dataset/timelines.cc",
+        "src/snapshots/timelines.cc",
         "// A run without rows borrows",
         """if (const auto* old = known ? (*known)->table->find(entry.id.run) : nullptr) {
              for (const SegmentInfo& stored : segments_of(view, old->id) | std::views::take(1)) {
@@ -111,7 +111,7 @@ BUGS = {
         ["clock_jump"],
     ),
     "saves_batches_out_of_turn": Bug(
-        "src/dataset/appends.cc",
+        "src/live/appends.cc",
         "wait_for_predecessor(batch);",
         "",
         EXACT,

@@ -1,4 +1,4 @@
-#include "dataset/compaction.h"
+#include "live/compaction.h"
 #include "writer.h"
 
 namespace corrow::dataset {

@@ -1,10 +1,10 @@
-#include "dataset/row_buffer.h"
+#include "writing/row_buffer.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "dataset/events.h"
+#include "snapshots/events.h"
 
 namespace corrow::dataset {
 namespace {

@@ -1,7 +1,7 @@
 #include <iostream>
 
-#include "dataset/events.h"
-#include "dataset/run_table.h"
+#include "snapshots/events.h"
+#include "snapshots/run_table.h"
 #include "writer.h"
 
 namespace corrow::dataset {

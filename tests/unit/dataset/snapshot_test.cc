@@ -1,4 +1,4 @@
-#include "dataset/snapshot_id.h"
+#include "snapshots/snapshot_id.h"
 #include "writer.h"
 
 namespace corrow::dataset {

@@ -1,0 +1,1 @@
+corrow_library(live LINKS corrow_writing corrow_expr)

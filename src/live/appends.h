@@ -1,0 +1,40 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "live/live_batch.h"
+#include "live/live_numbers.h"
+
+namespace corrow::dataset {
+
+// Serves the upload "append". Safe to use from many threads.
+class Appends {
+ public:
+  explicit Appends(Context& context);
+
+  Json run(const Json& request, const Upload& upload);
+  // Call it regularly.
+  void upkeep() { numbers_.upkeep(); }
+
+ private:
+  struct Saved;
+  struct Stored;
+  Saved read_saved(const LiveWriter& who);
+  std::optional<Stored> store_ahead(const LiveBatch& batch);
+  void wait_for_predecessor(const LiveBatch& batch);
+  // False if the run changed meanwhile. `ahead` has the new rows, if they are on the disks already.
+  bool extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row, std::optional<Stored> ahead);
+
+  Context& context_;
+  AppendMemory memory_;
+  LiveNumbers numbers_{context_};
+  const uint64_t process_ = random_id();
+  // Apart from the loads' pool, so that no load delays an acknowledgement.
+  ThreadPool pool_{16};
+
+  std::mutex mutex_;
+  std::condition_variable version_changed_;
+  std::shared_ptr<void> subscription_;
+};
+
+}  // namespace corrow::dataset

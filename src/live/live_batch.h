@@ -1,0 +1,37 @@
+#pragma once
+
+#include "live/append_memory.h"
+#include "live/live_run.h"
+#include "writing/present.h"
+
+namespace corrow::dataset {
+
+// One upload to the live run, whole and in event order.
+struct LiveBatch {
+  // Throws kInput if the request or the events break a rule that needs no knowledge of the run.
+  // It holds its share of `memory` for as long as it lives.
+  LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory);
+
+  size_t rows_before(Nanos time) const;
+  // Rows [first, first + count) in the columns of the run `version`, with addresses yet to be filled in.
+  Table rows_to_store(const pb::Version& version, size_t first, size_t count) const;
+
+  LiveWriter who;
+  Nanos until;
+  std::optional<Nanos> since;
+  std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
+  Present present;
+  bool has_time_unit = false;
+
+  Table events;  // Without addresses. It has no columns if it has no rows.
+  std::vector<std::optional<std::string_view>> records;  // One for each row, or none at all.
+
+ private:
+  void receive(const Json& request, const Upload& upload);
+  void sort();
+
+  AppendMemory::Share memory_;
+  std::vector<std::shared_ptr<const void>> owners_;
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,107 @@
+#include "live/live_run.h"
+
+#include <algorithm>
+
+#include "live/compaction.h"
+#include "snapshots/request.h"
+#include "snapshots/snapshots.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr int kRememberedWriters = 64;
+
+[[noreturn]] void fail_fenced(const LiveWriter& who) {
+  fail(Fault::kConflict, "another writer has opened run {} since this one did, so this one is fenced",
+       who.run);
+}
+
+void begin_run(Transaction& transaction, const RunTable& table, const LiveWriter& who) {
+  if (table.find(who.run) != nullptr) {
+    fail(Fault::kConflict, "run {} is already saved and closed; use reprocess to change it", who.run);
+  }
+  if (table.live) {
+    fail(Fault::kConflict, "run {} is still live; open and close it before opening run {}",
+         table.live->id.run, who.run);
+  }
+  const VersionId id{random_id(), who.run};
+  pb::Version version;
+  version.set_declared(true);
+  version.mutable_live()->set_writer(who.writer);
+  transaction.put(key::version(id), std::move(version));
+  put_change(transaction, who.dataset, table, std::vector{run_change(id, 1, std::nullopt)});
+}
+
+// Remembering the old writers keeps a delayed open_run of one of them from taking the run back.
+void take_over(Transaction& transaction, VersionId id, pb::Version version, const LiveWriter& who) {
+  pb::Version::Live& live = *version.mutable_live();
+  if (std::ranges::contains(live.fenced(), who.writer)) fail_fenced(who);
+  if (live.fenced_size() == kRememberedWriters) live.mutable_fenced()->erase(live.fenced().begin());
+  live.add_fenced(live.writer());
+  live.set_writer(who.writer);
+  live.set_resumed(live.has_span());
+  transaction.put(key::version(id), std::move(version));
+}
+
+std::string closing_key(const LiveWriter& who) {
+  return key::receipt(who.dataset, hash_bytes(std::format("close {}", who.run), who.writer));
+}
+
+}  // namespace
+
+LiveWriter::LiveWriter(const Json& request)
+    : dataset(dataset_of(request)),
+      run(number_of(request, "run")),
+      writer(hash_bytes(text_of(request, "writer"))) {}
+
+std::pair<VersionId, std::shared_ptr<const pb::Version>> own_live_run(const CatalogView& view,
+                                                                      const RunTable& table,
+                                                                      const LiveWriter& who) {
+  if (!table.is_live(who.run)) {
+    fail(Fault::kConflict, "run {} is not live in dataset '{}': {}", who.run, who.dataset,
+         table.find(who.run) != nullptr ? "it is closed" : "open it first");
+  }
+  auto version = version_of(view, table.live->id);
+  if (version->live().writer() != who.writer) fail_fenced(who);
+  return {table.live->id, std::move(version)};
+}
+
+Json open_run(Context& context, const Json& request) {
+  const LiveWriter who(request);
+  Json watermark;
+  context.catalog.transact([&](Transaction& transaction) {
+    watermark = nullptr;
+    if (transaction.get<pb::Receipt>(closing_key(who))) {
+      fail(Fault::kConflict, "this writer has already closed run {}", who.run);
+    }
+    const auto table = context.tables.latest(transaction, who.dataset);
+    if (!table->is_live(who.run)) return begin_run(transaction, *table, who);
+    const auto version = transaction.get<pb::Version>(key::version(table->live->id));
+    if (version->live().has_span()) watermark = version->live().span().end();
+    if (version->live().writer() != who.writer) take_over(transaction, table->live->id, *version, who);
+  });
+  Json answer = written(context, who.dataset);
+  answer["watermark"] = watermark;
+  return answer;
+}
+
+Json close_run(Context& context, const Json& request) {
+  const LiveWriter who(request);
+  context.catalog.transact([&](Transaction& transaction) {
+    if (transaction.get<pb::Receipt>(closing_key(who))) return;
+    const auto table = context.tables.latest(transaction, who.dataset);
+    const auto [id, version] = own_live_run(transaction.unguarded(), *table, who);
+    // Appends are guarded by this record, so writing it stops those under way.
+    transaction.put(key::version(id), *version);
+    // A run that never had a batch has no place in time, and its number is free again.
+    const bool started = version->live().has_span();
+    const auto change =
+        started ? run_change(id, 1, from_record(version->live().span())) : run_change(id, 0, {});
+    put_change(transaction, who.dataset, *table, std::vector{change});
+    put_receipt(transaction, closing_key(who), id.write);
+    if (started) claim_compaction(transaction, who.dataset, id, context.options.self);
+  });
+  return written(context, who.dataset);
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,1 @@
+corrow_library(load LINKS corrow_writing corrow_expr)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/table.h"
+#include "load/merge.h"
+#include "load/time_witness.h"
+
+namespace corrow::dataset {
+
+// How the events of an uploaded run compare with the stored ones whose raw records they take.
+struct Inherited {
+  uint64_t unknown_events = 0;  // No version has their numbers.
+  uint64_t moved_events = 0;    // They have another time.
+  std::optional<TimeWitness::Event> suspect;
+};
+
+// Gives each event of a run the raw record that the first of `versions` with its number has.
+class Inheritance {
+ public:
+  // `versions` outlive this.
+  Inheritance(ObjectReader& reader, std::span<const Sequence> versions);
+
+  // `events` has rows, in event order.
+  void fill_addresses(Table& events);
+  Inherited result() const;
+
+ private:
+  ObjectReader& reader_;
+  std::span<const Sequence> versions_;
+  std::vector<TimeWitness> witnesses_;  // One for each version, since each may have its own correction.
+  Inherited counts_;
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,186 @@
+#include "load/intake.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "snapshots/write_limits.h"
+#include "writing/digest.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr size_t kBatchTasks = 8;
+constexpr size_t kBatchBytes = 128 << 20;
+// Batches wait to share a pack until one of these three is reached.
+constexpr size_t kEnoughRawBytes = 4 << 20;
+constexpr size_t kMostJoinedBytes = 4 << 20;
+constexpr size_t kPacksInSegment = 16;
+
+constexpr size_t kSegmentTasks = 16;
+
+// What the runs that the upload seems to have moved on from may hold in memory together.
+constexpr size_t kIdleBufferBytes = 96 << 20;
+
+}  // namespace
+
+Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
+               History replaced)
+    : context_(context),
+      pool_(pool),
+      memory_(memory),
+      staging_(dry_run ? nullptr : &staging),
+      numbers_(context, staging),
+      replaced_(std::move(replaced)),
+      segments_(pool, kSegmentTasks),
+      batches_(pool, kBatchTasks, kBatchBytes) {}
+
+void Intake::add(Batch batch) {
+  if (batch.table.rows == 0) return;
+  if (rows_ + joined_.table.rows == 0) {
+    given_ = batch.table.schema();
+    uploaded_.has_raw = batch.raw.has_value();
+  } else if (batch.table.schema() != given_ || batch.raw.has_value() != uploaded_.has_raw) {
+    fail(Fault::kInput, "the upload's columns change at row {}; load runs with other columns separately",
+         rows_ + joined_.table.rows);
+  }
+  if (!batch.raw) return submit(std::move(batch.table), std::nullopt);
+  join(std::move(batch));
+  if (joined_.raw_bytes >= kEnoughRawBytes || joined_.table.bytes() >= kMostJoinedBytes ||
+      joined_.table.rows * kPacksInSegment >= context_.options.segment_rows)
+    submit_joined();
+}
+
+void Intake::join(Batch batch) {
+  check(batch.raw->records.size() == batch.table.rows, "a batch has one raw record for each row");
+  joined_.raw_bytes += raw_bytes(batch.raw->records);
+  if (joined_.records.empty()) {
+    joined_.records = std::move(batch.raw->records);
+  } else {
+    joined_.records.append_range(batch.raw->records);
+  }
+  joined_.owners.push_back(std::move(batch.raw->owner));
+  append_to(joined_.table, std::move(batch.table));
+}
+
+void Intake::submit_joined() {
+  Joined all = std::exchange(joined_, {});
+  const auto owner = std::make_shared<decltype(all.owners)>(std::move(all.owners));
+  const auto ranges = pack_ranges(all.records);
+  if (ranges.size() == 1) return submit(std::move(all.table), RawColumn{std::move(all.records), owner});
+  for (const auto& [first, end] : ranges) {
+    submit(all.table.slice(first, end - first),
+           RawColumn{{all.records.begin() + first, all.records.begin() + end}, owner});
+  }
+}
+
+void Intake::submit(Table table, std::optional<RawColumn> raw) {
+  // A worker adds an address for each record, in the table and in the pack, and lays the pack out.
+  constexpr size_t kBytesForEachRecord = 2 * sizeof(Address) + sizeof(RawRecords::value_type);
+  const size_t bytes =
+      table.bytes() + (raw ? 2 * raw_bytes(raw->records) + table.rows * kBytesForEachRecord : 0);
+  const uint64_t first_row = std::exchange(rows_, rows_ + table.rows);
+  batches_.submit(
+      bytes,
+      [this, table = std::move(table), raw = std::move(raw), first_row]() mutable {
+        return prepare(std::move(table), raw, first_row);
+      },
+      [this](std::vector<Part> parts) {
+        for (Part& part : parts) gather(std::move(part));
+      });
+}
+
+std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawColumn>& raw,
+                                          uint64_t first_row) const {
+  Table events = to_events(std::move(table), raw, first_row);
+  const auto held = std::make_shared<HeldRecords>();
+  if (raw) {
+    const std::span<Address> addresses = addresses_of(events);
+    if (staging_ == nullptr) {
+      describe_records(raw->records, addresses);
+    } else if (HeldRecords::suits(raw->records, runs_of(events))) {
+      *held = HeldRecords(raw->records, addresses);
+    } else {
+      staging_->store_pack(raw->records, runs_of(events), addresses);
+    }
+  }
+  std::vector<Part> parts;
+  for (Table& of_run : split_by_run(std::move(events))) {
+    sort_events(of_run);
+    UploadedRun summary{.number = runs_of(of_run)[0],
+                        .rows = of_run.rows,
+                        .events = {times_of(of_run).front(), times_of(of_run).back() + 1},
+                        .fields_digest = fields_digest(of_run)};
+    parts.push_back({std::move(of_run), std::move(summary), held});
+  }
+  return parts;
+}
+
+// The current version comes first. Earlier ones still know the events that it has dropped.
+std::vector<Sequence> Intake::inherited_by(uint32_t run) const {
+  const auto history = replaced_.find(run);
+  if (uploaded_.has_raw || history == replaced_.end()) return {};
+  const CatalogView view = context_.catalog.view();
+  std::vector<Sequence> versions;
+  std::set<uint64_t> seen;
+  bool any_record = false;
+  for (const pb::Change::Run& change : history->second | std::views::reverse) {
+    if (!seen.insert(change.write()).second) continue;
+    any_record |= version_of(view, {change.write(), run})->raw_digest() != 0;
+    versions.push_back(segments_of(view, {change.write(), run}));
+  }
+  return any_record ? versions : std::vector<Sequence>();
+}
+
+Intake::Run& Intake::run_for(uint32_t number) {
+  if (const auto found = runs_.find(number); found != runs_.end()) return found->second;
+  if (runs_.size() == kMaxRunsInLoad) {
+    fail(Fault::kInput, "the upload has over {} runs; split it, or check its column 'run'", kMaxRunsInLoad);
+  }
+  RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_}, inherited_by(number));
+  return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
+}
+
+void Intake::gather(Part part) {
+  if (uploaded_.schema.empty()) {
+    Table sample = part.events.slice(0, 0);
+    addresses_of(sample);
+    uploaded_.schema = sample.schema();
+  }
+  if (staging_ == nullptr) ranges_.add(part.events);
+  Run& run = run_for(part.summary.number);
+  run.summary.rows += part.summary.rows;
+  run.summary.fields_digest += part.summary.fields_digest;
+  run.summary.events = {std::min(run.summary.events.start, part.summary.events.start),
+                        std::max(run.summary.events.end, part.summary.events.end)};
+
+  buffered_bytes_ -= run.writer.buffered_bytes();
+  if (run.buffering) buffering_.erase(*run.buffering);
+  while (buffered_bytes_ > kIdleBufferBytes) {
+    Run& idle = *buffering_.front();
+    buffering_.pop_front();
+    idle.buffering.reset();
+    buffered_bytes_ -= idle.writer.buffered_bytes();
+    idle.writer.flush();
+  }
+  run.writer.add(std::move(part.events), *part.records);
+  run.buffering = buffering_.insert(buffering_.end(), &run);
+  buffered_bytes_ += run.writer.buffered_bytes();
+}
+
+Uploaded Intake::finish() {
+  submit_joined();
+  batches_.drain();
+  if (runs_.empty()) fail(Fault::kInput, "there are no events to load");
+  for (auto& [number, run] : runs_) run.writer.flush();
+  numbers_.finish();
+  for (auto& [number, run] : runs_) {
+    run.summary.segments = run.writer.finish();
+    run.summary.raw_digest = run.writer.raw_digest();
+    run.summary.inherited = run.writer.inherited();
+    uploaded_.runs.push_back(std::move(run.summary));
+  }
+  std::ranges::stable_sort(uploaded_.runs, {}, &UploadedRun::events);
+  return std::move(uploaded_);
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <list>
+
+#include "load/column_ranges.h"
+#include "load/run_writer.h"
+
+namespace corrow::dataset {
+
+// One run of an upload, stored but not yet published.
+struct UploadedRun {
+  uint32_t number = 0;
+  uint64_t rows = 0;
+  Interval events{std::numeric_limits<Nanos>::max(), kNoWatermark};  // From the first to just after the last.
+  uint64_t fields_digest = 0;
+  uint64_t raw_digest = 0;
+  std::vector<SegmentInfo> segments;
+  std::optional<Inherited> inherited;  // If it took its raw records from saved versions.
+};
+
+struct Uploaded {
+  Schema schema;  // As stored, with the address.
+  bool has_raw = false;
+  std::vector<UploadedRun> runs;  // In order of time.
+};
+
+// Takes the batches of one load through a pipeline. Workers check each batch and store its raw records; the
+// calling thread gathers the rows by run; and workers encode and store the segments. Not thread-safe.
+class Intake {
+ public:
+  // A dry run uses `staging` only for scratch. If the upload has no raw records, the runs in `replaced` keep
+  // theirs.
+  Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
+         History replaced);
+
+  // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
+  void add(Batch batch);
+  Uploaded finish();
+
+  // Only for a dry run.
+  const ColumnRanges& ranges() const { return ranges_; }
+
+ private:
+  // The rows of one run in one batch.
+  struct Part {
+    Table events;
+    UploadedRun summary;
+    std::shared_ptr<const HeldRecords> records;  // Of the whole batch.
+  };
+  struct Run {
+    UploadedRun summary;
+    RunWriter writer;
+    std::optional<std::list<Run*>::iterator> buffering;
+  };
+
+  void join(Batch batch);
+  void submit_joined();
+  void submit(Table table, std::optional<RawColumn> raw);
+  std::vector<Part> prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const;
+  void gather(Part part);
+  Run& run_for(uint32_t number);
+  std::vector<Sequence> inherited_by(uint32_t run) const;
+
+  Context& context_;
+  ThreadPool& pool_;
+  LoadMemory& memory_;
+  Staging* staging_;  // Null for a dry run.
+  UniqueNumbers numbers_;
+  History replaced_;
+  uint64_t rows_ = 0;
+  Schema given_;  // Of the batches as they arrive.
+  // Batches with few raw bytes, which wait to share a pack and its commit.
+  struct Joined {
+    Table table;
+    std::vector<std::optional<std::string_view>> records;
+    std::vector<std::shared_ptr<const void>> owners;
+    size_t raw_bytes = 0;
+  } joined_;
+  Uploaded uploaded_;
+  ColumnRanges ranges_;
+  std::map<uint32_t, Run> runs_;
+  std::list<Run*> buffering_;  // Those with rows in memory, the least recently added to first.
+  size_t buffered_bytes_ = 0;
+  // Last, so that their tasks end first.
+  TaskWindow segments_;
+  TaskWindow batches_;
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <semaphore>
+
+#include "load/load_memory.h"
+#include "load/staging.h"
+
+namespace corrow::dataset {
+
+// Serves the uploads "load" and "reprocess", and the action "trim". Safe to use from many threads.
+class Loads {
+ public:
+  Loads(Context& context, Stagings& stagings);
+
+  Json load(const Caller& caller, const Json& request, const Upload& upload) {
+    return run(caller, request, upload, false);
+  }
+  Json reprocess(const Caller& caller, const Json& request, const Upload& upload) {
+    return run(caller, request, upload, true);
+  }
+  Json trim(const Caller& caller, const Json& request);
+  // Call it regularly.
+  void upkeep();
+
+ private:
+  // `base` is the table whose runs are replaced; by default the latest.
+  Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
+           std::shared_ptr<const RunTable> base = nullptr);
+
+  Context& context_;
+  Stagings& stagings_;
+  // Two thirds of `load_bytes` go to the loads' own buffers, which bounds their number. They share the rest.
+  std::counting_semaphore<> slots_;
+  LoadMemory memory_;
+  // Workers spend much of their time waiting for disks on other machines.
+  ThreadPool pool_{16 + core_count()};
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,265 @@
+#include "load/staging.h"
+
+#include <algorithm>
+#include <climits>
+#include <ranges>
+
+#include "base/text.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Well within what the catalog takes in one commit.
+constexpr size_t kKeysInCommit = Kv::kMaxOperations / 4;
+constexpr size_t kBytesInCommit = Kv::kMaxCommitBytes / 4;
+// A failed write would cost the whole upload, so a load sits out a stall of the catalog or of many nodes.
+constexpr Duration kRetryWritesFor = 20s;
+
+// Removes some of what the load left behind, and returns false if that was all.
+bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Staging& staging) {
+  const auto is_published = [&](uint32_t run) {
+    return std::ranges::binary_search(staging.published(), run);
+  };
+  size_t removed = 0;
+  const auto erase_unless_published = [&](const std::string& key, const std::string& prefix) {
+    if (is_published(leading_number<uint32_t>(key.substr(prefix.size())))) return false;
+    if (removed++ < kKeysInCommit) transaction.erase(key);
+    return true;
+  };
+  const CatalogView& view = transaction.unguarded();
+  const std::string versions = key::versions(write);
+  view.scan<pb::Version>(versions,
+                         [&](const std::string& key, const auto&) { erase_unless_published(key, versions); });
+  const std::string segments = key::segments(write);
+  std::set<ObjectId> in_use;
+  view.scan<pb::Segment>(segments, [&](const std::string& key, const auto& segment) {
+    if (!erase_unless_published(key, segments)) in_use.insert(object_of(from_record(*segment)));
+  });
+  view.scan<pb::Staged>(key::staged(write), [&](const std::string& key, const auto& staged) {
+    if (removed++ >= kKeysInCommit) return;
+    transaction.erase(key);
+    if (std::ranges::any_of(staged->raw_of_runs(), is_published)) return;
+    for (const pb::Staged::Object& record : staged->objects()) {
+      const ObjectId object{record.volume(), record.number()};
+      if (in_use.contains(object)) continue;
+      release_object(transaction, object);
+      ++removed;
+    }
+  });
+  return removed > 0;
+}
+
+}  // namespace
+
+void Stagings::upkeep() {
+  std::map<uint64_t, std::shared_ptr<const pb::Staging>> stagings;
+  context_.catalog.view().scan<pb::Staging>(key::kStagings, [&](const std::string& key, const auto& staging) {
+    stagings[leading_number<uint64_t>(key.substr(key::kStagings.size()), 16)] = staging;
+  });
+  std::erase_if(sightings_, [&](const auto& sighting) { return !stagings.contains(sighting.first); });
+  const DatasetOptions& options = context_.options;
+  for (const auto& [write, staging] : stagings) {
+    const Sighting now{staging->heartbeat(), Clock::now()};
+    Sighting& seen = sightings_.try_emplace(write, now).first->second;
+    if (seen.heartbeat != now.heartbeat) seen = now;
+    const Duration silence = now.since - seen.since;
+    if (!is_running(write)) {
+      if (staging->node() == options.self || silence > context_.patience()) reclaim(write, now.heartbeat);
+    } else if (silence > options.abandon_after / 10) {
+      beat(write, now.heartbeat);
+    }
+  }
+}
+
+bool Stagings::is_running(uint64_t write) {
+  std::lock_guard lock(mutex_);
+  return running_.contains(write);
+}
+
+void Stagings::beat(uint64_t write, uint64_t heartbeat) {
+  context_.catalog.transact([&](Transaction& transaction) {
+    const auto staging = transaction.get<pb::Staging>(key::staging(write));
+    if (!staging || staging->heartbeat() != heartbeat) return;
+    pb::Staging next = *staging;
+    next.set_heartbeat(heartbeat + 1);
+    transaction.put(key::staging(write), std::move(next));
+  });
+}
+
+void Stagings::reclaim(uint64_t write, uint64_t heartbeat) {
+  for (bool more = true; more;) {
+    context_.catalog.transact([&](Transaction& transaction) {
+      const auto staging = transaction.get<pb::Staging>(key::staging(write));
+      more = staging && staging->heartbeat() == heartbeat;
+      if (!more) return;
+      if (staging->state() == pb::Staging::OPEN) {
+        // From here on the load can neither add to its staging nor publish it.
+        pb::Staging aborted = *staging;
+        aborted.set_state(pb::Staging::ABORTED);
+        transaction.put(key::staging(write), std::move(aborted));
+      } else if (!remove_leftovers(transaction, write, *staging)) {
+        transaction.erase(key::staging(write));
+        more = false;
+      }
+    });
+  }
+}
+
+Staging::Staging(Stagings& stagings, const Caller& caller, std::string receipt)
+    : stagings_(stagings),
+      context_(stagings.context_),
+      caller_(caller),
+      persistence_{.most_tries = INT_MAX, .retry_for = kRetryWritesFor, .gone = caller.gone},
+      receipt_(std::move(receipt)) {
+  std::lock_guard lock(stagings_.mutex_);
+  stagings_.running_.insert(write_);
+}
+
+Staging::~Staging() {
+  std::lock_guard lock(stagings_.mutex_);
+  stagings_.running_.erase(write_);
+}
+
+void Staging::open() {
+  if (std::exchange(opened_, true)) return;
+  context_.catalog.transact([&](Transaction& transaction) {
+    // Without this guard, a try that timed out could land after the load was published and its staging record
+    // erased. The published runs would then look abandoned.
+    transaction.get<pb::Receipt>(receipt_);
+    if (transaction.get<pb::Staging>(key::staging(write_))) return;
+    pb::Staging staging;
+    staging.set_node(context_.options.self);
+    transaction.put(key::staging(write_), std::move(staging));
+  });
+}
+
+pb::Staging Staging::require_open(Transaction& transaction) const {
+  const auto staging = transaction.get<pb::Staging>(key::staging(write_));
+  if (!staging || staging->state() != pb::Staging::OPEN) {
+    fail(Fault::kRetry, "the load was silent for so long that its data was reclaimed");
+  }
+  return *staging;
+}
+
+// Objects that one worker has written.
+struct Staging::Delivery {
+  std::vector<ObjectId> objects;
+  const std::set<uint32_t>& raw_of_runs;
+  std::string key;
+  std::optional<bool> whole;  // Once it is decided: none of their volumes was sealed first.
+};
+
+void Staging::commit(Transaction& transaction, Delivery& delivery) {
+  if (!transaction.get<pb::Staged>(delivery.key)) {
+    pb::Staged staged;
+    staged.mutable_raw_of_runs()->Add(delivery.raw_of_runs.begin(), delivery.raw_of_runs.end());
+    for (const ObjectId& object : delivery.objects) {
+      if (commit_object(transaction, object) == Commit::kSealed) continue;
+      pb::Staged::Object& record = *staged.add_objects();
+      record.set_volume(object.volume);
+      record.set_number(object.number);
+    }
+    transaction.put(delivery.key, std::move(staged));
+  }
+  delivery.whole =
+      std::cmp_equal(transaction.get<pb::Staged>(delivery.key)->objects_size(), delivery.objects.size());
+}
+
+// The workers' objects share volumes, so separate transactions would collide. Whoever has the turn commits
+// for all who wait.
+bool Staging::deliver(Delivery delivery) {
+  std::unique_lock queue(queue_mutex_);
+  waiting_.push_back(&delivery);
+  queue.unlock();
+  std::lock_guard turn(turn_mutex_);
+  if (!failure_ && !delivery.whole) {
+    queue.lock();
+    const std::vector<Delivery*> group = std::exchange(waiting_, {});
+    queue.unlock();
+
+    try {
+      context_.catalog.transact([&](Transaction& transaction) {
+        require_open(transaction);
+        for (Delivery* member : group) commit(transaction, *member);
+      });
+    } catch (const std::exception&) {
+      failure_ = current_error();
+    }
+  }
+  if (failure_) throw Error(*failure_);
+  return *delivery.whole;
+}
+
+void Staging::store(const std::function<std::vector<ObjectId>()>& write,
+                    const std::set<uint32_t>& raw_of_runs) {
+  until_unsealed([&] {
+    std::vector<ObjectId> objects = write();
+    return objects.empty() || deliver({std::move(objects), raw_of_runs,
+                                       std::format("{}{:016x}", key::staged(write_), random_id())});
+  });
+  caller_.working();
+}
+
+void Staging::store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses) {
+  const auto write = [&] {
+    const std::optional<ObjectId> pack = write_pack(context_, records, addresses, persistence_);
+    return pack ? std::vector{*pack} : std::vector<ObjectId>();
+  };
+  store(write, {runs.begin(), runs.end()});
+}
+
+void Staging::store_held(const HeldRecords& records, uint32_t run, std::span<Address> addresses) {
+  const HeldRecords::Offsets offsets = HeldRecords::offsets_of(addresses);
+  store([&] { return records.write(context_, offsets, addresses, persistence_); }, {run});
+}
+
+std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment> encoded) {
+  std::vector<SegmentInfo> segments;
+  store([&] { return objects_of(segments = write_segments(context_, encoded, persistence_)); }, {});
+  return segments;
+}
+
+ObjectId Staging::store_scratch(std::string_view bytes) {
+  open();
+  ObjectId object;
+  store([&] { return std::vector{object = context_.writer.write_segment(bytes, 0, persistence_)}; }, {});
+  return object;
+}
+
+void Staging::record(std::span<const Run> runs) {
+  std::vector<std::pair<std::string, const pb::Version*>> versions;
+  std::vector<std::pair<std::string, pb::Segment>> segments;
+  size_t version_bytes = 0;
+  const auto commit = [&] {
+    context_.catalog.transact([&](Transaction& transaction) {
+      require_open(transaction);
+      for (const auto& [key, version] : versions) transaction.put(key, *version);
+      for (const auto& [key, segment] : segments) transaction.put(key, segment);
+    });
+    versions.clear();
+    segments.clear();
+    version_bytes = 0;
+  };
+  for (const Run& run : runs) {
+    const VersionId id{write_, run.number};
+    versions.emplace_back(key::version(id), run.version);
+    version_bytes += run.version->ByteSizeLong();
+    uint64_t first_row = 0;
+    for (const SegmentInfo& segment : run.segments) {
+      if (versions.size() + segments.size() >= kKeysInCommit || version_bytes >= kBytesInCommit) commit();
+      segments.emplace_back(key::segment(id, first_row), to_record(segment, first_row));
+      first_row += segment.rows;
+    }
+  }
+  if (!segments.empty()) commit();
+}
+
+void Staging::publish(Transaction& transaction, std::span<const pb::Change::Run> published) const {
+  pb::Staging staging = require_open(transaction);
+  staging.set_state(pb::Staging::PUBLISHED);
+  for (const pb::Change::Run& run : published) staging.add_published(run.run());
+  std::ranges::sort(*staging.mutable_published());
+  transaction.put(key::staging(write_), std::move(staging));
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <set>
+
+#include "load/held_records.h"
+
+namespace corrow::dataset {
+
+// Keeps this node's loads alive, and reclaims what finished and abandoned loads have left in the catalog and
+// on the disks. Safe to use from many threads.
+class Stagings {
+ public:
+  explicit Stagings(Context& context) : context_(context) {}
+
+  // Call it regularly, from one thread.
+  void upkeep();
+
+ private:
+  friend class Staging;
+  struct Sighting {
+    uint64_t heartbeat;
+    Clock::time_point since;
+  };
+
+  bool is_running(uint64_t write);
+  // Each does nothing unless the load's heartbeat is still `heartbeat`.
+  void beat(uint64_t write, uint64_t heartbeat);
+  void reclaim(uint64_t write, uint64_t heartbeat);
+
+  Context& context_;
+  std::mutex mutex_;
+  std::set<uint64_t> running_;
+  std::map<uint64_t, Sighting> sightings_;
+};
+
+// What one load has committed but not yet published. It is reclaimed unless it is published before this
+// object is destroyed. Every step throws kRetry once another node has taken the load for abandoned. Safe to
+// use from many threads.
+class Staging {
+ public:
+  // `receipt` is a key that the publishing transaction creates.
+  Staging(Stagings& stagings, const Caller& caller, std::string receipt);
+  Staging(const Staging&) = delete;
+  Staging& operator=(const Staging&) = delete;
+  ~Staging();
+
+  uint64_t write() const { return write_; }
+
+  // Stores bytes that are reclaimed when the load ends, however it ends. It opens the staging if need be.
+  ObjectId store_scratch(std::string_view bytes);
+
+  // Comes before the steps below, and before other threads use this.
+  void open();
+
+  // `runs` are those of the records' events.
+  void store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses);
+  void store_held(const HeldRecords& records, uint32_t run, std::span<Address> addresses);
+  std::vector<SegmentInfo> store_segments(std::span<const EncodedSegment> encoded);
+
+  struct Run {
+    uint32_t number;
+    const pb::Version* version;
+    std::span<const SegmentInfo> segments;
+  };
+  // Writes the records that a change of the run table may then name.
+  void record(std::span<const Run> runs);
+
+  // Keeps the runs `published`, in the transaction that puts them in the run table.
+  void publish(Transaction& transaction, std::span<const pb::Change::Run> published) const;
+
+ private:
+  struct Delivery;
+
+  pb::Staging require_open(Transaction& transaction) const;
+  static void commit(Transaction& transaction, Delivery& delivery);
+  // False if the objects must be written again.
+  bool deliver(Delivery delivery);
+  void store(const std::function<std::vector<ObjectId>()>& write, const std::set<uint32_t>& raw_of_runs);
+
+  Stagings& stagings_;
+  Context& context_;
+  const Caller& caller_;
+  const Persistence persistence_;
+  const std::string receipt_;
+  const uint64_t write_ = random_id();
+  bool opened_ = false;
+
+  std::mutex queue_mutex_;
+  std::vector<Delivery*> waiting_;
+  std::mutex turn_mutex_;
+  std::optional<Error> failure_;  // Of a commit. It ends the load, and `waiting_` is not read again.
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,56 @@
+#include "load/trim.h"
+
+#include <algorithm>
+
+#include "index/segment_rows.h"
+#include "snapshots/bulk_read.h"
+#include "snapshots/request.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Without their addresses, which a reprocessing finds again by the events' numbers.
+Upload events_before(ObjectReader& reader, std::vector<SegmentInfo> segments, size_t columns, Nanos until) {
+  constexpr size_t kValuesInBatch = 1 << 20;
+  return [=, &reader, segments = std::move(segments), next = size_t{0},
+          row = uint32_t{0}]() mutable -> std::optional<Batch> {
+    for (; next < segments.size(); ++next, row = 0) {
+      const auto count = static_cast<uint32_t>(
+          std::min<size_t>(rows_before(reader, segments[next], until) - row, kValuesInBatch / columns));
+      if (count == 0) continue;
+      Table rows = read_rows_in_bulk(reader, segments[next], std::exchange(row, row + count), count);
+      rows.columns.pop_back();
+      return Batch{std::move(rows)};
+    }
+    return std::nullopt;
+  };
+}
+
+}  // namespace
+
+Trimming plan_trim(Context& context, const Json& request) {
+  const std::string dataset = dataset_of(request);
+  const uint32_t run = number_of(request, "run");
+  const Nanos until = time_of(request, "until");
+  context.catalog.sync();
+  const CatalogView view = context.catalog.view();
+  auto table = context.tables.latest(view, dataset);
+  if (table->is_live(run))
+    fail(Fault::kConflict, "run {} is live, so it can't be trimmed; close it first", run);
+  const RunTable::Entry* saved = table->find(run);
+  if (saved == nullptr) fail(Fault::kInput, "dataset '{}' has no run {}", dataset, run);
+  const auto version = version_of(view, saved->id);
+  std::vector<SegmentInfo> segments = segments_of(view, saved->id);
+  Json live = Json::array();
+  for (const Interval& on : recorded_of(view, saved->id, *version)) {
+    if (on.start < until) live.push_back(Json::array({on.start, std::min(on.end, until)}));
+  }
+  if (segments.empty() || segments.front().first_time >= until || live.empty())
+    fail(Fault::kInput, "run {} has recorded no event before {}, so nothing would be left of it", run, until);
+  Json reprocessing = {{"dataset", dataset}, {"live", std::move(live)}, {"drop_events", true}};
+  if (has(request, "request")) reprocessing["request"] = request["request"];
+  return {std::move(table), std::move(reprocessing),
+          events_before(context.reader, std::move(segments), version->schema_size(), until)};
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/api.h"
+#include "base/counters.h"
+#include "base/threads.h"
+#include "snapshots/options.h"
+#include "snapshots/run_table.h"
+
+namespace corrow::dataset {
+
+// What the parts of one node's Datasets share.
+struct Context {
+  const DatasetOptions options;
+  Catalog& catalog;
+  ObjectWriter& writer;
+  ObjectReader& reader;
+  Counters& counters;
+  RunTables tables;
+
+  // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step
+  // in at once.
+  Duration patience() const {
+    return options.abandon_after + options.abandon_after * (options.self % 1000) / 1000;
+  }
+};
+
+}  // namespace corrow::dataset

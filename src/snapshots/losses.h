@@ -1,0 +1,19 @@
+#pragma once
+
+#include "snapshots/context.h"
+
+namespace corrow::dataset {
+
+// What a version of a run has in objects that an operator wrote off.
+struct Losses {
+  uint64_t events = 0;
+  uint64_t records = 0;  // Of the other events.
+
+  bool any() const { return events > 0 || records > 0; }
+};
+
+// Only an event's address says where its record lies, so while anything is written off, this reads the
+// segments. Call it outside any transaction. Throws kRetry.
+Losses losses_in(Context& context, std::span<const SegmentInfo> segments);
+
+}  // namespace corrow::dataset

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+
+#include "base/types.h"
+
+namespace corrow {
+
+// It only ever decides whether a write's times are plausible.
+inline Nanos wall_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1ns; }
+
+struct DatasetOptions {
+  NodeId self = 0;
+  uint32_t segment_rows = 1 << 22;
+  // Rows of one run that a load sorts in memory, unless a segment has more.
+  uint32_t sort_rows = 1 << 20;
+  // Memory for all of the node's loads together. 0 picks it from the machine's cores and memory.
+  uint64_t load_bytes = 0;
+  // The same for its appends.
+  uint64_t append_bytes = uint64_t{1} << 30;
+  // How often the node compacts, and reclaims what loads have left behind.
+  Duration upkeep_period = 500ms;
+  // A load whose gateway gives no sign of life for this long is abandoned.
+  Duration abandon_after = 10min;
+  // The time by most of the nodes' clocks. It may be slow, and throw kRetry.
+  std::function<Nanos()> cluster_clock = wall_clock;
+};
+
+}  // namespace corrow

@@ -1,0 +1,156 @@
+#include "snapshots/run_table.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace corrow::dataset {
+namespace {
+
+uint32_t run_of(const RunTable::Entry& entry) { return entry.id.run; }
+
+std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::string& dataset,
+                                            uint64_t revision) {
+  auto change = view.read<pb::Change>(key::change(dataset, revision));
+  check(change != nullptr, "a dataset has every change up to its revision");
+  return change;
+}
+
+RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& from,
+                uint64_t revision) {
+  RunTable table{.revision = revision, .watermark = from.watermark, .live = from.live};
+  std::map<uint32_t, RunTable::Entry> changed;
+  for (uint64_t step = from.revision + 1; step <= revision; ++step) {
+    const auto change = change_at(view, dataset, step);
+    table.secret = change->secret();
+    if (change->has_watermark()) table.watermark = change->watermark();
+    for (const pb::Change::Run& run : change->runs()) {
+      RunTable::Entry entry{
+          {run.write(), run.run()}, run.version(), run.version(), step, from_record(run.span())};
+      if (table.is_live(run.run())) table.live.reset();
+      if (run.version() == 0) continue;
+      if (!run.has_span()) {
+        table.live = entry;
+        continue;
+      }
+      const auto earlier = changed.find(run.run());
+      if (const auto* old = earlier == changed.end() ? from.find(run.run()) : &earlier->second) {
+        entry.versions = std::max(entry.versions, old->versions);
+      }
+      table.watermark = std::max(table.watermark, entry.span.end);
+      changed[run.run()] = entry;
+    }
+  }
+  // A union takes equal elements from its first range.
+  std::ranges::set_union(changed | std::views::values, from.closed, std::back_inserter(table.closed), {},
+                         run_of, run_of);
+  return table;
+}
+
+// When the live run starts, if it has had a batch.
+std::optional<Nanos> live_start(Transaction& transaction, const RunTable& table) {
+  if (!table.live) return std::nullopt;
+  const auto version = version_of(transaction.unguarded(), table.live->id);
+  // A start never changes, and a guard on it would collide with every append.
+  if (version->live().has_span()) return version->live().span().start();
+  transaction.get<pb::Version>(key::version(table.live->id));
+  return std::nullopt;
+}
+
+}  // namespace
+
+const RunTable::Entry* RunTable::find(uint32_t run) const {
+  const auto found = std::ranges::lower_bound(closed, run, {}, run_of);
+  return found != closed.end() && found->id.run == run ? &*found : nullptr;
+}
+
+uint64_t latest_revision(const CatalogView& view, const std::string& dataset) {
+  const auto head = view.get<pb::Head>(key::head(dataset));
+  if (head && head->format() > kFormat) {
+    fail(Fault::kRetry, "dataset '{}' has format {}, which this node's release is too old to read", dataset,
+         head->format());
+  }
+  return head ? head->revision() : 0;
+}
+
+std::shared_ptr<const RunTable> RunTables::latest(const CatalogView& view, const std::string& dataset) {
+  return at(view, dataset, latest_revision(view, dataset));
+}
+
+std::shared_ptr<const RunTable> RunTables::latest(Transaction& transaction, const std::string& dataset) {
+  transaction.get<pb::Head>(key::head(dataset));
+  return latest(transaction.unguarded(), dataset);
+}
+
+std::shared_ptr<const RunTable> RunTables::at(const CatalogView& view, const std::string& dataset,
+                                              uint64_t revision) {
+  if (revision == 0) return std::make_shared<RunTable>();
+  std::lock_guard lock(mutex_);
+  std::shared_ptr<const RunTable>& newest = newest_[dataset];
+  const auto last = newest ? view.get<pb::Change>(key::change(dataset, newest->revision)) : nullptr;
+  if (!last || last->secret() != newest->secret) newest = std::make_shared<RunTable>();
+  if (revision < newest->revision) return std::make_shared<RunTable>(replay(view, dataset, {}, revision));
+  if (revision > newest->revision)
+    newest = std::make_shared<RunTable>(replay(view, dataset, *newest, revision));
+  return newest;
+}
+
+History read_history(const CatalogView& view, const std::string& dataset, uint64_t revision) {
+  History history;
+  for (uint64_t step = 1; step <= revision; ++step) {
+    const auto change = change_at(view, dataset, step);
+    for (const pb::Change::Run& run : change->runs()) {
+      if (run.has_span()) history[run.run()].push_back(run);
+    }
+  }
+  return history;
+}
+
+pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interval> span) {
+  pb::Change::Run change;
+  change.set_run(id.run);
+  change.set_version(version);
+  change.set_write(id.write);
+  if (span) *change.mutable_span() = to_record(*span);
+  return change;
+}
+
+void check_placement(Transaction& transaction, const RunTable& table, std::span<const pb::Change::Run> runs) {
+  std::vector<std::pair<Interval, uint32_t>> spans;
+  std::vector<uint32_t> replaced;
+  const std::optional<Nanos> start = live_start(transaction, table);
+  for (const pb::Change::Run& run : runs) {
+    if (start && run.span().end() > *start) {
+      fail(Fault::kConflict,
+           "run {} ends at {}, so it overlaps or follows the live run {}, which starts at {} and must be the "
+           "latest",
+           run.run(), run.span().end(), table.live->id.run, *start);
+    }
+    spans.emplace_back(from_record(run.span()), run.run());
+    replaced.push_back(run.run());
+  }
+  std::ranges::sort(spans);
+  std::ranges::sort(replaced);
+  for (const RunTable::Entry& saved : table.closed) {
+    const auto next = std::ranges::upper_bound(spans, saved.span.start, {},
+                                               [](const auto& entry) { return entry.first.end; });
+    if (next == spans.end() || next->first.start >= saved.span.end) continue;
+    if (std::ranges::binary_search(replaced, saved.id.run)) continue;
+    fail(Fault::kConflict, "run {} covers [{}, {}), which overlaps the saved run {} at [{}, {})",
+         next->second, next->first.start, next->first.end, saved.id.run, saved.span.start, saved.span.end);
+  }
+}
+
+void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark) {
+  pb::Change change;
+  if (watermark) change.set_watermark(*watermark);
+  change.set_secret(random_id());
+  change.mutable_runs()->Add(runs.begin(), runs.end());
+  transaction.put(key::change(dataset, table.revision + 1), std::move(change));
+  pb::Head head;
+  head.set_format(kFormat);
+  head.set_revision(table.revision + 1);
+  transaction.put(key::head(dataset), std::move(head));
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <limits>
+#include <map>
+#include <mutex>
+
+#include "snapshots/records.h"
+
+namespace corrow::dataset {
+
+inline constexpr Nanos kNoWatermark = std::numeric_limits<Nanos>::min();
+
+// Which version of each run a dataset holds after some number of changes.
+struct RunTable {
+  struct Entry {
+    VersionId id;
+    uint32_t version = 0;
+    uint32_t versions = 0;  // The highest version so far; more than `version` after a revert.
+    uint64_t changed = 0;   // The revision that made this entry.
+    Interval span;          // Holds its events and its recorded time. Unset for the live run.
+  };
+
+  uint64_t revision = 0;           // 0: the dataset does not exist.
+  uint64_t secret = 0;             // Of the last change, so it tells this history from any other.
+  Nanos watermark = kNoWatermark;  // Leaving out the live run.
+  std::vector<Entry> closed;       // By run number.
+  std::optional<Entry> live;
+
+  // Null unless the run is closed.
+  const Entry* find(uint32_t run) const;
+  bool is_live(uint32_t run) const { return live && live->id.run == run; }
+};
+
+// Replays the changes of datasets, and keeps each one's latest table. Safe to use from many threads.
+class RunTables {
+ public:
+  std::shared_ptr<const RunTable> latest(const CatalogView& view, const std::string& dataset);
+  // The transaction commits only if this is still the latest table.
+  std::shared_ptr<const RunTable> latest(Transaction& transaction, const std::string& dataset);
+  // The view must have that revision.
+  std::shared_ptr<const RunTable> at(const CatalogView& view, const std::string& dataset, uint64_t revision);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<const RunTable>> newest_;
+};
+
+// 0 if there is no such dataset.
+uint64_t latest_revision(const CatalogView& view, const std::string& dataset);
+
+// For each closed run, every change that made one of its versions current, oldest first.
+using History = std::map<uint32_t, std::vector<pb::Change::Run>>;
+History read_history(const CatalogView& view, const std::string& dataset, uint64_t revision);
+
+// Without a span the run is live. Version 0 takes it out of the table.
+pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interval> span);
+
+// Throws kConflict if the closed runs `runs` would overlap other runs, or come after the live run.
+void check_placement(Transaction& transaction, const RunTable& table, std::span<const pb::Change::Run> runs);
+
+// Makes the revision that follows `table`. A `watermark` takes the table's back.
+void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark = std::nullopt);
+
+}  // namespace corrow::dataset

@@ -1,0 +1,62 @@
+#include "snapshots/snapshot_id.h"
+
+#include <array>
+#include <charconv>
+#include <ranges>
+
+#include "base/plain.h"
+
+namespace corrow::dataset {
+namespace {
+
+// A catalog that is restored from a backup forgets changes and batches, and may then take others with the
+// same numbers. A change is told from its replacement by its secret. A batch is told from its replacement by
+// the newest process that had appended by then, since every process is new after a restore.
+uint64_t digest_of(const RunTable& table, const pb::Version* live, const SnapshotId& id) {
+  uint64_t process = 0;
+  if (live) {
+    for (const pb::Version::Appender& appender : live->live().appenders()) {
+      if (appender.first_until() <= id.watermark) process = appender.process();
+    }
+  }
+  const std::array words{id.revision, static_cast<uint64_t>(id.watermark), id.live_rows, process};
+  return hash_bytes(bytes_of(std::span<const uint64_t>(words)), table.secret);
+}
+
+}  // namespace
+
+std::optional<SnapshotId> SnapshotId::parse(std::string_view text) {
+  std::vector<uint64_t> words;
+  for (auto part : std::views::split(text, '-') | std::views::take(4)) {
+    std::from_chars(part.data(), part.data() + part.size(), words.emplace_back(), 16);
+  }
+  if (words.size() != 4) return std::nullopt;
+  const SnapshotId id{words[0], static_cast<Nanos>(words[1]), words[2], words[3]};
+  return id.text() == text ? std::optional(id) : std::nullopt;
+}
+
+std::string SnapshotId::text() const {
+  return std::format("{:x}-{:x}-{:x}-{:016x}", revision, static_cast<uint64_t>(watermark), live_rows, digest);
+}
+
+SnapshotId current_snapshot(const CatalogView& view, const RunTable& table) {
+  SnapshotId id{.revision = table.revision, .watermark = table.watermark};
+  const auto live = table.live ? version_of(view, table.live->id) : nullptr;
+  if (live && live->live().has_span()) {
+    id.watermark = live->live().span().end();
+    id.live_rows = live->rows();
+  }
+  id.digest = digest_of(table, live.get(), id);
+  return id;
+}
+
+bool holds_snapshot(const CatalogView& view, const RunTable& table, const SnapshotId& id) {
+  const SnapshotId newest = current_snapshot(view, table);
+  if (id.watermark < table.watermark || id.watermark > newest.watermark || id.live_rows > newest.live_rows) {
+    return false;
+  }
+  const auto live = table.live ? version_of(view, table.live->id) : nullptr;
+  return id.digest == digest_of(table, live.get(), id);
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "catalog/catalog.h"
+#include "snapshots/run_table.h"
+
+namespace corrow::dataset {
+
+// Names a snapshot without any record of its own.
+struct SnapshotId {
+  uint64_t revision = 0;  // Of the run table.
+  Nanos watermark = kNoWatermark;
+  uint64_t live_rows = 0;
+  uint64_t digest = 0;  // Of the above, keyed by random numbers that only this history of the dataset has.
+
+  static std::optional<SnapshotId> parse(std::string_view text);
+  std::string text() const;
+  // 0 before the dataset has any batch.
+  Nanos shown_watermark() const { return watermark == kNoWatermark ? 0 : watermark; }
+  auto operator<=>(const SnapshotId&) const = default;
+};
+
+// The snapshot of `table` with all that its live run holds in `view`.
+SnapshotId current_snapshot(const CatalogView& view, const RunTable& table);
+
+// `view` has all of the snapshot, and the id came from this history. `table` is at the id's revision.
+bool holds_snapshot(const CatalogView& view, const RunTable& table, const SnapshotId& id);
+
+}  // namespace corrow::dataset

@@ -1,0 +1,207 @@
+#include "snapshots/snapshots.h"
+
+#include <algorithm>
+
+#include "snapshots/events.h"
+#include "snapshots/losses.h"
+#include "snapshots/request.h"
+#include "snapshots/write_limits.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr std::string_view kLatest = "latest";
+// How long an unknown id is given to arrive by itself.
+constexpr Duration kUsualLag = 50ms;
+
+void require_dataset(const CatalogView& view, const std::string& dataset) {
+  if (latest_revision(view, dataset) == 0) {
+    fail(Fault::kInput, "there is no dataset '{}'; its first load or open_run makes it", dataset);
+  }
+}
+
+void check_tag_name(const std::string& name) {
+  if (name.empty() || name.size() > kMaxNameBytes ||
+      std::ranges::any_of(name, [](unsigned char c) { return std::iscntrl(c); })) {
+    fail(Fault::kInput, "a tag has 1 to {} bytes and no control characters", kMaxNameBytes);
+  }
+  if (name == kLatest || SnapshotId::parse(name)) {
+    fail(Fault::kInput, "'{}' already names a snapshot, so it can't be a tag", name);
+  }
+}
+
+// Json's own insertion looks through all earlier keys.
+void add_new_key(Json& object, std::string key, Json value) {
+  object.get_ref<Json::object_t&>().emplace_back(std::move(key), std::move(value));
+}
+
+// nullopt for a live run before its first batch.
+std::optional<Interval> span_in(const Snapshot& snapshot, const Timeline::Run& run) {
+  if (const RunTable::Entry* entry = snapshot.table->find(run.number)) return entry->span;
+  if (run.recorded.empty()) return std::nullopt;
+  return Interval{run.recorded.front().start, snapshot.id.watermark};
+}
+
+bool is_brief(const Json& request) { return has(request, "brief") && request["brief"].get<bool>(); }
+
+Json describe_run(const Snapshot& snapshot, const Timeline::Run& run, bool brief) {
+  const std::optional<Interval> span = span_in(snapshot, run);
+  const Json start = span ? Json(span->start) : Json();
+  const Json end = span ? Json(span->end) : Json();
+  if (brief) return {{"run", run.number}, {"start", start}, {"end", end}};
+  const RunTable::Entry* closed = snapshot.table->find(run.number);
+  Json recorded = Json::array();
+  for (const Interval& on : run.recorded) recorded.push_back(Json::array({on.start, on.end}));
+  Json columns = Json::object();
+  for (const Field& field : *run.schema) {
+    if (field.name != kAddress) add_new_key(columns, field.name, type_name(field.type));
+  }
+  return {{"run", run.number},
+          {"version", run.version},
+          {"versions", closed ? closed->versions : 1},
+          {"rows", run.rows},
+          {"start", start},
+          {"end", end},
+          {"recorded", std::move(recorded)},
+          {"live", closed == nullptr},
+          {"columns", std::move(columns)}};
+}
+
+}  // namespace
+
+std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::string& dataset,
+                                        const std::string& name) {
+  std::optional<SnapshotId> id;
+  if (name == kLatest) {
+    id = current_snapshot(view, *context_.tables.latest(view, dataset));
+  } else {
+    const auto tag = view.get<pb::Tag>(key::tags(dataset) + name);
+    id = SnapshotId::parse(tag ? tag->snapshot() : name);
+  }
+  return id ? timelines_.find(view, dataset, *id) : std::nullopt;
+}
+
+// A search names its snapshot to hundreds of nodes just after the commit that made it. The commit is on its
+// way to them all, and asking etcd would only hold it up.
+std::optional<Snapshot> Snapshots::find_soon(const std::string& dataset, const std::string& name) {
+  const auto deadline = Clock::now() + kUsualLag;
+  Kv::Revision seen = 0;
+  do {
+    const CatalogView view = context_.catalog.view();
+    if (auto found = find(view, dataset, name)) return found;
+    seen = view.revision();
+  } while (SnapshotId::parse(name) && Clock::now() < deadline && context_.catalog.wait_past(seen, deadline));
+  return std::nullopt;
+}
+
+Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name) {
+  check_dataset_name(dataset);
+  if (name != kLatest) {
+    if (auto known = find_soon(dataset, name)) return *std::move(known);
+  }
+  context_.catalog.sync();
+  const CatalogView view = context_.catalog.view();
+  require_dataset(view, dataset);
+  if (auto found = find(view, dataset, name)) return *std::move(found);
+  if (!SnapshotId::parse(name)) {
+    fail(Fault::kInput, "dataset '{}' has no snapshot or tag {:.200?}", dataset, name);
+  }
+  fail(Fault::kInput,
+       "dataset '{}' has no snapshot {}: the id is mistyped, is from another dataset or cluster, or names "
+       "history that the catalog has lost",
+       dataset, name);
+}
+
+Json Snapshots::describe(const Json& request) {
+  const auto timeline = resolve(dataset_of(request), snapshot_of(request)).timeline;
+  Json answer = {{"id", timeline->snapshot}, {"watermark", timeline->watermark}, {"rows", timeline->rows()}};
+  if (is_brief(request)) return answer;
+  Json& runs = answer["runs"] = Json::object();
+  for (const Timeline::Run& run : timeline->runs) add_new_key(runs, std::to_string(run.number), run.version);
+  return answer;
+}
+
+Json Snapshots::runs(const Json& request) {
+  const Snapshot snapshot = resolve(dataset_of(request), snapshot_of(request));
+  Json runs = Json::array();
+  const bool brief = is_brief(request);
+  for (const Timeline::Run& run : snapshot.timeline->runs) runs.push_back(describe_run(snapshot, run, brief));
+  return {{"runs", std::move(runs)}};
+}
+
+Json Snapshots::losses(const Json& request) {
+  const uint32_t number = number_of(request, "run");
+  context_.catalog.sync();
+  const auto timeline = resolve(dataset_of(request), snapshot_of(request)).timeline;
+  const auto run = std::ranges::find(timeline->runs, number, &Timeline::Run::number);
+  if (run == timeline->runs.end()) fail(Fault::kInput, "the snapshot has no run {}", number);
+  std::vector<SegmentInfo> segments;
+  for (uint64_t row = run->first_row; row < run->first_row + run->rows; row += segments.back().rows)
+    segments.push_back(timeline->segments[timeline->segment_of(row)].stored);
+  const Losses lost = losses_in(context_, segments);
+  return {{"events", lost.events}, {"records", lost.records}};
+}
+
+Json Snapshots::tag(const Json& request) {
+  const std::string dataset = dataset_of(request);
+  const std::string name = text_of(request, "name");
+  check_tag_name(name);
+  pb::Tag tag;
+  tag.set_snapshot(resolve(dataset, snapshot_of(request)).id.text());
+  context_.catalog.transact([&](Transaction& transaction) {
+    const auto saved = transaction.get<pb::Tag>(key::tags(dataset) + name);
+    if (!saved) {
+      transaction.put(key::tags(dataset) + name, tag);
+    } else if (saved->snapshot() != tag.snapshot()) {
+      fail(Fault::kConflict, "the tag '{}' already names snapshot {}, and a tag never moves", name,
+           saved->snapshot());
+    }
+  });
+  return Json::object();
+}
+
+Json Snapshots::tags(const Json& request) {
+  const std::string dataset = dataset_of(request);
+  context_.catalog.sync();
+  const CatalogView view = context_.catalog.view();
+  require_dataset(view, dataset);
+  const std::string prefix = key::tags(dataset);
+  Json tags = Json::object();
+  view.scan<pb::Tag>(prefix, [&](const std::string& key, const auto& tag) {
+    add_new_key(tags, key.substr(prefix.size()), tag->snapshot());
+  });
+  return {{"tags", std::move(tags)}};
+}
+
+std::vector<std::shared_ptr<const Timeline>> Snapshots::latest_seen() {
+  std::vector<std::shared_ptr<const Timeline>> timelines;
+  const CatalogView view = context_.catalog.view();
+  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
+    timelines.push_back(find(view, key.substr(key::kHeads.size()), std::string(kLatest)).value().timeline);
+  });
+  return timelines;
+}
+
+Json Snapshots::status() {
+  Json datasets = Json::array();
+  const CatalogView view = context_.catalog.view();
+  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
+    const std::string name = key.substr(key::kHeads.size());
+    const Snapshot latest = find(view, name, std::string(kLatest)).value();
+    datasets.push_back({{"name", name},
+                        {"watermark", latest.timeline->watermark},
+                        {"runs", latest.timeline->runs.size()},
+                        {"rows", latest.timeline->rows()},
+                        {"segments", latest.timeline->segments.size()},
+                        {"live_run", latest.table->live ? Json(latest.table->live->id.run) : Json()}});
+  });
+  return datasets;
+}
+
+Json written(Context& context, const std::string& dataset) {
+  const CatalogView view = context.catalog.view();
+  const SnapshotId id = current_snapshot(view, *context.tables.latest(view, dataset));
+  return {{"snapshot", {{"id", id.text()}, {"watermark", id.shown_watermark()}}}};
+}
+
+}  // namespace corrow::dataset

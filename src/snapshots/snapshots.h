@@ -1,0 +1,36 @@
+#pragma once
+
+#include "snapshots/context.h"
+#include "snapshots/timelines.h"
+
+namespace corrow::dataset {
+
+// Finds snapshots by name, and serves the actions of docs/protocol.md, "Snapshots".
+// Safe to use from many threads.
+class Snapshots {
+ public:
+  explicit Snapshots(Context& context) : context_(context), timelines_(context.tables) {}
+
+  // See Datasets::resolve.
+  Snapshot resolve(const std::string& dataset, const std::string& name);
+  std::vector<std::shared_ptr<const Timeline>> latest_seen();
+
+  Json describe(const Json& request);
+  Json runs(const Json& request);
+  Json losses(const Json& request);
+  Json tag(const Json& request);
+  Json tags(const Json& request);
+  Json status();
+
+ private:
+  std::optional<Snapshot> find(const CatalogView& view, const std::string& dataset, const std::string& name);
+  std::optional<Snapshot> find_soon(const std::string& dataset, const std::string& name);
+
+  Context& context_;
+  Timelines timelines_;
+};
+
+// The answer to a write that this node has just committed or seen committed.
+Json written(Context& context, const std::string& dataset);
+
+}  // namespace corrow::dataset

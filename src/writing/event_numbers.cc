@@ -1,0 +1,96 @@
+#include "writing/event_numbers.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+
+#include "snapshots/bulk_read.h"
+#include "snapshots/events.h"
+
+namespace corrow::dataset {
+namespace {
+
+using NumberedRow = hwy::K64V64;
+
+// Bounds the memory of a look-up in a full segment.
+constexpr uint32_t kReadRows = 1 << 20;
+
+std::vector<NumberedRow> by_number(const Table& events) {
+  std::vector<NumberedRow> rows;
+  rows.reserve(events.rows);
+  for (uint64_t number : numbers_of(events)) rows.push_back({.value = rows.size(), .key = number});
+  if (!std::ranges::is_sorted(numbers_of(events)))
+    hwy::VQSort(rows.data(), rows.size(), hwy::SortAscending());
+  return rows;
+}
+
+}  // namespace
+
+void fail_duplicate(Fault fault, uint32_t run, uint64_t event) {
+  fail(fault, "duplicate event: run {} would have event {} twice, but 'event' is unique in its run", run,
+       event);
+}
+
+EventNumbers::EventNumbers(const Table& events)
+    : rows_(by_number(events)), first_time_(times_of(events).front()), last_time_(times_of(events).back()) {
+  const auto twice = std::ranges::adjacent_find(rows_, {}, &NumberedRow::key);
+  if (twice != rows_.end()) fail_duplicate(Fault::kInput, runs_of(events)[0], twice->key);
+}
+
+void sort_unique(uint32_t run, std::span<uint64_t> numbers) {
+  hwy::VQSort(numbers.data(), numbers.size(), hwy::SortAscending());
+  const auto twice = std::ranges::adjacent_find(numbers);
+  if (twice != numbers.end()) fail_duplicate(Fault::kInput, run, *twice);
+}
+
+bool EventNumbers::meets(const SegmentInfo& segment) const {
+  const auto least = std::ranges::lower_bound(rows_, segment.min_event, {}, &NumberedRow::key);
+  return least != rows_.end() && least->key <= segment.max_event;
+}
+
+template <class Found>
+void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segments, Found found) const {
+  for (const SegmentInfo& segment : segments) {
+    if (!meets(segment)) continue;
+    for (uint64_t first = 0; first < segment.rows; first += kReadRows) {
+      const Table stored =
+          read_rows_in_bulk(source, segment, first, std::min<uint64_t>(kReadRows, segment.rows - first));
+      const std::vector<NumberedRow> theirs = by_number(stored);
+      auto ours = std::ranges::lower_bound(rows_, theirs.front().key, {}, &NumberedRow::key);
+      for (const auto& [stored_row, number] : theirs) {
+        while (ours != rows_.end() && ours->key < number) ++ours;
+        if (ours != rows_.end() && ours->key == number) found(ours->value, stored, stored_row);
+      }
+    }
+  }
+}
+
+std::optional<uint64_t> EventNumbers::find_any(ObjectReader& source,
+                                               std::span<const SegmentInfo> segments) const {
+  std::optional<uint64_t> shared;
+  match(source, segments,
+        [&](uint32_t, const Table& stored, uint32_t row) { shared = numbers_of(stored)[row]; });
+  return shared;
+}
+
+void EventNumbers::take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments,
+                                  std::span<Address> to, std::span<Nanos> times) {
+  std::vector<SegmentInfo> nearest_first(std::from_range, segments);
+  std::ranges::stable_sort(nearest_first, {}, [this](const SegmentInfo& segment) {
+    const Nanos start = std::max(first_time_, segment.first_time);
+    const Nanos end = std::min(last_time_, segment.last_time);
+    return start <= end ? 0 : static_cast<uint64_t>(start) - static_cast<uint64_t>(end);
+  });
+  std::vector<bool> taken(to.size());
+  for (const SegmentInfo& segment : nearest_first) {
+    if (!meets(segment)) continue;
+    match(source, {&segment, 1}, [&](uint32_t row, const Table& stored, uint32_t stored_row) {
+      to[row] = stored.columns.back().values<Address>()[stored_row];
+      times[row] = times_of(stored)[stored_row];
+      taken[row] = true;
+    });
+    std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.value]; });
+  }
+}
+
+}  // namespace corrow::dataset
