@@ -111,18 +111,20 @@ Scatter::Worker& Scatter::worker(NodeId node) {
   return entry->second;
 }
 
-// Of the holders that have not failed the part and are not at work on it, the least busy. A part that was
-// handed back stays with its node unless another has run out of work, which keeps the number of calls near
-// the number of nodes.
+// Of the sound holders that have not failed the part and are not at work on it, the first: see ranks_of().
+// Pieces go to the least busy. A part that was handed back stays with its node unless another has run out of
+// work, which keeps the number of calls near the number of nodes.
 std::optional<NodeId> Scatter::choose(Part part, bool whole) {
   std::optional<NodeId> best;
   std::tuple<bool, bool, bool, bool, uint64_t> least;
+  const bool by_rank = whole && (!part->last || worker(*part->last).slow);
   for (NodeId node : holders_[part->origin]) {
     auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
     if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
+    const uint64_t load = by_rank ? 0 : holder.rows;
     const bool moves = whole && part->last && node != part->last;
-    const std::tuple cost(holder.stalled, holder.slow, holder.rows > 0, moves, holder.rows);
+    const std::tuple cost(holder.stalled, holder.slow, load > 0, moves, load);
     if (!best || cost < least) std::tie(best, least) = std::tie(node, cost);
   }
   if (!part->calls.empty()) return best;

@@ -69,7 +69,8 @@ class ObjectReader : public ByteSource {
   // for an address that the catalog does not know, and kRetry if some bytes are out of reach.
   virtual void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) = 0;
 
-  // For each volume of copies, the nodes that hold it and that the catalog takes to be up.
+  // For each volume of copies, the nodes that hold it and that the catalog takes to be up, in the order of
+  // its slots.
   virtual std::vector<Holders> holders(std::span<const uint64_t> volumes) = 0;
 };
 

@@ -23,6 +23,10 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
     candidates.erase(best);
   }
   std::ranges::shuffle(hand, random_);
+  std::iter_swap(hand.begin(),
+                 std::ranges::max_element(hand, {}, [&](NodeId node) { return firsts_owed_[node]; }));
+  for (const NodeId node : hand) ++firsts_owed_[node];
+  firsts_owed_[hand.front()] -= std::ssize(hand);
   return last_hand_ = std::move(hand);
 }
 

@@ -10,12 +10,14 @@ namespace corrow::cluster {
 // another, and one volume's nodes are not the next one's. Distinct racks come before either.
 class Dealer {
  public:
-  // `count` of `candidates`, which has at least that many, in random order.
+  // `count` of `candidates`, which has at least that many, in random order but for the first. Each node
+  // is first in its share of its hands, since a volume's first slot is the home of its searches.
   std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count);
 
  private:
   std::mt19937_64 random_{random_id()};
   std::map<NodeId, uint64_t> turns_;
+  std::map<NodeId, int64_t> firsts_owed_;  // In parts of a hand.
   uint64_t most_turns_ = 0;
   std::vector<NodeId> last_hand_;
 };

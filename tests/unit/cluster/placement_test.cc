@@ -46,6 +46,7 @@ TEST(Placement, VolumesAreDealtEvenlyAndConsecutiveOnesApart) {
   const std::vector<NodeId> nodes(std::from_range, roster.nodes | std::views::keys);
   Dealer dealer;
   std::map<NodeId, int> held;
+  std::map<NodeId, int> first;
   std::vector<NodeId> before;
   for (int i = 0; i < 70; ++i) {
     const std::vector<NodeId> hand = dealer.deal(roster, nodes, 3);
@@ -53,9 +54,11 @@ TEST(Placement, VolumesAreDealtEvenlyAndConsecutiveOnesApart) {
       ++held[node];
       EXPECT_FALSE(std::ranges::contains(before, node));
     }
+    ++first[hand.front()];
     before = hand;
   }
   for (const NodeId node : nodes) EXPECT_EQ(held[node], 30);
+  for (const NodeId node : nodes) EXPECT_NEAR(first[node], 10, 2);
 }
 
 TEST(Placement, WritesAndRepairsKeepCopiesInDistinctRacks) {

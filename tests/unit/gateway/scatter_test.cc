@@ -4,6 +4,7 @@
 
 #include "base/plain.h"
 #include "support/lossy_network.h"
+#include "worker/homes.h"
 
 namespace corrow {
 namespace {
@@ -44,6 +45,7 @@ class ScatterTest : public testing::Test {
 
   Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
     const SliceCall call = decode_call(request);
+    for (const Slice& slice : call.slices) ++asked[slice.from.prompt][node];
     trouble(node, abandoned);
     const size_t done = node == crawler ? 1 : call.slices.size();
     SliceReply reply{
@@ -68,6 +70,7 @@ class ScatterTest : public testing::Test {
   }
 
   std::function<void(NodeId, const std::stop_token&)> trouble;
+  std::array<std::array<std::atomic<int>, kNodes>, kSegments> asked{};
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
   Duration effort{};              // What nodes say of their calls under way.
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
@@ -85,6 +88,20 @@ TEST_F(ScatterTest, ANodeThatAnswersPingsButNotItsCallIsGoneAround) {
   };
   expect_each_pair_once();
   EXPECT_GT(hedged, 0);
+}
+
+TEST_F(ScatterTest, EachSegmentGoesToItsHomeHoweverUnevenThatIs) {
+  trouble = [](NodeId, const std::stop_token&) {};
+  timeline->segments = {};
+  for (uint32_t row = 0; row < kSegments; ++row)
+    timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row % 2}}});
+  expect_each_pair_once();
+  const auto ranks = ranks_of(1, *timeline, ring);
+  for (uint32_t row = 0; row < kSegments; ++row) {
+    EXPECT_GE(asked[row][row % 2], 1);
+    EXPECT_EQ(ranks[row], 1 - row % 2);
+  }
+  EXPECT_EQ(ranks_of(3, *timeline, ring)[0], std::nullopt);
 }
 
 TEST_F(ScatterTest, WhatASlowDiskHandsBackGoesElsewhere) {
