@@ -61,3 +61,19 @@ A load begins by creating its staging record, guarded by the record's absence. T
 load is published and cleared away. A first try that timed out and landed that late would have made the published
 runs look abandoned, and they would have been reclaimed. The creation is now also guarded by the request's
 receipt. `Races.CommitsThatTimeOutOrLandLateTakeEffectOnce` delivers every commit a second time at the end.
+
+## Many pinned snapshots
+
+Analysts pin snapshots for weeks, and every node resolves each of them for each search. A node kept 16 revisions. A miss replayed the run table from its first
+change and laid it out against the last one made, all under the locks that `latest` and appends need. A compaction of any closed run made all 16 miss.
+
+Now revisions are kept up to 64 MB of what they don't share. A miss starts from the nearest one that is kept, and holds no lock that a hit needs.
+`Scale.ManyPinnedSnapshotsResolveInTurn` has 42 pins among 10,000 runs. Old and new ran in turn, three times each, on a shared machine:
+
+| Resolving, median | Before | Now |
+|---|---|---|
+| A pin for the first time | 5.5 to 6.0 ms | 1.3 to 1.8 ms |
+| Each again, in turn | 5.2 to 6.1 ms | 9 to 12 us |
+
+A larger count was rejected on paper: during a reprocessing each revision has megabytes of its own. A pin that is older than all that are kept
+still replays from the first change, once.

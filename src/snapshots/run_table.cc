@@ -15,9 +15,21 @@ std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::
   return change;
 }
 
+// When the live run starts, if it has had a batch.
+std::optional<Nanos> live_start(Transaction& transaction, const RunTable& table) {
+  if (!table.live) return std::nullopt;
+  const auto version = version_of(transaction.unguarded(), table.live->id);
+  // A start never changes, and a guard on it would collide with every append.
+  if (version->live().has_span()) return version->live().span().start();
+  transaction.get<pb::Version>(key::version(table.live->id));
+  return std::nullopt;
+}
+
+}  // namespace
+
 RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& from,
                 uint64_t revision) {
-  RunTable table{.revision = revision, .watermark = from.watermark, .live = from.live};
+  RunTable table{.revision = revision, .secret = from.secret, .watermark = from.watermark, .live = from.live};
   std::map<uint32_t, RunTable::Entry> changed;
   for (uint64_t step = from.revision + 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
@@ -46,17 +58,10 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
   return table;
 }
 
-// When the live run starts, if it has had a batch.
-std::optional<Nanos> live_start(Transaction& transaction, const RunTable& table) {
-  if (!table.live) return std::nullopt;
-  const auto version = version_of(transaction.unguarded(), table.live->id);
-  // A start never changes, and a guard on it would collide with every append.
-  if (version->live().has_span()) return version->live().span().start();
-  transaction.get<pb::Version>(key::version(table.live->id));
-  return std::nullopt;
+bool is_of_history(const CatalogView& view, const std::string& dataset, const RunTable& table) {
+  const auto last = view.get<pb::Change>(key::change(dataset, table.revision));
+  return last && last->secret() == table.secret;
 }
-
-}  // namespace
 
 const RunTable::Entry* RunTable::find(uint32_t run) const {
   const auto found = std::ranges::lower_bound(closed, run, {}, run_of);
@@ -73,25 +78,20 @@ uint64_t latest_revision(const CatalogView& view, const std::string& dataset) {
 }
 
 std::shared_ptr<const RunTable> RunTables::latest(const CatalogView& view, const std::string& dataset) {
-  return at(view, dataset, latest_revision(view, dataset));
+  const uint64_t revision = latest_revision(view, dataset);
+  if (revision == 0) return std::make_shared<RunTable>();
+  std::lock_guard lock(mutex_);
+  std::shared_ptr<const RunTable>& newest = newest_[dataset];
+  if (!newest || newest->revision > revision || !is_of_history(view, dataset, *newest))
+    newest = std::make_shared<RunTable>();
+  if (revision > newest->revision)
+    newest = std::make_shared<RunTable>(replay(view, dataset, *newest, revision));
+  return newest;
 }
 
 std::shared_ptr<const RunTable> RunTables::latest(Transaction& transaction, const std::string& dataset) {
   transaction.get<pb::Head>(key::head(dataset));
   return latest(transaction.unguarded(), dataset);
-}
-
-std::shared_ptr<const RunTable> RunTables::at(const CatalogView& view, const std::string& dataset,
-                                              uint64_t revision) {
-  if (revision == 0) return std::make_shared<RunTable>();
-  std::lock_guard lock(mutex_);
-  std::shared_ptr<const RunTable>& newest = newest_[dataset];
-  const auto last = newest ? view.get<pb::Change>(key::change(dataset, newest->revision)) : nullptr;
-  if (!last || last->secret() != newest->secret) newest = std::make_shared<RunTable>();
-  if (revision < newest->revision) return std::make_shared<RunTable>(replay(view, dataset, {}, revision));
-  if (revision > newest->revision)
-    newest = std::make_shared<RunTable>(replay(view, dataset, *newest, revision));
-  return newest;
 }
 
 History read_history(const CatalogView& view, const std::string& dataset, uint64_t revision) {

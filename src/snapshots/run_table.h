@@ -37,13 +37,16 @@ class RunTables {
   std::shared_ptr<const RunTable> latest(const CatalogView& view, const std::string& dataset);
   // The transaction commits only if this is still the latest table.
   std::shared_ptr<const RunTable> latest(Transaction& transaction, const std::string& dataset);
-  // The view must have that revision.
-  std::shared_ptr<const RunTable> at(const CatalogView& view, const std::string& dataset, uint64_t revision);
 
  private:
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const RunTable>> newest_;
 };
+
+// Whether the table is of the history that `view` holds. One from before a restore may not be.
+bool is_of_history(const CatalogView& view, const std::string& dataset, const RunTable& table);
+// The table after the changes that follow `from`, up to `revision`. The view must have them.
+RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& from, uint64_t revision);
 
 // 0 if there is no such dataset.
 uint64_t latest_revision(const CatalogView& view, const std::string& dataset);

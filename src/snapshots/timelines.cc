@@ -8,6 +8,9 @@
 namespace corrow::dataset {
 namespace {
 
+// Bounds their number, since the cache is searched in order.
+constexpr size_t kLeastClosedBytes = 128 << 10;
+
 bool has_schema(const pb::Version& version, const Schema& schema) {
   return std::ranges::equal(
       version.schema(), schema, [](const pb::Version::Field& stored, const Field& field) {
@@ -84,23 +87,21 @@ std::shared_ptr<const Timeline> lay_out_whole(const CatalogView& view, const Run
   return timeline;
 }
 
-}  // namespace
-
-Timelines::Closed Timelines::lay_out_closed(const CatalogView& view, const std::string& dataset,
-                                            std::shared_ptr<const RunTable> table) {
-  const Closed* known = last_closed_.find(dataset);
-  const auto closed = std::make_shared<ClosedRuns>(std::move(table));
-  const std::vector<RunTable::Entry>& entries = closed->table->closed;
-  Timeline& timeline = closed->timeline;
-  closed->settled.resize(entries.size());
+// Fills in `closed` from its table. `known` may be null.
+void lay_out_closed(const CatalogView& view, ClosedRuns& closed, const ClosedRuns* known) {
+  const std::vector<RunTable::Entry>& entries = closed.table->closed;
+  Timeline& timeline = closed.timeline;
+  closed.settled.resize(entries.size());
   auto in_time = std::views::iota(size_t{0}, entries.size()) | std::ranges::to<std::vector>();
   std::ranges::stable_sort(in_time, {}, [&](size_t index) { return entries[index].span; });
-  if (known != nullptr) share_first_runs(*closed, **known, in_time);
+  if (known != nullptr) share_first_runs(closed, *known, in_time);
+  const size_t shared_runs = timeline.runs.size();
+  const size_t shared_segments = timeline.segments.size();
   for (const size_t index : in_time | std::views::drop(timeline.runs.size())) {
     const RunTable::Entry& entry = entries[index];
     const size_t first_segment = timeline.segments.size();
-    if (const auto place = known != nullptr ? settled_place(**known, entry) : std::nullopt) {
-      copy_run(timeline, (*known)->timeline, *place);
+    if (const auto place = known != nullptr ? settled_place(*known, entry) : std::nullopt) {
+      copy_run(timeline, known->timeline, *place);
     } else {
       const auto version = view.read<pb::Version>(key::version(entry.id));
       check(version != nullptr, "a run in the run table has its version's record");
@@ -108,9 +109,51 @@ Timelines::Closed Timelines::lay_out_closed(const CatalogView& view, const std::
       // A run without rows borrows its neighbour's schema, so it is not copied either.
       if (version->rows() == 0 || view.find(key::untidy(entry.id)) != nullptr) continue;
     }
-    closed->settled[index] = {timeline.runs.size() - 1, first_segment, timeline.segments.size()};
+    closed.settled[index] = {timeline.runs.size() - 1, first_segment, timeline.segments.size()};
   }
-  return last_closed_.insert(dataset, closed);
+  closed.own_bytes = kLeastClosedBytes + entries.size() * (sizeof entries[0] + sizeof closed.settled[0]) +
+                     (timeline.runs.size() - shared_runs) * sizeof(Timeline::Run) +
+                     (timeline.segments.size() - shared_segments) * sizeof(Timeline::Segment);
+}
+
+}  // namespace
+
+Timelines::Closed Timelines::known_closed(uint64_t secret, uint64_t merges) {
+  std::lock_guard lock(mutex_);
+  const Closed known = closed_.find(secret).value_or(nullptr);
+  return known && known->merges == merges ? known : nullptr;
+}
+
+std::shared_ptr<const RunTable> Timelines::table_at(const CatalogView& view, const std::string& dataset,
+                                                    uint64_t revision, std::span<const Closed> nearest) {
+  if (revision == latest_revision(view, dataset)) return tables_.latest(view, dataset);
+  for (const Closed& known : nearest) {
+    if (known->table->revision <= revision && is_of_history(view, dataset, *known->table))
+      return std::make_shared<RunTable>(replay(view, dataset, *known->table, revision));
+  }
+  return std::make_shared<RunTable>(replay(view, dataset, {}, revision));
+}
+
+Timelines::Closed Timelines::make_closed(const CatalogView& view, const std::string& dataset,
+                                         const SnapshotId& id, uint64_t secret, uint64_t merges) {
+  std::lock_guard turn(making_);
+  if (Closed known = known_closed(secret, merges)) return known;
+  std::unique_lock lock(mutex_);
+  auto nearest = closed_.values() |
+                 std::views::filter([&](const Closed& known) { return known->dataset == dataset; }) |
+                 std::ranges::to<std::vector>();
+  lock.unlock();
+  std::ranges::sort(nearest, {}, [&](const Closed& known) {
+    return std::abs(static_cast<int64_t>(known->table->revision - id.revision));
+  });
+
+  const auto closed =
+      std::make_shared<ClosedRuns>(dataset, merges, table_at(view, dataset, id.revision, nearest));
+  if (!holds_snapshot(view, *closed->table, id)) return nullptr;
+  lay_out_closed(view, *closed, nearest.empty() ? nullptr : nearest.front().get());
+  lock.lock();
+  closed_.insert(secret, closed, closed->own_bytes);
+  return closed;
 }
 
 std::optional<Snapshot> Timelines::find(const CatalogView& view, const std::string& dataset,
@@ -119,16 +162,19 @@ std::optional<Snapshot> Timelines::find(const CatalogView& view, const std::stri
   if (!change) return std::nullopt;
   const auto stored_layout = view.get<pb::Layout>(key::layout(dataset));
   const pb::Layout& layout = stored_layout ? *stored_layout : pb::Layout::default_instance();
-  const ClosedKey closed_key{change->secret(), layout.closed_merges()};
-  const WholeKey whole_key{closed_key, id, layout.live_merges()};
+  const WholeKey key{change->secret(), id, layout.closed_merges(), layout.live_merges()};
 
-  std::lock_guard lock(mutex_);
-  if (const Snapshot* known = whole_.find(whole_key)) return *known;
-  const Closed* closed = closed_.find(closed_key);
-  const auto table = closed ? (*closed)->table : tables_.at(view, dataset, id.revision);
-  if (!holds_snapshot(view, *table, id)) return std::nullopt;
-  if (!closed) closed = &closed_.insert(closed_key, lay_out_closed(view, dataset, table));
-  return whole_.insert(whole_key, {id, table, lay_out_whole(view, *table, (*closed)->timeline, id)});
+  // Looked up even if the whole is known, so that it counts as used.
+  Closed closed = known_closed(change->secret(), layout.closed_merges());
+  std::unique_lock lock(mutex_);
+  if (auto known = whole_.find(key)) return known;
+  lock.unlock();
+  if (!closed) closed = make_closed(view, dataset, id, change->secret(), layout.closed_merges());
+  if (!closed || !holds_snapshot(view, *closed->table, id)) return std::nullopt;
+  Snapshot snapshot{id, closed->table, lay_out_whole(view, *closed->table, closed->timeline, id)};
+  lock.lock();
+  whole_.insert(key, snapshot);
+  return snapshot;
 }
 
 }  // namespace corrow::dataset

@@ -15,6 +15,8 @@ struct Snapshot {
 
 // The closed runs of one revision, as a timeline.
 struct ClosedRuns {
+  std::string dataset;
+  uint64_t merges = 0;  // The compactions that its layout has seen.
   std::shared_ptr<const RunTable> table;
   Timeline timeline;
   // For each entry of the table, its place in the timeline if its segments can no longer change.
@@ -24,10 +26,11 @@ struct ClosedRuns {
     size_t end_segment;
   };
   std::vector<std::optional<Place>> settled;
+  size_t own_bytes = 0;  // Roughly, beside what it shares with the one that it was made from.
 };
 
 // Lays snapshots out as timelines, and keeps the recent ones. It reads from the catalog only the runs that
-// have changed since the last one, and shares or copies the rest. Safe to use from many threads.
+// differ from the nearest revision that it has, and shares or copies the rest. Safe to use from many threads.
 class Timelines {
  public:
   explicit Timelines(RunTables& tables) : tables_(tables) {}
@@ -37,18 +40,22 @@ class Timelines {
 
  private:
   using Closed = std::shared_ptr<const ClosedRuns>;
-  // The secret of a revision, and the count of compactions that its layout has seen.
-  using ClosedKey = std::pair<uint64_t, uint64_t>;
-  using WholeKey = std::tuple<ClosedKey, SnapshotId, uint64_t>;
+  // The secret of the revision, the id, and the counts of compactions of closed runs and of the live one.
+  using WholeKey = std::tuple<uint64_t, SnapshotId, uint64_t, uint64_t>;
+  static constexpr size_t kClosedBytes = 64 << 20;
 
-  Closed lay_out_closed(const CatalogView& view, const std::string& dataset,
-                        std::shared_ptr<const RunTable> table);
+  Closed known_closed(uint64_t secret, uint64_t merges);
+  // Null if `view` does not hold that snapshot.
+  Closed make_closed(const CatalogView& view, const std::string& dataset, const SnapshotId& id,
+                     uint64_t secret, uint64_t merges);
+  std::shared_ptr<const RunTable> table_at(const CatalogView& view, const std::string& dataset,
+                                           uint64_t revision, std::span<const Closed> nearest);
 
   RunTables& tables_;
-  std::mutex mutex_;
-  RecentlyUsed<ClosedKey, Closed> closed_{16};
-  RecentlyUsed<std::string, Closed> last_closed_{16};  // By dataset.
-  RecentlyUsed<WholeKey, Snapshot> whole_{16};
+  std::mutex making_;  // One at a time, since many calls want the same. Taken before `mutex_`.
+  std::mutex mutex_;   // Only for the caches.
+  RecentlyUsed<uint64_t, Closed> closed_{kClosedBytes};  // By the secret of the revision.
+  RecentlyUsed<WholeKey, Snapshot> whole_{16};           // Quickly made again.
 };
 
 }  // namespace corrow::dataset

@@ -96,7 +96,7 @@ BUGS = {
     "tears_a_swap": Bug(
         "src/snapshots/timelines.cc",
         "// A run without rows borrows",
-        """if (const auto* old = known ? (*known)->table->find(entry.id.run) : nullptr) {
+        """if (const auto* old = known ? known->table->find(entry.id.run) : nullptr) {
              for (const SegmentInfo& stored : segments_of(view, old->id) | std::views::take(1)) {
                const auto whole = timeline.segments;
                timeline.segments = whole.first(first_segment);

@@ -1,7 +1,9 @@
 #include <iostream>
+#include <random>
 
 #include "snapshots/events.h"
 #include "snapshots/run_table.h"
+#include "snapshots/snapshot_id.h"
 #include "writer.h"
 
 namespace corrow::dataset {
@@ -77,6 +79,34 @@ TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
   std::cout << std::format(
       "{} bytes; resolve in us: first {:.0f}, new revision {:.0f}, grown {:.0f}, repeated {:.1f}\n", bytes,
       cold, changed, grown[20], repeated[20]);
+}
+
+// Prints the times that journal/snapshots.md quotes.
+TEST(Scale, ManyPinnedSnapshotsResolveInTurn) {
+  constexpr uint32_t kApart = 60;
+  Site site;
+  std::vector<std::string> pinned;
+  for (uint32_t run = 1; run <= kRuns; ++run) {
+    site.kv.commit({}, loaded_run(run));
+    if (run % kApart != 0 || run < kRuns * 3 / 4) continue;
+    until_answered([&] { return site[1].catalog.sync(), Json(); });
+    pinned.push_back(site[1].timeline()->snapshot);
+  }
+  until_answered([&] { return site[0].catalog.sync(), Json(); });
+  site[0].timeline();
+  std::ranges::shuffle(pinned, std::mt19937());
+  for (const char* round : {"first", "again"}) {
+    std::vector<double> took;
+    for (const std::string& id : pinned) {
+      took.push_back(microseconds([&] { site[0].timeline(id); }));
+      const auto timeline = site[0].timeline(id);
+      EXPECT_EQ(timeline->runs.size(), SnapshotId::parse(id)->revision);
+      EXPECT_EQ(timeline->rows(), timeline->runs.size() * kSegmentsInRun * kRowsInSegment);
+    }
+    std::ranges::sort(took);
+    std::cout << std::format("{} snapshots, {}: median {:.0f} us, slowest {:.0f}\n", took.size(), round,
+                             took[took.size() / 2], took.back());
+  }
 }
 
 // Prints the figures that journal/loading.md quotes.
