@@ -7,24 +7,20 @@ from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
-from corrow import memory
-from corrow.errors import InputError, RetryableError
-from corrow.gateways import Work
+from corrow import memory, parts
+from corrow.errors import InputError
 from corrow.progress import Progress
-from corrow.wire import Call, Json, encode
+from corrow.wire import Json
 
 if TYPE_CHECKING:
     from corrow.database import Database
 
 DEFAULT_MAX_ROWS = 100_000_000
-_MISSED_SIGN_OF_LIFE_SECONDS = 0.75  # A gateway sends a batch every 0.25 s.
 _COMPRESSION = "zstd"
 _SCOPE_HINTS = {
     "runs": "a range in `runs` skips the runs that the snapshot lacks",
     "times": "a number in `times` is nanoseconds since 1970",
 }
-
-_Message = tuple[pa.RecordBatch, Json]
 
 
 class Query:
@@ -51,16 +47,11 @@ class Query:
 
     def batches(self, *, limited: bool) -> Generator[pa.RecordBatch, None, None]:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
-        gateways = self._db.gateways
-        patience = gateways.patience("search", between_messages=_MISSED_SIGN_OF_LIFE_SECONDS)
         rows = size = 0
-        stream = gateways.stream(self._resume, patience, self._is_progress)
+        stream = parts.messages(self._db.gateways, self._request)
         with closing(stream), Progress("searching", " rows") as progress:
             for batch, metadata in stream:
                 self.schema = batch.schema
-                self._request["snapshot"] = metadata["snapshot"]
-                if self._request["output"] == "rows" and "cursor" in metadata:
-                    self._request["cursor"] = metadata["cursor"]
                 self.report = metadata.get("report", self.report)
                 rows += batch.num_rows
                 size += batch.get_total_buffer_size()
@@ -86,23 +77,6 @@ class Query:
         for _ in self.batches(limited=False):
             pass
         return self.report
-
-    def _is_progress(self, message: _Message) -> bool:
-        batch, metadata = message
-        moved = self._request.get("cursor") not in (None, metadata.get("cursor"))
-        return bool(batch.num_rows or moved)
-
-    def _resume(self) -> Work[_Message]:
-        request = encode(self._request)
-
-        def work(call: Call) -> Generator[_Message, None, None]:
-            for batch, metadata in call.download(request):
-                yield batch, metadata
-                if metadata.get("done"):
-                    return
-            raise RetryableError(f"{call.node.address} ended the search before it was done")
-
-        return work
 
 
 def _nothing_in_scope(report: Json) -> bool:

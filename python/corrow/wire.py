@@ -59,8 +59,10 @@ class Node:
         self._config = config
         self._client: flight.FlightClient | None = None
         self._lock = threading.Lock()
-        self.options = flight.FlightCallOptions(
-            headers=[(b"authorization", f"Bearer {config.token}".encode())]
+        headers = [(b"authorization", f"Bearer {config.token}".encode())]
+        self.options = flight.FlightCallOptions(headers=headers)
+        self.options_for_one_thread = flight.FlightCallOptions(
+            headers=headers, read_options=pa.ipc.IpcReadOptions(use_threads=False)
         )
 
     @property
@@ -122,10 +124,11 @@ class Call:
             raise RetryableError(f"{self.node.address} ended the call without an answer")
         return _decode(results[0].body)
 
-    def download(self, request: bytes) -> Iterator[tuple[pa.RecordBatch, Json]]:
-        """Yields each batch with its metadata."""
+    def download(self, request: bytes, threads: bool = True) -> Iterator[tuple[pa.RecordBatch, Json]]:
+        """Yields each batch with its metadata. Without `threads`, the calling one decompresses them."""
+        options = self.node.options if threads else self.node.options_for_one_thread
         with _Translated(self.node):
-            self._reader = reader = self.node.client.do_get(flight.Ticket(request), self.node.options)
+            self._reader = reader = self.node.client.do_get(flight.Ticket(request), options)
             if self.cancelled:
                 reader.cancel()
             for batch, metadata in reader:

@@ -12,7 +12,7 @@ constexpr Duration kWorthAMove = 40ms;
 constexpr double kPoorPart = 0.25;
 constexpr size_t kMostInTrouble = 2;
 // Where there are too few nodes to compare. It lets a healthy disk seek a dozen times.
-constexpr Norm kPresumed = {0.5, 4 * kWorthAMove};
+constexpr Norm kPresumed = {.share = 0.5, .patience = 4 * kWorthAMove, .presumed = true};
 
 }  // namespace
 

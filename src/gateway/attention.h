@@ -8,8 +8,9 @@ namespace corrow {
 
 // What a search expects of a sound node.
 struct Norm {
-  double share = 0;     // Of a core.
-  Duration patience{};  // No call that is younger is worth moving.
+  double share = 0;       // Of a core.
+  Duration patience{};    // No call that is younger is worth moving.
+  bool presumed = false;  // There were too few nodes to compare.
 };
 
 // From the `shares` of some of the `nodes` that a search has called. Load that slows them all lowers it, and

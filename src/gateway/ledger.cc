@@ -4,8 +4,8 @@
 
 namespace corrow {
 
-Ledger::Ledger(const std::vector<Slice>& slices, uint64_t last_row)
-    : last_row_(last_row), density_(slices.size(), kUnknown) {
+Ledger::Ledger(const std::vector<Slice>& slices, uint64_t last_row, double guess)
+    : last_row_(last_row), guess_(guess), density_(slices.size(), kUnknown) {
   for (const Slice& slice : slices) entries_.emplace_back(slice, entries_.size());
 }
 
@@ -60,7 +60,8 @@ std::vector<Ledger::Part> Ledger::settle(std::span<const Part> asked, SliceReply
 
 double Ledger::density(Part part) const {
   const double near = density_[part->origin];
-  return near != kUnknown ? near : static_cast<double>(bytes_seen_) / std::max<uint64_t>(rows_seen_, 1);
+  if (near != kUnknown) return near;
+  return rows_seen_ > 0 ? static_cast<double>(bytes_seen_) / rows_seen_ : guess_;
 }
 
 Table Ledger::take(const Schema& schema, size_t bytes) {

@@ -31,8 +31,8 @@ class Ledger {
   // An open entry. Valid until it is settled.
   using Part = std::list<Entry>::iterator;
 
-  // `last_row` is the number of rows in the snapshot.
-  Ledger(const std::vector<Slice>& slices, uint64_t last_row);
+  // The cursor ends at `last_row`. `guess` stands for the density until some is seen.
+  Ledger(const std::vector<Slice>& slices, uint64_t last_row, double guess = 0);
 
   Part begin() { return entries_.begin(); }
   Part end() { return entries_.end(); }
@@ -62,6 +62,7 @@ class Ledger {
   static constexpr double kUnknown = -1;
 
   const uint64_t last_row_;
+  const double guess_;
   std::list<Entry> entries_;
   std::vector<double> density_;  // By origin.
   size_t bytes_seen_ = 0;

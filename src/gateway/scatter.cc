@@ -26,19 +26,18 @@ constexpr size_t kMostWindows = 3;
 
 }  // namespace
 
-Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema,
-                 const std::vector<Slice>& slices, Peers& peers, ObjectReader& reader, Counter& hedged)
+Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema, Ledger ledger,
+                 Peers& peers, ObjectReader& reader, Counter& hedged)
     : query_(std::move(query)),
       timeline_(std::move(timeline)),
       peers_(peers),
       hedged_(hedged),
-      ledger_(slices, timeline_->rows()) {
+      ledger_(std::move(ledger)) {
   inbox_->schema = std::move(schema);
   std::vector<uint64_t> volumes;
-  volumes.reserve(slices.size());
   auto segment = timeline_->segments.begin();
-  for (const Slice& slice : slices) {
-    while (segment->first_row + segment->rows <= slice.from.prompt) ++segment;
+  for (const Ledger::Entry& entry : ledger_) {
+    while (segment->first_row + segment->rows <= entry.slice.from.prompt) ++segment;
     volumes.push_back(segment->stored.footer.volume);
   }
   holders_ = reader.holders(volumes);
@@ -107,8 +106,14 @@ void Scatter::dispatch(size_t window_bytes) {
 
 Scatter::Worker& Scatter::worker(NodeId node) {
   auto [entry, added] = workers_.try_emplace(node);
-  if (added) entry->second.stalled = peers_.stalled(node);
+  if (added) look_up_health(node, entry->second);
   return entry->second;
+}
+
+void Scatter::look_up_health(NodeId node, Worker& worker) const {
+  const Standing standing = peers_.health().standing(node, Work::kSearch);
+  worker.stalled = standing.silent;
+  worker.lagging = standing.lag > 0s;
 }
 
 // Of the sound holders that have not failed the part and are not at work on it, the first: see ranks_of().
@@ -117,14 +122,14 @@ Scatter::Worker& Scatter::worker(NodeId node) {
 std::optional<NodeId> Scatter::choose(Part part, bool whole) {
   std::optional<NodeId> best;
   std::tuple<bool, bool, bool, bool, uint64_t> least;
-  const bool by_rank = whole && (!part->last || worker(*part->last).slow);
+  const bool by_rank = whole && (!part->last || worker(*part->last).slow());
   for (NodeId node : holders_[part->origin]) {
     auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
     if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
     const uint64_t load = by_rank ? 0 : holder.rows;
     const bool moves = whole && part->last && node != part->last;
-    const std::tuple cost(holder.stalled, holder.slow, load > 0, moves, load);
+    const std::tuple cost(holder.stalled, holder.slow(), load > 0, moves, load);
     if (!best || cost < least) std::tie(best, least) = std::tie(node, cost);
   }
   if (!part->calls.empty()) return best;
@@ -134,12 +139,13 @@ std::optional<NodeId> Scatter::choose(Part part, bool whole) {
 
 void Scatter::send(uint32_t id, size_t least_bytes) {
   Call& call = calls_.at(id);
-  worker(call.node).forming = nullptr;
-  worker(call.node).called = true;
+  Worker& callee = worker(call.node);
+  callee.forming = nullptr;
+  callee.called = true;
   call.sent = Clock::now();
   SliceCall request{.query = query_,
                     .id = first_id_ + id,
-                    .long_running = long_running_,
+                    .long_running = callee.work > kShortWork || callee.out_of_time,
                     .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
   request.slices.reserve(call.parts.size());
   for (const Part part : call.parts) request.slices.push_back(part->slice);
@@ -183,15 +189,31 @@ void Scatter::receive(Clock::time_point until) {
 void Scatter::judge(NodeId node, Attention attention) {
   Worker& judged = worker(node);
   judged.share = attention.share();
-  judged.slow = false;
-  if (!attention.may_be_poor()) return;
+  judged.work += attention.work;
+  judged.suspect = false;
+  const Norm norm = attention.may_be_poor() ? norm_of_replies() : Norm();
+  if (attention.is_poor(norm)) return blame(node, attention.took, norm);
+  peers_.health().answered(node, Work::kSearch, attention.took, /*usual=*/attention.took);
+}
+
+// Later searches avoid the node too, unless a cold disk alone could explain it.
+void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
+  if (norm.presumed) {
+    worker(node).suspect = true;
+    return;
+  }
+  peers_.health().overdue(node, Work::kSearch, took);
+  worker(node).lagging = true;
+}
+
+Norm Scatter::norm_of_replies() const {
   std::vector<double> shares;
   size_t called = 0;
   for (const Worker& each : workers_ | std::views::values) {
     called += each.called;
     if (each.share) shares.push_back(*each.share);
   }
-  judged.slow = attention.is_poor(norm_of(std::move(shares), called));
+  return norm_of(std::move(shares), called);
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
@@ -205,7 +227,8 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   const bool worked =
       std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply), call.node);
-  long_running_ = long_running_ || (worked && !left.empty());
+  if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
+    worker(call.node).out_of_time = true;
   for (const Part part : left) wait_again(part);
 }
 
@@ -258,7 +281,7 @@ void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
   next_review_ = now + std::clamp((now - started_) / 8, kLeastReviewPeriod, kMostReviewPeriod);
-  for (auto& [node, worker] : workers_) worker.stalled = peers_.stalled(node);
+  for (auto& [node, worker] : workers_) look_up_health(node, worker);
   refuse_if_cut_off();
   auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
   const Norm norm = std::ranges::any_of(calls_ | std::views::values, in_doubt) ? norm_at(now) : Norm();
@@ -266,6 +289,7 @@ void Scatter::review() {
     if (call.hedged) continue;
     const bool neglected = std::exchange(call.told, false) && call.known.is_poor(norm);
     if (worker(call.node).stalled || now - call.sent > kOverdue || neglected) {
+      if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
       hedge(call);
     } else if (!call.asking && call.at_least(now).is_poor(norm)) {
       ask_effort(id);
@@ -302,7 +326,6 @@ void Scatter::ask_effort(uint32_t id) {
 void Scatter::hedge(Call& call) {
   call.hedged = true;
   ++hedged_;
-  worker(call.node).slow = true;
   for (const Part part : call.parts) wait_again(part);
 }
 

@@ -18,8 +18,8 @@ namespace corrow {
 // called, so a slow reader occupies no worker. For one thread.
 class Scatter {
  public:
-  Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema,
-          const std::vector<Slice>& slices, Peers& peers, ObjectReader& reader, Counter& hedged);
+  Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema, Ledger ledger, Peers& peers,
+          ObjectReader& reader, Counter& hedged);
   ~Scatter();
 
   // Sends what fits a window of `window_bytes`, and takes replies, until the ledger has rows or is complete,
@@ -61,15 +61,21 @@ class Scatter {
     uint64_t rows = 0;  // Of this search, in calls to it now.
     bool called = false;
     bool stalled = false;
-    bool slow = false;            // Its last call was hedged, or had poor attention.
+    bool lagging = false;         // In searches, by this node's record of its health.
+    bool suspect = false;         // It gave poor attention, and there were too few others to compare it with.
     std::optional<double> share;  // Of a core, in its last reply.
+    Duration work{};              // In all its replies.
+    bool out_of_time = false;     // In one of them.
     Call* forming = nullptr;      // The call to it that dispatch() is putting together.
     uint32_t forming_id = 0;
+
+    bool slow() const { return lagging || suspect; }
   };
 
   void dispatch(size_t window_bytes);
   std::optional<NodeId> choose(Part part, bool whole);
   Worker& worker(NodeId node);
+  void look_up_health(NodeId node, Worker& worker) const;
   void send(uint32_t id, size_t least_bytes);
   void receive(Clock::time_point until);
   void accept(uint32_t id, SliceReply reply);
@@ -82,9 +88,11 @@ class Scatter {
   uint32_t run_of(Part part) const;
   void judge(NodeId node, Attention attention);
   void review();
+  Norm norm_of_replies() const;
   Norm norm_at(Clock::time_point now) const;
   void ask_effort(uint32_t id);
   void hedge(Call& call);
+  void blame(NodeId node, Duration took, const Norm& norm);
   void refuse_if_cut_off() const;
 
   const Query query_;
@@ -103,7 +111,6 @@ class Scatter {
   std::map<uint32_t, Call> calls_;
   uint32_t next_call_ = 0;
   uint32_t first_round_ = 0;   // Its number of calls.
-  bool long_running_ = false;  // Some node has needed more than one call.
   size_t expected_bytes_ = 0;  // From all calls.
   Clock::time_point next_review_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();

@@ -27,17 +27,43 @@ Cursor parse_cursor(const std::string& text) {
   return cursor;
 }
 
+// The part of a result that a request asks for.
+struct Stretch {
+  Cursor from;
+  uint64_t until = 0;  // A prompt row.
+  double density = 0;
+};
+
+Stretch parse_stretch(const Json& request, uint64_t rows) {
+  auto has = [&](const char* key) { return request.contains(key) && !request[key].is_null(); };
+  Stretch stretch{.until = rows};
+  // A tally can't be resumed, since it covers slices beyond the cursor.
+  if (request.value("output", "rows") != "rows") return stretch;
+  if (has("cursor")) {
+    if (request.value("snapshot", "latest") == "latest")
+      fail(Fault::kInput, "cursor: name the snapshot that came with it");
+    stretch.from = parse_cursor(request["cursor"]);
+  }
+  if (has("until")) {
+    if (!request["until"].is_number_unsigned() || request["until"] < stretch.from.prompt)
+      fail(Fault::kInput, "until: it must be a row number, and not before the cursor's");
+    stretch.until = std::min(request["until"].get<uint64_t>(), rows);
+  }
+  if (has("density")) stretch.density = std::clamp<double>(request["density"].get<double>(), 0, kBatchBytes);
+  return stretch;
+}
+
 }  // namespace
 
 class Searches::Result : public Download {
  public:
   Result(Searches& owner, Caller caller, Query query, std::shared_ptr<const Timeline> timeline, Json request,
-         Cursor from)
+         Stretch stretch)
       : owner_(owner),
         caller_(std::move(caller)),
         query_(std::move(query)),
         timeline_(std::move(timeline)),
-        from_(from),
+        stretch_(stretch),
         search_(request, timeline_),
         ticket_(owner.admission_.admit(caller_.user)),
         bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
@@ -58,18 +84,16 @@ class Searches::Result : public Download {
     if (done_) return std::nullopt;
     // The first batch goes out before any work: it pins the snapshot, and shows the client that this node is
     // alive.
-    if (!std::exchange(started_, true)) return batch(Table::zeros(search_.schema()), from_);
+    if (!std::exchange(started_, true)) return batch(Table::zeros(search_.schema()), stretch_.from);
     if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
 
-    if (!scatter_) {
-      scatter_.emplace(std::move(query_), timeline_, search_.schema(), search_.slices(from_), owner_.peers_,
-                       owner_.reader_, owner_.hedged_);
-    }
+    if (!scatter_) scatter();
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
     scatter_->advance(window, Clock::now() + kHeartbeat, caller_.gone);
     Ledger& ledger = scatter_->ledger();
     Table rows = ledger.take(search_.schema(), kBatchBytes);
     Batch next = batch(std::move(rows), ledger.cursor());
+    if (next.table.rows > 0) next.note["end"] = end_;
     if (ledger.complete()) {
       next.note["done"] = done_ = true;
       next.note["report"] = search_.report(ledger.tally());
@@ -78,6 +102,15 @@ class Searches::Result : public Download {
   }
 
  private:
+  void scatter() {
+    std::vector<Slice> slices = search_.slices(stretch_.from);
+    std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
+    if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
+    scatter_.emplace(std::move(query_), timeline_, search_.schema(),
+                     Ledger(slices, stretch_.until, stretch_.density), owner_.peers_, owner_.reader_,
+                     owner_.hedged_);
+  }
+
   Batch batch(Table rows, Cursor cursor) const {
     return {.table = std::move(rows),
             .note = {{"snapshot", timeline_->snapshot}, {"cursor", to_text(cursor)}}};
@@ -87,11 +120,12 @@ class Searches::Result : public Download {
   const Caller caller_;
   Query query_;
   const std::shared_ptr<const Timeline> timeline_;
-  const Cursor from_;
+  const Stretch stretch_;
   const Search search_;
   const Admission::Ticket ticket_;
   const Admission::Ticket bins_ticket_;
   std::optional<Scatter> scatter_;
+  uint64_t end_ = 0;  // Of the last slice.
   bool started_ = false;
   bool done_ = false;
 };
@@ -130,18 +164,11 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   const std::string dataset = request.value("dataset", "main");
   const std::string snapshot = request.value("snapshot", "latest");
   auto timeline = datasets_.resolve(dataset, snapshot);
-
-  // A tally can't be resumed, since it covers slices beyond the cursor.
-  Cursor from;
-  if (request.contains("cursor") && !request["cursor"].is_null() &&
-      request.value("output", "rows") == "rows") {
-    if (snapshot == "latest") fail(Fault::kInput, "cursor: name the snapshot that came with it");
-    from = parse_cursor(request["cursor"]);
-  }
+  const Stretch stretch = parse_stretch(request, timeline->rows());
   request.erase(kVariantsKey);
   Query query{caller.user, dataset, timeline->snapshot};
   return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
-                                  from);
+                                  stretch);
 }
 
 }  // namespace corrow

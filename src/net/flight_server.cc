@@ -164,7 +164,8 @@ class DownloadStream : public flight::FlightDataStream {
       const bool large = message.batch->num_rows() >= kLargeBatchRows;
       next_ = std::async(large ? std::launch::async : std::launch::deferred, &DownloadStream::pull, this);
       if (!message.note.is_null()) payload.app_metadata = arrow::Buffer::FromString(to_text(message.note));
-      const arrow::ipc::IpcWriteOptions options{.codec = large ? codec_ : nullptr};
+      const arrow::ipc::IpcWriteOptions options{.codec = large ? codec_ : nullptr,
+                                                .use_threads = arrow::GetCpuThreadPoolCapacity() > 1};
       return arrow::ipc::GetRecordBatchPayload(*message.batch, options, &payload.ipc_message);
     }));
     return payload;

@@ -5,6 +5,7 @@
 #include "base/plain.h"
 #include "support/lossy_network.h"
 #include "worker/homes.h"
+#include "worker/slice_job.h"
 
 namespace corrow {
 namespace {
@@ -19,10 +20,13 @@ struct Ring : ObjectReader {
   void read_many(std::span<const Address>, std::span<const std::span<char>>) override { FAIL(); }
   std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
     std::vector<Holders> all;
-    for (const NodeId first : volumes)
+    for (const NodeId first : volumes) {
       all.push_back({first % kNodes, (first + 1) % kNodes, (first + 2) % kNodes});
+      all.back().resize(copies);
+    }
     return all;
   }
+  size_t copies = 3;
 };
 
 // Nodes that find one pair in each segment of one row.
@@ -46,10 +50,12 @@ class ScatterTest : public testing::Test {
   Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
     const SliceCall call = decode_call(request);
     for (const Slice& slice : call.slices) ++asked[slice.from.prompt][node];
+    long_calls += call.long_running;
     trouble(node, abandoned);
     const size_t done = node == crawler ? 1 : call.slices.size();
-    SliceReply reply{
-        .tally = {{0, done}}, .rows = Table::zeros(kSchema, done), .work = node == crawler ? 0h : 1h};
+    SliceReply reply{.tally = {{0, done}},
+                     .rows = Table::zeros(kSchema, done),
+                     .work = node == crawler ? crawler_work : 1h};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
@@ -59,7 +65,7 @@ class ScatterTest : public testing::Test {
   }
 
   void expect_each_pair_once() {
-    Scatter scatter({}, timeline, kSchema, slices, peers.front(), ring, hedged);
+    Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
     std::vector<uint64_t> rows;
     while (!scatter.ledger().complete()) {
       scatter.advance(1 << 20, Clock::now() + 1s, [] { return false; });
@@ -71,8 +77,10 @@ class ScatterTest : public testing::Test {
 
   std::function<void(NodeId, const std::stop_token&)> trouble;
   std::array<std::array<std::atomic<int>, kNodes>, kSegments> asked{};
+  std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
-  Duration effort{};              // What nodes say of their calls under way.
+  Duration crawler_work{};
+  Duration effort{};  // What nodes say of their calls under way.
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
   std::vector<Slice> slices;
   Ring ring;
@@ -115,6 +123,30 @@ TEST_F(ScatterTest, WhatASlowDiskHandsBackGoesElsewhere) {
   };
   expect_each_pair_once();
   EXPECT_LE(calls, 3);  // One, unless this machine is so busy that it is the first to answer.
+}
+
+TEST_F(ScatterTest, AFurtherCallIsLongOnlyAfterMuchWork) {
+  crawler = 5;
+  effort = 1h;
+  std::atomic<int> calls = 0;
+  trouble = [&](NodeId node, const std::stop_token&) { calls += node == crawler; };
+  // Only the crawler has slices, and no other holder.
+  ring.copies = 1;
+  std::erase_if(slices, [](const Slice& slice) { return slice.from.prompt % kNodes != 5; });
+  for (const Duration work : {1ms, 40ms}) {
+    crawler_work = work;
+    calls = long_calls = 0;
+    Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
+    const auto start = Clock::now();
+    while (!scatter.ledger().complete()) {
+      scatter.advance(1 << 20, Clock::now() + 1s, [] { return false; });
+      scatter.ledger().take(kSchema, 1 << 20);
+    }
+    ASSERT_EQ(calls, 20);
+    if (Clock::now() - start < kSliceWorkTime) {
+      EXPECT_EQ(long_calls, work == 1ms ? 0 : 18);
+    }
+  }
 }
 
 TEST_F(ScatterTest, ANodeThatComputesIsLeftToIt) {

@@ -1,0 +1,184 @@
+"""A search's messages. Those of a large result come in parts, through several gateways at once.
+
+A gateway unpacks, compresses and encrypts every row that it sends, which costs about as much as finding it.
+"""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Generator, Iterator
+from contextlib import closing
+
+import pyarrow as pa
+
+from corrow import workers
+from corrow.errors import RetryableError
+from corrow.gateways import LANES, Gateways, Work
+from corrow.wire import Call, Json, Node, encode
+
+Message = tuple[pa.RecordBatch, Json]
+
+_MISSED_SIGN_OF_LIFE_SECONDS = 0.75  # A gateway sends a batch every 0.25 s.
+_PART_BYTES = 32 << 20
+# A stream that has brought this much is left, and the rest cut into parts. What it had prepared is lost.
+_LONG_STREAM_BYTES = 2 * _PART_BYTES
+# Any slower, and it is the link or the reader that sets the pace.
+_PARTS_FROM_BYTES_A_SECOND = 100e6
+
+
+def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None]:
+    """Yields each batch with its metadata, in order. The last has the report. Closing it cancels the search."""
+    request, place, started = dict(request), _Place(), time.monotonic()
+    with closing(_stream(gateways, request)) as stream:
+        for batch, metadata in stream:
+            yield batch, metadata
+            if "end" not in metadata or metadata.get("done") or len(gateways) == 1:
+                continue
+            place.move(batch, metadata)
+            if place.bytes > max(
+                _LONG_STREAM_BYTES, (time.monotonic() - started) * _PARTS_FROM_BYTES_A_SECOND
+            ):
+                break
+        else:
+            return
+    yield from _in_parts(gateways, request, place, metadata["end"])
+
+
+def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Generator[Message, None, None]:
+    """One request, which is kept up to date so that another gateway can go on with it. A part names its `first`."""
+
+    def is_progress(message: Message) -> bool:
+        batch, metadata = message
+        return bool(batch.num_rows) or request.get("cursor") not in (None, metadata.get("cursor"))
+
+    def resume() -> Work[Message]:
+        ticket = encode(request)
+
+        def work(call: Call) -> Generator[Message, None, None]:
+            for batch, metadata in call.download(ticket, threads=first is None):
+                yield batch, metadata
+                if metadata.get("done"):
+                    return
+            raise RetryableError(f"{call.node.address} ended the search before it was done")
+
+        return work
+
+    kind, least = ("part of a result", 0.25) if first else ("search", 0.02)
+    patience = gateways.patience(kind, least, _MISSED_SIGN_OF_LIFE_SECONDS)
+    with closing(gateways.stream(resume, patience, is_progress, first)) as stream:
+        for batch, metadata in stream:
+            request["snapshot"] = metadata["snapshot"]
+            if request["output"] == "rows" and "cursor" in metadata:
+                request["cursor"] = metadata["cursor"]
+            yield batch, metadata
+
+
+class _Place:
+    """How far a result has been read, and how dense it is there."""
+
+    def __init__(self) -> None:
+        self.cursor = ""
+        self.row = self.bytes = 0
+        self._marks: deque[tuple[int, int]] = deque()  # Bytes and rows, back to half a part ago.
+
+    def move(self, batch: pa.RecordBatch, metadata: Json) -> None:
+        self.cursor = metadata["cursor"]
+        self.row = int(self.cursor.partition(".")[0])
+        self.bytes += batch.get_total_buffer_size()
+        self._marks.append((self.bytes, self.row))
+        while len(self._marks) > 2 and self.bytes - self._marks[1][0] >= _PART_BYTES / 2:
+            self._marks.popleft()
+
+    def density(self) -> float:
+        size, row = self._marks[0]
+        return max(self.bytes - size, 1) / max(self.row - row, 1)
+
+
+class _Part:
+    """A request that runs ahead of its reader, by a bounded number of bytes."""
+
+    def __init__(self, gateways: Gateways, request: Json, lane: int) -> None:
+        self.until: int = request["until"]
+        self._changed = threading.Condition()
+        self._waiting: deque[Message | BaseException] = deque()
+        self._bytes = 0
+        self._cancelled = False
+        stream = _stream(gateways, request, gateways.pick([], lane))
+        workers.spawn(lambda: self._fill(stream), self.cancel)
+
+    def __iter__(self) -> Iterator[Message]:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._waiting)
+                message = self._waiting.popleft()
+                if isinstance(message, BaseException):
+                    raise message
+                self._bytes -= message[0].get_total_buffer_size()
+                self._changed.notify_all()
+            yield message
+            if message[1].get("done"):
+                return
+
+    def cancel(self) -> None:
+        with self._changed:
+            self._cancelled = True
+            self._waiting = deque([RetryableError("the search was cancelled")])
+            self._changed.notify_all()
+
+    def _fill(self, stream: Generator[Message, None, None]) -> None:
+        try:
+            with closing(stream):
+                for message in stream:
+                    if not self._put(message, message[0].get_total_buffer_size()):
+                        return
+        except BaseException as error:
+            self._put(error, 0)
+
+    def _put(self, message: Message | BaseException, size: int) -> bool:
+        with self._changed:
+            self._waiting.append(message)
+            self._bytes += size
+            self._changed.notify_all()
+            self._changed.wait_for(lambda: self._cancelled or self._bytes < 1.25 * _PART_BYTES)
+            return not self._cancelled
+
+
+def _in_parts(gateways: Gateways, request: Json, place: _Place, end: int) -> Generator[Message, None, None]:
+    """The rest, from `place` to the row `end`. Each part starts where the one before it ends."""
+    parts: deque[_Part] = deque()
+    lane = 0
+
+    def start_more() -> None:
+        nonlocal lane
+        while len(parts) < min(LANES, len(gateways)) and (not parts or parts[-1].until < end):
+            row, cursor = (parts[-1].until, f"{parts[-1].until}.0") if parts else (place.row, place.cursor)
+            until = min(row + max(int(_PART_BYTES / place.density()), 1), end)
+            bounds = {"cursor": cursor, "until": until, "density": place.density()}
+            parts.append(_Part(gateways, request | bounds, (lane := lane + 1) % LANES))
+
+    def cancel_all() -> None:
+        while parts:
+            parts.pop().cancel()
+
+    # A stream that is left takes its count of entries with it.
+    explained = workers.submit(
+        lambda: list(_stream(gateways, request | {"output": "explain"}))[-1][1]["report"]
+    )
+    try:
+        while True:
+            start_more()
+            part, bytes_before = parts[0], place.bytes
+            for batch, metadata in part:
+                if metadata.get("done") and part.until == end:
+                    metadata["report"]["entries"] = explained.result()["entries"]
+                    yield batch, metadata
+                    return
+                yield batch, metadata
+                place.move(batch, metadata)
+                if place.bytes - bytes_before > _LONG_STREAM_BYTES and place.row + 1 < part.until:
+                    cancel_all()  # They were cut for sparser rows.
+                    break
+            else:
+                parts.popleft()
+    finally:
+        cancel_all()
