@@ -116,9 +116,10 @@ void Scatter::look_up_health(NodeId node, Worker& worker) const {
   worker.lagging = standing.lag > 0s;
 }
 
-// Of the sound holders that have not failed the part and are not at work on it, the first: see ranks_of().
-// Pieces go to the least busy. A part that was handed back stays with its node unless another has run out of
-// work, which keeps the number of calls near the number of nodes.
+// Of the sound holders that have not failed the part and are not at work on it, the first. That is the
+// segment's home on every gateway, so just one node need keep its shortlists. Pieces go to the least busy. A
+// part that was handed back stays with its node unless another has run out of work, which keeps the number of
+// calls near the number of nodes.
 std::optional<NodeId> Scatter::choose(Part part, bool whole) {
   std::optional<NodeId> best;
   std::tuple<bool, bool, bool, bool, uint64_t> least;

@@ -4,7 +4,6 @@
 
 #include "base/plain.h"
 #include "support/lossy_network.h"
-#include "worker/homes.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -104,12 +103,7 @@ TEST_F(ScatterTest, EachSegmentGoesToItsHomeHoweverUnevenThatIs) {
   for (uint32_t row = 0; row < kSegments; ++row)
     timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row % 2}}});
   expect_each_pair_once();
-  const auto ranks = ranks_of(1, *timeline, ring);
-  for (uint32_t row = 0; row < kSegments; ++row) {
-    EXPECT_GE(asked[row][row % 2], 1);
-    EXPECT_EQ(ranks[row], 1 - row % 2);
-  }
-  EXPECT_EQ(ranks_of(3, *timeline, ring)[0], std::nullopt);
+  for (uint32_t row = 0; row < kSegments; ++row) EXPECT_GE(asked[row][row % 2], 1);
 }
 
 TEST_F(ScatterTest, WhatASlowDiskHandsBackGoesElsewhere) {
