@@ -27,7 +27,7 @@ _PARTS_FROM_BYTES_A_SECOND = 100e6
 
 
 def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None]:
-    """Yields each batch with its metadata, in order. The last has the report. Closing it cancels the search."""
+    """Yields each batch with its metadata, in order. The last has the report. Closing it cancels all."""
     request, place, started = dict(request), _Place(), time.monotonic()
     with closing(_stream(gateways, request)) as stream:
         for batch, metadata in stream:
@@ -45,7 +45,7 @@ def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None
 
 
 def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Generator[Message, None, None]:
-    """One request, which is kept up to date so that another gateway can go on with it. A part names its `first`."""
+    """One request, kept up to date so that another gateway can go on with it. A part names its `first`."""
 
     def is_progress(message: Message) -> bool:
         batch, metadata = message
