@@ -12,9 +12,12 @@ namespace {
 // How often a search looks for stalled nodes: seldom once it is old, since many old searches may be waiting.
 constexpr Duration kLeastReviewPeriod = 2ms;
 constexpr Duration kMostReviewPeriod = 50ms;
-// A call that is this old is hedged, whatever its node and the others say.
+// A call that has had no work for this long is hedged, whatever the other nodes do, and later given up.
+// One that is being worked on may take far longer: a page can't be handed over half done.
 constexpr Duration kOverdue = kSliceQueueTime + 4 * kSliceWorkTime;
-constexpr Duration kCallTimeout = 15s;
+constexpr Duration kLost = 15s;
+constexpr Duration kEffortPeriod = 1s;
+constexpr Duration kCallTimeout = kLongestPage + 2 * kLost;
 // When all holders of a slice have been silent this long, it is more likely this node that is cut off.
 constexpr Duration kOutOfReach = 400ms;
 // A slice that is dense with pairs goes out in pieces of about this many bytes, so that several nodes and
@@ -181,8 +184,13 @@ void Scatter::receive(Clock::time_point until) {
     if (!calls_.contains(id)) continue;
     Call& call = calls_.at(id);
     call.known = known;
+    if (known.work > call.last_worked.work) call.last_worked = known;
     call.asking = false;
     call.told = true;
+    if (call.idle() > kLost) {
+      call.cancel.request_stop();
+      give_up(id, Error(Fault::kRetry, std::format("node {} has stopped working on it", call.node)));
+    }
   }
 }
 
@@ -220,13 +228,16 @@ Norm Scatter::norm_of_replies() const {
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
 // all.
 void Scatter::accept(uint32_t id, SliceReply reply) {
+  const bool worked =
+      std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
+  // A node that has done nothing must not end the work of another.
+  if (!worked && std::ranges::any_of(calls_.at(id).parts, [](Part part) { return part->calls.size() > 1; }))
+    return withdraw(id);
   const Call call = end_call(id);
   for (const Part part : call.parts) {
     while (!part->calls.empty()) withdraw(part->calls.back());
   }
   for (const Part part : call.parts) waiting_.erase(part->slice.from);
-  const bool worked =
-      std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply), call.node);
   if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
     worker(call.node).out_of_time = true;
@@ -287,9 +298,10 @@ void Scatter::review() {
   auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
   const Norm norm = std::ranges::any_of(calls_ | std::views::values, in_doubt) ? norm_at(now) : Norm();
   for (auto& [id, call] : calls_) {
+    if (!call.asking && now - call.sent - call.known.took > kEffortPeriod) ask_effort(id);
     if (call.hedged) continue;
     const bool neglected = std::exchange(call.told, false) && call.known.is_poor(norm);
-    if (worker(call.node).stalled || now - call.sent > kOverdue || neglected) {
+    if (worker(call.node).stalled || call.idle() > kOverdue || neglected) {
       if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
       hedge(call);
     } else if (!call.asking && call.at_least(now).is_poor(norm)) {

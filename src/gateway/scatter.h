@@ -37,13 +37,15 @@ class Scatter {
     uint64_t rows = 0;
     size_t expected_bytes = 0;
     Clock::time_point sent;
-    Attention known;      // By the node's last word on it.
-    bool asking = false;  // For a newer word.
-    bool told = false;    // That has come since the last review.
+    Attention known;        // By the node's last word on it.
+    Attention last_worked;  // Its last word that showed more work.
+    bool asking = false;    // For a newer word.
+    bool told = false;      // That has come since the last review.
     bool hedged = false;
     std::stop_source cancel;
 
     Attention at_least(Clock::time_point now) const { return {now - sent, known.work}; }
+    Duration idle() const { return known.took - last_worked.took; }
   };
   struct Answer {
     uint32_t call = 0;

@@ -41,7 +41,8 @@ class ScatterTest : public testing::Test {
       peers.emplace_back(node, *transports.emplace_back(network.attach(node)))
           .serve(std::string(kSliceMethod), std::bind_front(&ScatterTest::work, this, node));
       peers.back().serve(std::string(kEffortMethod), [this](const Bytes&, const std::stop_token&) {
-        return Bytes(bytes_of(std::span(&effort, 1)));
+        const Duration spent = effort + (effort > 0s ? Clock::now() - started : 0s);
+        return Bytes(bytes_of(std::span(&spent, 1)));
       });
     }
   }
@@ -79,7 +80,8 @@ class ScatterTest : public testing::Test {
   std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
   Duration crawler_work{};
-  Duration effort{};  // What nodes say of their calls under way.
+  Duration effort{};  // What nodes say of their calls under way. Unless 0, it grows.
+  const Clock::time_point started = Clock::now();
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
   std::vector<Slice> slices;
   Ring ring;
@@ -154,6 +156,23 @@ TEST_F(ScatterTest, ANodeThatComputesIsLeftToIt) {
     expect_each_pair_once();
   }
   EXPECT_EQ(hedged, 0);
+}
+
+TEST_F(ScatterTest, APageThatTakesLongOnEveryHolderIsNeverStartedAgain) {
+  effort = 1h;
+  trouble = [until = Clock::now() + 17s](NodeId, const std::stop_token& abandoned) {
+    sleep_for(until - Clock::now(), abandoned);
+    EXPECT_GE(Clock::now(), until);
+  };
+  expect_each_pair_once();
+}
+
+TEST_F(ScatterTest, CallsThatNoNodeWorksOnAreGivenUp) {
+  slices.resize(1);
+  trouble = [](NodeId, const std::stop_token& abandoned) { sleep_for(1h, abandoned); };
+  Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
+  EXPECT_THAT([&] { scatter.advance(1 << 20, Clock::now() + 2min, [] { return false; }); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("out of reach")));
 }
 
 TEST_F(ScatterTest, AGatewayThatIsCutOffRefusesBeforeItsCallsTimeOut) {
