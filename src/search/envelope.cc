@@ -40,7 +40,7 @@ class Widener {
  public:
   Widener(const Question& question, std::span<const expr::Range> ranges)
       : asked_(question.search), ranges_(ranges) {
-    note(question.drops_vetoed);
+    note(question.use);
     wide.prompt = cut(asked_.prompt).loose;
     wide.delayed = cut(asked_.delayed).loose;
     wide.where = cut(asked_.where).loose;
@@ -51,7 +51,7 @@ class Widener {
     for (const LookSpec& veto : asked_.vetoes) {
       Both<LookSpec> both = look(veto);
       wide.near.push_back({std::move(both.loose)});
-      if (question.drops_vetoed) wide.vetoes.push_back(std::move(both.strict));
+      if (question.drops_vetoed()) wide.vetoes.push_back(std::move(both.strict));
     }
     note(asked_.vetoes.size());
     for (const NearSpec& near : asked_.near) wide.near.push_back({look(near.look).loose});

@@ -13,7 +13,13 @@ namespace corrow {
 // What a search needs from a list of pairs.
 struct Question {
   SearchSpec search;  // Without a scope.
-  bool drops_vetoed;  // A cut flow counts the vetoed pairs too.
+  enum Use : uint8_t {
+    kAnswer,
+    kCutFlow,  // It counts the vetoed pairs too.
+    kRole,     // It is a search for the events of a veto, a near or a class.
+  } use = kAnswer;
+
+  bool drops_vetoed() const { return use != kCutFlow; }
 };
 
 // A search with its cut values and window ends set apart.

@@ -14,8 +14,8 @@ struct Blocks {
   std::optional<uint32_t> delayed;
 
   Blocks(Reader& reader, const Listed& listed, size_t first)
-      : prompts(reader.open(listed.list->prompts, first)) {
-    if (reader.plan().search().window) delayed = reader.open(listed.list->delayed, first);
+      : prompts(reader.open({&listed, &listed.list->prompts}, first)) {
+    if (reader.plan().search().window) delayed = reader.open({&listed, &listed.list->delayed}, first);
   }
 
   Tuples pairs(Reader& reader, const Indices& indices) const {

@@ -4,7 +4,9 @@
 #include <cmath>
 #include <numeric>
 
+#include "search/events.h"
 #include "search/reach.h"
+#include "search/role_lists.h"
 #include "search/shortlists.h"
 
 namespace corrow {
@@ -45,19 +47,17 @@ std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
 // events have those, so one list serves them all.
 Question pairs_of(const SearchSpec& search, const Schema& schema) {
   return {{without_cleaning(search.prompt, schema), without_cleaning(search.delayed, schema), search.window,
-           search.where, search.classes},
-          true};
+           search.where, search.classes}};
 }
 
 Question question_of(const SearchRequest& request, const Schema& schema) {
   const SearchSpec& search = request.search;
   if (request.output == SearchOutput::kCutFlow)
     return {{search.prompt, search.delayed, search.window, {}, search.classes, search.vetoes, search.near},
-            false};
+            Question::kCutFlow};
   if (search.vetoes.empty() && search.near.empty()) return pairs_of(search, schema);
   return {{search.prompt, search.delayed, search.window, search.where, search.classes, search.vetoes,
-           search.near},
-          true};
+           search.near}};
 }
 
 // Fills in the roles of a plan, and everything that refers to them.
@@ -81,7 +81,7 @@ class Planner {
     const SearchSpec& asked = plan_.search();
     std::vector cuts{asked.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
                      asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed)};
-    if (question.drops_vetoed) cuts.push_back(split_by(asked.where, expr::Source::kNear).first);
+    if (question.drops_vetoed()) cuts.push_back(split_by(asked.where, expr::Source::kNear).first);
     if (asked.window)
       cuts.push_back(expr::parse_cut(
           {"window", std::format("{} ns <= dt <= {} ns", asked.window->low, asked.window->high)},
@@ -89,7 +89,7 @@ class Planner {
     const auto [own, by_class] = split_by(Expression::all_of(cuts), expr::Source::kClass);
     plan_.listed_cut = plan_.compile(own);
     plan_.listed_class_cut = plan_.compile_cut(by_class);
-    plan_.shortlists = std::make_unique<Shortlists>(plan_, std::move(question));
+    plan_.shortlists = std::make_unique<Shortlists>(plan_, std::move(question), Plan::kPromptRole);
   }
 
  private:
@@ -103,19 +103,35 @@ class Planner {
                                            : Offsets{end.offset - high, end.offset - low};
   }
 
+  void note_columns(size_t role, const Expression& cut, Subject subject) const {
+    for (const expr::Input& input : cut.inputs())
+      if (const size_t column = index_of(plan_.schema(), input.name);
+          input.source == expr::Source::kColumn && input.subject == subject && column < plan_.schema().size())
+        plan_.roles[role].columns.insert(column);
+  }
+
+  void note_members(const Expression& cut) const {
+    note_columns(Plan::kPromptRole, cut, Subject::kPrompt);
+    if (plan_.search().window) note_columns(Plan::kDelayedRole, cut, Subject::kDelayed);
+  }
+
   size_t add_role(std::string name, const Expression& cut) {
     plan_.roles.emplace_back(std::move(name), cut, plan_);
+    note_columns(plan_.roles.size() - 1, cut, Subject::kEvent);
     return plan_.roles.size() - 1;
   }
 
   void add_where() {
     auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
+    note_members(where);
     plan_.near_where = plan_.compile_cut(near_where);
     plan_.pair_condition = condition(where, Subject::kDelayed);
   }
 
   Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
             Subject visitor = Subject::kEvent) const {
+    note_columns(role, where, visitor);
+    note_members(where);
     return {role, from, to, where, condition(where, visitor)};
   }
 
@@ -235,7 +251,10 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
   position_columns = find_position(schema());
   Planner planner(*this);
   planner.plan_search();
-  if (request.skims && !search().events && request.output != SearchOutput::kLiveTime)
+  if (!request.skims || search().events) return;
+  if (request.output == SearchOutput::kLiveTime)
+    role_lists = std::make_unique<RoleLists>(*this);
+  else
     planner.use_shortlists(question_of(request, schema()));
 }
 

@@ -68,6 +68,7 @@ struct NearPlan {
   std::vector<expr::Program> outputs;
 };
 
+class RoleLists;
 class Shortlists;
 
 // A search request, compiled for the runs in its reach. Safe to use from many threads.
@@ -115,6 +116,7 @@ struct Plan {
   std::optional<expr::Program> listed_cut;
   std::optional<expr::Program> listed_class_cut;
   std::unique_ptr<Shortlists> shortlists;  // Null if it uses none.
+  std::unique_ptr<RoleLists> role_lists;   // Only for live time, which reads all of each role's events.
 
   mutable std::vector<VetoYield> veto_yields;
 };

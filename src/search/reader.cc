@@ -4,8 +4,10 @@
 #include <cmath>
 #include <limits>
 
+#include "base/threads.h"
 #include "search/events.h"
 #include "search/list_columns.h"
+#include "search/role_lists.h"
 
 namespace corrow {
 namespace {
@@ -35,8 +37,8 @@ Reader::Using::~Using() {
   reader_.list_columns_.clear();
 }
 
-Reader::Reader(const Plan& plan, PagePieces& pieces, const PageLimits& limits)
-    : plan_(plan), pieces_(pieces), limits_(limits), stride_(plan.schema().size() + 1) {}
+Reader::Reader(const Plan& plan, const Timeline::Segment& home, PagePieces& pieces, const PageLimits& limits)
+    : plan_(plan), home_(home), pieces_(pieces), limits_(limits), stride_(plan.schema().size() + 1) {}
 
 Reader::~Reader() = default;
 
@@ -72,29 +74,45 @@ uint32_t Reader::open(const Timeline::Segment& segment, const std::shared_ptr<co
            open.band - open.footer->bands.data() == &band - footer->bands.data();
   });
   if (found != blocks_.end()) return found - blocks_.begin();
-  return add({&segment, segment.first_row, block, nullptr, &band, footer, may_recur});
+  return add({&segment, segment.first_row, block, {}, &band, footer, may_recur});
 }
 
-uint32_t Reader::open(const EventList& events, size_t first) {
-  return add({listed_->segment, listed_->first_row, first, &events});
+uint32_t Reader::open(ListedEvents events, size_t first) {
+  return add({events.of->segment, events.of->first_row, first, events});
 }
 
-const EventList* Reader::witnesses_for(size_t role, std::span<const Interval> times) const {
-  if (!listed_ || listed_->list->witnesses.empty()) return nullptr;
+const Buffer& Reader::column_of(ListedEvents events, size_t column) {
+  const auto& [listed, list] = events;
+  if (const Buffer* values = list->column(column)) return *values;
+  const Duration before = thread_time();
+  auto& stored = list_columns_[list];
+  if (!stored) stored = std::make_unique<ListColumns>(*this, *list, listed->first_row);
+  if (list->add(column, stored->read(column)))
+    cache().derived().charge(*listed->list, list->column(column)->size(), thread_time() - before);
+  return *list->column(column);
+}
+
+std::optional<ListedEvents> Reader::witnesses_for(size_t role, std::span<const Interval> times) const {
+  if (!listed_ || listed_->list->witnesses.empty()) return std::nullopt;
   for (size_t other : listed_->fit->witnesses[role])
     if (const Witnesses& each = listed_->list->witnesses[other]; covers(each.times, times))
-      return &each.events;
-  return nullptr;
+      return {{listed_, &each.events}};
+  return std::nullopt;
 }
 
-const Buffer& Reader::column_of(const EventList& events, size_t column) {
-  if (const Buffer* values = events.column(column)) return *values;
-  const auto began = Clock::now();
-  auto& stored = list_columns_[&events];
-  if (!stored) stored = std::make_unique<ListColumns>(*this, events, listed_->first_row);
-  if (events.add(column, stored->read(column)))
-    cache().derived().charge(*listed_->list, events.column(column)->size(), Clock::now() - began);
-  return *events.column(column);
+// Only the home segment's lists are this node's to make.
+Reader::Source Reader::source_for(size_t role, const Timeline::Segment& segment, uint64_t row) {
+  if (&segment != &home_ || !plan_.role_lists || plan_.is_member(role))
+    return {std::nullopt, segment.first_row + segment.rows};
+  auto known = role_sources_.upper_bound({role, row});
+  // A scan goes through a segment's sources in order from its first row, so those before are known.
+  if (known == role_sources_.end() || known->first.first != role) {
+    Shortlists::Found found = (*plan_.role_lists)[role].obtain(*this, row);
+    known = role_sources_.emplace(std::pair(role, found.end), std::move(found.listed)).first;
+  }
+  const auto& [key, listed] = *known;
+  return {listed.transform([](const Listed& each) { return ListedEvents{&each, &each.list->prompts}; }),
+          key.second};
 }
 
 void Reader::close_from(size_t block) {
@@ -120,9 +138,10 @@ const void* Reader::load(uint32_t block, size_t column) {
   const Schema& schema = plan_.schema();
   const void*& values = data_[block * stride_ + column];
   if (column == schema.size())
-    return values = open.list ? &open.list->rows[open.index] : stored_values(open, open.footer->row_column());
-  if (open.list)
-    return values = column_of(*open.list, column).data() + open.index * width(schema[column].type);
+    return values = open.list.events ? &open.list.events->rows[open.index]
+                                     : stored_values(open, open.footer->row_column());
+  if (open.list.events)
+    return values = column_of(open.list, column).data() + open.index * width(schema[column].type);
   const Schema& stored = open.footer->schema;
   return values = column < stored.size() && stored[column] == schema[column]
                       ? stored_values(open, column)

@@ -53,7 +53,7 @@ class Reader {
     size_t stride_;
   };
 
-  // During its life the lists of a shortlist may be opened, and its witnesses serve.
+  // During its life the witnesses of a shortlist serve.
   class Using {
    public:
     Using(Reader& reader, const Listed& listed) : reader_(reader) { reader_.listed_ = &listed; }
@@ -65,10 +65,10 @@ class Reader {
     Reader& reader_;
   };
 
-  // Keeps references to its arguments.
-  Reader(const Plan& plan, PagePieces& pieces, const PageLimits& limits);
+  // Keeps references to its arguments. The page's prompts lie in `home`.
+  Reader(const Plan& plan, const Timeline::Segment& home, PagePieces& pieces, const PageLimits& limits);
   // For other work within the same page.
-  Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.pieces_, outer.limits_) {}
+  Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.home_, outer.pieces_, outer.limits_) {}
   ~Reader();
 
   const Plan& plan() const { return plan_; }
@@ -82,15 +82,20 @@ class Reader {
 
   std::shared_ptr<const Buffer> piece(const PieceId& piece) { return pieces_.read(piece, false); }
 
-  // These return the block's number among the open ones. The second has the events from `first` on of a list
-  // of the shortlist in use.
+  // These return the block's number among the open ones. The second has the events from `first` on.
   uint32_t open(const Timeline::Segment& segment, const std::shared_ptr<const Footer>& footer,
                 const Band& band, size_t block, bool may_recur = false);
-  uint32_t open(const EventList& events, size_t first);
-  // Witnesses that hold every event of the role in `times`. Null if the shortlist in use has none.
-  const EventList* witnesses_for(size_t role, std::span<const Interval> times) const;
-  // The whole of a column of such a list.
-  const Buffer& column_of(const EventList& events, size_t column);
+  uint32_t open(ListedEvents events, size_t first);
+  const Buffer& column_of(ListedEvents events, size_t column);
+
+  // Witnesses that hold every event of the role in `times`, if the shortlist in use has any.
+  std::optional<ListedEvents> witnesses_for(size_t role, std::span<const Interval> times) const;
+  // What serves a role that is no member, from `row` on: a list of its events, or else the bands.
+  struct Source {
+    std::optional<ListedEvents> events;
+    uint64_t end;  // In the same segment.
+  };
+  Source source_for(size_t role, const Timeline::Segment& segment, uint64_t row);
 
   size_t open_blocks() const { return blocks_.size(); }
   void close_from(size_t block);
@@ -118,7 +123,7 @@ class Reader {
     const Timeline::Segment* segment;
     uint64_t first_row;  // From which its rows are counted.
     size_t index;        // In the band; or that of its first event, in the list.
-    const EventList* list = nullptr;
+    ListedEvents list;
     const Band* band = nullptr;
     std::shared_ptr<const Footer> footer;
     bool may_recur = false;  // See PagePieces.
@@ -131,6 +136,7 @@ class Reader {
   const void* converted_values(Block& block, const Field& field);
 
   const Plan& plan_;
+  const Timeline::Segment& home_;
   PagePieces& pieces_;
   const PageLimits& limits_;
   const size_t stride_;                         // The schema's columns, and then the row numbers.
@@ -139,6 +145,8 @@ class Reader {
   std::vector<Block> blocks_;
   std::vector<const void*> data_;  // By block, then column; null until it is read.
   const Listed* listed_ = nullptr;
+  std::map<std::pair<size_t, uint64_t>, std::optional<Listed>>
+      role_sources_;  // By role, and the row at which it ends.
   std::map<const EventList*, std::unique_ptr<ListColumns>> list_columns_;
 };
 

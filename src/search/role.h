@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "expr/analysis.h"
@@ -20,6 +21,7 @@ struct Role {
   expr::Expression cut;
   std::optional<expr::Program> own_cut;    // The part that the event's own columns decide.
   std::optional<expr::Program> class_cut;  // The part that needs other events.
+  std::set<size_t> columns;                // That the search reads of its events.
   Sieve sieve;                             // The own cut again.
 };
 

@@ -8,7 +8,7 @@ namespace {
 
 // Finding a window in a block costs about as much as sifting this many rows.
 constexpr size_t kRowsPerLookup = 16;
-constexpr size_t kOpenBlocksPerShrinking = 64;
+constexpr size_t kOpenBlocksPerShrinking = 32;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
 
@@ -61,66 +61,77 @@ Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange ro
       times_(all_times_),
       rows_(rows),
       done_(times_.empty()),
-      witnesses_(done_ ? nullptr : reader.witnesses_for(role, times_)) {}
+      witnesses_(done_ ? std::nullopt : reader.witnesses_for(role, times_)) {}
 
 Events Scan::next(const ChunkLimits& limits) {
-  Events events(reader_, witnesses_ ? from_witnesses(*witnesses_) : from_bands(limits));
+  std::vector<Place> places;
+  if (witnesses_) read_list(*witnesses_, rows_.end, places);
+  done_ |= witnesses_.has_value();
+  read_chunk(limits, places);
+  Events events(reader_, std::move(places));
   const Role& role = reader_.plan().roles[role_];
   if (!role.class_cut) return events;
   Tuples candidates(expr::Subject::kEvent, std::move(events));
   return candidates[expr::Subject::kEvent].take(candidates.select(*role.class_cut));
 }
 
-std::vector<Place> Scan::from_bands(const ChunkLimits& limits) {
+void Scan::read_chunk(const ChunkLimits& limits, std::vector<Place>& out) {
   const size_t shrinking = 1 + reader_.open_blocks() / kOpenBlocksPerShrinking;
-  std::vector<Place> places;
   size_t kept = 0;
   for (size_t seen = 0; seek(); ++seen) {
-    if (places.size() * shrinking >= limits.events ||
+    if (out.size() * shrinking >= limits.events ||
         kept * shrinking * shrinking >= limits.blocks_kept * kBlockRows || seen >= limits.blocks_seen)
       break;
+    if (source_.events) {
+      read_list(*source_.events, source_.end, out);
+      rows_.first = source_.end;
+      continue;
+    }
     size_t open = reader_.open_blocks();
-    size_t found = places.size();
-    read_stretch(places);
-    if (places.size() == found) reader_.close_from(open);
+    size_t found = out.size();
+    read_stretch(out);
+    if (out.size() == found) reader_.close_from(open);
     kept += (reader_.open_blocks() - open) * std::min(segment_->stored.rows, kBlockRows);
   }
-  return places;
 }
 
 // All at once, since they are few and in memory.
-std::vector<Place> Scan::from_witnesses(const EventList& events) {
-  done_ = true;
-  const Indices ends = ends_of(times_, reader_.column_of(events, kTimeColumn).as<Nanos>());
-  std::vector<Place> places;
+void Scan::read_list(ListedEvents list, uint64_t end_row, std::vector<Place>& out) {
+  auto index_at = [&, &rows = list.events->rows](uint64_t row) -> uint32_t {
+    return std::ranges::lower_bound(rows, row, {}, [&](uint32_t each) { return list.of->first_row + each; }) -
+           rows.begin();
+  };
+  const uint32_t skipped = index_at(rows_.first);
+  const auto times =
+      reader_.column_of(list, kTimeColumn).as<Nanos>().first(index_at(end_row)).subspan(skipped);
+  const Indices ends = ends_of(times_, times);
   Indices among;
   uint32_t first = 0;
   auto test = [&] {
     reader_.cache().listed_rows += std::ssize(among);
-    const uint32_t block = reader_.open(events, first);
+    const uint32_t block = reader_.open(list, first);
     Indices passed;
     if (const auto& cut = reader_.plan().roles[role_].own_cut)
       cut->select(reader_.bind(block, *cut, among.data()), among.size(), passed);
     else
       passed = all_below(among.size());
-    for (uint32_t index : passed) places.push_back(block * kBlockRows + among[index]);
+    for (uint32_t index : passed) out.push_back(block * kBlockRows + among[index]);
     among.clear();
   };
   for (size_t i = 0; i < ends.size(); i += 2) {
-    for (uint32_t at = ends[i]; at < ends[i + 1]; ++at) {
+    for (uint32_t at = skipped + ends[i]; at < skipped + ends[i + 1]; ++at) {
       if (!among.empty() && at - first >= kBlockRows) test();
       if (among.empty()) first = at;
       among.push_back(at - first);
     }
   }
   if (!among.empty()) test();
-  return places;
 }
 
 // Moves on to the next blocks that may hold a wanted event. False at the end.
 bool Scan::seek() {
   while (!done_ && !(segment_ && seek_in_segment())) {
-    if (segment_) rows_.first = std::max(rows_.first, end_row(*segment_));
+    if (segment_) rows_.first = std::max(rows_.first, source_.end);
     done_ = !enter_segment();
   }
   return !done_;
@@ -129,7 +140,7 @@ bool Scan::seek() {
 bool Scan::enter_segment() {
   const Timeline& timeline = *reader_.plan().timeline;
   const auto rest =
-      timeline.segments | std::views::drop(segment_ ? timeline.segment_of(segment_->first_row) + 1 : 0);
+      timeline.segments | std::views::drop(segment_ ? timeline.segment_of(segment_->first_row) : 0);
   while (!times_.empty() && rows_.first < rows_.end) {
     auto next = std::ranges::partition_point(rest, [&](const Timeline::Segment& segment) {
       return end_row(segment) <= rows_.first || segment.stored.last_time < times_.front().start;
@@ -141,7 +152,8 @@ bool Scan::enter_segment() {
     }
     segment_ = &*next;
     rows_.first = std::max(rows_.first, segment_->first_row);
-    choose_tracks();
+    source_ = reader_.source_for(role_, *segment_, rows_.first);
+    if (!source_.events) choose_tracks();
     return true;
   }
   return false;
@@ -157,8 +169,9 @@ void Scan::choose_tracks() {
 
 bool Scan::seek_in_segment() {
   reader_.pause_point();
+  if (source_.events) return rows_.first < source_.end;
   uint64_t first = rows_.first - segment_->first_row;
-  uint64_t end = std::min(rows_.end, end_row(*segment_)) - segment_->first_row;
+  uint64_t end = std::min(rows_.end, source_.end) - segment_->first_row;
   while (!times_.empty() && first < end) {
     for (Track& track : tracks_) {
       std::span<const BlockBounds> blocks = track.band->blocks;
@@ -185,7 +198,7 @@ void Scan::read_stretch(std::vector<Place>& out) {
   const BlockBounds& shortest =
       std::ranges::min(tracks_, {}, [](const Track& track) { return track.bounds().last_row; }).bounds();
   uint64_t base = segment_->first_row;
-  uint32_t end = std::min({base + shortest.last_row + 1, end_row(*segment_), rows_.end}) - base;
+  uint32_t end = std::min({base + shortest.last_row + 1, source_.end, rows_.end}) - base;
   const size_t start = out.size();
   size_t bands = 0;
   for (const Track& track : tracks_) {

@@ -51,8 +51,8 @@ class Scan {
     uint32_t end;
   };
 
-  std::vector<Place> from_bands(const ChunkLimits& limits);
-  std::vector<Place> from_witnesses(const EventList& events);
+  void read_chunk(const ChunkLimits& limits, std::vector<Place>& out);
+  void read_list(ListedEvents list, uint64_t end_row, std::vector<Place>& out);
   bool seek();
   bool enter_segment();
   void choose_tracks();
@@ -71,9 +71,10 @@ class Scan {
   Nanos time_ = kAllTime.start;
   bool done_ = false;
   bool ordered_ = true;
-  const EventList* witnesses_;  // If they serve in place of the bands.
+  std::optional<ListedEvents> witnesses_;  // If they serve in place of the bands.
 
   const Timeline::Segment* segment_ = nullptr;
+  Reader::Source source_{};
   std::shared_ptr<const Footer> footer_;
   std::vector<Track> tracks_;  // The chosen bands that have blocks left.
 };

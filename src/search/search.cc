@@ -68,7 +68,8 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
   PagePieces pieces(cache);
-  Reader reader(state_->plan, pieces, limits);
+  const Timeline& timeline = *state_->plan.timeline;
+  Reader reader(state_->plan, timeline.segments[timeline.segment_of(slice.from.prompt)], pieces, limits);
   return state_->output->run(slice, limits, reader);
 }
 

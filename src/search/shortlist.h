@@ -112,4 +112,10 @@ struct Listed {
   uint64_t first_row = 0;  // In the snapshot, of the first segment in reach.
 };
 
+// Some of its events.
+struct ListedEvents {
+  const Listed* of = nullptr;
+  const EventList* events = nullptr;
+};
+
 }  // namespace corrow

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
+#include "base/threads.h"
 #include "search/implication.h"
 #include "search/listed_pairs.h"
 #include "search/looks.h"
@@ -16,7 +16,9 @@ namespace {
 using expr::Subject;
 
 // Pairs are listed if they take no more than this. Beyond it, finding them again is nearly as quick.
-constexpr int64_t kBytesPerRow = 4;
+constexpr double kPairBytesPerRow = 4;
+// A search has many roles, and the bands serve a common one nearly as well.
+constexpr double kRoleBytesPerRow = 0.5;
 constexpr int64_t kBytesPerList = 4096;
 // Pairs that take this much more than their rows allow are a crowd. A smaller one does not cut a list in two.
 constexpr int64_t kCrowdBytes = 1 << 20;
@@ -26,61 +28,10 @@ constexpr uint64_t kCrowdGrowth = 3;
 constexpr Duration kLongestMaking = 250ms;
 constexpr size_t kMostWitnesses = 1 << 19;
 
-// What the envelope's search asks of the events in each role.
-class Needs {
- public:
-  struct OfRole {
-    std::set<size_t> columns{kTimeColumn};
-    std::set<size_t> classes;  // Their looser forms.
-  };
-
-  // `asked` is about to test the pairs, perhaps on columns that the envelope leaves alone.
-  Needs(const Plan& plan, const Plan& asked) : plan_(plan), roles_(plan.roles.size()) {
-    for (const expr::Input& input : asked.listed_cut->inputs())
-      roles_[input.subject == Subject::kPrompt ? Plan::kPromptRole : Plan::kDelayedRole].columns.insert(
-          index_of(plan.schema(), input.name));
-    for (size_t role = 0; role < roles_.size(); ++role) add(role, plan.roles[role].cut, Subject::kEvent);
-    add_members(plan.search().where);
-    for (const NearPlan& near : plan.near) {
-      for (const Look& look : near.looks) {
-        add(look.role, look.where, Subject::kEvent);
-        add_members(look.where);
-      }
-    }
-  }
-
-  const OfRole& operator[](size_t role) const { return roles_[role]; }
-
- private:
-  void add_members(const expr::Expression& cut) {
-    add(Plan::kPromptRole, cut, Subject::kPrompt);
-    if (plan_.search().window) add(Plan::kDelayedRole, cut, Subject::kDelayed);
-  }
-
-  void add(size_t role, const expr::Expression& cut, Subject subject) {
-    for (const expr::Input& input : cut.inputs()) {
-      if (input.subject != subject) continue;
-      if (input.source == expr::Source::kColumn) {
-        roles_[role].columns.insert(index_of(plan_.schema(), input.name));
-        continue;
-      }
-      const size_t looser = index_of(plan_.classes, input.name) / 2 * 2;
-      if (!roles_[role].classes.insert(looser).second) continue;
-      const ClassSpec& spec = plan_.search().classes[looser];
-      add(role, spec.events, Subject::kEvent);
-      add(role, spec.where, Subject::kEvent);
-      add(plan_.classes[looser].look.role, spec.where, Subject::kOther);
-    }
-  }
-
-  const Plan& plan_;
-  std::vector<OfRole> roles_;
-};
-
 // Copies events into columns of a table: their rows, and then the columns that their role needs.
 class Copier {
  public:
-  Copier(const Plan& plan, const Needs::OfRole& needs, uint64_t first_row)
+  Copier(const Plan& plan, const ListMaker::Needs& needs, uint64_t first_row)
       : plan_(plan), columns_(std::from_range, needs.columns), first_row_(first_row) {}
 
   Schema schema() const {
@@ -114,7 +65,7 @@ class Copier {
 
 class PairCopier : public Output {
  public:
-  PairCopier(const Plan& plan, const Needs& needs, uint64_t first_row)
+  PairCopier(const Plan& plan, std::span<const ListMaker::Needs> needs, uint64_t first_row)
       : prompts_(plan, needs[Plan::kPromptRole], first_row),
         schema_(prompts_.schema()),
         split_(schema_.size()) {
@@ -145,15 +96,16 @@ class PairCopier : public Output {
 // The bytes that the rows so far allow, less those that their pairs take. A crowd begins where it was
 // highest.
 struct Balance {
+  double bytes_per_row;
   uint64_t row;
-  int64_t now = kBytesPerList;
-  int64_t best = now;
+  double now = kBytesPerList;
+  double best = now;
   uint64_t best_end = row;
 
   // The first column has the prompts' rows, from `first_row`. They are all the pairs before row `end`, and
   // perhaps some of its.
   void add(const Table& pairs, uint64_t first_row, uint64_t end) {
-    const auto pair_bytes = static_cast<int64_t>(pairs.bytes() / std::max<size_t>(pairs.rows, 1));
+    const auto pair_bytes = static_cast<double>(pairs.bytes()) / static_cast<double>(pairs.rows);
     for (uint32_t prompt : pairs.columns[0].values<uint32_t>()) {
       go_to(first_row + prompt);
       now -= pair_bytes;
@@ -162,7 +114,7 @@ struct Balance {
   }
 
   void go_to(uint64_t next) {
-    now += kBytesPerRow * static_cast<int64_t>(next - row);
+    now += bytes_per_row * static_cast<double>(next - row);
     row = next;
     if (now > best) std::tie(best, best_end) = std::pair(now, next);
   }
@@ -170,14 +122,14 @@ struct Balance {
 
 class Making {
  public:
-  Making(const Plan& wide, const std::shared_ptr<const Recipe>& recipe, const Surroundings& around,
-         RowRange rows, Reader& asker)
-      : plan_(wide),
-        recipe_(recipe),
+  Making(const ListMaker& maker, const Surroundings& around, RowRange rows, Reader& asker)
+      : plan_(maker.plan),
+        recipe_(maker.recipe),
         around_(around),
         rows_(rows),
-        reader_(wide, asker),
-        needs_(wide, asker.plan()),
+        reader_(maker.plan, asker),
+        needs_(maker.needs),
+        bytes_per_row_(maker.bytes_per_row),
         segment_(reader_.segment_at(rows.first)) {}
 
   DerivedCache::Entries run() && {
@@ -185,7 +137,7 @@ class Making {
     Table pairs = Table::zeros(copier.schema());
     const PageLimits limits{kCrowdBytes + kCrowdBytes / 4, began_ + kLongestMaking};
     Cursor cursor{rows_.first};
-    Balance balance{rows_.first};
+    Balance balance{bytes_per_row_, rows_.first};
     for (bool more = true; more;) {
       Page page = find_pairs({cursor, rows_.end}, limits, reader_, copier);
       cursor = page.resume.value_or(Cursor{rows_.end});
@@ -226,7 +178,7 @@ class Making {
   }
 
   void keep(const std::shared_ptr<Shortlist>& list) {
-    reader_.cache().derived().keep(segment_.stored, list, list->bytes(), Clock::now() - began_);
+    reader_.cache().derived().keep(segment_.stored, list, list->bytes(), thread_time() - used_);
     ++reader_.cache().lists_built;
     made_.push_back(list);
   }
@@ -316,13 +268,13 @@ class Making {
   const Surroundings& around_;
   const RowRange rows_;
   Reader reader_;
-  const Needs needs_;
+  const std::span<const ListMaker::Needs> needs_;
+  const double bytes_per_row_;
   const Timeline::Segment& segment_;
   const Clock::time_point began_ = Clock::now();
+  const Duration used_ = thread_time();
   DerivedCache::Entries made_;
 };
-
-}  // namespace
 
 std::shared_ptr<const Recipe> recipe_of(const Plan& wide, Envelope envelope) {
   // Witnesses are kept for a class's looser form, whichever is used.
@@ -336,6 +288,8 @@ std::shared_ptr<const Recipe> recipe_of(const Plan& wide, Envelope envelope) {
       std::vector(std::from_range, wide.roles | std::views::transform(&Role::cut)));
 }
 
+}  // namespace
+
 std::vector<std::vector<size_t>> witness_roles(const Plan& plan, const Recipe& recipe) {
   std::vector<std::vector<size_t>> found(plan.roles.size());
   for (size_t role = 0; role < found.size(); ++role)
@@ -347,9 +301,48 @@ std::vector<std::vector<size_t>> witness_roles(const Plan& plan, const Recipe& r
   return found;
 }
 
-DerivedCache::Entries make_shortlists(const Plan& wide, const std::shared_ptr<const Recipe>& recipe,
-                                      const Surroundings& around, RowRange rows, Reader& asker) {
-  return Making(wide, recipe, around, rows, asker).run();
+ListMaker::ListMaker(const Plan& asked, size_t role, Envelope envelope)
+    : plan(asked, envelope.search),
+      recipe(recipe_of(plan, std::move(envelope))),
+      bytes_per_row(asked.is_member(role) ? kPairBytesPerRow : kRoleBytesPerRow),
+      needs(plan.roles.size()) {
+  const size_t members = plan.search().window ? 2 : 1;
+  for (size_t member = 0; member < members; ++member)
+    needs[member].columns.insert_range(asked.roles[role + member].columns);
+  for (size_t each = 0; each < needs.size(); ++each) {
+    add_needs(each, plan.roles[each].cut, Subject::kEvent);
+  }
+  auto of_members = [&](const expr::Expression& cut) {
+    for (size_t member = 0; member < members; ++member)
+      add_needs(member, cut, member == 0 ? Subject::kPrompt : Subject::kDelayed);
+  };
+  of_members(plan.search().where);
+  for (const NearPlan& near : plan.near) {
+    for (const Look& look : near.looks) {
+      add_needs(look.role, look.where, Subject::kEvent);
+      of_members(look.where);
+    }
+  }
+}
+
+void ListMaker::add_needs(size_t role, const expr::Expression& cut, Subject subject) {
+  for (const expr::Input& input : cut.inputs()) {
+    if (input.subject != subject) continue;
+    if (input.source == expr::Source::kColumn) {
+      needs[role].columns.insert(index_of(plan.schema(), input.name));
+      continue;
+    }
+    const size_t looser = index_of(plan.classes, input.name) / 2 * 2;
+    if (!needs[role].classes.insert(looser).second) continue;
+    const ClassSpec& spec = plan.search().classes[looser];
+    add_needs(role, spec.events, Subject::kEvent);
+    add_needs(role, spec.where, Subject::kEvent);
+    add_needs(plan.classes[looser].look.role, spec.where, Subject::kOther);
+  }
+}
+
+DerivedCache::Entries ListMaker::make(const Surroundings& around, RowRange rows, Reader& asker) const {
+  return Making(*this, around, rows, asker).run();
 }
 
 }  // namespace corrow

@@ -20,7 +20,7 @@ bool holds_all_pairs(const Envelope& envelope, const Question& question) {
     return implies(asked.*cut, asked.classes, wide.*cut, wide.classes);
   };
   auto drops_no_more = [&](const LookSpec& strict) {
-    return question.drops_vetoed && std::ranges::any_of(asked.vetoes, [&](const LookSpec& veto) {
+    return question.drops_vetoed() && std::ranges::any_of(asked.vetoes, [&](const LookSpec& veto) {
              return sees_no_more(strict, wide.classes, veto, asked.classes);
            });
   };
@@ -48,6 +48,7 @@ Fit fit(const Recipe& recipe, const Plan& plan, const Question& question, const 
   Fit found{.serves = true,
             .suffices = envelope.is_for(outline) && std::ranges::all_of(question.search.vetoes, has_wider) &&
                         std::ranges::all_of(question.search.near, has_wider, &NearSpec::look)};
+  if (question.use == Question::kRole) return found;
   for (const LookSpec& veto : asked.vetoes) {
     const size_t loose = first_wider(veto, envelope.loose_vetoes);
     found.doubts.push_back(loose < envelope.loose_vetoes ? doubt_of(loose) : 0);
@@ -68,16 +69,8 @@ bool is_better(const Listed& a, const Listed& b) {
 
 }  // namespace
 
-struct Shortlists::Maker {
-  Maker(const Plan& asked, Envelope envelope)
-      : plan(asked, envelope.search), recipe(recipe_of(plan, std::move(envelope))) {}
-
-  Plan plan;
-  std::shared_ptr<const Recipe> recipe;
-};
-
-Shortlists::Shortlists(const Plan& plan, Question question)
-    : plan_(plan), question_(std::move(question)), outline_(Outline::of(question_)) {}
+Shortlists::Shortlists(const Plan& plan, Question question, size_t role)
+    : plan_(plan), question_(std::move(question)), role_(role), outline_(Outline::of(question_)) {}
 
 Shortlists::~Shortlists() = default;
 
@@ -126,14 +119,14 @@ Shortlists::Found Shortlists::look_up(Reader& reader, uint64_t row) {
 }
 
 // Null if another page has begun there. Should its list be evicted at once, no later page makes it again.
-const Shortlists::Maker* Shortlists::maker_for(uint64_t row) {
+const ListMaker* Shortlists::maker_for(uint64_t row) {
   std::unique_lock lock(mutex_);
   if (!begun_.insert(row).second) return nullptr;
   if (!maker_) {
     std::vector<const Envelope*> relatives;
     for (const auto& recipe : fits_ | std::views::keys)
       if (recipe->envelope.is_for(outline_)) relatives.push_back(&recipe->envelope);
-    maker_ = std::make_unique<Maker>(plan_, Envelope::around(question_, relatives));
+    maker_ = std::make_unique<ListMaker>(plan_, role_, Envelope::around(question_, relatives));
   }
   lock.unlock();
   return fit_of(maker_->recipe).suffices ? maker_.get() : nullptr;
@@ -145,12 +138,11 @@ Shortlists::Found Shortlists::obtain(Reader& reader, uint64_t row) {
   Found found = look_up(reader, row);
   DerivedCache::Entries made;  // The cache may not keep them.
   while (!found.sought && share_in_scope(plan_, segment) >= kLeastShareInScope) {
-    const Maker* maker = maker_for(found.unsought_from);
+    const ListMaker* maker = maker_for(found.unsought_from);
     const auto around =
         maker ? Surroundings::of(*plan_.timeline, segment, maker->recipe->reach) : std::nullopt;
     if (!around) break;
-    made.append_range(make_shortlists(maker->plan, maker->recipe, *around,
-                                      {found.unsought_from, found.unsought_end}, reader));
+    made.append_range(maker->make(*around, {found.unsought_from, found.unsought_end}, reader));
     DerivedCache::Entries entries = *cache.beside(segment.stored);
     entries.append_range(made);
     found = choose(segment, row, entries);

@@ -8,13 +8,16 @@
 
 namespace corrow {
 
+class ListMaker;
+
 // Finds the shortlists that serve one plan, and has those made that it lacks. Safe to use from many threads.
 //
 // A search with vetoes leaves two lists. The one without them is made first, and serves the same pairs under
 // any other vetoes. The other is made from it, and holds little more than the answer.
 class Shortlists {
  public:
-  Shortlists(const Plan& plan, Question question);
+  // The question's prompts play `role` in the plan.
+  Shortlists(const Plan& plan, Question question, size_t role);
   ~Shortlists();
 
   struct Found {
@@ -29,18 +32,17 @@ class Shortlists {
   Found obtain(Reader& reader, uint64_t row);
 
  private:
-  struct Maker;
-
   Found choose(const Timeline::Segment& segment, uint64_t row, const DerivedCache::Entries& entries);
   const Fit& fit_of(const std::shared_ptr<const Recipe>& recipe);
-  const Maker* maker_for(uint64_t row);
+  const ListMaker* maker_for(uint64_t row);
 
   const Plan& plan_;
   const Question question_;
+  const size_t role_;
   const Outline outline_;
   std::mutex mutex_;
   std::map<std::shared_ptr<const Recipe>, Fit> fits_;
-  std::unique_ptr<const Maker> maker_;
+  std::unique_ptr<const ListMaker> maker_;
   std::set<uint64_t> begun_;  // The rows at which it has begun a list.
 };
 

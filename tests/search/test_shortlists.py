@@ -1,4 +1,4 @@
-"""Searches that share shortlists, on data sparse enough to be listed. Many events lie exactly on the limits."""
+"""Searches that share shortlists. The data is sparse, and many events lie exactly on the limits."""
 
 import itertools
 

@@ -199,6 +199,23 @@ TEST(Shortlists, AnswersAreRightWhileThreadsEvictEachOthersLists) {
   }
 }
 
+TEST(Shortlists, LiveTimeListsTheEventsOfItsVetoes) {
+  std::vector<TestEvent> events = random_events({150'000, 1e6, 20000}, 8);
+  for (size_t row = 0; row < events.size(); ++row)
+    events[row].flags |= row >= 60'000 && row < 140'000 && row % 9 > 0 ? 2 : 0;
+  TestSnapshot snapshot(runs_of(events), [] { return 150'000; });
+  auto live_time = [&](const char* cut, Nanos before, bool skims) {
+    const Json search = {{"vetoes", {{{"events", cut}, {"window", {-before, 0}}}}}};
+    return snapshot.search({{"search", search}, {"output", "live_time"}, {"skims", skims}}).report;
+  };
+  for (const char* cut :
+       {"flags != 0", "(flags & 1) != 0 and energy > 0.25", "(flags & 1) != 0 and energy >= 0.25"})
+    EXPECT_EQ(live_time(cut, 300'000, true), live_time(cut, 300'000, false)) << cut;
+  const int64_t tested = snapshot.counters["band_rows_searched"];
+  live_time("(flags & 1) != 0 and energy > 0.26", 400'000, true);
+  EXPECT_LT(snapshot.counters["band_rows_searched"] - tested, 20'000);
+}
+
 TEST(Shortlists, ASmallScopeMakesNone) {
   const std::vector<TestEvent> events = quiet_events(7);
   TestSnapshot snapshot(runs_of(events), [] { return 60'000; });
