@@ -21,8 +21,8 @@ std::shared_ptr<const DerivedCache::Entries> DerivedCache::beside(const SegmentI
   return found == segments_.end() ? kNone : found->second;
 }
 
-void DerivedCache::keep(const SegmentInfo& segment, std::shared_ptr<const Derived> derived, size_t bytes,
-                        Duration cost) {
+void DerivedCache::keep(const SegmentInfo& segment, const std::shared_ptr<const Derived>& derived,
+                        size_t bytes, Duration cost) {
   {
     const std::lock_guard lock(mutex_);
     std::shared_ptr<const Entries>& known = segments_[segment.footer];
@@ -44,7 +44,8 @@ void DerivedCache::charge(const Derived& derived, size_t bytes, Duration cost) {
   derived.bytes_ += bytes;
   derived.cost_ += std::chrono::nanoseconds(cost).count();
   note_use(derived);
-  if (std::cmp_greater(held_ += static_cast<int64_t>(bytes), capacity_)) make_room();
+  held_ += static_cast<int64_t>(bytes);
+  if (this->bytes() > capacity_) make_room();
   grown_();
 }
 

@@ -42,7 +42,8 @@ class DerivedCache {
 
   // Never null.
   std::shared_ptr<const Entries> beside(const SegmentInfo& segment);
-  void keep(const SegmentInfo& segment, std::shared_ptr<const Derived> derived, size_t bytes, Duration cost);
+  void keep(const SegmentInfo& segment, const std::shared_ptr<const Derived>& derived, size_t bytes,
+            Duration cost);
   // For a part that was added later.
   void charge(const Derived& derived, size_t bytes, Duration cost);
   void note_use(const Derived& derived) const;

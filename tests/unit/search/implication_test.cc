@@ -22,7 +22,7 @@ bool proved_cut(const std::string& cut, const std::string& wider) {
 }
 
 TEST(Implication, AStricterLimitImpliesALooserAndNotTheReverse) {
-  for (auto [strict, loose] : std::vector<std::pair<std::string, std::string>>{
+  for (const auto& [strict, loose] : std::vector<std::pair<std::string, std::string>>{
            {"energy > 2", "energy > 1.5"},
            {"energy > 2", "energy >= 2"},
            {"1 <= energy <= 2 and r < 3 m", "0.5 < energy < 3"},
