@@ -66,10 +66,11 @@ def _send_share(
     requests: Sequence[Request],
     ready: Barrier,
 ) -> list[Outcome]:
-    snapshots = {
-        user: corrow.Database(users[user], history.dataset, timeout=60).snapshot()
+    dbs = {
+        user: corrow.Database(users[user], history.dataset, timeout=60)
         for user in {request.user for request in requests}
     }
+    snapshots = {user: db.snapshot() for user, db in dbs.items()}
     # The first check imports pandas, which would hold up this process's other users for 0.2 s.
     times_of(pa.table({"prompt_time": [0]}))
     ready.wait()
@@ -79,14 +80,19 @@ def _send_share(
         for request in requests:
             due = start + request.at
             time.sleep(max(0, due - time.monotonic()))
-            futures.append(pool.submit(_ask, history, stretches, snapshots[request.user], request, due))
+            db, named = dbs[request.user], snapshots[request.user]
+            futures.append(pool.submit(_ask, history, stretches, db, named, request, due))
     return [future.result() for future in futures]
 
 
 def _ask(
-    history: History, stretches: Stretches, named: corrow.Snapshot, request: Request, due: float
+    history: History,
+    stretches: Stretches,
+    db: corrow.Database,
+    named: corrow.Snapshot,
+    request: Request,
+    due: float,
 ) -> Outcome:
-    db = named.db
     try:
         batches = first_rows(db.snapshot() if request.latest else named, request.search)
         outcome = Outcome(request, time.monotonic() - due, sum(map(len, batches)))

@@ -7,11 +7,10 @@ from typing import TYPE_CHECKING, Any
 from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
 
 if TYPE_CHECKING:
-    from corrow.database import Database, connect
+    from corrow.database import Database, connect, read_result
     from corrow.live_run import LiveRun
-    from corrow.result import Result, read_result
     from corrow.search_file import read_search
-    from corrow.snapshot import Snapshot
+    from corrow.snapshot import Result, Snapshot
 
 # gRPC would print a line whenever a node stops, which is no news to a client that just asks another.
 os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
@@ -37,8 +36,8 @@ _MODULES = {
     "Database": "database",
     "connect": "database",
     "LiveRun": "live_run",
-    "Result": "result",
-    "read_result": "result",
+    "Result": "snapshot",
+    "read_result": "database",
     "read_search": "search_file",
     "Snapshot": "snapshot",
 }

@@ -1,6 +1,6 @@
 """How one search's answer differs between two snapshots."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -9,7 +9,8 @@ import pyarrow.compute as pc
 
 from corrow.atomic import PathLike
 from corrow.origin import Origin
-from corrow.result import Result
+from corrow.pairs import Pairs
+from corrow.saved import save_table
 
 
 @dataclass(frozen=True, repr=False)
@@ -51,12 +52,14 @@ class Comparison:
             table.append_column("change", pa.repeat(pa.scalar(mark, pa.int8()), len(table)))
             for table, mark in parts
         ]
-        Result(pa.concat_tables(marked, promote_options="permissive"), self.origin, None, {}).save(path)
+        save_table(path, pa.concat_tables(marked, promote_options="permissive"), self.origin)
 
 
-def compare(earlier: Result, later: Result, hidden: Sequence[str] = ()) -> Comparison:
-    """The `hidden` columns serve only to place the members in time."""
-    keys = earlier.columns_for("a comparison", ["run", "event"])
+def compare(
+    earlier: Pairs, later: Pairs, runs: Mapping[str, Iterable[int]], hidden: Sequence[str]
+) -> Comparison:
+    """`runs` are by snapshot id. The `hidden` columns serve only to place the members in time."""
+    keys = earlier.origin.columns_for("a comparison", ["run", "event"], earlier.table.column_names)
     before, after = earlier.table.drop_columns(hidden), later.table.drop_columns(hidden)
     shown = {"columns": after.column_names} if hidden else {}
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")
@@ -65,8 +68,8 @@ def compare(earlier: Result, later: Result, hidden: Sequence[str] = ()) -> Compa
     differs = np.zeros(len(both), bool)
     for name in set(before.column_names) & set(after.column_names):
         differs |= ~_same(old[name], new[name]).to_numpy()
-    gained, only_later = _unmatched(later, both["after"], earlier, hidden)
-    lost, only_earlier = _unmatched(earlier, both["before"], later, hidden)
+    gained, only_later = _unmatched(later, both["after"], earlier.origin, runs, hidden)
+    lost, only_earlier = _unmatched(earlier, both["before"], later.origin, runs, hidden)
     return Comparison(
         gained=gained,
         lost=lost,
@@ -87,7 +90,11 @@ def _numbered(table: pa.Table, keys: list[str], name: str) -> pa.Table:
 
 
 def _unmatched(
-    result: Result, matched: pa.ChunkedArray, other: Result, hidden: Sequence[str]
+    result: Pairs,
+    matched: pa.ChunkedArray,
+    other: Origin,
+    runs: Mapping[str, Iterable[int]],
+    hidden: Sequence[str],
 ) -> tuple[pa.Table, pa.Table]:
     """The rows that `other` lacks: those whose data its snapshot covers, and the rest."""
     kept = np.ones(len(result), bool)
@@ -95,8 +102,8 @@ def _unmatched(
     rows = result.table.filter(kept)
     covered = np.ones(len(rows), bool)
     for member in result.members:
-        covered &= np.isin(rows[f"{member}_run"].to_numpy(), list(other.snapshot.runs))
-        covered &= rows[f"{member}_time"].to_numpy() < other.origin.watermark
+        covered &= np.isin(rows[f"{member}_run"].to_numpy(), list(runs[other.snapshot]))
+        covered &= rows[f"{member}_time"].to_numpy() < other.watermark
     rows = rows.drop_columns(hidden)
     return rows.filter(covered), rows.filter(~covered)
 

@@ -1,6 +1,5 @@
 """A connection to one dataset of a cluster."""
 
-import math
 import os
 from collections.abc import Iterator
 from dataclasses import replace
@@ -8,21 +7,18 @@ from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import pyarrow as pa
 
+from corrow import saved, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
+from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.gateways import Gateways
-from corrow.snapshot import Snapshot
+from corrow.snapshot import Result, Snapshot
 from corrow.wire import Json
 
 if TYPE_CHECKING:
     from corrow.live_run import LiveRun
 
 DEFAULT_TIMEOUT = 60.0
-# A second node may race the first at these. Not so `add_user`, whose loser could undo a later removal.
-_HARMLESS_IF_LATE = ("open_run", "close_run", "revert", "tag")
-# These say when they were ordered, so that a late try can't overrule the opposite order.
-_UNDOABLE = ("drain", "write_off")
 
 
 def connect(
@@ -37,14 +33,14 @@ def connect(
     return Database(Config.read(config), dataset, timeout)
 
 
-class Database:
-    """Safe to share between threads."""
+def read_result(path: PathLike, db: "Database | None" = None) -> Result:
+    """Reads a saved result. To fetch or search again it uses `db`, or else $CORROW_CONFIG."""
+    origin = saved.read_origin(path)
+    return Result(saved.read_table(path), origin, {}, lambda: db or connect(dataset=origin.dataset))
 
-    def __init__(self, config: Config, dataset: str, timeout: float) -> None:
-        self.dataset = dataset
-        self.gateways = Gateways(config, timeout)
-        self._config = config
-        self._timeout = timeout
+
+class Database(Connection):
+    """Safe to share between threads."""
 
     def __repr__(self) -> str:
         return f"<corrow.Database {self.dataset!r} on {len(self.gateways)} nodes>"
@@ -66,10 +62,7 @@ class Database:
 
     def snapshot(self, id_or_tag: "str | Snapshot | None" = None) -> Snapshot:
         """The named snapshot, or the latest."""
-        name = (
-            id_or_tag.id if isinstance(id_or_tag, Snapshot) else "latest" if id_or_tag is None else id_or_tag
-        )
-        return Snapshot(self, self.read("snapshot", snapshot=name, brief=True))
+        return Snapshot.named(self, "latest" if id_or_tag is None else id_or_tag)
 
     def runs(self) -> list[Json]:
         """Each run of the latest snapshot: its version, rows, times and columns."""
@@ -124,8 +117,6 @@ class Database:
 
         That undoes a batch with a wrong time. A live run is closed first, which stops its writer.
         """
-        from corrow import times
-
         end = times.instant(until, "until")
         for each in self.runs():
             if each["run"] == run and each["live"] and each["rows"] and each["start"] < end < each["end"]:
@@ -162,17 +153,6 @@ class Database:
         if name not in found["users"]:
             raise InputError(f"there is no user {name!r}")
         self.action("remove_user", name=name, account=found["accounts"].get(name, ""))
-
-    def action(self, name: str, /, **request: Any) -> Json:
-        """Any action of docs/protocol.md, on this dataset."""
-        if name in _UNDOABLE:
-            request = self.read("revision") | request
-        patience = 1.0 if name in _HARMLESS_IF_LATE else math.inf
-        return self.gateways.write(name, {"dataset": self.dataset, **request}, patience)
-
-    def read(self, name: str, /, **request: Any) -> Json:
-        """The same, quicker, for an action that changes nothing."""
-        return self.gateways.read(name, {"dataset": self.dataset, **request})
 
     def _upload(self, operation: str, events: Any, dry_run: bool, options: dict[str, Any]) -> Snapshot | Json:
         from corrow.loading import load_runs

@@ -2,12 +2,12 @@
 
 import html
 from collections.abc import Iterable, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
+
+import pyarrow as pa
 
 from corrow import times
-
-if TYPE_CHECKING:
-    from corrow.result import Result
+from corrow.origin import Origin
 
 SHOWN_ROWS = 20
 # The columns of a result that are shown, and their headings.
@@ -47,41 +47,41 @@ def size(count: float) -> str:
     return f"{count:.3g} PB"
 
 
-def caption(result: "Result") -> str:
-    noun = "pair" if "delayed" in result.members else "event"
-    return f"{len(result):,} {noun}{'' if len(result) == 1 else 's'} in snapshot {result.origin.snapshot}"
+def caption(table: pa.Table, origin: Origin) -> str:
+    noun = "pair" if "delayed" in origin.members else "event"
+    return f"{len(table):,} {noun}{'' if len(table) == 1 else 's'} in snapshot {origin.snapshot}"
 
 
-def result_text(result: "Result") -> str:
-    lines = [text_table(*_summary(result))] if len(result) else []
-    return "\n".join([*lines, *(["..."] if len(result) > SHOWN_ROWS else []), caption(result)])
+def result_text(table: pa.Table, origin: Origin) -> str:
+    lines = [text_table(*_summary(table, origin))] if len(table) else []
+    return "\n".join([*lines, *(["..."] if len(table) > SHOWN_ROWS else []), caption(table, origin)])
 
 
-def result_html(result: "Result") -> str:
-    headings, rows = _summary(result)
-    lines = [f"<table><caption>{html.escape(caption(result))}</caption>"]
+def result_html(table: pa.Table, origin: Origin) -> str:
+    headings, rows = _summary(table, origin)
+    lines = [f"<table><caption>{html.escape(caption(table, origin))}</caption>"]
     for tag, row in [("th", headings), *(("td", row) for row in rows)]:
         lines.append(
             "".join(["<tr>", *(f"<{tag}>{html.escape(_cell(value))}</{tag}>" for value in row), "</tr>"])
         )
-    if len(result) > SHOWN_ROWS:
+    if len(table) > SHOWN_ROWS:
         lines.append(f'<tr><td colspan="{len(headings)}">...</td></tr>')
     return "\n".join([*lines, "</table>"])
 
 
-def _summary(result: "Result") -> tuple[list[str], list[list[Any]]]:
-    all_names = result.table.column_names
+def _summary(table: pa.Table, origin: Origin) -> tuple[list[str], list[list[Any]]]:
+    all_names = table.column_names
     near = [
         name for name in all_names if name not in _SUMMARY and not name.startswith(("prompt_", "delayed_"))
     ]
     names = [name for name in _SUMMARY if name in all_names] + near
-    if "columns" in result.search:
+    if "columns" in origin.search:
         names = [name for name in all_names if not name.endswith("_address")] or all_names
-    rows = result.table.select(names).slice(0, SHOWN_ROWS).to_pylist()
+    rows = table.select(names).slice(0, SHOWN_ROWS).to_pylist()
     shown = [
         [times.iso(value) if name == "prompt_time" else value for name, value in row.items()] for row in rows
     ]
-    return names if "columns" in result.search else [_SUMMARY.get(name) or name for name in names], shown
+    return names if "columns" in origin.search else [_SUMMARY.get(name) or name for name in names], shown
 
 
 def _cell(value: Any) -> str:

@@ -6,20 +6,18 @@ from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
 from threading import Event
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from corrow import crc, memory, workers
+from corrow.connection import Connection
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import LANES, Pace, Patience, Work
 from corrow.progress import Progress
 from corrow.wire import Call, Node, encode
-
-if TYPE_CHECKING:
-    from corrow.database import Database
 
 ADDRESS = pa.binary(32)
 SCHEMA = pa.schema({"address": ADDRESS, "raw": pa.binary()})
@@ -122,7 +120,7 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
     return pa.RecordBatch.from_arrays([addresses, records], schema=SCHEMA)
 
 
-def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatch]:
+def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatch]:
     memory.expect_download(int(lengths(addresses).sum()))
     abandoned, started = Event(), time.monotonic()
     patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
@@ -145,7 +143,7 @@ def fetch_batches(db: "Database", addresses: pa.Array) -> Iterator[pa.RecordBatc
 
 
 def _fetch_chunk(
-    db: "Database",
+    db: Connection,
     addresses: pa.Array,
     wanted: Wanted,
     gateway: Callable[[], Node],

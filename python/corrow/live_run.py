@@ -8,18 +8,16 @@ from collections import deque
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from itertools import count
-from typing import TYPE_CHECKING, Any, Self
+from typing import Any, Self
 
 import pyarrow as pa
 
 from corrow import times, workers
+from corrow.connection import Connection
 from corrow.errors import Error
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, common_schema, fit, open_events
 from corrow.wire import Call, Json, encode
-
-if TYPE_CHECKING:
-    from corrow.database import Database
 
 _NO_EVENTS = pa.schema({"time": pa.int64(), "run": pa.uint32(), "event": pa.uint64()})
 _MOST_IN_FLIGHT = 8
@@ -44,7 +42,7 @@ class _InFlight:
 class LiveRun:
     """The writer of the live run. A clean exit from `with` ends the run; an exception leaves it live."""
 
-    def __init__(self, db: "Database", run: int, future: bool) -> None:
+    def __init__(self, db: Connection, run: int, future: bool) -> None:
         self.run = run
         self._future = future
         # Read once, so that a clock which jumps ahead does not vouch for the times that it then stamps.

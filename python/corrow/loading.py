@@ -7,11 +7,12 @@ import warnings
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing, contextmanager
 from itertools import count
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import pyarrow as pa
 
 from corrow import times, workers
+from corrow.connection import Connection
 from corrow.errors import DeniedError, InputError
 from corrow.gateways import Patience
 from corrow.progress import Progress
@@ -27,15 +28,12 @@ from corrow.sources import (
 )
 from corrow.wire import Call, Json, encode
 
-if TYPE_CHECKING:
-    from corrow.database import Database
-
 _LANE_TIMEOUT_SECONDS = 5  # A node would take over a minute to notice a lane that drops its packets.
 _TRIES_WITH_LANES = 2  # After those, the lanes may be what fails.
 
 
 def load_runs(
-    db: "Database",
+    db: Connection,
     operation: str,
     events: Any,
     *,
@@ -71,7 +69,7 @@ def load_runs(
         return answer
 
 
-def _upload_groups(db: "Database", request: Json, sources: list[Source]) -> Json:
+def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json:
     """One upload has one schema. Files with others go apart, unless that would publish part of a run."""
     if not sources:
         raise InputError("there is nothing to load: the list of files is empty")
@@ -92,7 +90,7 @@ def _upload_groups(db: "Database", request: Json, sources: list[Source]) -> Json
     return answers[-1] | {key: [item for answer in answers for item in answer.get(key, ())] for key in lists}
 
 
-def _upload(db: "Database", request: Json, sources: list[Source]) -> Json:
+def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
     schema = common_schema(sources)
     command = encode(
         request | {"request": os.urandom(16).hex(), "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS}

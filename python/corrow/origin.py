@@ -1,6 +1,7 @@
 """The search and snapshot that a result came from."""
 
 import json
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from corrow.errors import InputError
@@ -19,6 +20,21 @@ class Origin:
     search: Json
     watermark: int
     final_until: int | None
+
+    @property
+    def members(self) -> list[str]:
+        """Whose columns it may have: "prompt", and "delayed" unless the search is for single events."""
+        return ["prompt", "delayed"] if "window" in self.search else ["prompt"]
+
+    def columns_for(self, purpose: str, fields: Sequence[str], present: Sequence[str]) -> list[str]:
+        """The names of these columns of each member. Fails unless all are `present`."""
+        names = [f"{member}_{field}" for member in self.members for field in fields]
+        if missing := [name for name in names if name not in present]:
+            raise InputError(
+                f"{purpose} needs {', '.join(missing)}, which the result lacks: "
+                "add them to the search's `columns`, or leave `columns` out"
+            )
+        return names
 
     def to_json(self) -> str:
         return encode({"format": _ORIGIN_FORMAT, **vars(self)}).decode()

@@ -2,18 +2,17 @@
 
 import math
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from corrow.atomic import PathLike, replacing
 from corrow.display import caption
 from corrow.errors import InputError
 from corrow.extras import require
-
-if TYPE_CHECKING:
-    from corrow.result import Result
+from corrow.origin import Origin
 
 _FAR = 20  # Times the 90th percentile. A few muons beyond it would leave one bin for all the rest.
 _TIME_UNITS = {"ns": 1.0, "µs": 1e3, "ms": 1e6, "s": 1e9}
@@ -26,9 +25,8 @@ _PANELS = {
 }
 
 
-def plot(result: "Result", path: PathLike | None) -> Any:
+def plot(table: pa.Table, origin: Origin, path: PathLike | None) -> Any:
     """Without `path` the figure belongs to pyplot, so that a notebook or `plt.show()` displays it."""
-    table = result.table
     names = [name for name in _PANELS if name in table.column_names]
     names = [name for name in names if not len(table) or np.isfinite(table[name].to_numpy()).any()]
     if not names:
@@ -39,11 +37,11 @@ def plot(result: "Result", path: PathLike | None) -> Any:
         require("matplotlib.figure", "plot").Figure if path else require("matplotlib.pyplot", "plot").figure
     )
     figure = make(figsize=(max(4.5 * columns, 7), 3.1 * rows + 0.3), layout="constrained")
-    figure.suptitle(caption(result), fontsize="medium")
+    figure.suptitle(caption(table, origin), fontsize="medium")
     for index, name in enumerate(names, 1):
         axes = figure.add_subplot(rows, columns, index)
         _draw(axes, table[name].to_numpy().astype(np.float64), *_PANELS[name])
-        axes.set_ylabel("Pairs per bin" if "delayed" in result.members else "Events per bin")
+        axes.set_ylabel("Pairs per bin" if "delayed" in origin.members else "Events per bin")
     if path:
         kind = Path(path).suffix.lower().lstrip(".")
         if kind not in figure.canvas.get_supported_filetypes():

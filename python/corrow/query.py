@@ -3,17 +3,14 @@
 import warnings
 from collections.abc import Generator
 from contextlib import closing
-from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
 from corrow import memory, parts
+from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.progress import Progress
 from corrow.wire import Json
-
-if TYPE_CHECKING:
-    from corrow.database import Database
 
 DEFAULT_MAX_ROWS = 100_000_000
 _COMPRESSION = "zstd"
@@ -27,7 +24,7 @@ class Query:
     """To be read once, by `batches` or `finish`. After that, `report` is the cluster's."""
 
     def __init__(
-        self, db: "Database", snapshot_id: str, search: Json, output: str = "rows", **options: object
+        self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
     ) -> None:
         self.search = {key: value for key, value in search.items() if value is not None}
         self.report: Json = {}

@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
 import numpy as np
 import pyarrow as pa
@@ -10,21 +9,21 @@ from numpy.typing import NDArray
 
 from corrow import fetch, times
 from corrow.atomic import PathLike
-from corrow.result import Result
+from corrow.connection import Connection
+from corrow.origin import Origin
+from corrow.query import Query
+from corrow.saved import no_rows, save_records_file
 from corrow.spans import Span, united
-
-if TYPE_CHECKING:
-    from corrow.database import Database
 
 _EVENTS = pa.schema({"run": pa.uint32(), "event": pa.uint64(), "time": pa.int64(), "address": fetch.ADDRESS})
 SCHEMA = _EVENTS.set(3, pa.field("raw", pa.binary()))
 _WINDOWS_PER_SEARCH = 20_000
 
 
-def events_of(result: Result, around: str | int | None) -> pa.RecordBatch:
+def events_of(db: Connection, pairs: pa.Table, origin: Origin, around: str | int | None) -> pa.RecordBatch:
     """The run, event, time and address of each member, and of all events within `around` of one."""
     reach = None if around is None else times.duration(around, "around")
-    members = _members(result)
+    members = _members(pairs, origin)
     if reach is None:
         return members
     windows = _windows(members["time"].to_numpy(), reach)
@@ -32,22 +31,22 @@ def events_of(result: Result, around: str | int | None) -> pa.RecordBatch:
     near = [
         _role(pa.table(batch), "prompt")
         for start in range(0, len(windows), _WINDOWS_PER_SEARCH)
-        for batch in result.snapshot.stream(
-            times=windows[start : start + _WINDOWS_PER_SEARCH], columns=columns
-        )
+        for batch in Query(
+            db, origin.snapshot, {"times": windows[start : start + _WINDOWS_PER_SEARCH], "columns": columns}
+        ).batches(limited=False)
     ]
     return _one_batch(near)
 
 
-def fetch_records(db: "Database", events: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+def fetch_records(db: Connection, events: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
     return _labelled(events, fetch.fetch_batches(db, events["address"]))
 
 
-def save_records(result: Result, path: PathLike, around: str | int | None) -> int:
-    from corrow.saved import save_records_file
-
-    events = events_of(result, around)
-    db, addresses = result.snapshot.db, events["address"]
+def save_records(
+    db: Connection, pairs: pa.Table, origin: Origin, path: PathLike, around: str | int | None
+) -> int:
+    events = events_of(db, pairs, origin, around)
+    addresses = events["address"]
 
     def records(salvaged: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         done = 0
@@ -57,10 +56,10 @@ def save_records(result: Result, path: PathLike, around: str | int | None) -> in
         yield from fetch.fetch_batches(db, addresses[done:])
 
     def batches(salvaged: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-        yield Result.no_rows(SCHEMA)
+        yield no_rows(SCHEMA)
         yield from _labelled(events, records(salvaged))
 
-    save_records_file(path, addresses, batches, lambda: result.origin)
+    save_records_file(path, addresses, batches, lambda: origin)
     if addresses.null_count:
         warnings.warn(f"{addresses.null_count:,} of the events have no raw record", stacklevel=3)
     return int(events.num_rows)
@@ -74,9 +73,9 @@ def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Iter
         done += batch.num_rows
 
 
-def _members(result: Result) -> pa.RecordBatch:
-    result.columns_for("a fetch", _EVENTS.names)
-    events = _one_batch([_role(result.table, role) for role in result.members])
+def _members(pairs: pa.Table, origin: Origin) -> pa.RecordBatch:
+    origin.columns_for("a fetch", _EVENTS.names, pairs.column_names)
+    events = _one_batch([_role(pairs, role) for role in origin.members])
     run, event, time = (events[name].to_numpy() for name in ("run", "event", "time"))
     order = np.lexsort((event, run, time))
     first = np.ones(len(order), bool)
@@ -91,7 +90,7 @@ def _role(pairs: pa.Table, role: str) -> pa.Table:
 
 def _one_batch(tables: list[pa.Table]) -> pa.RecordBatch:
     batches = [batch for table in tables for batch in table.to_batches()]
-    return pa.concat_batches(batches) if batches else Result.no_rows(_EVENTS)
+    return pa.concat_batches(batches) if batches else no_rows(_EVENTS)
 
 
 def _windows(sorted_times: NDArray[np.int64], reach: int) -> list[Span]:

@@ -8,18 +8,28 @@ from typing import TYPE_CHECKING, Any
 import pyarrow as pa
 
 from corrow.atomic import PathLike
+from corrow.connection import Connection
 from corrow.extras import require
+from corrow.good_runs import GoodRuns, read_list
 from corrow.origin import Origin
+from corrow.pairs import Pairs
 from corrow.query import Query
-from corrow.result import Result
+from corrow.saved import no_rows, save_result
 from corrow.wire import Json
 
 if TYPE_CHECKING:
     from corrow.compare import Comparison
-    from corrow.database import Database
-    from corrow.good_runs import GoodRuns
 
 _PROBE_OPTIONS = ("probes", "seed", "dt", "volume")
+
+
+class Result(Pairs):
+    """The answer to a search. It stands beside `Snapshot`, since each gives the other."""
+
+    @cached_property
+    def snapshot(self) -> "Snapshot":
+        """The snapshot that was searched: `result.snapshot.search(**result.search)` gives the same table."""
+        return Snapshot(self._db, {"id": self.origin.snapshot, "watermark": self.origin.watermark})
 
 
 class Snapshot:
@@ -28,7 +38,7 @@ class Snapshot:
     Every method that takes `**search` takes the keys of a search file, and `good_runs` (a path) and `skims`.
     """
 
-    def __init__(self, db: "Database", description: Json, written: Sequence[Json] = ()) -> None:
+    def __init__(self, db: Connection, description: Json, written: Sequence[Json] = ()) -> None:
         self.db = db
         self.id: str = description["id"]
         self.watermark: int = description["watermark"]
@@ -37,7 +47,12 @@ class Snapshot:
         self._good_runs: GoodRuns | None = None
 
     @staticmethod
-    def after(db: "Database", answer: Json) -> "Snapshot":
+    def named(db: Connection, id_or_tag: "str | Snapshot") -> "Snapshot":
+        name = id_or_tag.id if isinstance(id_or_tag, Snapshot) else id_or_tag
+        return Snapshot(db, db.read("snapshot", snapshot=name, brief=True))
+
+    @staticmethod
+    def after(db: Connection, answer: Json) -> "Snapshot":
         """The snapshot that a write answered with."""
         return Snapshot(db, answer["snapshot"], answer.get("runs", ()))
 
@@ -75,7 +90,7 @@ class Snapshot:
         query = self._query(search)
         batches = list(query.batches(limited=True))
         return Result(
-            pa.Table.from_batches(batches, query.schema), self._origin(query), self.db, query.report
+            pa.Table.from_batches(batches, query.schema), self._origin(query), query.report, lambda: self.db
         )
 
     def stream(self, /, **search: Any) -> Iterator[pa.RecordBatch]:
@@ -84,13 +99,11 @@ class Snapshot:
 
     def save(self, path: PathLike, /, **search: Any) -> int:
         """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows."""
-        from corrow.saved import save_result
-
         query = self._query(search)
 
         def batches() -> Generator[pa.RecordBatch, None, None]:
             yield from query.batches(limited=True)
-            yield Result.no_rows(query.schema)
+            yield no_rows(query.schema)
 
         with closing(batches()) as stream:
             save_result(path, stream, lambda: self._origin(query))
@@ -141,17 +154,17 @@ class Snapshot:
             times = ["prompt_time", "delayed_time"] if search.get("window") is not None else ["prompt_time"]
             hidden = [name for name in times if name not in columns]
             search["columns"] = [*columns, *hidden]
-        return compare(self.search(**search), self.db.snapshot(later).search(**search), hidden)
+        later = Snapshot.named(self.db, later)
+        runs = {self.id: self.runs, later.id: later.runs}
+        return compare(self.search(**search), later.search(**search), runs, hidden)
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
         if search.get("good_runs") is not None:
             search = self._list_at(search["good_runs"]).restrict(search)
         return Query(self.db, self.id, search, output, **options)
 
-    def _list_at(self, path: PathLike) -> "GoodRuns":
+    def _list_at(self, path: PathLike) -> GoodRuns:
         """The last one is kept while its file stays the same, since a sweep names it in every search."""
-        from corrow.good_runs import GoodRuns, read_list
-
         text, kept = read_list(path), self._good_runs
         if kept is None or kept.text != text:
             kept = self._good_runs = GoodRuns(

@@ -93,7 +93,7 @@ def compare(options: Options) -> None:
 
 def fetch(options: Options) -> None:
     """Save the raw records of a result's events. Run it again to resume."""
-    from corrow.result import read_result
+    from corrow.database import read_result
     from corrow.saved import read_origin
 
     _refuse_a_search(options.result)
@@ -105,7 +105,7 @@ def fetch(options: Options) -> None:
 
 def plot(options: Options) -> None:
     """Draw a saved result's energies, dt and distance."""
-    from corrow.result import read_result
+    from corrow.database import read_result
 
     _refuse_a_search(options.result)
     output = options.output or Path(options.result).with_suffix(".png")

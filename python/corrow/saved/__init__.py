@@ -23,6 +23,14 @@ def is_saved_result(path: PathLike) -> bool:
     return Path(path).suffix.lower() in _MODULES
 
 
+def no_rows(schema: pa.Schema) -> pa.RecordBatch:
+    return pa.RecordBatch.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
+
+
+def save_table(path: PathLike, table: pa.Table, origin: Origin) -> None:
+    save_result(path, iter(table.to_batches() or [no_rows(table.schema)]), lambda: origin)
+
+
 def save_result(path: PathLike, batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]) -> None:
     """`batches` has at least one, perhaps without rows."""
     module = _module(path)

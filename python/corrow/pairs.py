@@ -1,74 +1,50 @@
-"""The answer to a search."""
+"""The rows that a search found, and what can be done with them."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator
 from functools import cached_property
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import pyarrow as pa
 
+from corrow import display, saved
 from corrow.atomic import PathLike
+from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.extras import require
 from corrow.origin import ORIGIN_KEY, Origin
 from corrow.wire import Json
 
-if TYPE_CHECKING:
-    from corrow.database import Database
-    from corrow.snapshot import Snapshot
 
+class Pairs:
+    """All of a `Result` but its `snapshot`. It calls `connect` once it needs the cluster."""
 
-class Result:
-    def __init__(self, table: pa.Table, origin: Origin, db: "Database | None", report: Json) -> None:
+    def __init__(
+        self, table: pa.Table, origin: Origin, report: Json, connect: Callable[[], Connection]
+    ) -> None:
         self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
         self.origin = origin
         self.search = origin.search
+        self.members = origin.members
         # Later appends can't change the pairs whose prompt is before it.
         self.final_until = origin.final_until
         self.report = report  # As docs/protocol.md describes it; empty if read from a file.
-        self._db = db
-
-    @staticmethod
-    def no_rows(schema: pa.Schema) -> pa.RecordBatch:
-        return pa.RecordBatch.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
+        self._connect = connect
 
     def __len__(self) -> int:
         return int(self.table.num_rows)
 
-    @property
-    def members(self) -> list[str]:
-        """Whose columns it may have: "prompt", and "delayed" unless the search is for single events."""
-        return ["prompt", "delayed"] if "window" in self.search else ["prompt"]
-
-    def columns_for(self, purpose: str, fields: Sequence[str]) -> list[str]:
-        """The names of these columns of each member. Fails if it lacks any."""
-        names = [f"{member}_{field}" for member in self.members for field in fields]
-        if missing := [name for name in names if name not in self.table.column_names]:
-            raise InputError(
-                f"{purpose} needs {', '.join(missing)}, which the result lacks: "
-                "add them to the search's `columns`, or leave `columns` out"
-            )
-        return names
-
     def __repr__(self) -> str:
-        from corrow.display import result_text
-
-        return result_text(self)
+        return display.result_text(self.table, self.origin)
 
     def _repr_html_(self) -> str:
-        from corrow.display import result_html
-
-        return result_html(self)
+        return display.result_html(self.table, self.origin)
 
     @cached_property
-    def snapshot(self) -> "Snapshot":
-        """The snapshot that was searched: `result.snapshot.search(**result.search)` gives the same table."""
-        from corrow.database import connect
-        from corrow.snapshot import Snapshot
-
-        db = self._db or connect(dataset=self.origin.dataset)
+    def _db(self) -> Connection:
+        db = self._connect()
         if db.dataset != self.origin.dataset:
             raise InputError(f"the result is from the dataset {self.origin.dataset!r}, not {db.dataset!r}")
-        return Snapshot(db, {"id": self.origin.snapshot, "watermark": self.origin.watermark})
+        return db
 
     def fetch(self, around: str | int | None = None) -> Iterator[pa.RecordBatch]:
         """Batches of `run`, `event`, `time` and `raw`: the members, and all events within `around` of one.
@@ -77,21 +53,17 @@ class Result:
         """
         from corrow.records import events_of, fetch_records
 
-        return fetch_records(self.snapshot.db, events_of(self, around))
+        return fetch_records(self._db, events_of(self._db, self.table, self.origin, around))
 
     def save_records(self, path: PathLike, around: str | int | None = None) -> int:
         """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""
         from corrow.records import save_records
 
-        return save_records(self, path, around)
+        return save_records(self._db, self.table, self.origin, path, around)
 
     def save(self, path: PathLike) -> None:
         """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads."""
-        from corrow.saved import save_result
-
-        save_result(
-            path, iter(self.table.to_batches() or [self.no_rows(self.table.schema)]), lambda: self.origin
-        )
+        saved.save_table(path, self.table, self.origin)
 
     def to_pandas(self) -> Any:
         """Integer columns with nulls stay integers, so that no time passes through a float."""
@@ -116,12 +88,4 @@ class Result:
         """A matplotlib figure of the energies, dt and distance; also written to `path`, if given."""
         from corrow.plot import plot
 
-        return plot(self, path)
-
-
-def read_result(path: PathLike, db: "Database | None" = None) -> Result:
-    """Reads a saved result. To fetch or search again it uses `db`, or else $CORROW_CONFIG."""
-    from corrow.saved import read_origin, read_table
-
-    origin = read_origin(path)
-    return Result(read_table(path), origin, db, {})
+        return plot(self.table, self.origin, path)
