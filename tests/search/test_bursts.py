@@ -21,6 +21,7 @@ def test_close_pairs_in_a_burst(make_cluster, segment_rows):
     for seed in seeds(1):
         sample = random_events.burst(np.random.default_rng([segment_rows, seed]), 4000)
         snapshot = cluster.connect(f"seed-{seed}").load(sample.table)
+        with_pairs = 0
         for number in range(15):
             searches = Searches(f"{segment_rows} {seed} {number}", sample)
             close = f"distance {searches.pick('<', '<=')} {searches.length()}"
@@ -34,7 +35,9 @@ def test_close_pairs_in_a_burst(make_cluster, segment_rows):
                     "where": close.replace("e ", "e(prompt) ", 1),
                 }
                 spec["near"] = {"close": around | {"columns": {"id": "event"}}}
-            check_search(snapshot, sample.table, spec, f"seed {seed}, search {number}")
+            found = check_search(snapshot, sample.table, spec, f"seed {seed}, search {number}")
+            with_pairs += "window" in spec and len(found) > 0
+        assert with_pairs >= 3
 
 
 def test_any_node_goes_on_from_any_cursor(cluster, db):

@@ -50,10 +50,14 @@ def test_picked_events(db):
     rng = np.random.default_rng(0)
     sample = random_events.dense(rng, 2000)
     snapshot = db.load(sample.table)
+    found = 0
     for number in range(30):
         picked = sample.table.take(rng.integers(2000, size=rng.choice([1, 20, 1500])))
         events = [[row["run"], row["event"]] for row in picked.select(["run", "event"]).to_pylist()]
-        check_search(snapshot, sample.table, Searches(number, sample).draw() | {"events": events})
+        found += bool(
+            check_search(snapshot, sample.table, Searches(number, sample).draw() | {"events": events})
+        )
+    assert found >= 5
 
 
 def test_later_appends_leave_final_pairs_alone(db):
@@ -62,11 +66,16 @@ def test_later_appends_leave_final_pairs_alone(db):
     runs = np.ones(500, dtype=np.uint32)
     sample.table = sample.table.set_column(sample.table.column_names.index("run"), "run", [runs])
     *early, last = ingest(db, rng, sample.table)
+    found = changed = 0
     for number in range(100):
         spec = Searches(number, sample).draw()
         result = early[number % len(early)].search(**spec)
         final = pc.field("prompt_time") < result.report["final_until"]
-        reference.assert_same(result.table.filter(final), last.search(**spec).table.filter(final), spec)
+        later = last.search(**spec).table
+        reference.assert_same(result.table.filter(final), later.filter(final), spec)
+        found += bool(len(later.filter(final)))
+        changed += len(later) != len(result)
+    assert found >= 20 and changed >= 20
 
 
 @pytest.mark.parametrize("types_differ", [False, True])

@@ -5,6 +5,7 @@ import pyarrow as pa
 
 from tests import reference
 from tests.counters import total
+from tests.waiting import eventually
 
 from . import random_events
 from .random_searches import Searches, duration
@@ -30,12 +31,19 @@ def test_a_search_reads_no_raw_byte_and_a_fetch_reads_each_record_once(make_clus
     assert total(db, "raw_bytes_read") == 0
 
     written = dict(zip(table["event"].to_pylist(), table["raw"].to_pylist(), strict=True))
-    records = pa.Table.from_batches(db.fetch(found["prompt_address"]))["raw"].to_pylist()
-    assert records == [written[event] for event in found["prompt_event"].to_pylist()]
-    # On a busy machine a slow read is hedged, and may then be made twice.
-    size, hedged = sum(map(len, records)), total(db, "hedged_bytes")
-    assert size <= total(db, "raw_bytes_read") <= size + hedged
-    assert hedged or total(db, "raw_records_read") == len(records)
+    records = [written[event] for event in found["prompt_event"].to_pylist()]
+    size, fetches = sum(map(len, records)), []
+    assert len(records) > 100
+
+    def read_each_once():
+        """On a busy machine a slow read is hedged, and may then be made twice. Some fetch must do without."""
+        bytes_before, records_before = total(db, "raw_bytes_read"), total(db, "raw_records_read")
+        fetches.append(pa.Table.from_batches(db.fetch(found["prompt_address"]))["raw"].to_pylist() == records)
+        read, count = total(db, "raw_bytes_read"), total(db, "raw_records_read")
+        assert all(fetches) and 0 <= read - len(fetches) * size <= total(db, "hedged_bytes")
+        return (read - bytes_before, count - records_before) == (size, len(records))
+
+    eventually(read_each_once)
 
 
 def test_fetch_around_gives_each_near_event_once_in_order(db):
@@ -46,6 +54,7 @@ def test_fetch_around_gives_each_near_event_once_in_order(db):
     pairs = reference.search(table, spec)
     members = np.concatenate([pairs["prompt_time"], pairs["delayed_time"]])
     result = db.load(table).search(**spec)
+    assert len(result) > 5
     for span in sample.spans:
         near = np.abs(table["time"].to_numpy()[:, None] - members).min(axis=1) <= span
         got = pa.Table.from_batches(result.fetch(around=duration(span)))
