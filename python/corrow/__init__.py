@@ -14,6 +14,8 @@ if TYPE_CHECKING:
 
 # gRPC would print a line whenever a node stops, which is no news to a client that just asks another.
 os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
+# Arrow's filters and joins would warn of each buffer that lies unaligned, as it came from the network.
+os.environ.setdefault("ACERO_ALIGNMENT_HANDLING", "reallocate")
 
 __version__ = "0.3.0"
 __all__ = [

@@ -36,6 +36,8 @@ def connect(
 def read_result(path: PathLike, db: "Database | None" = None) -> Result:
     """Reads a saved result. To fetch or search again it uses `db`, or else $CORROW_CONFIG."""
     origin = saved.read_origin(path)
+    if origin.output != "rows":
+        raise InputError(f"{path} holds a {origin.output.replace('_', ' ')}, not pairs")
     return Result(saved.read_table(path), origin, {}, lambda: db or connect(dataset=origin.dataset))
 
 

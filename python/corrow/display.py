@@ -49,7 +49,8 @@ def size(count: float) -> str:
 
 def caption(table: pa.Table, origin: Origin) -> str:
     noun = "pair" if "delayed" in origin.members else "event"
-    return f"{len(table):,} {noun}{'' if len(table) == 1 else 's'} in snapshot {origin.snapshot}"
+    chosen = f" ({', '.join(origin.steps)})" if origin.steps else ""
+    return f"{len(table):,} {noun}{'' if len(table) == 1 else 's'} in snapshot {origin.snapshot}{chosen}"
 
 
 def result_text(table: pa.Table, origin: Origin) -> str:

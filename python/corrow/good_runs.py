@@ -3,7 +3,7 @@
 import os
 import re
 from bisect import bisect_left
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 from numbers import Number
 from operator import itemgetter
@@ -36,17 +36,33 @@ class GoodRuns:
     def restrict(self, search: Json) -> Json:
         """`search` without its key `good_runs`, and within both this list and its own scope."""
         search = {key: value for key, value in search.items() if key != "good_runs"}
-        if (own := search.get("runs")) is None:
-            search["runs"] = list(self._run_names)
-        else:
-            own = _run_spans([own] if isinstance(own, str | Number) else own, "runs")
-            # Runs that only touch stay apart, since a single run must exist.
-            search["runs"] = _names(intersection(self._runs, united(own, touching=False)))
-        if self._times is not None and search.get("times") is not None:
-            search["times"] = intersection(times.intervals(search["times"], "times"), self._times)
-        elif self._times is not None:
-            search["times"] = list(self._times)
-        return search
+        return _within(search, self._runs, self._run_names, self._times)
+
+
+def narrowed(search: Json, runs: Sequence[str] | None, intervals: Any) -> Json:
+    """`search` within these runs and times, where given, as well as within its own scope."""
+    spans = united(_run_spans(runs or (), "runs"), touching=False)
+    within = intervals and times.intervals(intervals, "times")
+    if within and any(start > end for start, end in within):
+        raise InputError("times: an interval ends before it starts")
+    return _within(search, spans, _names(spans) if runs else None, within and united(within, touching=True))
+
+
+def _within(
+    search: Json, runs: list[Span], run_names: list[int | str] | None, spans: list[Span] | None
+) -> Json:
+    search = dict(search)
+    if run_names is not None and (own := search.get("runs")) is not None:
+        own = _run_spans([own] if isinstance(own, str | Number) else own, "runs")
+        # Runs that only touch stay apart, since a single run must exist.
+        search["runs"] = _names(intersection(runs, united(own, touching=False)))
+    elif run_names is not None:
+        search["runs"] = list(run_names)
+    if spans is not None and search.get("times") is not None:
+        search["times"] = intersection(times.intervals(search["times"], "times"), spans)
+    elif spans is not None:
+        search["times"] = list(spans)
+    return search
 
 
 def read_list(path: object) -> str:

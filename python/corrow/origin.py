@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 
 from corrow.errors import InputError
 from corrow.wire import Json, encode
@@ -20,6 +20,11 @@ class Origin:
     search: Json
     watermark: int
     final_until: int | None
+    output: str = "rows"  # Or "cut_flow" or "live_time", with their `options`.
+    options: Json | None = None
+    steps: list[str] | None = None  # What chose these rows from the search's, such as "part 3/200".
+    # Of a saved part: its number of `rows`, and the `[run, event, time]` of some `members` of earlier parts.
+    earlier: Json | None = None
 
     @property
     def members(self) -> list[str]:
@@ -37,11 +42,16 @@ class Origin:
         return names
 
     def to_json(self) -> str:
-        return encode({"format": _ORIGIN_FORMAT, **vars(self)}).decode()
+        said = {
+            field.name: value
+            for field in fields(self)
+            if (value := getattr(self, field.name)) != field.default
+        }
+        return encode({"format": _ORIGIN_FORMAT, **said}).decode()
 
     @staticmethod
     def from_json(text: str | bytes) -> "Origin":
-        fields = json.loads(text)
-        if fields["format"] > _ORIGIN_FORMAT:
+        said = json.loads(text)
+        if said["format"] > _ORIGIN_FORMAT:
             raise InputError("a later version of Corrow saved this result: upgrade the client")
-        return Origin(**{name: fields[name] for name in Origin.__dataclass_fields__})
+        return Origin(**{field.name: said[field.name] for field in fields(Origin) if field.name in said})

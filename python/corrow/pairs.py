@@ -1,8 +1,9 @@
 """The rows that a search found, and what can be done with them."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import cached_property
-from typing import Any
+from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
@@ -12,7 +13,11 @@ from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.extras import require
 from corrow.origin import ORIGIN_KEY, Origin
+from corrow.times import Around
 from corrow.wire import Json
+
+if TYPE_CHECKING:  # What needs NumPy is imported late, since a count from the command line does not.
+    from corrow.members import Members
 
 
 class Pairs:
@@ -21,6 +26,11 @@ class Pairs:
     def __init__(
         self, table: pa.Table, origin: Origin, report: Json, connect: Callable[[], Connection]
     ) -> None:
+        # What the earlier parts fetch. A saved part that another program has cut down is a part no longer.
+        whole = origin.earlier and origin.earlier["rows"] == len(table)
+        self._saved_earlier = origin.earlier["members"] if origin.earlier and whole else None
+        self._earlier_rows: list[pa.Table] = []
+        origin = replace(origin, earlier=None)
         self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
         self.origin = origin
         self.search = origin.search
@@ -46,24 +56,52 @@ class Pairs:
             raise InputError(f"the result is from the dataset {self.origin.dataset!r}, not {db.dataset!r}")
         return db
 
-    def fetch(self, around: str | int | None = None) -> Iterator[pa.RecordBatch]:
+    def filter(self, mask: Any) -> Self:
+        """The rows for which `mask` is true: a column of bools, or an Arrow expression."""
+        from corrow.masks import filtered
+
+        # An earlier part may be filtered too, so no record is left to it any more.
+        return self._chosen(filtered(self.table, mask), "filter", None)
+
+    def part(self, index: int, count: int) -> Self:
+        """One of `count` even stretches of the rows, counted from 0.
+
+        With the same `around`, the parts' fetches hold each record of the whole fetch exactly once: a record
+        that several parts need goes to the first.
+        """
+        from corrow.members import rows_of_part
+
+        first, end = rows_of_part(len(self), (index, count))
+        part = self._chosen(self.table[first:end], f"part {index}/{count}", self._saved_earlier)
+        part._earlier_rows = [*self._earlier_rows, self.table[:first]]
+        return part
+
+    def fetch(self, around: Around | None = None) -> Iterator[pa.RecordBatch]:
         """Batches of `run`, `event`, `time` and `raw`: the members, and all events within `around` of one.
 
-        Each comes once, in event order. An event without a raw record has a null.
+        `around` is a time, or a window such as `["-1 ms", "5 ms"]`. Each event comes once, in event order.
+        One without a raw record has a null.
         """
-        from corrow.records import events_of, fetch_records
+        from corrow.records import fetch_records
 
-        return fetch_records(self._db, events_of(self._db, self.table, self.origin, around))
+        return fetch_records(self._db, self.origin, self._members(), around)
 
-    def save_records(self, path: PathLike, around: str | int | None = None) -> int:
+    def save_records(self, path: PathLike, around: Around | None = None) -> int:
         """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""
         from corrow.records import save_records
 
-        return save_records(self._db, self.table, self.origin, path, around)
+        return save_records(self._db, self.origin, self._members(), around, path)
 
     def save(self, path: PathLike) -> None:
-        """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads."""
-        saved.save_table(path, self.table, self.origin)
+        """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads. A part stays a part."""
+        origin = self.origin
+        if (self._saved_earlier or any(map(len, self._earlier_rows))) and self._has("run", "event"):
+            from corrow.lookup import Lookup
+
+            nearest = Lookup(lambda: self._db, origin.snapshot).neighbours(self._members())
+            members = [list(row.values()) for row in nearest.to_pylist()]
+            origin = replace(origin, earlier={"rows": len(self), "members": members})
+        saved.save_table(path, self.table, origin)
 
     def to_pandas(self) -> Any:
         """Integer columns with nulls stay integers, so that no time passes through a float."""
@@ -89,3 +127,34 @@ class Pairs:
         from corrow.plot import plot
 
         return plot(self.table, self.origin, path)
+
+    def _chosen(self, rows: pa.Table, step: str, earlier: list[list[int]] | None) -> Self:
+        steps = [*(self.origin.steps or ()), step]
+        chosen = type(self)(rows, replace(self.origin, steps=steps), self.report, lambda: self._db)
+        chosen._saved_earlier = earlier
+        return chosen
+
+    def _has(self, *fields: str) -> bool:
+        return {f"{member}_{field}" for member in self.members for field in fields} <= {
+            *self.table.column_names
+        }
+
+    def _members(self) -> "Members":
+        from corrow.lookup import EVENTS
+        from corrow.members import Members
+
+        self.origin.columns_for("a fetch", ["run", "event"], self.table.column_names)
+        schema = EVENTS if self._has("time", "address") else pa.schema(list(EVENTS)[:2])
+
+        def events(tables: list[pa.Table]) -> pa.Table:
+            return pa.concat_tables(
+                pa.Table.from_arrays([rows[f"{member}_{name}"] for name in schema.names], schema=schema)
+                for rows in tables
+                for member in self.members
+            )
+
+        earlier = events([self.table[:0], *self._earlier_rows]).select(schema.names[:3])
+        if self._saved_earlier:
+            columns = list(zip(*self._saved_earlier, strict=True))[: earlier.num_columns]
+            earlier = pa.concat_tables([earlier, pa.Table.from_arrays(columns, schema=earlier.schema)])
+        return Members(events([self.table]), earlier)

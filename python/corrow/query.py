@@ -42,7 +42,7 @@ class Query:
         }
         self._request |= {"skims": self.search.pop("skims", True), "search": self.search, "options": options}
 
-    def batches(self, *, limited: bool) -> Generator[pa.RecordBatch, None, None]:
+    def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
         rows = size = 0
         stream = parts.messages(self._db.gateways, self._request)
@@ -65,9 +65,9 @@ class Query:
             self.report["count"] = rows  # The cluster counts from the last cursor only.
         for warning in self.report.get("warnings", ()):
             warnings.warn(warning, stacklevel=3)
-        hints = [hint for key, hint in _SCOPE_HINTS.items() if key in self.search]
-        if hints and _nothing_in_scope(self.report):
-            warnings.warn("; ".join(["no event is in scope", *hints]), stacklevel=3)
+        causes = [hint for key, hint in _SCOPE_HINTS.items() if key in self.search]
+        if hints and causes and _nothing_in_scope(self.report):
+            warnings.warn("; ".join(["no event is in scope", *causes]), stacklevel=3)
 
     def finish(self) -> Json:
         """Runs a search whose answer is all in its report."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
+from dataclasses import replace
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
@@ -9,18 +10,27 @@ import pyarrow as pa
 
 from corrow.atomic import PathLike
 from corrow.connection import Connection
+from corrow.errors import InputError
 from corrow.extras import require
 from corrow.good_runs import GoodRuns, read_list
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.query import Query
-from corrow.saved import no_rows, save_result
+from corrow.saved import no_rows, save_result, save_table
+from corrow.times import Around
 from corrow.wire import Json
 
 if TYPE_CHECKING:
     from corrow.compare import Comparison
+    from corrow.members import Members
 
-_PROBE_OPTIONS = ("probes", "seed", "dt", "volume")
+_OPTIONS = {"live_time": ("probes", "seed", "dt", "volume")}  # By output. They are no keys of the search.
+_SUMMARIES = {
+    "cut_flow": pa.schema({"step": pa.string(), "count": pa.int64()}),
+    "live_time": pa.schema(
+        {"run": pa.uint32(), "recorded": pa.int64(), "live": pa.int64(), "error": pa.float64()}
+    ),
+}
 
 
 class Result(Pairs):
@@ -97,8 +107,19 @@ class Snapshot:
         """The same rows in batches, however many. Leaving the loop cancels the search."""
         return self._query(search).batches(limited="max_rows" in search)
 
-    def save(self, path: PathLike, /, **search: Any) -> int:
-        """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows."""
+    def save(self, path: PathLike, /, output: str = "rows", **search: Any) -> int:
+        """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows.
+
+        With an `output` of "cut_flow" or "live_time" it saves that table instead.
+        """
+        if output != "rows":
+            query, table = self._summary(search, output)
+            save_table(
+                path,
+                table,
+                replace(self._origin(query), output=output, options=_options(search, output) or None),
+            )
+            return len(table)
         query = self._query(search)
 
         def batches() -> Generator[pa.RecordBatch, None, None]:
@@ -108,6 +129,26 @@ class Snapshot:
         with closing(batches()) as stream:
             save_result(path, stream, lambda: self._origin(query))
         return int(query.report["count"])
+
+    def fetch(
+        self, events: Any, around: Around | None = None, *, part: Sequence[int] | None = None
+    ) -> Iterator[pa.RecordBatch]:
+        """As `Result.fetch`, for any table or file that `Database.load` could read.
+
+        It needs `run` and `event`, bare or after `prompt_` and `delayed_`. `part=(3, 200)` is as
+        `Result.part`.
+        """
+        from corrow.records import fetch_records
+
+        return fetch_records(self.db, *self._named_in(events, part), around)
+
+    def save_records(
+        self, path: PathLike, events: Any, around: Around | None = None, *, part: Sequence[int] | None = None
+    ) -> int:
+        """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""
+        from corrow.records import save_records
+
+        return save_records(self.db, *self._named_in(events, part), around, path)
 
     def count(self, /, **search: Any) -> int:
         return int(self._query(search, "count").finish()["count"])
@@ -136,10 +177,7 @@ class Snapshot:
 
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
         """
-        options = {key: value for key in _PROBE_OPTIONS if (value := search.pop(key, None)) is not None}
-        rows = self._query(search, "live_time", **options).finish()["live_time"]
-        types = {"run": pa.uint32(), "recorded": pa.int64(), "live": pa.int64(), "error": pa.float64()}
-        return pa.Table.from_pylist(rows, pa.schema(types))
+        return self._summary(search, "live_time")[1]
 
     def explain(self, /, **search: Any) -> Json:
         """Whether a shortlist or the bands would serve each role and why, and the rows that it would test."""
@@ -163,6 +201,21 @@ class Snapshot:
             search = self._list_at(search["good_runs"]).restrict(search)
         return Query(self.db, self.id, search, output, **options)
 
+    def _summary(self, search: Json, output: str) -> tuple[Query, pa.Table]:
+        if output not in _SUMMARIES:
+            raise InputError(f"the output is one of rows, {', '.join(_SUMMARIES)}; not {output!r}")
+        keys = {key: value for key, value in search.items() if key not in _OPTIONS.get(output, ())}
+        query = self._query(keys, output, **_options(search, output))
+        return query, pa.Table.from_pylist(query.finish()[output], _SUMMARIES[output])
+
+    def _named_in(self, events: Any, part: Sequence[int] | None) -> "tuple[Origin, Members]":
+        from corrow import event_numbers
+        from corrow.members import Members
+
+        members = Members.of(event_numbers.read(events.table if isinstance(events, Pairs) else events), part)
+        steps = ["table", *([f"part {part[0]}/{part[1]}"] if part else [])]
+        return Origin(self.db.dataset, self.id, {}, self.watermark, None, steps=steps), members
+
     def _list_at(self, path: PathLike) -> GoodRuns:
         """The last one is kept while its file stays the same, since a sweep names it in every search."""
         text, kept = read_list(path), self._good_runs
@@ -174,3 +227,7 @@ class Snapshot:
 
     def _origin(self, query: Query) -> Origin:
         return Origin(self.db.dataset, self.id, query.search, self.watermark, query.report.get("final_until"))
+
+
+def _options(arguments: Json, output: str) -> Json:
+    return {key: arguments[key] for key in _OPTIONS.get(output, ()) if arguments.get(key) is not None}

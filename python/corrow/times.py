@@ -2,7 +2,7 @@
 
 import operator
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from fractions import Fraction
 from numbers import Integral
@@ -13,6 +13,7 @@ import pyarrow as pa
 from corrow.errors import InputError
 
 SECOND = 10**9
+Around = str | int | timedelta | Sequence[str | int | timedelta]  # What `reach` reads.
 _UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND}
 _UNITS |= {"min": 60 * SECOND, "h": 3600 * SECOND, "d": 86_400 * SECOND}
 # A timedelta64 without a unit counts nanoseconds, as an integer does.
@@ -23,7 +24,7 @@ _NUMPY_UNITS: dict[str, int | Fraction] = {
     "W": 7 * _UNITS["d"],
 }
 _NUMPY_UNITS |= _UNITS | {"ps": Fraction(1, 10**3), "fs": Fraction(1, 10**6), "as": Fraction(1, 10**9)}
-_DURATION = re.compile(r"\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)\s*(\S*)\s*")
+_DURATION = re.compile(r"\s*([-+]?[0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)\s*(\S*)\s*")
 
 
 def instant(value: Any, what: str) -> int:
@@ -75,8 +76,28 @@ def read_at_once(lists: Iterable[Any]) -> dict[str, int]:
     return dict(zip(texts, nanos, strict=True))
 
 
+def reach(value: Any, what: str) -> tuple[int, int]:
+    """The ends of a window around a time: from one duration for both sides, or from a `[start, end]`."""
+    if not isinstance(value, list | tuple) and not getattr(value, "ndim", 0):
+        either = duration(value, what)
+        return -either, either
+    ends = [_signed_duration(end, what) for end in value]
+    if len(ends) != 2 or not ends[0] <= 0 <= ends[1]:
+        raise InputError(
+            f"{what} is one time for both sides, or a start and an end that have the member between them, "
+            f'as "-1 ms" and "5 ms" do; not {value!r}'
+        )
+    return ends[0], ends[1]
+
+
 def duration(value: Any, what: str) -> int:
     """From text with a unit, a timedelta or integer nanoseconds."""
+    if (nanos := _signed_duration(value, what)) < 0:
+        raise InputError(f"{what} must be a whole number of nanoseconds, and not negative: {value!r}")
+    return nanos
+
+
+def _signed_duration(value: Any, what: str) -> int:
     if is_timedelta(value):
         try:
             nanos = Fraction(timedelta_nanos(value))
@@ -92,8 +113,8 @@ def duration(value: Any, what: str) -> int:
         raise InputError(
             f'{what} needs a number and a unit ({", ".join(_UNITS)}), as in "1 ms"; not {value!r}'
         )
-    if nanos < 0 or nanos.denominator != 1:
-        raise InputError(f"{what} must be a whole number of nanoseconds, and not negative: {value!r}")
+    if nanos.denominator != 1:
+        raise InputError(f"{what} must be a whole number of nanoseconds: {value!r}")
     return int(nanos)
 
 

@@ -55,6 +55,15 @@ def import_arrow_without_numpy() -> None:
         del sys.modules["numpy"]
 
 
+def comma_list(text: str) -> list[str]:
+    return [name.strip() for name in text.split(",")]
+
+
+def instant(text: str) -> int | str:
+    """Nanoseconds, or ISO 8601."""
+    return int(text) if text.removeprefix("-").isdecimal() else text
+
+
 def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("cluster", argument_default=argparse.SUPPRESS)
     group.add_argument("--config", metavar="FILE", help="the cluster's client.toml (default: $CORROW_CONFIG)")

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from corrow.cli.commands import Commands, Options, connect
+from corrow.cli.commands import Commands, Options, comma_list, connect, instant
 from corrow.errors import InputError
 
 
@@ -31,14 +31,16 @@ def register(commands: Commands) -> None:
             "--live",
             action="append",
             nargs=2,
-            type=_time,
+            type=instant,
             metavar=("START", "END"),
             help="when the detector was on",
         )
         parser.add_argument("--future", action="store_true", help="times in the future are meant")
-        parser.add_argument("--columns", action="extend", type=_names, metavar="A,B", help="read only these")
         parser.add_argument(
-            "--skip", action="extend", type=_names, default=[], metavar="A,B", help="leave these out"
+            "--columns", action="extend", type=comma_list, metavar="A,B", help="read only these"
+        )
+        parser.add_argument(
+            "--skip", action="extend", type=comma_list, default=[], metavar="A,B", help="leave these out"
         )
         parser.add_argument("--decimal", choices=[".", ","], metavar="MARK", help="a CSV file's decimal mark")
         if handler is reprocess:
@@ -50,7 +52,7 @@ def register(commands: Commands) -> None:
 
     parser = commands.add("trim", trim)
     parser.add_argument("run", type=int)
-    parser.add_argument("until", type=_time, metavar="TIME", help="ISO 8601, or nanoseconds")
+    parser.add_argument("until", type=instant, metavar="TIME", help="ISO 8601, or nanoseconds")
 
     parser = commands.add("snapshot", snapshot)
     parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
@@ -67,7 +69,12 @@ def register(commands: Commands) -> None:
 
 def _add_consent(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "--drop-columns", action="extend", type=_names, default=[], metavar="A,B", help="runs may lose these"
+        "--drop-columns",
+        action="extend",
+        type=comma_list,
+        default=[],
+        metavar="A,B",
+        help="runs may lose these",
     )
     parser.add_argument("--drop-events", action="store_true", help="runs may lose over half of their events")
     parser.add_argument(
@@ -187,11 +194,3 @@ def _column_row(column: dict[str, Any]) -> list[Any]:
     if column["name"] == "time":
         limits = [limit if limit is None else times.iso(limit) for limit in limits]
     return [column["name"], column["type"], column.get("unit") or "", *limits, column.get("nans")]
-
-
-def _names(text: str) -> list[str]:
-    return [name.strip() for name in text.split(",")]
-
-
-def _time(text: str) -> int | str:
-    return int(text) if text.removeprefix("-").isdecimal() else text

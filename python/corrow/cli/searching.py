@@ -1,11 +1,12 @@
 """Commands that search, and that work on saved results."""
 
 import argparse
+import re
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from corrow.cli.commands import Commands, Options, connect, import_arrow_without_numpy
+from corrow.cli.commands import Commands, Options, comma_list, connect, import_arrow_without_numpy, instant
 from corrow.errors import InputError
 
 if TYPE_CHECKING:
@@ -39,8 +40,19 @@ def register(commands: Commands) -> None:
     )
 
     parser = commands.add("fetch", fetch)
-    parser.add_argument("result", metavar="RESULT", help="a file that `corrow search -o` wrote")
-    parser.add_argument("--around", metavar="TIME", help='also every event this near a member, as "1 ms"')
+    parser.add_argument(
+        "file", metavar="FILE", nargs="?", help="a saved result; with --snapshot, any file of runs and events"
+    )
+    parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: a saved result's own)")
+    parser.add_argument(
+        "--around",
+        nargs="+",
+        metavar="TIME",
+        help='also every event this near a member, as "1 ms"; or from one time to another, as "-1 ms" "5 ms"',
+    )
+    parser.add_argument(
+        "--part", type=_part, metavar="K/N", help="one job's share of N, counted from 0; no record is in two"
+    )
     parser.add_argument(
         "-o", "--output", metavar="FILE", required=True, help="a .parquet, .root or .arrow file"
     )
@@ -54,16 +66,21 @@ def register(commands: Commands) -> None:
 
 def search(options: Options) -> None:
     """Find the pairs that a search file describes, or repeat a saved result's search."""
-    if options.output and (options.cut_flow or options.live_time or options.explain):
-        raise InputError("-o saves pairs, so it does not go with --cut-flow, --live-time or --explain")
+    if options.output and options.explain:
+        raise InputError("-o saves pairs, a cut flow or live time, so it does not go with --explain")
+    if options.output and (options.cut_flow or options.live_time):
+        _refuse_to_overwrite(options.file, options.output)
     if options.volume is not None and not options.live_time:
         raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
     if not options.output:
         import_arrow_without_numpy()
     arguments, own_snapshot = _read_search(options)
+    if options.volume is not None:
+        arguments["volume"] = options.volume
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
     if options.output:
-        rows = snapshot.save(options.output, **arguments)
+        output = "cut_flow" if options.cut_flow else "live_time" if options.live_time else "rows"
+        rows = snapshot.save(options.output, output, **arguments)
         print(f"{rows:,} rows from snapshot {snapshot.id} are in {options.output}", file=sys.stderr)
         if options.count:
             print(rows)
@@ -92,14 +109,29 @@ def compare(options: Options) -> None:
 
 
 def fetch(options: Options) -> None:
-    """Save the raw records of a result's events. Run it again to resume."""
+    """Save the raw records of a file's events. Run it again to resume."""
     from corrow.database import read_result
-    from corrow.saved import read_origin
+    from corrow.saved import names_its_origin, read_origin
 
-    _refuse_a_search(options.result)
-    _refuse_to_overwrite(options.result, options.output)
-    options.dataset = options.dataset or read_origin(options.result).dataset
-    records = read_result(options.result, connect(options)).save_records(options.output, options.around)
+    file, around = _file_and_around(options)
+    _refuse_a_search(file)
+    _refuse_to_overwrite(file, options.output)
+    if is_result := Path(file).is_file() and names_its_origin(file):
+        options.dataset = options.dataset or read_origin(file).dataset
+    if options.snapshot is not None:
+        snapshot = connect(options).snapshot(options.snapshot)
+        records = snapshot.save_records(options.output, file, around, part=options.part)
+    elif is_result:
+        result = read_result(file, connect(options))
+        records = (result.part(*options.part) if options.part else result).save_records(
+            options.output, around
+        )
+    elif Path(file).is_file() or Path(file.rpartition(":")[0]).is_file():
+        raise InputError(
+            f"{file} is not a result that Corrow saved, so name its events' snapshot with --snapshot"
+        )
+    else:
+        raise InputError(f"there is no file {file}")
     print(f"{records:,} records are in {options.output}", file=sys.stderr)
 
 
@@ -116,10 +148,18 @@ def plot(options: Options) -> None:
 def _add_search(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("file", metavar="FILE", help="a search in TOML, or a saved result")
     parser.add_argument(
-        "--columns",
-        type=lambda names: [name.strip() for name in names.split(",")],
-        metavar="A,B",
-        help="the result's columns (default: all)",
+        "--columns", type=comma_list, metavar="A,B", help="the result's columns (default: all)"
+    )
+    parser.add_argument(
+        "--runs", action="extend", type=comma_list, metavar="A,B-C", help="keep to these runs"
+    )
+    parser.add_argument(
+        "--times",
+        action="append",
+        nargs=2,
+        type=instant,
+        metavar=("START", "END"),
+        help="keep to these times, in ISO 8601 or nanoseconds; repeatable",
     )
     parser.add_argument("--good-runs", metavar="LIST", help="keep to the runs and times in this file")
     parser.add_argument(
@@ -132,6 +172,7 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
 
 def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
     """The search's arguments, and a saved result's snapshot. Its dataset becomes the default."""
+    from corrow.good_runs import narrowed
     from corrow.saved import is_saved_result, read_origin
     from corrow.search_file import read_search
 
@@ -141,10 +182,32 @@ def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
         if (value := getattr(options, key)) is not None
     }
     if not is_saved_result(options.file):
-        return read_search(options.file) | given, None
+        return narrowed(read_search(options.file), options.runs, options.times) | given, None
     origin = read_origin(options.file)
     options.dataset = options.dataset or origin.dataset
-    return origin.search | given, origin.snapshot
+    if origin.steps and origin.steps[0] == "table":
+        raise InputError(f"{options.file} was fetched from a table, and names no search")
+    if origin.steps:
+        print(f"this is the search as it was before {' and '.join(origin.steps)}", file=sys.stderr)
+    if getattr(options, origin.output, False):
+        given = (origin.options or {}) | given
+    return narrowed(origin.search, options.runs, options.times) | given, origin.snapshot
+
+
+def _part(text: str) -> tuple[int, int]:
+    if not (match := re.fullmatch(r"([0-9]+)/([0-9]+)", text)):
+        raise argparse.ArgumentTypeError(f"write a part as 3/200, not {text!r}")
+    return int(match[1]), int(match[2])
+
+
+def _file_and_around(options: Options) -> tuple[str, str | list[str] | None]:
+    """--around takes one word or two, so argparse gives it a FILE that follows them too."""
+    file, around = options.file, options.around or []
+    if file is None and len(around) > 1 and not re.match(r"[-+]?[0-9.]+ *[a-zµ]*$", around[-1]):
+        *around, file = around
+    if file is None:
+        raise InputError("name the FILE whose events to fetch")
+    return file, around[0] if len(around) == 1 else around or None
 
 
 def _refuse_a_search(path: str) -> None:
@@ -164,7 +227,7 @@ def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -
     if options.cut_flow:
         return text_table(["step", "left"], snapshot.cut_flow(**arguments).items())
     if options.live_time:
-        runs = snapshot.live_time(**arguments, volume=options.volume).to_pylist()
+        runs = snapshot.live_time(**arguments).to_pylist()
         rows = ([run["run"], *(run[key] / SECOND for key in ("recorded", "live", "error"))] for run in runs)
         return text_table(["run", "recorded [s]", "live [s]", "error [s]"], rows)
     if options.explain:

@@ -47,7 +47,7 @@ def save_records_file(
     """`batches` is given the first of the records, as far as an interrupted call had written them."""
     from corrow.saved.resume import Leftover
 
-    if Path(path).suffix.lower() == ".csv":
+    if _is_csv(path):
         raise InputError(f"{path}: CSV can't hold raw records; use .parquet, .root or .arrow")
     module = _module(path)
     with replacing(path) as draft, Leftover(Path(path), draft) as leftover:
@@ -57,10 +57,15 @@ def save_records_file(
             os.fsync(file.fileno())  # It can take minutes, and here an interruption keeps the draft.
 
 
+def names_its_origin(path: PathLike) -> bool:
+    return is_saved_result(path) and _read(path, "read_origin") is not None
+
+
 def read_origin(path: PathLike) -> Origin:
     text = _read(path, "read_origin")
     if text is None:
-        raise InputError(f"{path} is not a result that Corrow saved: it names no search and snapshot")
+        where = f"needs {Path(path).name}.json beside it, which names its" if _is_csv(path) else "names no"
+        raise InputError(f"{path} is not a result that Corrow saved: it {where} search and snapshot")
     try:
         return Origin.from_json(text)
     except (ValueError, KeyError, TypeError):
@@ -69,6 +74,10 @@ def read_origin(path: PathLike) -> Origin:
 
 def read_table(path: PathLike) -> pa.Table:
     return _read(path, "read_table")
+
+
+def _is_csv(path: PathLike) -> bool:
+    return Path(path).suffix.lower() == ".csv"
 
 
 def _read(path: PathLike, function: str) -> Any:

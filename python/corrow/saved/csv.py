@@ -10,7 +10,6 @@ import pyarrow as pa
 import pyarrow.csv
 
 from corrow.atomic import write_text
-from corrow.errors import InputError
 from corrow.fetch import ADDRESS
 
 _DIGITS = 2 * ADDRESS.byte_width
@@ -18,10 +17,11 @@ _DIGITS = 2 * ADDRESS.byte_width
 
 def write(draft: Path, path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
     first = next(tables)
+    quoting = "needed" if pa.string() in first.schema.types else "none"  # Addresses need no quotes.
     with draft.open("wb") as file:
         for index, table in enumerate(chain([first], tables)):
             options = pyarrow.csv.WriteOptions(
-                include_header=index == 0, batch_size=8192, quoting_style="none"
+                include_header=index == 0, batch_size=8192, quoting_style=quoting
             )
             pyarrow.csv.write_csv(
                 pa.table(list(map(_printable, table.columns)), table.column_names), file, options
@@ -30,16 +30,12 @@ def write(draft: Path, path: Path, tables: Iterator[pa.Table], origin: Callable[
     write_text(_companion(path), json.dumps(json.loads(origin()) | {"columns": types}, indent=2) + "\n")
 
 
-def read_origin(path: Path) -> bytes:
-    if not _companion(path).exists():
-        raise InputError(
-            f"{path} needs {_companion(path).name} beside it, which names its search and snapshot"
-        )
-    return _companion(path).read_bytes()
+def read_origin(path: Path) -> bytes | None:
+    return _companion(path).read_bytes() if _companion(path).exists() else None
 
 
 def read_table(path: Path) -> pa.Table:
-    named = json.loads(read_origin(path))["columns"]
+    named = json.loads(_companion(path).read_bytes())["columns"]
     types = {name: pa.type_for_alias("string" if kind == "address" else kind) for name, kind in named.items()}
     options = pyarrow.csv.ConvertOptions(column_types=types, null_values=[""], strings_can_be_null=True)
     # With one column, an empty line is a null.

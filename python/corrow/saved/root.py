@@ -1,4 +1,4 @@
-"""A flat ROOT TTree, `pairs` or `records`, that a C++ macro can read. The origin is the string `corrow`.
+"""A flat ROOT TTree, such as `pairs` or `records`, for a C++ macro. The origin is the string `corrow`.
 
 A TTree has no nulls: they become NaN in floats, the type's largest value in integers, false, an address of
 zeros, and an empty record. An integer 0 would pass for a measurement, such as a muon at the very same time.
@@ -23,12 +23,13 @@ def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable
     uproot = require("uproot", "root")
     first = next(tables)
     has_records = "raw" in first.column_names
+    output = Origin.from_json(origin()).output
     with (
         draft.open("r+b") as sink,
         uproot.recreate(sink, compression=None if has_records else uproot.ZLIB(1)) as file,
     ):
         types = {field.name: _branch_type(field.type) for field in first.schema}
-        tree = file.mktree("records" if has_records else "pairs", types)
+        tree = file.mktree("records" if has_records else "pairs" if output == "rows" else output, types)
         for table in chain([first], tables):
             # uproot copies a basket several times, which is slow once malloc takes fresh pages for each.
             for batch in (table if has_records else table.combine_chunks()).to_batches():
@@ -70,6 +71,8 @@ def read_table(path: Path) -> pa.Table:
 def _branch_type(kind: pa.DataType) -> Any:
     if kind == pa.binary():
         return "var * uint8"
+    if kind == pa.string():
+        return "string"
     if kind == ADDRESS:
         return np.dtype((np.uint8, ADDRESS.byte_width))
     return pa.nulls(0, kind).to_numpy(zero_copy_only=False).dtype
@@ -81,6 +84,8 @@ def _branch(column: pa.Array) -> Any:
         offsets, data = record_bytes(column)
         content = awkward.contents.NumpyArray(np.frombuffer(data, np.uint8))
         return awkward.Array(awkward.contents.ListOffsetArray(awkward.index.Index(offsets), content))
+    if column.type == pa.string():
+        return column.to_pylist()
     if column.type == ADDRESS:
         filled, width = column.fill_null(bytes(ADDRESS.byte_width)), ADDRESS.byte_width
         return np.frombuffer(filled.buffers()[1], (np.uint8, width), len(filled), filled.offset * width)

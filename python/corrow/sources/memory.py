@@ -22,7 +22,7 @@ def open_table(events: Any, options: ReadOptions) -> Source:
         named = _columns(events)
         columns = dict(named)
         arrays, unreadable = try_each(
-            options.choose(name for name, _ in named), lambda name: _to_arrow(columns[name])
+            options.choose(name for name, _ in named), lambda name: to_arrow(columns[name])
         )
         table = pa.table(arrays)
     return Source(
@@ -90,7 +90,7 @@ def _pandas_columns(frame: Any) -> list[tuple[str, Any]]:
     return columns
 
 
-def _to_arrow(values: Any) -> pa.Array | pa.ChunkedArray:
+def to_arrow(values: Any) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     if isinstance(values, np.ndarray) and values.ndim:

@@ -1,0 +1,96 @@
+"""The times and addresses that a fetch needs, from the index."""
+
+from collections.abc import Callable, Iterable, Iterator
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from corrow import event_numbers, members
+from corrow.connection import Connection
+from corrow.errors import InputError
+from corrow.fetch import ADDRESS
+from corrow.members import Members, Reach
+from corrow.query import Query
+from corrow.saved import no_rows
+from corrow.wire import Json
+
+EVENTS = event_numbers.SCHEMA.append(pa.field("time", pa.int64())).append(pa.field("address", ADDRESS))
+_WINDOWS_PER_SEARCH = 20_000
+_EVENTS_PER_SEARCH = 200_000
+_MOST_NAMED = 3
+
+
+class Lookup:
+    """In one snapshot. It asks the cluster, and so calls `connect`, only for what the tables lack."""
+
+    def __init__(self, connect: Callable[[], Connection], snapshot_id: str) -> None:
+        self._connect = connect
+        self._snapshot_id = snapshot_id
+
+    def to_fetch(self, wanted: Members, reach: Reach | None) -> pa.Table:
+        """In event order: the members and all events within `reach` of one, but for an earlier part's."""
+        if reach is None:
+            return members.by_time(self._located(members.distinct(wanted.own, but_not=wanted.earlier)))
+        own = self._times(wanted.own)
+        if not len(own):
+            return self._found([])
+        earlier = self._with_times(wanted.earlier, times=[members.overlapping(own, reach)])
+        windows = members.windows(own, earlier["time"].to_numpy(), reach)
+        starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
+        return self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
+
+    def neighbours(self, wanted: Members) -> pa.Table:
+        """The `run`, `event` and `time` of as few earlier members as give the same fetch."""
+        nearest = members.neighbours(self._times(wanted.own), self._with_times(wanted.earlier))
+        return nearest.select(["run", "event", "time"])
+
+    def _times(self, events: pa.Table) -> NDArray[np.int64]:
+        timed = events if "time" in events.column_names else self._located(members.distinct(events))
+        return np.asarray(timed["time"])
+
+    def _with_times(self, events: pa.Table, **scope: object) -> pa.Table:
+        """It may leave out those that are not in `scope`."""
+        if "time" in events.column_names:
+            return events
+        return self._found(picks | scope for picks in _picks(members.distinct(events)))
+
+    def _located(self, distinct: pa.Table) -> pa.Table:
+        """In the same order. Fails if the snapshot lacks any."""
+        if "address" in distinct.column_names:
+            return distinct
+        found = members.distinct(self._found(_picks(distinct)))
+        if len(found) < len(distinct):
+            raise self._lacking(members.distinct(distinct, but_not=found), len(distinct))
+        return found
+
+    def _found(self, scopes: Iterable[Json]) -> pa.Table:
+        columns = {"columns": [f"prompt_{name}" for name in EVENTS.names]}
+        batches = [
+            pa.RecordBatch.from_arrays(batch.columns, schema=EVENTS)
+            for scope in scopes
+            for batch in Query(self._connect(), self._snapshot_id, scope | columns).batches(
+                limited=False, hints=False
+            )
+        ]
+        return pa.Table.from_batches(batches or [no_rows(EVENTS)])
+
+    def _lacking(self, missing: pa.Table, of: int) -> InputError:
+        named = [f"run {row['run']}, event {row['event']}" for row in missing[:_MOST_NAMED].to_pylist()]
+        more = "; and more" if len(missing) > _MOST_NAMED else ""
+        return InputError(
+            f"snapshot {self._snapshot_id} of {self._connect().dataset!r} lacks {len(missing):,} of the "
+            f"{of:,} events: {'; '.join(named)}{more}. "
+            "Name the dataset and the snapshot that the table came from."
+            + event_numbers.rounding_hint(missing["event"].to_numpy())
+        )
+
+
+def _picks(distinct: pa.Table) -> Iterator[Json]:
+    """Scopes that pick these events between them."""
+    for start in range(0, len(distinct), _EVENTS_PER_SEARCH):
+        some = distinct.slice(start, _EVENTS_PER_SEARCH)
+        runs, firsts = np.unique(some["run"].to_numpy(), return_index=True)
+        yield {
+            "events": dict(zip(runs.tolist(), np.split(some["event"].to_numpy(), firsts[1:]), strict=True))
+        }

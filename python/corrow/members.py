@@ -1,0 +1,110 @@
+"""The events that a table's rows name, and what of a fetch is left to one part of those rows.
+
+A record belongs to the first part that needs it. So a part fetches what its own rows need, less what any
+earlier row needs, and jobs that never hear from each other fetch every record once.
+"""
+
+import operator
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from corrow.errors import InputError
+
+Reach = tuple[int, int]  # From a member's time to each end of its window. Both are included.
+_TIMES = np.iinfo(np.int64)
+
+
+@dataclass(frozen=True)
+class Members:
+    """Each table has `run` and `event`, perhaps with repeats, and may have `time` and `address`."""
+
+    own: pa.Table
+    earlier: pa.Table  # Those of the parts before this one.
+
+    @staticmethod
+    def of(members: Sequence[pa.Table], part: Sequence[int] | None) -> "Members":
+        """From a table for each member, row for row."""
+        first, end = rows_of_part(len(members[0]), part or (0, 1))
+        own, earlier = (pa.concat_tables(each[rows] for each in members) for rows in np.s_[first:end, :first])
+        return Members(own, earlier)
+
+
+def rows_of_part(rows: int, part: Sequence[int]) -> tuple[int, int]:
+    """Its first row, and its end."""
+    try:
+        index, count = map(operator.index, part)
+    except (TypeError, ValueError):
+        raise InputError(f"a part is two whole numbers, as in 3 of 200; not {part!r}") from None
+    if not 0 <= index < count:
+        last = f", so the last is {count - 1}" if count > 0 else ", and there must be one at least"
+        raise InputError(f"there is no part {index} of {count}: parts count from 0{last}")
+    return rows * index // count, rows * (index + 1) // count
+
+
+def distinct(events: pa.Table, but_not: pa.Table | None = None) -> pa.Table:
+    """Each once, by run and then by event number."""
+    run, event = events["run"].to_numpy(), events["event"].to_numpy()
+    others = 0
+    if but_not is not None and len(but_not) and len(events):
+        other_run, other_event = but_not["run"].to_numpy(), but_not["event"].to_numpy()
+        near = (run.min() <= other_run) & (other_run <= run.max())
+        near &= (event.min() <= other_event) & (other_event <= event.max())
+        run, event = np.concatenate([other_run[near], run]), np.concatenate([other_event[near], event])
+        others = int(near.sum())
+    order = np.lexsort((event, run))  # Stable, so of equal ones the first is one of `but_not`, if any is.
+    first = np.ones(len(order), bool)
+    first[1:] = (np.diff(run[order]) != 0) | (np.diff(event[order]) != 0)
+    return _take(events, order[first & (order >= others)] - others)
+
+
+def by_time(events: pa.Table) -> pa.Table:
+    """Puts `distinct` events in event order."""
+    return _take(events, np.argsort(events["time"].to_numpy(), kind="stable"))
+
+
+def windows(own: NDArray[np.int64], earlier: NDArray[np.int64], reach: Reach) -> NDArray[np.int64]:
+    """Rows of `[start, end)`, apart and ascending: the times in reach of `own`, and not of `earlier`.
+
+    All windows have one width. So what the earlier ones take from a window is at its two ends, and the
+    nearest on each side takes the most.
+    """
+    own, earlier = np.sort(own), np.sort(earlier)
+    starts, ends = _shifted(own, reach[0]), _shifted(own, reach[1] + 1)
+    before = np.searchsorted(earlier, own)
+    starts = np.maximum(starts, np.r_[_TIMES.min, _shifted(earlier, reach[1] + 1)][before])
+    ends = np.minimum(ends, np.r_[_shifted(earlier, reach[0]), _TIMES.max][before])
+    starts, ends = starts[starts < ends], ends[starts < ends]
+    apart = starts[1:] > ends[:-1]
+    return np.stack([np.r_[starts[:1], starts[1:][apart]], np.r_[ends[:-1][apart], ends[-1:]]], axis=1)
+
+
+def overlapping(own: NDArray[np.int64], reach: Reach) -> list[int]:
+    """The `[start, end)` of the times whose windows may overlap those of `own`."""
+    width = reach[1] - reach[0]
+    return [max(int(own.min()) - width, _TIMES.min), min(int(own.max()) + width + 1, _TIMES.max)]
+
+
+def neighbours(own: NDArray[np.int64], earlier: pa.Table) -> pa.Table:
+    """Those of `earlier` that matter to `distinct` or to `windows`, whatever the reach."""
+    times = earlier["time"].to_numpy()
+    ascending = np.sort(times)
+    after = np.searchsorted(ascending, own)
+    nearest = np.r_[after[after < len(times)], after[after > 0] - 1]
+    return distinct(_take(earlier, np.flatnonzero(np.isin(times, ascending[nearest]))))
+
+
+def _shifted(times: NDArray[np.int64], by: int) -> NDArray[np.int64]:
+    """Stops at the ends of time."""
+    by = min(max(by, -_TIMES.max), _TIMES.max)
+    return np.clip(times, _TIMES.min - min(by, 0), _TIMES.max - max(by, 0)) + by
+
+
+def _take(table: pa.Table, rows: NDArray[np.intp]) -> pa.Table:
+    """`pa.array` would import pandas."""
+    return table.take(
+        pa.Array.from_buffers(pa.int64(), len(rows), [None, pa.py_buffer(rows.astype(np.int64))])
+    )
