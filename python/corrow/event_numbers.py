@@ -1,6 +1,5 @@
 """The run and event numbers in a table or file that any program may have written."""
 
-import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -14,12 +13,12 @@ from corrow.sources.source import refuse_repeats
 
 SCHEMA = pa.schema({"run": pa.uint32(), "event": pa.uint64()})
 _PREFIXES = ("", "prompt_", "delayed_")
-_ADVICE = (
+ADVICE = (
     "Write the table again from the original, and keep these columns integers. "
     "pandas makes floats of them in iterrows, apply and values, and beside a NaN; so does a TNtuple"
 )
 _FLOATS: list[type[np.floating[Any]]] = [np.float32, np.float64]
-_SAMPLE = 64
+_SAMPLE = 256
 _UNLIKELY = 1e-6  # That exact numbers all look rounded.
 
 
@@ -34,6 +33,10 @@ def read(events: Any) -> list[pa.Table]:
         if not found or any(each.keys() != found[0].keys() for each in found):
             raise InputError("to fetch from several tables, give one or more that name the same members")
         return [pa.concat_tables(each[prefix] for each in found) for prefix in found[0]]
+
+
+def sample_step(rows: int) -> int:
+    return max(1, rows // _SAMPLE)
 
 
 def rounding_hint(numbers: NDArray[np.uint64]) -> str:
@@ -91,9 +94,6 @@ def _exact(column: pa.ChunkedArray, kind: pa.DataType, what: str) -> pa.ChunkedA
         _refuse_rounded(column.to_numpy(), what)
     elif not pa.types.is_integer(column.type):
         raise InputError(f"{what} holds {column.type}, and not whole numbers")
-    elif how := _rounded_by(column.to_numpy()):
-        # Integers may be round by design, and then there would be no other way to give them.
-        warnings.warn(f"{what} has only numbers that {how} gives: they may have lost digits", stacklevel=2)
     try:
         return column.cast(kind)
     except pa.ArrowInvalid as error:
@@ -106,15 +106,15 @@ def _refuse_rounded(values: NDArray[np.floating[Any]], what: str) -> None:
     if (largest := values.max(initial=0)) >= 2.0**bits:
         raise InputError(
             f"{what} is {values.dtype}, which is exact only up to 2**{bits}, "
-            f"so {largest:.0f} may have lost digits. {_ADVICE}"
+            f"so {largest:.0f} may have lost digits. {ADVICE}"
         )
-    if how := _rounded_by(values):
-        raise InputError(f"{what} has lost digits: it has only numbers that {how} gives. {_ADVICE}")
+    if how := rounded_by(values):
+        raise InputError(f"{what} has lost digits: it has only numbers that {how} gives. {ADVICE}")
 
 
-def _rounded_by(values: NDArray[Any]) -> str:
+def rounded_by(values: NDArray[Any], even_by_design: bool = False) -> str:
     """The rounding, if any, that leaves so many of the numbers alone that they must have been through it."""
-    sample = np.unique(values[:: max(1, len(values) // _SAMPLE)])
+    sample = np.unique(values[:: sample_step(len(values))])
     sample = sample[sample > 0].astype(np.float64 if sample.max(initial=0) < 2**53 else np.uint64)
     wide = sample.astype(np.float64)
     narrow = wide.astype(np.float32)
@@ -131,7 +131,7 @@ def _rounded_by(values: NDArray[Any]) -> str:
         step = 10 ** np.maximum(np.floor(np.log10(wide)) + 1 - digits, 0)
         roundings[f"printing {digits} digits"] = (sample % step.astype(sample.dtype) == 0, step)
     for how, (unchanged, step) in roundings.items():
-        if unchanged.all() and np.prod(1 / step) < _UNLIKELY:
+        if unchanged.all() and np.prod(np.minimum((1 + even_by_design) / step, 1)) < _UNLIKELY:
             return how
     return ""
 

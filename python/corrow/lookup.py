@@ -45,6 +45,26 @@ class Lookup:
         nearest = members.neighbours(self._times(wanted.own), self._with_times(wanted.earlier))
         return nearest.select(["run", "event", "time"])
 
+    def refuse_rounded(self, events: pa.Table) -> None:
+        """Round integers have been floats on the way, unless the events beside them are as round."""
+        numbers = events["event"].to_numpy()
+        if not (how := event_numbers.rounded_by(numbers, even_by_design=True)):
+            return
+        step = event_numbers.sample_step(len(numbers))
+        runs, sample = events["run"].to_numpy()[::step], numbers[::step]
+        picks = [
+            (run, max(int(event) - 2**bit, 0))
+            for run, event in zip(runs, sample, strict=True)
+            for bit in range(16)
+        ]
+        beside = self._found([{"events": picks}])["event"].to_numpy()
+        if not event_numbers.rounded_by(np.concatenate([sample, beside])):
+            raise InputError(
+                f"the event numbers have lost digits: the table has only numbers that {how} gives, and the "
+                f"snapshot has others between them. {event_numbers.ADVICE}. "
+                "If these are the very events that you mean, pick them with a search's `events`"
+            )
+
     def _times(self, events: pa.Table) -> NDArray[np.int64]:
         timed = events if "time" in events.column_names else self._located(members.distinct(events))
         return np.asarray(timed["time"])

@@ -95,7 +95,7 @@ class Pairs:
     def save(self, path: PathLike) -> None:
         """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads. A part stays a part."""
         origin = self.origin
-        if (self._saved_earlier or any(map(len, self._earlier_rows))) and self._has("run", "event"):
+        if (self._saved_earlier or any(map(len, self._earlier_rows))) and self._names_its_events():
             from corrow.lookup import Lookup
 
             nearest = Lookup(lambda: self._db, origin.snapshot).neighbours(self._members())
@@ -134,27 +134,33 @@ class Pairs:
         chosen._saved_earlier = earlier
         return chosen
 
-    def _has(self, *fields: str) -> bool:
-        return {f"{member}_{field}" for member in self.members for field in fields} <= {
-            *self.table.column_names
-        }
+    def _names_its_events(self) -> bool:
+        names = self.table.column_names
+        return all(f"{member}_{field}" in names for member in self.members for field in ("run", "event"))
 
     def _members(self) -> "Members":
+        from corrow import event_numbers
         from corrow.lookup import EVENTS
         from corrow.members import Members
 
-        self.origin.columns_for("a fetch", ["run", "event"], self.table.column_names)
-        schema = EVENTS if self._has("time", "address") else pa.schema(list(EVENTS)[:2])
+        numbers = self.origin.columns_for("a fetch", ["run", "event"], self.table.column_names)
 
-        def events(tables: list[pa.Table]) -> pa.Table:
-            return pa.concat_tables(
-                pa.Table.from_arrays([rows[f"{member}_{name}"] for name in schema.names], schema=schema)
-                for rows in tables
-                for member in self.members
-            )
+        def events(rows: pa.Table) -> pa.Table:
+            """Another program may have changed the types of a saved result, and kept its origin."""
+            for schema in (EVENTS, event_numbers.SCHEMA):
+                named = [
+                    {f"{member}_{field.name}": field.type for field in schema} for member in self.members
+                ]
+                if all(each.items() <= types.items() for each in named):
+                    return pa.concat_tables(
+                        rows.select(list(each)).rename_columns(schema.names) for each in named
+                    )
+            return pa.concat_tables(event_numbers.read(rows.select(numbers)))
 
-        earlier = events([self.table[:0], *self._earlier_rows]).select(schema.names[:3])
+        types = {field.name: field.type for field in self.table.schema}
+        own = events(self.table)
+        earlier = pa.concat_tables([own[:0], *map(events, self._earlier_rows)]).select(own.column_names[:3])
         if self._saved_earlier:
             columns = list(zip(*self._saved_earlier, strict=True))[: earlier.num_columns]
             earlier = pa.concat_tables([earlier, pa.Table.from_arrays(columns, schema=earlier.schema)])
-        return Members(events([self.table]), earlier)
+        return Members(own, earlier)

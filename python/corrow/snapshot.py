@@ -38,7 +38,7 @@ class Result(Pairs):
 
     @cached_property
     def snapshot(self) -> "Snapshot":
-        """The snapshot that was searched: `result.snapshot.search(**result.search)` gives the same table."""
+        """The snapshot that was searched: `result.snapshot.search(**result.search)` gives the whole table."""
         return Snapshot(self._db, {"id": self.origin.snapshot, "watermark": self.origin.watermark})
 
 
@@ -210,9 +210,13 @@ class Snapshot:
 
     def _named_in(self, events: Any, part: Sequence[int] | None) -> "tuple[Origin, Members]":
         from corrow import event_numbers
+        from corrow.lookup import Lookup
         from corrow.members import Members
 
-        members = Members.of(event_numbers.read(events.table if isinstance(events, Pairs) else events), part)
+        named = event_numbers.read(events.table if isinstance(events, Pairs) else events)
+        for each in named:
+            Lookup(lambda: self.db, self.id).refuse_rounded(each)
+        members = Members.of(named, part)
         steps = ["table", *([f"part {part[0]}/{part[1]}"] if part else [])]
         return Origin(self.db.dataset, self.id, {}, self.watermark, None, steps=steps), members
 

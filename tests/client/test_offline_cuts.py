@@ -172,7 +172,14 @@ def write_ntuple(frame, path):
         file.mkrntuple("mine", {name: frame[name].to_numpy() for name in NUMBERS})
 
 
+def write_stream(frame, path):
+    table = pa.table(frame)
+    with pa.ipc.new_stream(path, table.schema) as writer:
+        writer.write_table(table)
+
+
 WRITERS = {
+    "stream.arrow": write_stream,
     "cut.parquet": pd.DataFrame.to_parquet,
     "cut.feather": lambda frame, path: frame.reset_index().to_feather(path),
     "cut.csv": pd.DataFrame.to_csv,
@@ -275,14 +282,16 @@ def test_a_table_that_names_no_events_says_why(db):
 
 
 def test_numbers_that_lost_digits_are_refused_though_they_name_other_events(db, tmp_path):
-    def numbered(run, first):
+    def numbered(run, first, step=1):
         return with_column(
-            events(run, pairs=400), "event", np.arange(1200, dtype=np.uint64) + np.uint64(first)
+            events(run, pairs=400), "event", step * np.arange(1200, dtype=np.uint64) + np.uint64(first)
         )
 
-    snapshot = db.load([numbered(1, 2**26), numbered(2, 2**55), numbered(3, 1_234_000)])
-    first, second, third = (
-        snapshot.search(prompt="energy > 3", runs=run).to_pandas()[NUMBERS[:2]][5:-5] for run in (1, 2, 3)
+    snapshot = db.load(
+        [numbered(1, 2**26), numbered(2, 2**55), numbered(3, 1_234_000), numbered(4, 2**28, 32)]
+    )
+    first, second, third, round_by_design = (
+        snapshot.search(prompt="energy > 3", runs=run).to_pandas()[NUMBERS[:2]][5:-5] for run in (1, 2, 3, 4)
     )
     first.astype("float32").to_csv(tmp_path / "float32.csv")
     third.astype(float).to_csv(tmp_path / "short.csv", float_format="%g")
@@ -291,16 +300,30 @@ def test_numbers_that_lost_digits_are_refused_though_they_name_other_events(db, 
         (first.astype("float32").astype("float64"), "lost digits.* float32"),
         (tmp_path / "float32.csv", "float32.csv: `prompt_event` has lost digits"),
         (second.astype("float64"), r"float64, which is exact only up to 2\*\*53"),
+        (first.astype("float32").astype("int64"), "lost digits.* float32 gives, and the snapshot has others"),
+        (second.astype("float64").astype("int64"), "lost digits.* the snapshot has others"),
         (tmp_path / "short.csv", "lost digits.* 6 digits"),
         ({"run": [1], "event": [2**26 + 2048]}, "lacks 1 of .* lost digits as float32"),
     ]:
         with pytest.raises(corrow.InputError, match=cause):
             snapshot.fetch(table)
-    for table in [first.astype("float32").astype("int64"), second.astype("float64").astype("int64")]:
-        with pytest.warns(UserWarning, match="may have lost digits"):
-            snapshot.fetch(table)
-    for table in [first.astype("float64"), second, third.astype("float32")]:
+    for table in [first.astype("float64"), second, third.astype("float32"), round_by_design]:
         assert [row["event"] for row in rows(snapshot.fetch(table))] == table["prompt_event"].tolist()
+
+
+def test_a_result_whose_types_were_changed_is_looked_up_again(db, tmp_path):
+    result = db.load(with_column(events(), "event", np.arange(30, dtype=np.uint64) + 2**30)).search(**SEARCH)
+
+    def retyped(name, kind):
+        index = result.table.schema.get_field_index(name)
+        table = result.table.set_column(index, name, result.table[name].cast(kind, safe=False))
+        pq.write_table(table, tmp_path / "pairs.parquet")
+        return corrow.read_result(tmp_path / "pairs.parquet", db)
+
+    for name, kind in [("prompt_time", "float64"), ("delayed_event", "float64"), ("prompt_run", "int64")]:
+        assert rows(retyped(name, kind).part(1, 2).fetch("2 ms")) == rows(result.part(1, 2).fetch("2 ms"))
+    with pytest.raises(corrow.InputError, match="`delayed_event` is float32"):
+        retyped("delayed_event", "float32").fetch()
 
 
 def test_batch_jobs_from_the_command_line(db, cli, stored, tmp_path):

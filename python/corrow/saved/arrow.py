@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from corrow.origin import ORIGIN_KEY
 
+_MAGIC = b"ARROW1"
 _MAGIC_BYTES = 8  # What follows them is a stream, which needs no footer.
 
 
@@ -28,6 +29,8 @@ def read_draft(draft: Path, _addresses: pa.Array) -> Iterator[pa.Array]:
 
 def read_origin(path: Path) -> bytes | None:
     with pa.OSFile(str(path)) as file:
+        if file.read(len(_MAGIC)) != _MAGIC:  # Another program's stream may have this suffix too.
+            return None
         return dict(pa.ipc.open_file(file).schema.metadata or {}).get(ORIGIN_KEY.encode())
 
 
