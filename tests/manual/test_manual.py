@@ -36,7 +36,7 @@ def missing_from(page, names):
     return {name for name in names if not re.search(rf"`{name}\b", text)}
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/tutorial.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/tutorial.md", "docs/recipes.md"])
 def test_the_snippets_run_as_written(page, tmp_path):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     try:
@@ -45,7 +45,8 @@ def test_the_snippets_run_as_written(page, tmp_path):
         LocalCluster(tmp_path / "cluster").down()
         shutil.rmtree(tmp_path / "cluster", ignore_errors=True)
     assert pq.read_metadata(tmp_path / "pairs.parquet").num_rows > 100
-    assert (tmp_path / "pairs.png").exists() and (tmp_path / "raw.root").exists()
+    assert list(tmp_path.glob("raw*.root"))
+    assert (tmp_path / "pairs.png").exists() or page == "docs/recipes.md"
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
