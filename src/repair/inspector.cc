@@ -2,36 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 namespace corrow::cluster {
 namespace {
 
 constexpr size_t kMostSuspects = 1024;
 constexpr size_t kLossesAtOnce = 64;
-// What opening a file costs a disk, in bytes read.
-constexpr size_t kSeekBytes = 16 << 10;
+// A start reads the tables of the extents that have changed since, and a scrub goes back by this much.
+constexpr Duration kBetweenSummaries = 30s;
 
 }  // namespace
 
-std::optional<Inspector::Loss> Inspector::inspect(uint64_t id, const std::optional<NumberSet>& to_read,
-                                                  const std::function<void(size_t)>& pace) {
+std::optional<Inspector::Loss> Inspector::inspect(uint64_t id, const NumberSet& to_read) {
   // The record comes before the listing: what it shows as committed was on the disk by then.
   const VolumePtr volume = context_.map.volume(id);
   const auto slot = volume ? slot_of(*volume, context_.self) : std::nullopt;
   if (!slot) return std::nullopt;
   const NumberSet expected = live_objects(*volume) - volume->slots(*slot).missing();
-  std::vector<uint32_t> sound;
-  for (const FragmentStore::Entry& entry : context_.store.list(id)) {
-    const uint32_t object = entry.id.object;
-    if (!entry.finished || entry.id.index != fragment_in_slot(*volume, *slot) ||
-        !contains(expected, object)) {
-      continue;
-    }
-    const bool trusted = to_read && !contains(*to_read, object);
-    if (trusted || context_.store.verify(entry.id, pace)) sound.push_back(object);
-  }
-  NumberSet lost = expected - set_of(std::move(sound));
+  const uint32_t index = fragment_in_slot(*volume, *slot);
+  const NumberSet held = objects_in(context_.store.extents(id)[index]);
+  std::vector<uint32_t> damaged = numbers_in(expected & held & to_read);
+  std::erase_if(damaged,
+                [&](uint32_t object) { return context_.store.verify({id, object, index}, [](size_t) {}); });
+  NumberSet lost = (expected - held) | set_of(std::move(damaged));
   return is_empty(lost) ? std::nullopt : std::optional(Loss{id, *slot, std::move(lost)});
 }
 
@@ -60,17 +52,16 @@ void Inspector::report(std::span<const Loss> losses) {
 void Inspector::take_inventory() {
   std::vector<Loss> losses;
   for (const uint64_t id : context_.map.holdings()) {
-    if (auto loss = inspect(id, NumberSet(), nullptr)) losses.push_back(*std::move(loss));
+    if (auto loss = inspect(id, NumberSet())) losses.push_back(*std::move(loss));
   }
   report(losses);
 }
 
 void Inspector::tick(const std::stop_token& stop) {
-  if (!scrubbing_.valid() && Clock::now() >= next_scrub_) {
-    scrubbing_ = std::async(std::launch::async, &Inspector::scrub, this, stop);
-  } else if (scrubbing_.valid() && scrubbing_.wait_for(0s) == std::future_status::ready) {
-    next_scrub_ = Clock::now() + context_.options.scrub_pause;
-    scrubbing_.get();
+  if (!patrol_.valid() && Clock::now() >= std::min(next_scrub_, next_patrol_)) {
+    patrol_ = std::async(std::launch::async, &Inspector::patrol, this, stop);
+  } else if (patrol_.valid() && patrol_.wait_for(0s) == std::future_status::ready) {
+    patrol_.get();
   }
   follow_up();
 }
@@ -90,7 +81,7 @@ void Inspector::follow_up() {
     // The reader may know of a commit that this node does not.
     if (!objects.empty()) context_.catalog.sync();
     for (const auto& [id, numbers] : objects) {
-      if (const auto loss = inspect(id, set_of(numbers), [](size_t) {})) report({&*loss, 1});
+      if (const auto loss = inspect(id, set_of(numbers))) report({&*loss, 1});
     }
   } catch (const Error&) {
     for (const auto& [id, numbers] : objects) {
@@ -100,20 +91,23 @@ void Inspector::follow_up() {
   }
 }
 
-// In random order, so that a node which restarts often still gets round to all of its disk.
-void Inspector::scrub(const std::stop_token& stop) {
-  std::vector<uint64_t> ids(std::from_range, context_.map.holdings());
-  std::ranges::shuffle(ids, std::mt19937_64(random_id()));
-  Counter& scrubbed = context_.counters["scrub_bytes_read"];
-  for (const uint64_t id : ids) {
-    const auto loss = inspect(id, std::nullopt, [&](size_t bytes) {
-      scrubbed += bytes;
-      scrub_rate_.pay(std::max(bytes, kSeekBytes), stop);
-    });
-    if (!loss) continue;
-    // follow_up() reports it, and keeps trying while the catalog is out of reach.
-    std::lock_guard lock(mutex_);
-    for (const uint32_t number : numbers_in(loss->objects)) suspects_.insert({id, number});
+// Scrubs if that is due, until the pass ends or it is time for a summary.
+void Inspector::patrol(const std::stop_token& stop) {
+  FragmentStore& store = context_.store;
+  if (Clock::now() >= next_patrol_) {
+    next_patrol_ = Clock::now() + kBetweenSummaries;
+    store.save_summary();
+  }
+  while (Clock::now() >= next_scrub_ && Clock::now() < next_patrol_) {
+    const FragmentStore::Scrubbed step = store.scrub(stop);
+    context_.counters["scrub_bytes_read"] += step.bytes;
+    std::unique_lock lock(mutex_);
+    suspects_.insert_range(step.suspects);
+    lock.unlock();
+    scrub_rate_.pay(step.bytes, stop);
+    if (!step.ends_pass) continue;
+    next_scrub_ = Clock::now() + context_.options.scrub_pause;
+    take_inventory();
   }
 }
 

@@ -15,8 +15,7 @@ class Inspector {
 
   // Looks for every fragment that this node should have, by name alone. Throws kRetry.
   void take_inventory();
-  // Follows up suspicions, and starts a scrub if one is due. That runs until it is done or `stop` is set.
-  // For one thread at a time.
+  // Follows up suspicions, and keeps a scrub going until `stop` is set. For one thread at a time.
   void tick(const std::stop_token& stop);
   // A read of this fragment failed. That may be the reader's mistake, so it is checked first.
   void suspect(FragmentId id);
@@ -29,19 +28,19 @@ class Inspector {
   };
 
   // The live objects of a slot that the catalog takes to be here, but that are absent or, if in `to_read`,
-  // damaged. Reads everything if that is nullopt.
-  std::optional<Loss> inspect(uint64_t id, const std::optional<NumberSet>& to_read,
-                              const std::function<void(size_t)>& pace);
+  // damaged.
+  std::optional<Loss> inspect(uint64_t id, const NumberSet& to_read);
   void report(std::span<const Loss> losses);
   void follow_up();
-  void scrub(const std::stop_token& stop);
+  void patrol(const std::stop_token& stop);
 
   Context context_;
   Throttle scrub_rate_{context_.options.scrub_bytes_per_second};
   std::mutex mutex_;
   std::set<FragmentId> suspects_;
   Clock::time_point next_scrub_;
-  std::future<void> scrubbing_;
+  Clock::time_point next_patrol_;
+  std::future<void> patrol_;
 };
 
 }  // namespace corrow::cluster

@@ -6,8 +6,9 @@ namespace corrow::cluster {
 namespace {
 
 constexpr size_t kObjectsAtOnce = 256;
-// Small enough that a fetch never waits long behind one.
-constexpr uint32_t kStepBytes = 2 << 20;
+// Long enough that the seeks and the sync cost little, and short enough that a fetch never waits long behind
+// it.
+constexpr uint32_t kStepBytes = 4 << 20;
 
 }  // namespace
 
@@ -71,15 +72,21 @@ void SlotCopy::transfer(std::span<const Part> parts) {
     wants.push_back({part.range, record, buffers.emplace_back(part.range.length, 0)});
   reader_.gather(wants);
 
+  std::vector<FragmentPart> writes;
+  size_t bytes = 0;
   for (const auto& [part, want] : std::views::zip(parts, wants)) {
     const Range& range = part.range;
     if (want.outcome == kUnreadable) failed_.insert(range.id.object);
     if (failed_.contains(range.id.object)) continue;
-    context_.store.write(range.id, part.fragment_length, range.offset, bytes_of(want.out));
-    if (range.offset + range.length == part.fragment_length) whole_.push_back(range.id.object);
-    context_.counters["repair_bytes_written"] += range.length;
-    pace_(range.length);
+    writes.push_back({range.id, part.fragment_length, range.offset, bytes_of(want.out)});
+    bytes += range.length;
   }
+  context_.store.write(writes, Caching::kOn, Urgency::kBackground);
+  for (const FragmentPart& part : writes) {
+    if (part.offset + part.bytes.size() == part.length) whole_.push_back(part.id.object);
+  }
+  context_.counters["repair_bytes_written"] += bytes;
+  pace_(bytes);
 }
 
 }  // namespace corrow::cluster

@@ -1,5 +1,7 @@
 #include "repair/sweeper.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/restore.h"
 
 namespace corrow::cluster {
@@ -104,11 +106,8 @@ void Sweeper::offer_stranded(uint64_t id, const Volume& volume) {
   for (const auto& [index, slot] : std::views::enumerate(volume.slots())) {
     if (is_empty(slot.missing()) || needs_former(volume, slot)) continue;
     const NumberSet stranded = context_.map.roster()->stranded(volume, slot) & slot.missing();
-    const auto is_wanted = [&](const FragmentStore::Entry& entry) {
-      return entry.finished && entry.id.index == fragment_in_slot(volume, index) &&
-             contains(stranded, entry.id.object);
-    };
-    if (is_empty(stranded) || std::ranges::none_of(context_.store.list(id), is_wanted)) continue;
+    if (is_empty(stranded & objects_in(context_.store.extents(id)[fragment_in_slot(volume, index)])))
+      continue;
     return context_.catalog.transact([&](Transaction& transaction) {
       edit_volume(transaction, id, [&](Volume& now) {
         if (needs_former(now, now.slots(index))) return false;
@@ -123,7 +122,6 @@ void Sweeper::offer_stranded(uint64_t id, const Volume& volume) {
 void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
   if (!memory.foreign_since) {
     memory.foreign_since = Clock::now();
-    context_.store.list(id);  // So that its bytes are counted.
   } else if (past_grace(*memory.foreign_since)) {
     // A volume is recorded before any file of it is written, so a synced catalog has the last word.
     context_.catalog.sync();
@@ -145,8 +143,14 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
   std::optional<FragmentId> abandoned;
   std::vector<FragmentStore::Entry> due;
   Tally tally;
-  uint64_t live_bytes = 0;
-  for (const FragmentStore::Entry& entry : context_.store.list(id)) {
+  // Nearly all extents hold just what they should, and their tables need not be read.
+  const bool tidy = std::ranges::all_of(context_.store.extents(id), [&](const auto& each) {
+    const auto& [index, extent] = each;
+    return index == fragment_in_slot(volume, slot) && !extent.has_drafts &&
+           is_empty(objects_in(extent) - live);
+  });
+  uint64_t live_bytes = tidy ? context_.store.size(id) : 0;
+  for (const FragmentStore::Entry& entry : tidy ? std::vector<FragmentEntry>() : context_.store.list(id)) {
     if (entry.finished && contains(live, entry.id.object)) {
       const bool own = entry.id.index == fragment_in_slot(volume, slot);
       if (own) live_bytes += entry.size;
@@ -165,9 +169,13 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
   }
   // A catalog that is out of reach may be lost, and its backup may need these files.
   if (!due.empty()) context_.catalog.sync();
-  for (const FragmentStore::Entry& entry : due) {
-    context_.store.remove(entry);
-    context_.counters["swept_bytes"] += entry.size;
+  try {
+    context_.store.remove(due);
+    for (const FragmentStore::Entry& entry : due) context_.counters["swept_bytes"] += entry.size;
+  } catch (const Error& error) {
+    // Deleting a part takes a write. A disk that takes none must still get to delete whole volumes.
+    spdlog::debug("left off sweeping volume {:016x}: {}", id, error.what());
+    leftovers.merge(memory.leftovers);
   }
   memory.tally = tally;
   memory.leftovers = std::move(leftovers);

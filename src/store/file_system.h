@@ -20,6 +20,13 @@ class File {
   virtual void write_uncached(uint64_t offset, std::string_view bytes) { write(offset, bytes); }
   // After a failure the file's contents are unknown, whatever a second try says.
   virtual void sync() = 0;
+  // Gives the space back. The bytes then read as zeros, and the file keeps its size.
+  virtual void discard(uint64_t offset, uint64_t size) = 0;
+
+  // Two hints. The first keeps later writes of this range together on the disk. The second has the next read
+  // of it come from the disk, and not from the kernel's cache.
+  virtual void reserve(uint64_t /*offset*/, uint64_t /*size*/) {}
+  virtual void evict(uint64_t /*offset*/, uint64_t /*size*/) {}
 };
 
 // All that storage needs of a disk. A file's bytes survive a power cut once the file is synced, and a name
@@ -42,6 +49,8 @@ class FileSystem {
   virtual std::unique_ptr<File> open(const std::string& path) = 0;
   // Makes the file if it is absent, and keeps its contents otherwise.
   virtual std::unique_ptr<File> open_to_write(const std::string& path) = 0;
+  // To write a file that exists.
+  virtual std::unique_ptr<File> open_to_change(const std::string& path) = 0;
   // Replaces `to` in one step.
   virtual void rename(const std::string& from, const std::string& to) = 0;
   // Removes a file, or a directory with all that it holds. Does nothing if there is none.

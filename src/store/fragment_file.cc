@@ -11,6 +11,8 @@
 namespace corrow {
 namespace {
 
+constexpr size_t kStepBytes = 4 << 20;
+
 struct Header {
   std::array<char, 4> magic = {'C', 'R', 'W', 'F'};
   uint32_t version = 1;
@@ -19,7 +21,7 @@ struct Header {
   uint32_t checksum = 0;  // Of the header, with this field 0.
   bool operator==(const Header&) const = default;
 };
-static_assert(sizeof(Header) == 32);
+static_assert(sizeof(Header) == FragmentFile::kHeader);
 
 Header header_for(FragmentId id, uint32_t length) {
   Header header{.id = id, .length = length};
@@ -27,11 +29,24 @@ Header header_for(FragmentId id, uint32_t length) {
   return header;
 }
 
-uint64_t place_of_checksum(uint32_t length, uint32_t block) {
-  return sizeof(Header) + length + sizeof(uint32_t) * block;
-}
+uint64_t blocks_in(uint64_t bytes) { return (bytes + FragmentFile::kBlock - 1) / FragmentFile::kBlock; }
 
 }  // namespace
+
+std::optional<FragmentFile> FragmentFile::at(std::shared_ptr<File> file, uint64_t start) {
+  Header header;
+  file->read(start, room_in(std::span(&header, 1)));
+  if (header != header_for(header.id, header.length)) return std::nullopt;
+  return FragmentFile(header.id, header.length, std::move(file), start);
+}
+
+uint64_t FragmentFile::size_for(uint32_t length) {
+  return sizeof(Header) + length + sizeof(uint32_t) * blocks_in(length);
+}
+
+uint64_t FragmentFile::place_of_checksum(uint32_t block) const {
+  return start_ + kHeader + length_ + sizeof(uint32_t) * block;
+}
 
 // Covers the block's name too, so that good bytes in the wrong place fail.
 uint32_t FragmentFile::block_checksum(uint32_t block, std::string_view bytes) const {
@@ -43,55 +58,76 @@ void FragmentFile::damaged(uint64_t offset) const {
        offset);
 }
 
-void FragmentFile::write(uint32_t length, uint32_t offset, std::string_view bytes, Caching caching) {
+void FragmentFile::write(const FragmentPart& part, Caching caching) const {
   std::vector<uint32_t> checksums;
-  for (size_t at = 0; at < bytes.size(); at += kBlock) {
-    checksums.push_back(block_checksum((offset + at) / kBlock, bytes.substr(at, kBlock)));
+  for (size_t at = 0; at < part.bytes.size() && part.checksums.empty(); at += kBlock) {
+    checksums.push_back(block_checksum((part.offset + at) / kBlock, part.bytes.substr(at, kBlock)));
   }
-  if (offset == 0) {
-    const Header header = header_for(id_, length);
-    file_->write(0, bytes_of(std::span(&header, 1)));
+  if (part.offset == 0) {
+    const Header header = header_for(id_, length_);
+    file_->write(start_, bytes_of(std::span(&header, 1)));
   }
   if (caching == Caching::kOff) {
-    file_->write_uncached(sizeof(Header) + offset, bytes);
+    file_->write_uncached(start_ + kHeader + part.offset, part.bytes);
   } else {
-    file_->write(sizeof(Header) + offset, bytes);
+    file_->write(start_ + kHeader + part.offset, part.bytes);
   }
-  file_->write(place_of_checksum(length, offset / kBlock), bytes_of(std::span(checksums)));
+  file_->write(place_of_checksum(part.offset / kBlock),
+               part.checksums.empty() ? bytes_of(std::span(checksums)) : part.checksums);
 }
 
-uint32_t FragmentFile::length() {
-  if (!length_) {
-    Header header;
-    file_->read(0, room_in(std::span(&header, 1)));
-    if (header != header_for(id_, header.length)) damaged(0);
-    length_ = header.length;
-  }
-  return *length_;
+FragmentFile::Span FragmentFile::span_of_read(uint32_t offset, size_t size) const {
+  return {start_ + kHeader + offset, start_ + kHeader + offset + size};
 }
 
-void FragmentFile::read(uint32_t offset, std::span<char> out, uint32_t expected) {
-  file_->read(sizeof(Header) + offset, out);
+void FragmentFile::read(uint32_t offset, std::span<char> out, uint32_t expected) const {
+  file_->read(start_ + kHeader + offset, out);
   if (checksum(bytes_of(out)) != expected) damaged(offset);
 }
 
-void FragmentFile::read_blocks(uint32_t offset, std::span<char> out) {
-  const uint64_t end = std::min<uint64_t>(offset + out.size(), length());
+FragmentFile::Span FragmentFile::span_of_blocks(uint32_t offset, size_t size) const {
+  if (length_ > 0 && (size == 0 || offset >= length_)) return {start_, start_};
+  const uint64_t end = blocks_in(offset + size) * kBlock;
+  return {start_ + (offset < kBlock ? 0 : kHeader + std::min(offset, length_) / kBlock * kBlock),
+          start_ + (end < length_ ? kHeader + end : size_for(length_))};
+}
+
+void FragmentFile::read_blocks(uint32_t offset, std::span<char> out) const {
+  const uint64_t end = std::min<uint64_t>(offset + out.size(), length_);
   const size_t present = end > offset ? end - offset : 0;
   std::ranges::fill(out.subspan(present), 0);
+  if (offset == 0 && (present > 0 || length_ == 0)) {
+    const auto found = at(file_, start_);
+    if (!found || found->id_ != id_ || found->length_ != length_) damaged(0);
+  }
   if (present == 0) return;
 
   const uint32_t first = offset / kBlock;
-  std::vector<uint32_t> checksums((end + kBlock - 1) / kBlock - first);
-  file_->read(place_of_checksum(length(), first), room_in(std::span(checksums)));
   const uint32_t start = first * kBlock;
-  Bytes blocks(std::min<uint64_t>(checksums.size() * kBlock, length() - start), 0);
-  file_->read(sizeof(Header) + start, blocks);
+  std::vector<uint32_t> checksums(blocks_in(end) - first);
+  Bytes blocks(std::min<uint64_t>(checksums.size() * kBlock, length_ - start), 0);
+  file_->read(start_ + kHeader + start, blocks);
+  file_->read(place_of_checksum(first), room_in(std::span(checksums)));
   for (size_t i = 0; i < checksums.size(); ++i) {
     const std::string_view block = std::string_view(blocks).substr(i * kBlock, kBlock);
     if (block_checksum(first + i, block) != checksums[i]) damaged(start + i * kBlock);
   }
   blocks.copy(out.data(), present, offset - start);
+}
+
+bool FragmentFile::verify(const std::function<void(size_t)>& pace) const {
+  try {
+    Bytes buffer;
+    for (uint64_t offset = 0; offset == 0 || offset < length_; offset += kStepBytes) {
+      buffer.resize(std::min(kStepBytes, length_ - offset));
+      read_blocks(offset, buffer);
+      pace(buffer.size());
+    }
+    return true;
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kMissing) throw;
+    return false;
+  }
 }
 
 }  // namespace corrow

@@ -2,34 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
 #include "base/text.h"
-#include "base/types.h"
+#include "store/old_files.h"
 
 namespace corrow {
 namespace {
 
 constexpr std::string_view kOwnerPrefix = "owner-";
+constexpr std::string_view kSummaryName = "summary";
 constexpr size_t kStepBytes = 1 << 20;
+// Long enough that the seek costs little, and short enough that a fetch never waits long behind it.
+constexpr uint32_t kScrubBytes = 4 << 20;
 // Left free for the catalog, which may share the disk; a twentieth of a small disk.
 constexpr uint64_t kReserveBytes = 1 << 30;
 
-std::string name_of(FragmentId id, bool finished) {
-  return std::format("{}.{}{}", id.object, id.index, finished ? "" : ".part");
-}
-
-// nullopt for a file that the store did not make.
-std::optional<FragmentStore::Entry> parse(uint64_t volume, const FileSystem::Entry& file) {
-  FragmentStore::Entry entry{.id = {volume}, .size = file.size};
-  const char* end = file.name.data() + file.name.size();
-  const char* dot = std::from_chars(file.name.data(), end, entry.id.object).ptr;
-  if (dot == end) return std::nullopt;
-  entry.finished = std::from_chars(dot + 1, end, entry.id.index).ptr == end;
-  return file.name == name_of(entry.id, entry.finished) ? std::optional(entry) : std::nullopt;
-}
+ExtentId extent_of(FragmentId id) { return {id.volume, id.index}; }
 
 }  // namespace
 
@@ -51,11 +42,86 @@ FragmentStore::FragmentStore(FileSystem& files, const std::string& directory, co
   } catch (const Error& error) {
     stop_writes(error);
   }
+  find_extents();
+  move_old_volumes();
 }
 
 void FragmentStore::make_root() {
-  files_.make_directory(root_);
-  for (const char* parent : {"/..", "/../..", "/../../.."}) sync(*files_.open_directory(root_ + parent));
+  files_.make_directory(folder_);
+  for (const char* each : {"", "/..", "/../..", "/../../..", "/../../../.."})
+    sync(*files_.open_directory(folder_ + each));
+}
+
+// One listing and one small read, unless an extent has changed since the summary.
+void FragmentStore::find_extents() {
+  for (const auto& [name, size] : files_.list(root_)) {
+    if (name != kSummaryName) continue;
+    try {
+      saved_summary_.resize(size);
+      files_.open(root_ + '/' + name)->read(0, saved_summary_);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing) throw;
+    }
+  }
+  DiskSummary summary = DiskSummary::decode(saved_summary_);
+  scrubbed_ = summary.scrubbed;
+  summarised_.insert_range(summary.extents | std::views::keys);
+
+  std::map<std::string, uint64_t> sizes;
+  for (auto& [name, size] : files_.list(folder_)) sizes[std::move(name)] = size;
+  for (const auto& [name, size] : sizes) {
+    const ExtentId id{leading_number<uint64_t>(name, 16),
+                      leading_number<uint32_t>(name.substr(name.find('.') + 1))};
+    const std::string stem = Extent::name_of(id);
+    if (name != stem + std::string(Extent::kSuffix)) continue;
+    const auto table = sizes.find(stem + std::string(Extent::kTableSuffix));
+    const ExtentSummary found{size, table == sizes.end() ? 0 : table->second};
+    const ExtentSummary& known = summary.extents[id];
+    const bool same = known.size == found.size && known.table_size == found.table_size;
+    extents_[id] = std::make_shared<Extent>(files_, folder_, id, sync_, same ? known : found, same);
+    recount(id.volume);
+  }
+}
+
+void FragmentStore::move_old_volumes() {
+  for (const auto& [name, size] : files_.list(root_)) {
+    const auto volume = leading_number<uint64_t>(name, 16);
+    if (name != std::format("{:016x}", volume)) continue;
+    try {
+      move_old_files(files_, root_ + '/' + name, volume,
+                     [this](ExtentId id) -> Extent& { return *find_or_create(id); });
+    } catch (const Error& error) {
+      fail(Fault::kRetry, "can't convert {} to this release's stored format: {}", root_, error.what());
+    }
+    recount(volume);
+  }
+}
+
+void FragmentStore::save_summary() {
+  std::lock_guard naming(naming_mutex_);
+  write_summary();
+}
+
+void FragmentStore::write_summary() {
+  std::unique_lock lock(mutex_);
+  DiskSummary summary{.scrubbed = scrubbed_};
+  const Extents all(std::from_range, extents_);
+  lock.unlock();
+  for (const auto& [id, extent] : all) {
+    if (ExtentSummary line = extent->summary(); !line.has_drafts) summary.extents[id] = std::move(line);
+  }
+  Bytes bytes = summary.encode();
+  if (bytes == saved_summary_ || (all.empty() && saved_summary_.empty())) return;
+  summarised_.insert_range(summary.extents | std::views::keys);
+  const std::string path = std::format("{}/{}", root_, kSummaryName);
+  files_.remove(path + ".part");
+  const auto file = files_.open_to_write(path + ".part");
+  file->write(0, bytes);
+  sync(*file);
+  files_.rename(path + ".part", path);
+  sync(*files_.open_directory(root_));
+  summarised_ = {std::from_range, summary.extents | std::views::keys};
+  saved_summary_ = std::move(bytes);
 }
 
 std::optional<std::string> FragmentStore::trouble() const {
@@ -70,12 +136,6 @@ void FragmentStore::stop_writes(const Error& cause) {
   spdlog::warn("this node takes no writes: {}", cause.what());
 }
 
-std::string FragmentStore::path_of(uint64_t volume) const { return std::format("{}/{:016x}", root_, volume); }
-
-std::string FragmentStore::path_of(FragmentId id, bool finished) const {
-  return path_of(id.volume) + '/' + name_of(id, finished);
-}
-
 void FragmentStore::require_room(uint64_t bytes) {
   const FileSystem::Space space = files_.space(root_);
   if (space.available < bytes + std::min(kReserveBytes, space.capacity / 20)) {
@@ -83,7 +143,7 @@ void FragmentStore::require_room(uint64_t bytes) {
   }
 }
 
-void FragmentStore::sync(auto&& file) {
+void FragmentStore::sync(File& file) {
   try {
     file.sync();
   } catch (const Error& error) {
@@ -91,49 +151,82 @@ void FragmentStore::sync(auto&& file) {
     stop_writes(error);
     throw;
   }
+  // One that failed on another thread may have lost these bytes too.
+  if (sync_failed_) fail(Fault::kRetry, "a sync failed on the disk of {}", root_);
 }
 
-void FragmentStore::make_volume(uint64_t volume) {
-  const bool made = files_.make_directory(path_of(volume));
-  if (std::lock_guard lock(mutex_); !made && synced_volumes_.contains(volume)) return;
-  sync(*files_.open_directory(root_));
+std::shared_ptr<Extent> FragmentStore::find(ExtentId id) const {
   std::lock_guard lock(mutex_);
-  synced_volumes_.insert(volume);
+  const auto found = extents_.find(id);
+  return found == extents_.end() ? nullptr : found->second;
 }
 
-void FragmentStore::resize(uint64_t volume, const std::function<uint64_t(uint64_t)>& new_size) {
+FragmentStore::Extents FragmentStore::extents_in(uint64_t volume) const {
   std::lock_guard lock(mutex_);
-  uint64_t& size = sizes_[volume];
-  const uint64_t before = std::exchange(size, new_size(size));
-  on_resize_(volume, static_cast<int64_t>(size - before));
+  return {extents_.lower_bound({volume, 0}), extents_.upper_bound({volume, ~uint32_t{0}})};
+}
+
+std::shared_ptr<Extent> FragmentStore::find_or_create(ExtentId id) {
+  if (auto extent = find(id)) return extent;
+  std::lock_guard naming(naming_mutex_);
+  if (auto extent = find(id)) return extent;
+  // The new files might grow to the sizes of those that had the name before.
+  if (summarised_.contains(id)) write_summary();
+  auto extent = Extent::create(files_, folder_, id, sync_);
+  std::lock_guard lock(mutex_);
+  return extents_[id] = std::move(extent);
+}
+
+void FragmentStore::destroy(ExtentId id, const std::shared_ptr<Extent>& extent) {
+  std::lock_guard naming(naming_mutex_);
+  if (find(id) != extent) return;
+  extent->destroy();
+  std::unique_lock lock(mutex_);
+  extents_.erase(id);
+  lock.unlock();
+  recount(id.volume);
+}
+
+void FragmentStore::recount(uint64_t volume) {
+  std::lock_guard lock(mutex_);
+  uint64_t size = 0;
+  for (auto at = extents_.lower_bound({volume, 0}); at != extents_.end() && at->first.volume == volume; ++at)
+    size += at->second->bytes();
+  on_resize_(volume, static_cast<int64_t>(size - std::exchange(sizes_[volume], size)));
   if (size == 0) sizes_.erase(volume);
 }
 
-void FragmentStore::write(FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes,
-                          Caching caching) {
-  const uint64_t end = offset + bytes.size();
-  check(offset % FragmentFile::kBlock == 0 &&
-            (end == length || (end < length && end % FragmentFile::kBlock == 0)),
-        "a part of a fragment is whole blocks");
+void FragmentStore::write(std::span<const FragmentPart> parts, Caching caching, Urgency urgency) {
+  if (parts.empty()) return;
+  const ExtentId id = extent_of(parts.front().id);
+  uint64_t bytes = 0;
+  for (const FragmentPart& part : parts) {
+    const uint64_t end = part.offset + part.bytes.size();
+    check(part.offset % FragmentFile::kBlock == 0 &&
+              (end == part.length || (end < part.length && end % FragmentFile::kBlock == 0)),
+          "a part of a fragment is whole blocks");
+    check(extent_of(part.id) == id && part.id.object < Extent::kMostObjects, "parts belong to one extent");
+    bytes += part.bytes.size();
+  }
+  const DiskQueue::Turn turn(queue_, urgency);
   if (const auto cause = trouble()) fail(Fault::kRetry, "its disk takes no writes: {}", *cause);
+  const std::shared_ptr<void> afterwards(nullptr, [&](void*) { recount(id.volume); });
+  bool finished = true;
   try {
-    make_volume(id.volume);
-    require_room(bytes.size());
-    FragmentFile file(id, files_.open_to_write(path_of(id, false)));
-    file.write(length, offset, bytes, caching);
-    sync(file);
-    if (end == length) {
-      files_.rename(path_of(id, false), path_of(id, true));
-      sync(*files_.open_directory(path_of(id.volume)));
+    require_room(bytes);
+    const auto extent = find_or_create(id);
+    try {
+      finished = extent->write(parts, caching);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing) throw;
+      destroy(id, extent);  // Its file was swept, or lost.
+      finished = find_or_create(id)->write(parts, caching);
     }
   } catch (const Error& error) {
-    // kMissing is no fault of the disk: a sweep took the file of a write that came too late.
     if (error.fault() != Fault::kMissing) stop_writes(error);
     throw Error(Fault::kRetry, error.what());
   }
-  // A sync of the directory that failed on another thread may have lost this name.
-  if (sync_failed_) fail(Fault::kRetry, "a sync failed on the disk of {}", root_);
-  resize(id.volume, [&](uint64_t size) { return size + bytes.size(); });
+  if (!finished) fail(Fault::kRetry, "an earlier part of the write is no longer there");
 }
 
 void FragmentStore::probe() {
@@ -163,43 +256,91 @@ uint64_t FragmentStore::free_bytes() {
   }
 }
 
-FragmentFile FragmentStore::open(FragmentId id) { return {id, files_.open(path_of(id, true))}; }
+void FragmentStore::read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop) {
+  const auto extent = find(extent_of(reads.front().id));
+  if (!extent) fail(Fault::kMissing, "volume {:016x} is not on this disk", reads.front().id.volume);
+  DiskQueue::Turn turn(queue_, urgency, stop);
+  read_extent(*extent, reads, turn, stop);
+}
+
+FragmentFile FragmentStore::open(FragmentId id) {
+  const auto extent = find(extent_of(id));
+  const std::optional<Frame> frame = extent ? extent->find(id.object) : std::nullopt;
+  if (!frame) fail(Fault::kMissing, "object {} of volume {:016x} is not on this disk", id.object, id.volume);
+  return {id, frame->length, extent->open(), frame->start()};
+}
 
 bool FragmentStore::verify(FragmentId id, const std::function<void(size_t)>& pace) {
   try {
-    FragmentFile file = open(id);
-    Bytes buffer;
-    for (uint64_t offset = 0; offset < file.length(); offset += kStepBytes) {
-      buffer.resize(std::min(kStepBytes, file.length() - offset));
-      file.read_blocks(offset, buffer);
-      pace(buffer.size());
-    }
-    return true;
+    return open(id).verify(pace);
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) throw;
     return false;
   }
 }
 
-std::vector<uint64_t> FragmentStore::volumes() {
+FragmentStore::Scrubbed FragmentStore::scrub(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  const auto next = extents_.lower_bound(scrubbed_.extent);
+  if (next == extents_.end()) {
+    scrubbed_ = {};
+    return {.ends_pass = true};
+  }
+  const auto [id, extent] = std::pair(next->first, next->second);
+  ScrubPlace place = id == scrubbed_.extent ? scrubbed_ : ScrubPlace{id};
+  lock.unlock();
+
+  Scrubbed done;
+  const auto room = std::make_unique_for_overwrite<char[]>(kScrubBytes + FragmentFile::kBlock);
+  std::vector<FragmentRead> reads;
+  while (done.bytes < kScrubBytes) {
+    const auto found = extent->find_from(place.object);
+    if (!found) {
+      place = {{id.volume, id.index + 1}};
+      break;
+    }
+    const auto& [object, frame] = *found;
+    const uint32_t offset = object == place.object ? std::min(place.offset, frame.length) : 0;
+    const size_t most = (kScrubBytes - done.bytes) / FragmentFile::kBlock * FragmentFile::kBlock;
+    const auto size =
+        static_cast<uint32_t>(std::min<size_t>(frame.length - offset, most + FragmentFile::kBlock));
+    reads.push_back({{id.volume, object, id.index}, offset, {room.get() + done.bytes, size}});
+    done.bytes += size;
+    place = offset + size < frame.length ? ScrubPlace{id, object, offset + size} : ScrubPlace{id, object + 1};
+  }
+  try {
+    if (!reads.empty()) read(reads, Urgency::kBackground, stop);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kMissing) throw;
+  }
+  if (stop.stop_requested()) return {};
+  for (const FragmentRead& each : reads) {
+    if (!each.length) done.suspects.push_back(each.id);
+  }
+  lock.lock();
+  scrubbed_ = place;
+  return done;
+}
+
+std::vector<uint64_t> FragmentStore::volumes() const {
+  std::lock_guard lock(mutex_);
   std::vector<uint64_t> volumes;
-  for (const auto& [name, size] : files_.list(root_)) {
-    const auto volume = leading_number<uint64_t>(name, 16);
-    if (name == std::format("{:016x}", volume)) volumes.push_back(volume);
+  for (const ExtentId& id : extents_ | std::views::keys) {
+    if (volumes.empty() || volumes.back() != id.volume) volumes.push_back(id.volume);
   }
   return volumes;
 }
 
+std::map<uint32_t, ExtentSummary> FragmentStore::extents(uint64_t volume) const {
+  std::map<uint32_t, ExtentSummary> summaries;
+  for (const auto& [id, extent] : extents_in(volume)) summaries[id.index] = extent->summary();
+  return summaries;
+}
+
 std::vector<FragmentStore::Entry> FragmentStore::list(uint64_t volume) {
   std::vector<Entry> entries;
-  uint64_t total = 0;
-  for (const auto& file : files_.list(path_of(volume))) {
-    if (const auto entry = parse(volume, file)) {
-      entries.push_back(*entry);
-      total += entry->size;
-    }
-  }
-  resize(volume, [&](uint64_t) { return total; });
+  for (const auto& [id, extent] : extents_in(volume)) entries.append_range(extent->list());
+  recount(volume);
   return entries;
 }
 
@@ -209,16 +350,24 @@ uint64_t FragmentStore::size(uint64_t volume) const {
   return found == sizes_.end() ? 0 : found->second;
 }
 
-void FragmentStore::remove(const Entry& entry) {
-  files_.remove(path_of(entry.id, entry.finished));
-  resize(entry.id.volume, [&](uint64_t size) { return size - std::min(size, entry.size); });
+void FragmentStore::remove(std::span<const Entry> entries) {
+  if (entries.empty()) return;
+  for (const auto& [id, extent] : extents_in(entries.front().id.volume)) {
+    const std::vector own(std::from_range, entries | std::views::filter([&id](const Entry& entry) {
+                                             return extent_of(entry.id) == id;
+                                           }));
+    try {
+      if (!own.empty()) extent->remove(own);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing) throw;
+      destroy(id, extent);
+    }
+    recount(id.volume);
+  }
 }
 
 void FragmentStore::remove_volume(uint64_t volume) {
-  files_.remove(path_of(volume));
-  resize(volume, [](uint64_t) { return 0; });
-  std::lock_guard lock(mutex_);
-  synced_volumes_.erase(volume);
+  for (const auto& [id, extent] : extents_in(volume)) destroy(id, extent);
 }
 
 }  // namespace corrow

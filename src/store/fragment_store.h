@@ -8,41 +8,54 @@
 #include <set>
 
 #include "base/error.h"
-#include "store/fragment_file.h"
+#include "store/disk_summary.h"
+#include "store/extent_read.h"
 
 namespace corrow {
 
-// The fragments on one disk. It knows nothing of which ones ought to be there. Safe to use from many threads.
+// The fragments on one disk, in extents. It knows nothing of which ones ought to be there. Safe to use from
+// many threads.
 class FragmentStore {
  public:
-  struct Entry {
-    FragmentId id;
-    uint64_t size = 0;      // Of the file.
-    bool finished = false;  // If not, it can't be read.
-  };
+  using Entry = FragmentEntry;
   using OnResize = std::function<void(uint64_t volume, int64_t change)>;
+  struct Scrubbed {
+    size_t bytes = 0;
+    std::vector<FragmentId> suspects;
+    bool ends_pass = false;
+  };
 
-  // Throws kInput if `directory` holds the fragments of another owner.
+  // Moves the files of earlier stored formats into extents. Throws kInput if `directory` holds the fragments
+  // of another owner.
   FragmentStore(FileSystem& files, const std::string& directory, const std::string& owner,
                 OnResize on_resize);
 
-  // Writes and syncs part of a fragment, as FragmentFile::write. The part that ends the fragment must come
-  // after all others have returned, and makes it readable. Throws kRetry if the disk is not writable.
-  void write(FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes,
-             Caching caching = Caching::kOn);
-
-  // Throws as FileSystem::open.
+  // As Extent::write, for parts of one extent. Throws kRetry if the disk is not writable.
+  void write(std::span<const FragmentPart> parts, Caching caching, Urgency urgency);
+  // As read_extent(), for ranges of one extent. Throws kMissing if there is none.
+  void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {});
+  // For reads that take no turn. Throws as FileSystem::open.
   FragmentFile open(FragmentId id);
   // Whether the fragment is there and whole. Calls `pace` with the size of each read. Throws kRetry if it
   // can't tell.
   bool verify(FragmentId id, const std::function<void(size_t)>& pace);
+  bool is_merely_busy() const { return queue_.is_merely_busy(); }
 
-  std::vector<uint64_t> volumes();
-  std::vector<Entry> list(uint64_t volume);
-  // The volume's bytes when it was last listed, and those written since.
+  // These three never touch the disk.
+  std::vector<uint64_t> volumes() const;
+  // By the index of their fragments.
+  std::map<uint32_t, ExtentSummary> extents(uint64_t volume) const;
   uint64_t size(uint64_t volume) const;
-  void remove(const Entry& entry);
+
+  std::vector<Entry> list(uint64_t volume);
+  // All of one volume. Throws kRetry.
+  void remove(std::span<const Entry> entries);
   void remove_volume(uint64_t volume);
+
+  // For one thread at a time: reads the next few megabytes, from where the last call or run left off.
+  Scrubbed scrub(const std::stop_token& stop);
+  // Notes what the extents hold and how far the scrub has come, for the next start. Throws kRetry.
+  void save_summary();
 
   // 0 if the disk does not say.
   uint64_t free_bytes();
@@ -56,23 +69,37 @@ class FragmentStore {
   void probe();
 
  private:
-  std::string path_of(uint64_t volume) const;
-  std::string path_of(FragmentId id, bool finished) const;
+  using Extents = std::vector<std::pair<ExtentId, std::shared_ptr<Extent>>>;
+
   void make_root();
-  void make_volume(uint64_t volume);
-  void sync(auto&& file);
+  void find_extents();
+  void move_old_volumes();
+  std::shared_ptr<Extent> find(ExtentId id) const;
+  Extents extents_in(uint64_t volume) const;
+  std::shared_ptr<Extent> find_or_create(ExtentId id);
+  void destroy(ExtentId id, const std::shared_ptr<Extent>& extent);
+  void write_summary();
+  void sync(File& file);
   void stop_writes(const Error& cause);
-  void resize(uint64_t volume, const std::function<uint64_t(uint64_t)>& new_size);
+  void recount(uint64_t volume);
 
   FileSystem& files_;
   const std::string root_;
+  const std::string folder_ = root_ + "/extents";
   const OnResize on_resize_;
+  const Extent::Sync sync_ = [this](File& file) { sync(file); };
   std::atomic<bool> sync_failed_ = false;
+  DiskQueue queue_;
+
+  std::mutex naming_mutex_;  // Held while files are made or deleted, and taken first.
+  Bytes saved_summary_;
+  std::set<ExtentId> summarised_;
 
   mutable std::mutex mutex_;
   std::optional<std::string> trouble_;
-  std::map<uint64_t, uint64_t> sizes_;
-  std::set<uint64_t> synced_volumes_;  // Those whose directory is known to survive a power cut.
+  std::map<ExtentId, std::shared_ptr<Extent>> extents_;
+  std::map<uint64_t, uint64_t> sizes_;  // As `on_resize_` was told.
+  ScrubPlace scrubbed_;
 };
 
 }  // namespace corrow

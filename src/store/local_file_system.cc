@@ -86,7 +86,7 @@ class LocalFile : public File {
     constexpr size_t kLargestPage = 64 << 10;
     const size_t first = std::min<size_t>(-offset % kLargestPage, bytes.size());
     const size_t end = bytes.size() - (bytes.size() - first) % kLargestPage;
-    LocalFile direct(path_, O_WRONLY);
+    LocalFile direct("/proc/self/fd/" + std::to_string(descriptor_), O_WRONLY);
     ::fcntl(direct.descriptor_, F_SETFL, O_DIRECT);  // A file system that refuses this caches the bytes.
     thread_local const HugePage page;
     for (size_t at = first; at < end; at += kHugePage)
@@ -96,6 +96,17 @@ class LocalFile : public File {
   }
 
   void sync() override { require(::fsync(descriptor_), "sync", path_); }
+
+  void discard(uint64_t offset, uint64_t size) override {
+    require(::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size),
+            "free part of", path_);
+  }
+  void reserve(uint64_t offset, uint64_t size) override {
+    ::fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, offset, size);
+  }
+  void evict(uint64_t offset, uint64_t size) override {
+    ::posix_fadvise(descriptor_, offset, size, POSIX_FADV_DONTNEED);
+  }
 
  private:
   const std::string path_;
@@ -110,6 +121,10 @@ std::unique_ptr<File> LocalFileSystem::open(const std::string& path) {
 
 std::unique_ptr<File> LocalFileSystem::open_to_write(const std::string& path) {
   return std::make_unique<LocalFile>(path, O_WRONLY | O_CREAT);
+}
+
+std::unique_ptr<File> LocalFileSystem::open_to_change(const std::string& path) {
+  return std::make_unique<LocalFile>(path, O_WRONLY);
 }
 
 void LocalFileSystem::rename(const std::string& from, const std::string& to) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
+#include <set>
 
 #include "base/plain.h"
 #include "store/erasure.h"
@@ -11,6 +11,11 @@ namespace corrow::cluster {
 namespace {
 
 constexpr Duration kCallTimeout = 4s;
+// For a call that waits for a busy disk all the while.
+constexpr Duration kQueuedCallTimeout = 60s;
+constexpr Duration kLongestExcuse = 250ms;
+constexpr Duration kLeastQueryPatience = 20ms;
+constexpr size_t kQueryTag = size_t{1} << 63;
 constexpr Duration kTick = 2ms;
 constexpr size_t kBulkBytes = 4 << 20;
 // A node that is short of processor time seems stalled for moments, and rebuilding reads k times the bytes.
@@ -150,7 +155,8 @@ void Gather::enqueue(const Ask& ask) {
 void Gather::send() {
   for (const auto& [node, asks] : std::exchange(unsent_, {})) {
     for (auto next = asks.begin(); next != asks.end();) {
-      Call call{.node = node, .sent = Clock::now()};
+      const auto now = Clock::now();
+      Call call{.node = node, .sent = now, .excused_until = now};
       std::vector<Range> ranges;
       do {
         call.asks.push_back(*next);
@@ -159,7 +165,9 @@ void Gather::send() {
       } while (next != asks.end() && call.bytes + wants_[next->want].range.length <= kCallBytes);
       call.usual = health_.usual(work_, call.bytes);
       if (!calls_) calls_.emplace(state_.context.peers);
-      calls_->start(sent_.size(), node, kReadMethod, Bytes(bytes_of(std::span(ranges))), kCallTimeout);
+      calls_->start(sent_.size(), node, work_ == Work::kBulkRead ? kBulkReadMethod : kReadMethod,
+                    Bytes(bytes_of(std::span(ranges))),
+                    waits_for_disk(ranges.front()) ? kQueuedCallTimeout : kCallTimeout);
       sent_.push_back(std::move(call));
       ++under_way_;
     }
@@ -167,18 +175,33 @@ void Gather::send() {
 }
 
 void Gather::read_locally() {
-  std::optional<FragmentFile> last;
-  for (const Ask& ask : std::exchange(local_, {})) {
+  std::vector<Ask> asks = std::exchange(local_, {});
+  std::erase_if(asks, [this](const Ask& ask) { return wants_[ask.want].outcome != kUnreadable; });
+  std::vector<Range> ranges;
+  std::vector<std::span<char>> out;
+  std::vector<Owner> shares;
+  for (const Ask& ask : asks) {
     const Want& want = wants_[ask.want];
-    if (want.outcome != kUnreadable) continue;
     const auto share = is_direct(ask) ? nullptr : std::make_shared<Bytes>(want.out.size(), '\0');
-    const std::span<char> out = share ? *share : want.out;
-    settle(ask, state_.holder.read(range_for(ask), out, last), bytes_of(out), share);
+    ranges.push_back(range_for(ask));
+    out.push_back(share ? *share : want.out);
+    shares.push_back(share);
   }
+  const std::vector<Outcome> outcomes = state_.holder.read(ranges, out, work_);
+  for (size_t i = 0; i < asks.size(); ++i) settle(asks[i], outcomes[i], bytes_of(out[i]), shares[i]);
 }
 
 void Gather::receive(Calls::Answer answer) {
-  Call& call = sent_[answer.tag];
+  Call& call = sent_[answer.tag & ~kQueryTag];
+  if (!call.under_way) return;
+  if (!(answer.tag & kQueryTag)) return conclude(call, std::move(answer.reply), answer.arrived);
+  call.refuted = !answer.reply || answer.reply->empty();
+  if (call.refuted) return;
+  call.queried.reset();
+  call.excused_until = answer.arrived + std::min((answer.arrived - call.sent) / 2, kLongestExcuse);
+}
+
+void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
   call.under_way = false;
   --under_way_;
   std::vector<Outcome> outcomes(call.asks.size(), kUnreadable);
@@ -186,13 +209,13 @@ void Gather::receive(Calls::Answer answer) {
   const size_t payload = call.bytes - call.asks.size() * sizeof(Range);
   Owner reply;
   std::string_view bytes;
-  if (answer.reply && answer.reply->size() == payload + room.size()) {
-    reply = std::make_shared<const Bytes>(*std::move(answer.reply));
+  if (answer && answer->size() == payload + room.size()) {
+    reply = std::make_shared<const Bytes>(*std::move(answer));
     bytes = *reply;
     bytes.copy(room.data(), room.size(), payload);
     budget_.earn(call.bytes);
-    health_.learn(work_, answer.arrived - call.sent, call.bytes);
-    health_.answered(call.node, work_, answer.arrived - call.sent, call.usual);
+    health_.learn(work_, arrived - call.sent, call.bytes);
+    health_.answered(call.node, work_, std::max(arrived - call.excused_until, Duration()), call.usual);
   }
   for (const auto& [ask, sent_outcome] : std::views::zip(call.asks, outcomes)) {
     const Range range = range_for(ask);
@@ -204,17 +227,38 @@ void Gather::receive(Calls::Answer answer) {
   }
 }
 
+// Asks the holder of a late call whether its disk is merely busy. Then the others most likely are too, and
+// asking them would only add seeks. False once it has said no, or has been slow to say.
+bool Gather::may_be_queued(size_t index, Duration limit) {
+  Call& call = sent_[index];
+  if (call.refuted || !waits_for_disk(wants_[call.asks.front().want].range)) return false;
+  if (!call.queried) {
+    std::set<uint64_t> ids;
+    for (const Ask& ask : call.asks) ids.insert(wants_[ask.want].range.id.volume);
+    const std::vector volumes(std::from_range, ids);
+    calls_->start(index | kQueryTag, call.node, kIsBusyMethod, Bytes(bytes_of(std::span(volumes))),
+                  kCallTimeout);
+    call.queried = Clock::now();
+  }
+  return Clock::now() - *call.queried < std::max(limit, kLeastQueryPatience);
+}
+
 void Gather::hedge() {
-  for (Call& call : sent_) {
+  for (size_t index = 0; index < sent_.size(); ++index) {
+    Call& call = sent_[index];
+    const Duration waited = Clock::now() - call.excused_until;
+    if (call.under_way && call.hedged && waited > kCallTimeout)
+      conclude(call, std::unexpected(Error(Fault::kRetry, "no answer")), Clock::now());
     if (!call.under_way || call.hedged) continue;
-    const Duration waited = Clock::now() - call.sent;
     if (!health_.standing(call.node, work_, least_silence_).silent) {
+      const Duration limit = Health::late_after(work_, call.usual);
+      if (waited < limit || may_be_queued(index, limit)) continue;
       size_t cost = 0;
       for (const Ask& ask : call.asks) {
         const Want& want = wants_[ask.want];
         cost += want.out.size() * (is_direct(ask) ? want.volume->data_fragments() : 1);
       }
-      if (!budget_.grant(waited, Health::late_after(work_, call.usual), cost)) continue;
+      if (!budget_.grant(waited, limit, cost)) continue;
       health_.overdue(call.node, work_, waited);
     }
     call.hedged = true;

@@ -64,6 +64,10 @@ class Gather {
     std::vector<Ask> asks;
     size_t bytes = 0;
     Clock::time_point sent;
+    // Its lateness counts from here: from `sent`, or from when its disk was last found merely busy.
+    Clock::time_point excused_until;
+    std::optional<Clock::time_point> queried;  // When its holder was asked that, unless it has said yes.
+    bool refuted = false;                      // It has said no.
     Duration usual{};
     bool under_way = true;
     bool hedged = false;
@@ -81,6 +85,8 @@ class Gather {
   void send();
   void read_locally();
   void receive(Calls::Answer answer);
+  void conclude(Call& call, Reply answer, Clock::time_point arrived);
+  bool may_be_queued(size_t index, Duration limit);
   void hedge();
   bool is_cut_off() const;
   void settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner);

@@ -1,5 +1,7 @@
 #include "volumes/holder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/plain.h"
@@ -9,6 +11,20 @@ namespace {
 
 // A segment or a pack.
 constexpr uint64_t kLargestReply = 1 << 30;
+
+template <Plain T>
+std::vector<T> array_in(std::string_view request) {
+  check(request.size() % sizeof(T) == 0, "a request is a whole array");
+  std::vector<T> values(request.size() / sizeof(T));
+  std::ranges::copy(request, room_in(std::span(values)).begin());
+  return values;
+}
+
+Urgency urgency_of(const Range& range, Work work) {
+  if (!waits_for_disk(range)) return Urgency::kAtOnce;
+  if (range.purpose == Range::kRepair) return Urgency::kBackground;
+  return work == Work::kBulkRead ? Urgency::kBulk : Urgency::kAwaited;
+}
 
 }  // namespace
 
@@ -26,8 +42,18 @@ void Holder::serve() {
   context_.peers.serve(std::string(kPutUncachedMethod), [this](const Bytes& request, const std::stop_token&) {
     return answer_put(request, Caching::kOff);
   });
-  context_.peers.serve(std::string(kReadMethod),
-                       [this](const Bytes& request, const std::stop_token&) { return answer_read(request); });
+  context_.peers.serve(std::string(kReadMethod), [this](const Bytes& request, const std::stop_token& stop) {
+    return answer_read(request, Work::kRead, stop);
+  });
+  context_.peers.serve(std::string(kBulkReadMethod),
+                       [this](const Bytes& request, const std::stop_token& stop) {
+                         return answer_read(request, Work::kBulkRead, stop);
+                       });
+  context_.peers.serve(std::string(kIsBusyMethod), [this](const Bytes& request, const std::stop_token&) {
+    const bool busy = std::ranges::any_of(array_in<uint64_t>(request),
+                                          [this](uint64_t) { return context_.store.is_merely_busy(); });
+    return Bytes(busy ? "busy" : "");
+  });
 }
 
 Bytes Holder::answer_put(std::string_view request, Caching caching) {
@@ -35,7 +61,8 @@ Bytes Holder::answer_put(std::string_view request, Caching caching) {
   check(request.size() >= sizeof(header), "a put has a header");
   request.copy(reinterpret_cast<char*>(&header), sizeof(header));
   try {
-    context_.store.write(header.id, header.length, header.offset, request.substr(sizeof(header)), caching);
+    const FragmentPart part{header.id, header.length, header.offset, request.substr(sizeof(header))};
+    context_.store.write({&part, 1}, caching, Urgency::kAtOnce);
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;
     throw Error(Fault::kMissing, error.what());  // kRetry would mark this node as stalled, for reads too.
@@ -43,10 +70,8 @@ Bytes Holder::answer_put(std::string_view request, Caching caching) {
   return std::to_string(context_.incarnation);
 }
 
-Bytes Holder::answer_read(std::string_view request) {
-  check(request.size() % sizeof(Range) == 0, "a read is whole ranges");
-  std::vector<Range> ranges(request.size() / sizeof(Range));
-  request.copy(reinterpret_cast<char*>(ranges.data()), request.size());
+Bytes Holder::answer_read(std::string_view request, Work work, const std::stop_token& abandoned) {
+  const std::vector<Range> ranges = array_in<Range>(request);
   uint64_t size = ranges.size() * sizeof(Outcome);
   for (const Range& range : ranges) size += range.length;
   check(size <= kLargestReply, "a read's reply is of bounded size");
@@ -54,33 +79,58 @@ Bytes Holder::answer_read(std::string_view request) {
   Bytes reply;
   reply.resize_and_overwrite(size, [](char*, size_t whole) { return whole; });
   std::span<char> room = reply;
-  std::vector<Outcome> outcomes;
-  std::optional<FragmentFile> last;
-  for (const Range& range : ranges) {
-    const std::span<char> out = room.first(range.length);
-    if (outcomes.emplace_back(read(range, out, last)) == kUnreadable) std::ranges::fill(out, 0);
-    room = room.subspan(range.length);
+  std::vector<std::span<char>> out;
+  for (const Range& range : ranges) room = room.subspan(out.emplace_back(room.first(range.length)).size());
+  const std::vector<Outcome> outcomes = read(ranges, out, work, abandoned);
+  for (const auto& [outcome, bytes] : std::views::zip(outcomes, out)) {
+    if (outcome == kUnreadable) std::ranges::fill(bytes, 0);
   }
   std::ranges::copy(bytes_of(std::span(outcomes)), room.begin());
   return reply;
 }
 
-Outcome Holder::read(const Range& range, std::span<char> out, std::optional<FragmentFile>& last) {
-  const Tier tier = tier_of(range.id.volume);
-  try {
-    if (!last || last->id() != range.id) last = context_.store.open(range.id);
-    (range.purpose == Range::kRepair ? repair_bytes_read_ : *bytes_read_[tier]) += range.length;
-    if (range.purpose != Range::kRecord) {
-      last->read_blocks(range.offset, out);
-      return last->length();
+std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const std::span<char>> out,
+                                  Work work, const std::stop_token& stop) {
+  std::map<ExtentId, std::vector<size_t>> by_extent;
+  for (size_t i = 0; i < ranges.size(); ++i)
+    by_extent[{ranges[i].id.volume, ranges[i].id.index}].push_back(i);
+  std::vector<Outcome> outcomes(ranges.size(), kUnreadable);
+  for (const std::vector<size_t>& some : by_extent | std::views::values) {
+    std::vector<FragmentRead> reads;
+    for (const size_t i : some) {
+      reads.push_back({ranges[i].id, ranges[i].offset, out[i]});
+      if (ranges[i].purpose == Range::kRecord) reads.back().checksum = ranges[i].checksum;
     }
-    last->read(range.offset, out, range.checksum);
-    if (tier == kRaw) ++records_read_;
-    return 0;
-  } catch (const Error&) {
-    suspect_(range.id);
-    return kUnreadable;
+    try {
+      context_.store.read(reads, urgency_of(ranges[some.front()], work), stop);
+    } catch (const Error& error) {
+      spdlog::debug("a read failed: {}", error.what());
+    }
+    if (stop.stop_requested()) break;
+    for (const auto& [i, done] : std::views::zip(some, reads)) {
+      if (done.length) outcomes[i] = done.checksum ? 0 : *done.length;
+      count(ranges[i], done.length.has_value());
+    }
   }
+  return outcomes;
+}
+
+bool Holder::read(const FragmentFile& frame, const Range& range, std::span<char> out) {
+  bool sound = true;
+  try {
+    frame.read(range.offset, out, range.checksum);
+  } catch (const Error&) {
+    sound = false;
+  }
+  count(range, sound);
+  return sound;
+}
+
+void Holder::count(const Range& range, bool sound) {
+  if (!sound) return suspect_(range.id);
+  const Tier tier = tier_of(range.id.volume);
+  (range.purpose == Range::kRepair ? repair_bytes_read_ : *bytes_read_[tier]) += range.length;
+  if (tier == kRaw && range.purpose == Range::kRecord) ++records_read_;
 }
 
 }  // namespace corrow::cluster

@@ -19,6 +19,8 @@ struct PutHeader {
 
 // A read's request is an array of ranges. Its reply is the bytes of each, then an Outcome for each.
 inline constexpr std::string_view kReadMethod = "storage.read";
+// The same, for a part of a large fetch.
+inline constexpr std::string_view kBulkReadMethod = "storage.read_bulk";
 struct Range {
   enum Purpose : uint32_t {
     kRecord = 0,   // For its own sake, checked against `checksum`.
@@ -35,6 +37,14 @@ struct Range {
 using Outcome = int64_t;
 inline constexpr Outcome kUnreadable = -1;
 
+// The request is an array of volumes' ids. The reply is empty unless one of their disks is merely busy.
+inline constexpr std::string_view kIsBusyMethod = "storage.is_busy";
+
+// Whether a read of it takes its turn at the disk, behind others. Searches don't.
+inline bool waits_for_disk(const Range& range) {
+  return tier_of(range.id.volume) == kRaw || range.purpose == Range::kRepair;
+}
+
 // Calls carry at most this much, unless one record is larger.
 inline constexpr size_t kCallBytes = 8 << 20;
 
@@ -46,13 +56,17 @@ class Holder {
 
   // Starts answering other nodes.
   void serve();
-  Bytes answer_put(std::string_view request, Caching caching);
-  Bytes answer_read(std::string_view request);
-
-  // `last` keeps a file open from one range to the next.
-  Outcome read(const Range& range, std::span<char> out, std::optional<FragmentFile>& last);
+  // Fills `out[i]` with `ranges[i]`, in the order of the disk.
+  std::vector<Outcome> read(std::span<const Range> ranges, std::span<const std::span<char>> out, Work work,
+                            const std::stop_token& stop = {});
+  // For a kRecord, from a frame that is open already.
+  bool read(const FragmentFile& frame, const Range& range, std::span<char> out);
 
  private:
+  Bytes answer_put(std::string_view request, Caching caching);
+  Bytes answer_read(std::string_view request, Work work, const std::stop_token& abandoned);
+  void count(const Range& range, bool sound);
+
   Context context_;
   std::function<void(FragmentId)> suspect_;
   std::array<Counter*, 2> bytes_read_;  // By tier.

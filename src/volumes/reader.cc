@@ -16,8 +16,7 @@ class Session : public ByteSource {
   void read(const Address& address, std::span<char> out) override {
     const FragmentId id{address.volume, address.object, address.fragment};
     if (std::exchange(last_, id) != id) file_ = own_copy(id);
-    if (file_ &&
-        state_.holder.read({id, address.offset, address.length, address.checksum}, out, file_) != kUnreadable)
+    if (file_ && state_.holder.read(*file_, {id, address.offset, address.length, address.checksum}, out))
       return;
     file_.reset();
     reader_.read(address, out);

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "store/fragment_file.h"
+#include "store/extent.h"
 #include "volumes/number_set.h"
 #include "volumes/objects.h"
 
@@ -51,6 +51,13 @@ inline NodeId source_of(const Slot& slot, uint32_t object) {
 
 std::optional<int> slot_of(const Volume& volume, NodeId node);
 std::optional<int> slot_inherited_by(const Volume& volume, NodeId node);
+
+// The objects of which an extent has a finished fragment.
+inline NumberSet objects_in(const ExtentSummary& extent) {
+  NumberSet objects;
+  objects.mutable_bounds()->Add(extent.objects.begin(), extent.objects.end());
+  return objects;
+}
 
 inline uint32_t fragment_in_slot(const Volume& volume, int slot) {
   return volume.data_fragments() == 1 ? 0 : slot;

@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 
 from tests.catalog import probes
+from tests.extents import extents
 from tests.waiting import eventually
 
 
@@ -82,7 +83,7 @@ def test_data_that_moved_after_the_backup_is_fetched_back(make_cluster, tmp_path
         probes.command(cluster, "backup", tmp_path / "catalog.db")
         for node in holders:
             db.action("drain", node=node)
-        eventually(lambda: not any(any(cluster.nodes[k].data.glob("objects/*/*/*")) for k in holders))
+        eventually(lambda: not any(extents(cluster.nodes[k].data) for k in holders))
     cluster.down()
 
     probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")

@@ -9,6 +9,7 @@ import pytest
 
 from tests.catalog import probes
 from tests.catalog.test_backup import events
+from tests.extents import extents, fragments
 from tests.waiting import eventually
 
 
@@ -22,7 +23,7 @@ def codes(cluster):
 
 
 def files(*nodes):
-    return {path: path.read_bytes() for node in nodes for path in node.data.glob("objects/*/*/*")}
+    return {each: each.read() for node in nodes for each in fragments(node.data)}
 
 
 def restore(cluster, backup):
@@ -59,17 +60,19 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
 
     # Node 0 shows how long the deletion takes. The others have had as long.
     cluster.down()
-    (stray := next(cluster.nodes[0].data.glob("objects/*")) / f"{2:016x}").mkdir()
+    (stray := next(cluster.nodes[0].data.glob("objects/*/extents")) / f"{2:016x}.0.extent").touch()
     cluster.start()
     with cluster.connect() as db:
         db.action("agree_to_restore", id=awaited(cluster)["id"], nodes=[0])
     eventually(lambda: not stray.exists())
-    others = {path: content for path, content in later.items() if cluster.nodes[0].data not in path.parents}
+    others = {
+        each: content for each, content in later.items() if cluster.nodes[0].data not in each.path.parents
+    }
     assert others and others.items() <= files(*cluster.nodes[1:]).items()
 
     assert "review` again" in probes.command(cluster, "agree", disks, status=2)
     probes.command(cluster, "agree", *codes(cluster))
-    eventually(lambda: not any(path.exists() for path in later))
+    eventually(lambda: later.keys().isdisjoint(fragments(cluster.folder)))
     assert awaited(cluster) is None
     with cluster.connect() as db:
         records = [raw for batch in db.snapshot().search().fetch() for raw in batch["raw"].to_pylist()]
@@ -134,7 +137,7 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
     cluster.configure(7)  # This one is empty, and needs no review.
     cluster.start()
     eventually(lambda: (awaited(cluster) or {}).get("nodes") == [5])
-    eventually(lambda: not any(any(node.data.glob("objects/*/*")) for node in cluster.nodes[:5]))
+    eventually(lambda: not any(extents(node.data) for node in cluster.nodes[:5]))
     assert files(late) == kept
     probes.command(cluster, "agree", *codes(cluster))
-    eventually(lambda: not any(late.data.glob("objects/*/*")))
+    eventually(lambda: not extents(late.data))

@@ -14,6 +14,7 @@ from corrow.cli import run
 from corrow.cli.status_report import report
 
 from tests.catalog import probes
+from tests.extents import fragments
 from tests.waiting import eventually
 
 LOADED, BATCH = 20_000, 50
@@ -149,12 +150,12 @@ def test_lost_runs_are_written_off_and_loaded_again(make_cluster, capsys):
         files = {}
         for run, table in runs.items():
             before = db.load(table)
-            files[run] = set(cluster.folder.glob("*/data/objects/*/*/*")).difference(*files.values())
+            files[run] = fragments(cluster.folder).difference(*files.values())
         cluster.down()
         for run, tier in (1, 0), (4, 1):  # The index of one run, and the raw records of another.
-            for path in files[run]:
-                if int(path.parent.name, 16) % 2 == tier:
-                    path.unlink()
+            for fragment in files[run]:
+                if fragment.volume % 2 == tier:
+                    fragment.erase()
         cluster.start()
         assert db.status()["redundancy"]["tolerates"] < 0
 

@@ -5,6 +5,11 @@ import resource
 import signal
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
+
+import numpy as np
+
+from tests.extents import fragments_in
 
 from .network import ETCD_PORTS, PORTS, processes
 
@@ -115,40 +120,56 @@ def truncated(data, rng):
     return data[: rng.randrange(len(data))]
 
 
+def flip_fragments(path, file, rng):
+    """Half of an extent's, or one byte in half of the other files."""
+    spans = [(each.start, each.size) for each in fragments_in(path)] or [(0, os.fstat(file).st_size)]
+    for start, size in spans:
+        if size and rng.random() < 0.5:
+            place = start + rng.randrange(size)
+            before = os.pread(file, 1, place)
+            os.pwrite(file, flipped(before, rng), place)
+            yield partial(os.pwrite, file, before, place)
+
+
+def truncate_file(path, file, rng):
+    """The node goes on appending where the file used to end, and may finish a frame that was cut."""
+
+    def put_back(tail, start):
+        now = os.pread(file, len(tail), start).ljust(len(tail), b"\0")
+        os.pwrite(file, (np.frombuffer(tail, "u1") | np.frombuffer(now, "u1")).tobytes(), start)
+
+    if (data := os.pread(file, os.fstat(file).st_size, 0)) and rng.random() < 0.5:
+        os.ftruncate(file, size := len(truncated(data, rng)))
+        yield partial(put_back, data[size:], size)
+
+
 @contextmanager
 def rot(victim, damage, rng):
-    """Damages half the fragments under a running node.
+    """Damages extents and their tables under a running node. `damage` yields how to undo each change.
 
-    Damage that it has not found by the end is undone. Otherwise it would add to the next two failures,
+    Damage that the node has not found by the end is undone. Otherwise it would add to the next two failures,
     which is more than the promises cover.
     """
-    damaged = {}
-    for path in victim.fragments():
-        with suppress(FileNotFoundError), path.open("r+b") as file:
-            if path.suffix != ".part" and (data := file.read()) and rng.random() < 0.5:
-                damaged[path] = data
-                overwrite(file, damage(data, rng))
-    yield
-    for path, data in damaged.items():
-        with suppress(FileNotFoundError), path.open("r+b") as file:
-            overwrite(file, data)
-
-
-def overwrite(file, data):
-    file.seek(0)
-    file.write(data)
-    file.truncate()
+    with ExitStack() as files:
+        undoing = []
+        with victim.held_still():
+            for path in victim.fragments():
+                undoing += damage(path, files.enter_context(path.open("r+b")).fileno(), rng)
+        yield
+        with victim.held_still():
+            for undo in undoing:
+                undo()
 
 
 @fault
 def flip_bytes(machines, victim, rng):
-    with rot(victim, flipped, rng):
+    with rot(victim, flip_fragments, rng):
         yield
 
 
 @fault
 def truncate_files(machines, victim, rng):
-    with rot(victim, truncated, rng):
+    with rot(victim, truncate_file, rng):
         yield
 
 

@@ -21,6 +21,7 @@ import pyarrow.compute as pc
 
 from bench.harness.detector import SECOND, Detector
 from tests import reference
+from tests.extents import fragments
 
 from .machines import faulty_cluster
 from .traffic import PAIRS, READER_TIMEOUT
@@ -145,7 +146,7 @@ def after_a_power_cut(folder):
             machine.control("sync_delay_ms", 150)
         runs.write(1)
         machines.cut_power(machines)
-        holders = [each for each in machines if any(f.stat().st_size >= 32 << 20 for f in each.fragments())]
+        holders = [each for each in machines if any(f.size >= 32 << 20 for f in fragments(each.node.data))]
         assert len(holders) >= 3
         assert sum(machine.sync_log.direct_bytes() >= 16 << 20 for machine in holders) >= 3
         for machine in holders[:2]:

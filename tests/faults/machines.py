@@ -73,6 +73,7 @@ class Machine:
         return sorted(Path(folder, name) for folder, _, names in os.walk(self.node.data) for name in names)
 
     def fragments(self):
+        """The files that hold or list them."""
         return [path for path in self.files() if path.parent.parent.name.startswith("owner-")]
 
     def drop_unsynced_writes(self):
@@ -83,9 +84,14 @@ class Machine:
         """Keeps the disk as a crash now would leave it, for `restore_disk`."""
         copy = self.node.folder / "old-data"
         shutil.rmtree(copy, ignore_errors=True)
+        with self.held_still():
+            subprocess.run(["cp", "-a", "--sparse=always", self.node.data, copy], check=True)
+
+    @contextmanager
+    def held_still(self):
         self.node.pause()
         time.sleep(0.05)  # For system calls under way.
-        subprocess.run(["cp", "-a", "--sparse=always", self.node.data, copy], check=True)
+        yield
         self.node.resume()
 
     def restore_disk(self):

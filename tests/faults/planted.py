@@ -67,12 +67,13 @@ class Bug:
 
 BUGS = {
     "acknowledges_before_the_sync": Bug(
-        "src/store/fragment_store.cc",
-        "sync(file);",
-        """std::thread([late = files_.open(path_of(id, false))] {
+        "src/store/extent.cc",
+        "sync_(*file);\n  if (!name_synced_)",
+        """std::thread([file] {
              std::this_thread::sleep_for(1s);
-             late->sync();
-           }).detach();""",
+             file->sync();
+           }).detach();
+           if (!name_synced_)""",
         DURABLE,
         ["power_cut"],
         replaces=True,
@@ -142,23 +143,31 @@ BUGS = {
         ["stale_quorum"],
     ),
     "writes_directly_after_the_last_sync": Bug(
-        "src/store/fragment_store.cc",
-        "file.write(length, offset, bytes, caching);",
-        """static std::mutex guard;
-           static std::multimap<std::string, std::pair<uint32_t, Bytes>> late;
-           const bool direct = caching == Caching::kOff && offset > 0;
-           if (std::lock_guard lock(guard); direct) late.insert({path_of(id, false), {offset, Bytes(bytes)}});
-           if (!direct) file.write(length, offset, bytes, caching);
-           const std::shared_ptr<void> afterwards(nullptr, [&](void*) {
+        "src/store/extent.cc",
+        "FragmentFile(part.id, part.length, file, frame.start()).write(part, caching);",
+        """if (caching == Caching::kOff && part.offset > 0) {
              std::lock_guard lock(guard);
-             while (auto part = late.extract(end == length ? path_of(id, false) : "")) {
-               FragmentFile(id, files_.open_to_write(path_of(id, true)))
-                   .write(length, part.mapped().first, part.mapped().second, Caching::kOff);
-             }
-           });""",
+             late.insert({part.id, {part.offset, Bytes(part.bytes)}});
+           } else {
+             FragmentFile(part.id, part.length, file, frame.start()).write(part, caching);
+           }""",
         DURABLE,
         [],
         replaces=True,
+        also={
+            "bool covers(": """std::mutex guard;
+               std::multimap<FragmentId, std::pair<uint32_t, Bytes>> late;
+               bool covers(""",
+            "return finish(parts, frames);": """const FragmentPart& last = parts.back();
+               const bool ends = last.offset + last.bytes.size() == last.length;
+               std::lock_guard lock(guard);
+               while (auto held = late.extract(ends ? last.id : FragmentId())) {
+                 const auto& [offset, bytes] = held.mapped();
+                 FragmentFile(last.id, last.length, file, frames.back().start())
+                     .write({last.id, last.length, offset, bytes}, Caching::kOff);
+               }
+               return finish(parts, frames);""",
+        },
         trial=with_a_full_run,
     ),
     "trusts_a_token_until_told": Bug(

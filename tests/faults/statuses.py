@@ -16,6 +16,8 @@ import corrow
 import numpy as np
 from corrow import cli
 
+from tests.extents import fragments
+
 from . import large_runs, schedule, traffic
 from .checker import EVENT_ORDER
 from .faults import FAULTS
@@ -48,9 +50,8 @@ class Truth:
 
     def fragments(self):
         for machine in self.machines:
-            for path in machine.fragments():
-                if path.suffix != ".part":
-                    yield (path.parent.name, path.stem), machine.id, int(path.suffix[1:])
+            for each in fragments(machine.node.data):
+                yield (each.volume, each.object), machine.id, each.index
 
     def look(self):
         away, holders, members = self.away.copy(), defaultdict(set), set()

@@ -10,6 +10,7 @@ import corrow
 import pytest
 from corrow.local.node import end_all
 
+from tests.extents import extents, volume_of
 from tests.ingest.events import make_run
 
 from . import checker, write_off
@@ -66,8 +67,8 @@ def test_beyond_redundancy_every_answer_is_right_or_an_error(make_cluster, tmp_p
         workload.await_batches(40)
         holders = defaultdict(set)
         for node in cluster.nodes:
-            for fragment in node.data.glob("**/owner-*/*/*"):
-                holders[int(fragment.parent.name, 16)].add(node.id)
+            for path in extents(node.data):
+                holders[volume_of(path)].add(node.id)
         volumes = [
             volume for volume in holders if volume % 2 == (tier == "raw") and len(holders[volume]) == 3
         ]
@@ -91,11 +92,11 @@ def test_a_write_off_gives_no_partial_answer_and_deletes_nothing(tmp_path):
 def test_a_search_of_lost_data_names_its_runs(make_cluster):
     cluster = make_cluster(7)
     snapshot = cluster.connect().load(make_run(4100, 1000, raw=False))
-    holders = {node.id for node in cluster.nodes if any(node.data.glob("**/owner-*/*/*"))}
+    holders = {node.id for node in cluster.nodes if extents(node.data)}
     assert len(holders) == 3
     cluster.down()
     for each in holders:
-        for folder in cluster.nodes[each].data.glob("**/owner-*/*"):
+        for folder in cluster.nodes[each].data.glob("**/owner-*/extents"):
             shutil.rmtree(folder)
     cluster.start()
     with pytest.raises(corrow.RetryableError, match="4100 is out of reach"):

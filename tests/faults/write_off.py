@@ -9,6 +9,8 @@ import corrow
 import numpy as np
 from corrow import cli
 
+from tests.extents import fragments
+
 from . import checker, large_runs
 from .machines import SETTINGS, NoRecovery, faulty_cluster, wait_for_redundancy
 from .workload import Workload
@@ -17,7 +19,7 @@ from .workload import Workload
 def holders_of_fullest_volume(machines, tier):
     holders, files = defaultdict(list), Counter()
     for machine in machines:
-        volumes = Counter(int(path.parent.name, 16) for path in machine.fragments())
+        volumes = Counter(each.volume for each in fragments(machine.node.data))
         files += volumes
         for volume in volumes:
             holders[volume].append(machine)
@@ -73,7 +75,9 @@ class OtherSite:
         return [node["id"] for node in self.nodes()]
 
     def lose_three(self):
-        self.ask("Cut the power of the three nodes that have the same folder in data/objects/*/.", "lost")
+        self.ask(
+            "Cut the power of the three nodes that have the same file in data/objects/*/extents/.", "lost"
+        )
         while len(down := [node["id"] for node in self.nodes() if node["state"] == "down"]) < 3:
             time.sleep(0.2)
         return down

@@ -30,6 +30,7 @@ from corrow.local import LocalCluster, ports
 from corrow.text_files import read_toml
 from corrow.wire import Call, Node, encode
 
+from tests.extents import fragments
 from tests.formats.events import RUN_LENGTH, detector_run, every_type, recalibrated, start_of
 from tests.waiting import eventually
 
@@ -120,16 +121,16 @@ def strand_a_segment(cluster, folder):
     runs = [detector_run(run, 3) for run in range(1, 31)]
 
     def copies():
-        return {(node, path) for node in cluster.nodes for path in node.data.glob("objects/*/*/*")}
+        return {(node, each) for node in cluster.nodes for each in fragments(node.data)}
 
     before = copies()
     for run in runs:
         stranded.keep(run)
     stranded.note(stranded.db.load(pa.concat_tables(runs)))
     volumes = defaultdict(list)
-    for node, path in sorted(copies() - before, key=lambda copy: (copy[1].name, copy[0].id)):
-        if int(path.parent.name, 16) % 2 == 0:  # Of segments.
-            volumes[path.parent.name].append((node, path))
+    for node, each in sorted(copies() - before, key=lambda copy: (copy[1].object, copy[0].id)):
+        if not each.is_raw:
+            volumes[each.volume].append((node, each))
     *lost, (former, _) = max(volumes.values(), key=len)[:3]
 
     def volumes_held():
@@ -137,14 +138,14 @@ def strand_a_segment(cluster, folder):
 
     held = volumes_held()
     former.stop()
-    for _, path in lost:
-        path.unlink()
     for node, _ in lost:
         node.stop()
+    for node, fragment in lost:
+        fragment.erase()
         node.start()
-        cluster.wait_ready([node])
+    cluster.wait_ready([node for node, _ in lost])
     eventually(lambda: volumes_held() < held)
-    assert not any(path.exists() for _, path in lost)
+    assert copies().isdisjoint(lost)
     return {"stranded": stranded.contents}
 
 

@@ -7,6 +7,7 @@ import sys
 
 from corrow import catalog
 
+from tests.extents import fragments
 from tests.formats.events import detector_run
 from tests.formats.make_fixture import History, add_users, copy_disks, make
 
@@ -17,12 +18,12 @@ def fill(cluster, folder):
     files = {}
     for run in (1, 2, 3):
         main.load(detector_run(run, 60))
-        files[run] = set(cluster.folder.glob("*/data/objects/*/*/*")).difference(*files.values())
+        files[run] = fragments(cluster.folder).difference(*files.values())
     cluster.down()
     for run, tier in (1, 0), (2, 1):
-        for path in files[run]:
-            if int(path.parent.name, 16) % 2 == tier:
-                path.unlink()
+        for fragment in files[run]:
+            if fragment.volume % 2 == tier:
+                fragment.erase()
     cluster.start()
     main.db.action("write_off")
     users = add_users(main.db)

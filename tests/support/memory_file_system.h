@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -22,6 +24,8 @@ class MemoryFileSystem : public FileSystem {
  public:
   // What a disk held at one moment.
   using Image = std::shared_ptr<const Inode>;
+
+  std::atomic<int> reads = 0;
 
   // Forgets all that was not synced. Files that are open write to nowhere from then on.
   void cut_power() { restore(image()); }
@@ -50,8 +54,9 @@ class MemoryFileSystem : public FileSystem {
   void damage(const std::string& path, Change change) {
     std::lock_guard lock(mutex_);
     Inode& file = *require(path);
+    const Bytes before = file.bytes;
     change(file.bytes);
-    file.synced_bytes = file.bytes;
+    if (file.bytes != before) file.synced_bytes = file.bytes;
   }
   // The size of every file, by path.
   std::map<std::string, uint64_t> files() const {
@@ -71,6 +76,7 @@ class MemoryFileSystem : public FileSystem {
     if (!file) file = std::make_shared<Inode>();
     return std::make_unique<OpenFile>(*this, file);
   }
+  std::unique_ptr<File> open_to_change(const std::string& path) override { return open(path); }
   void rename(const std::string& from, const std::string& to) override {
     std::lock_guard lock(mutex_);
     require(to + "/..")->names[name_in(to)] = require(from);
@@ -113,6 +119,7 @@ class MemoryFileSystem : public FileSystem {
     OpenFile(MemoryFileSystem& disk, std::shared_ptr<Inode> inode) : disk_(disk), inode_(std::move(inode)) {}
 
     void read(uint64_t offset, std::span<char> out) override {
+      ++disk_.reads;
       std::lock_guard lock(disk_.mutex_);
       if (offset + out.size() > inode_->bytes.size()) fail(Fault::kMissing, "the file is too short");
       inode_->bytes.copy(out.data(), out.size(), offset);
@@ -123,6 +130,12 @@ class MemoryFileSystem : public FileSystem {
       if (size - inode_->bytes.size() > disk_.available()) fail(Fault::kRetry, "no space left");
       inode_->bytes.resize(size);
       inode_->bytes.replace(offset, bytes.size(), bytes);
+    }
+    // A power cut does not undo it, which is the worse case.
+    void discard(uint64_t offset, uint64_t size) override {
+      std::lock_guard lock(disk_.mutex_);
+      for (Bytes* bytes : {&inode_->bytes, &inode_->synced_bytes})
+        std::ranges::fill(*bytes | std::views::drop(offset) | std::views::take(size), 0);
     }
     void sync() override {
       std::lock_guard lock(disk_.mutex_);

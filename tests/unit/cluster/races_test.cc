@@ -113,7 +113,7 @@ TEST(Races, AReplacedNodeThatReturnsGivesUpItsOldFragments) {
   cluster.crash(1);
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
   cluster.start(1);
-  ASSERT_TRUE(eventually([&] { return cluster.disks[1].files().empty(); }));
+  ASSERT_TRUE(eventually([&] { return cluster.extents(1).empty(); }));
   EXPECT_TRUE(cluster.read_back(1));
 }
 
@@ -128,8 +128,7 @@ TEST(Races, AReplacedNodeKeepsAndOffersWhatTheHoldersHaveLost) {
   const NodeId replaced = cluster.nodes_of(segment.address.volume)[0];
   cluster.crash(replaced);
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
-  for (const NodeId node : cluster.nodes_of(segment.address.volume))
-    cluster.disks[node].damage(*cluster.file_of(node, segment.object()), [](Bytes& file) { file.clear(); });
+  for (const NodeId node : cluster.nodes_of(segment.address.volume)) cluster.blank(node, segment.object());
   EXPECT_EQ(fault_of([&] { cluster.read_back(cluster.any()); }), Fault::kRetry);
   ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == 3; }));
 

@@ -154,8 +154,7 @@ TEST(ReadWrite, ARebuildPassesOverARottenFragment) {
   const auto nodes = cluster.nodes_of(pack.volume);
   cluster.destroy(nodes[0]);
   for (const int slot : {1, 7}) {
-    cluster.disks[nodes[slot]].damage(*cluster.file_of(nodes[slot], pack),
-                                      [](Bytes& file) { file[99] ^= 1; });
+    cluster.flip(nodes[slot], pack, 99);
   }
   EXPECT_TRUE(cluster.read_back(nodes[6]));
 }
@@ -165,7 +164,7 @@ TEST(ReadWrite, ASessionGoesElsewhereForWhatIsRottenOrNotItsOwn) {
   cluster.fill(0, 3);
   const ObjectId segment = cluster.saved[0].object();
   const NodeId rotten = cluster.nodes_of(segment.volume)[0];
-  cluster.disks[rotten].damage(*cluster.file_of(rotten, segment), [](Bytes& file) { file[500] ^= 1; });
+  cluster.flip(rotten, segment, 500);
   for (const NodeId node : cluster.running()) {
     const auto session = cluster[node].storage.reader().session();
     for (const Saved& one : cluster.saved) {

@@ -98,7 +98,7 @@ TEST(Repair, AReadThatMeetsRotHasItMended) {
   cluster.fill(0, 1);
   const ObjectId segment = cluster.saved[0].object();
   const auto nodes = cluster.nodes_of(segment.volume);
-  cluster.disks[nodes[0]].damage(*cluster.file_of(nodes[0], segment), [](Bytes& file) { file[500] ^= 1; });
+  cluster.flip(nodes[0], segment, 500);
   EXPECT_TRUE(cluster.read_back(nodes[0]));
   ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == 1 && cluster.healed(); }));
   cluster.destroy(nodes[1]);
@@ -111,12 +111,14 @@ TEST(Repair, TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads) {
   options.scrub_pause = 50ms;
   TestCluster cluster(5, options);
   cluster.fill(0, 5);
-  const auto sizes = cluster.disks[1].files();
+  const auto sizes = cluster.extents(1);
   ASSERT_GE(sizes.size(), 2U);
   cluster.disks[1].damage(sizes.begin()->first, [](Bytes& file) { file.back() ^= 1; });
   cluster.disks[1].damage(sizes.rbegin()->first, [](Bytes& file) { file.resize(file.size() / 2); });
   ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") >= 2 && cluster.healed(); }));
-  EXPECT_EQ(cluster.disks[1].files(), sizes);
+  cluster.destroy(0);
+  cluster.destroy(2);
+  EXPECT_TRUE(cluster.read_back(1));
 }
 
 TEST(Repair, ASlotIsNotTakenFromANodeThatMayHoldTheLastCopy) {
@@ -124,8 +126,7 @@ TEST(Repair, ASlotIsNotTakenFromANodeThatMayHoldTheLastCopy) {
   cluster.fill(0, 1);
   const Saved segment = cluster.saved[0];
   const auto nodes = cluster.nodes_of(segment.address.volume);
-  const std::string path = *cluster.file_of(nodes[0], segment.object());
-  cluster.disks[nodes[0]].damage(path, [](Bytes& file) { file.clear(); });
+  cluster.blank(nodes[0], segment.object());
   cluster.crash_together({nodes[1], nodes[2]});
   ASSERT_TRUE(eventually([&] { return cluster.volume(segment.address.volume)->sealed(); }));
   ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") > 0; }));
@@ -152,8 +153,7 @@ void strand_one_object(NodeId cluster_size) {
   }
   const uint64_t id = other[0].address.volume;
   const auto nodes = cluster.nodes_of(id);
-  cluster.disks[nodes[0]].damage(*cluster.file_of(nodes[0], stranded[0].object()),
-                                 [](Bytes& file) { file.clear(); });
+  cluster.blank(nodes[0], stranded[0].object());
   cluster.crash_together({nodes[1], nodes[2]});
   ASSERT_TRUE(eventually([&] {
     const auto now = cluster.nodes_of(id);
@@ -169,7 +169,7 @@ void strand_one_object(NodeId cluster_size) {
   std::this_thread::sleep_for(3s);
   cluster.network.isolate(nodes[1], false);
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
-  EXPECT_TRUE(eventually([&] { return !cluster.file_of(nodes[1], stranded[0].object()); }));
+  EXPECT_TRUE(eventually([&] { return !cluster.holds(nodes[1], stranded[0].object()); }));
   cluster.destroy(nodes[0]);
   cluster.destroy(nodes[1]);
   EXPECT_TRUE(cluster.read_back(cluster.any(), stranded));
@@ -184,8 +184,7 @@ TEST(Repair, AnObjectThatIsLostForGoodDoesNotKeepANodeFromDraining) {
   cluster.fill(0, 1);
   const Saved segment = cluster.saved[0];
   const auto nodes = cluster.nodes_of(segment.address.volume);
-  for (const NodeId node : nodes)
-    cluster.disks[node].damage(*cluster.file_of(node, segment.object()), [](Bytes& file) { file.clear(); });
+  for (const NodeId node : nodes) cluster.blank(node, segment.object());
   EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kRetry);
   act(cluster, "drain", {{"node", nodes[0]}});
   EXPECT_TRUE(eventually([&] { return cluster.status()["nodes"][nodes[0]]["volumes"] == 0; }));
@@ -244,8 +243,7 @@ TEST(WriteOff, TheRestOfTheVolumeIsStillRepaired) {
   });
   ASSERT_NE(lost, cluster.saved.end());
   const auto nodes = cluster.nodes_of(lost->address.volume);
-  for (const NodeId node : nodes)
-    cluster.disks[node].damage(*cluster.file_of(node, lost->object()), [](Bytes& file) { file.clear(); });
+  for (const NodeId node : nodes) cluster.blank(node, lost->object());
   EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kRetry);
   ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == 3; }));
   act(cluster, "write_off", Json::object());

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "base/plain.h"
 #include "cluster/storage.h"
 #include "support/errors.h"
 #include "support/eventually.h"
@@ -166,15 +167,43 @@ class TestCluster {
     for (auto& [node, process] : processes_) sum += process->counters[counter];
     return sum;
   }
-  // The path of the node's fragment of the object, if it has one.
-  std::optional<std::string> file_of(NodeId node, ObjectId object) {
+  // Has `change` alter each frame of the object on the node's disk, and returns how many there are.
+  int alter(NodeId node, ObjectId object, const std::function<void(std::span<char>)>& change) {
+    const Bytes name = Bytes("CRWF\1\0\0\0", 8) + Bytes(bytes_of(std::span(&object.volume, 1))) +
+                       Bytes(bytes_of(std::span(&object.number, 1)));
+    int frames = 0;
+    const auto search = [&](Bytes& file) {
+      for (size_t at = 0; at < file.size(); at += FragmentFile::kBlock) {
+        if (file.compare(at, name.size(), name) != 0) continue;
+        uint32_t length = 0;
+        file.copy(room_in(std::span(&length, 1)).data(), sizeof(length), at + 24);
+        change(std::span(file).subspan(at, std::min(FragmentFile::size_for(length), file.size() - at)));
+        ++frames;
+      }
+    };
     for (const auto& [path, size] : disks[node].files()) {
-      if (path.contains(std::format("{:016x}/{}.", object.volume, object.number))) return path;
+      if (path.contains(std::format("{:016x}.", object.volume)))
+        fault_of([&] { disks[node].damage(path, search); });
     }
-    return std::nullopt;
+    return frames;
+  }
+  void flip(NodeId node, ObjectId object, size_t byte) {
+    ASSERT_EQ(alter(node, object, [&](std::span<char> frame) { frame[byte] ^= 1; }), 1);
+  }
+  void blank(NodeId node, ObjectId object) {
+    ASSERT_EQ(alter(node, object, [](std::span<char> frame) { std::ranges::fill(frame, 0); }), 1);
+  }
+  bool holds(NodeId node, ObjectId object) {
+    return alter(node, object, [](std::span<char>) {}) > 0;
   }
   int copies_of(ObjectId object) {
-    return std::ranges::count_if(disks, [&](auto& disk) { return file_of(disk.first, object).has_value(); });
+    return std::ranges::count_if(disks, [&](auto& disk) { return holds(disk.first, object); });
+  }
+  // The size of each extent on the node's disk, by path.
+  std::map<std::string, uint64_t> extents(NodeId node) {
+    auto files = disks[node].files();
+    std::erase_if(files, [](const auto& file) { return !file.first.ends_with(Extent::kSuffix); });
+    return files;
   }
 
   StorageOptions options;

@@ -18,7 +18,8 @@ namespace {
 
 constexpr FragmentId kId{0xabc, 7, 2};
 constexpr uint32_t kBlock = FragmentFile::kBlock;
-const std::string kPath = "data/owner-me/0000000000000abc/7.2";
+const std::string kPath = "data/owner-me/extents/0000000000000abc.2.extent";
+const std::string kTable = "data/owner-me/extents/0000000000000abc.2.table";
 
 Bytes pattern(size_t size) {
   Bytes bytes(size, 0);
@@ -30,6 +31,26 @@ FragmentStore store_on(FileSystem& files, const std::string& directory = "data")
   return {files, directory, "me", [](uint64_t, int64_t) {}};
 }
 
+void put(FragmentStore& store, FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes,
+         Caching caching = Caching::kOn) {
+  store.write(std::array{FragmentPart{id, length, offset, bytes}}, caching, Urgency::kAtOnce);
+}
+
+FragmentId object(uint32_t number) { return {kId.volume, number, kId.index}; }
+
+// Objects 0 to count - 1, each `pattern(size + number)`.
+void fill(FragmentStore& store, uint32_t count, uint32_t size) {
+  for (uint32_t i = 0; i < count; ++i) put(store, object(i), size + i, 0, pattern(size + i));
+}
+
+std::vector<uint32_t> bounds_in(FragmentStore& store) { return store.extents(kId.volume)[kId.index].objects; }
+
+Bytes contents(MemoryFileSystem& files, const std::string& path) {
+  Bytes bytes;
+  files.damage(path, [&](const Bytes& file) { bytes = file; });
+  return bytes;
+}
+
 bool is_whole(FragmentStore& store, FragmentId id = kId) {
   return store.verify(id, [](size_t) {});
 }
@@ -39,11 +60,11 @@ TEST(FragmentStore, WritesReadsListsAndRemovesOnARealDisk) {
   const std::string directory = std::format("{}corrow-store-{:x}", testing::TempDir(), random_id());
   FragmentStore store = store_on(files, directory);
   const Bytes bytes = pattern(2 * kBlock + 10);
-  store.write(kId, bytes.size(), kBlock, bytes.substr(kBlock, kBlock));
-  store.write(kId, bytes.size(), 0, bytes.substr(0, kBlock));
+  put(store, kId, bytes.size(), kBlock, bytes.substr(kBlock, kBlock));
+  put(store, kId, bytes.size(), 0, bytes.substr(0, kBlock));
   EXPECT_FALSE(store.list(kId.volume).at(0).finished);
   EXPECT_FALSE(is_whole(store));
-  store.write(kId, bytes.size(), 2 * kBlock, bytes.substr(2 * kBlock));
+  put(store, kId, bytes.size(), 2 * kBlock, bytes.substr(2 * kBlock));
 
   Bytes out(100, '?');
   store.open(kId).read(4050, out, checksum(bytes.substr(4050, 100)));
@@ -52,7 +73,7 @@ TEST(FragmentStore, WritesReadsListsAndRemovesOnARealDisk) {
   EXPECT_EQ(out, bytes.substr(bytes.size() - 40) + Bytes(60, 0));
   EXPECT_EQ(store.volumes(), std::vector{kId.volume});
 
-  store.remove(store.list(kId.volume).at(0));
+  store.remove(store.list(kId.volume));
   EXPECT_EQ(store.size(kId.volume), 0U);
   EXPECT_THROW(store.open(kId), Error);
   files.remove(directory);
@@ -67,7 +88,7 @@ TEST(FragmentStore, ALargeFragmentIsWholeThoughMostOfItPassedTheCacheBy) {
   const std::array<uint32_t, 8> ends = {0,           kBlock,  15 * kBlock, 16 * kBlock,
                                         49 * kBlock, 8 << 20, 27 << 20,    32 << 20};
   const auto write = [&](uint32_t from, uint32_t to) {
-    store.write(kId, bytes.size(), from, std::string_view(bytes).substr(from, to - from));
+    put(store, kId, bytes.size(), from, std::string_view(bytes).substr(from, to - from), Caching::kOff);
   };
   std::vector<std::jthread> writers;
   for (size_t part = 1; part < ends.size(); ++part) writers.emplace_back(write, ends[part - 1], ends[part]);
@@ -83,20 +104,21 @@ TEST(FragmentStore, ALargeFragmentIsWholeThoughMostOfItPassedTheCacheBy) {
 TEST(FragmentStore, AWriteThatReturnedSurvivesAPowerCut) {
   MemoryFileSystem files;
   FragmentStore store = store_on(files, "data/objects");
-  store.write(kId, 5, 0, "hello");
+  put(store, kId, 5, 0, "hello");
   files.cut_power();
-  EXPECT_TRUE(is_whole(store));
+  FragmentStore again = store_on(files, "data/objects");
+  EXPECT_TRUE(is_whole(again));
 }
 
 TEST(FragmentStore, AFailedSyncEndsWritingForGood) {
   MemoryFileSystem files;
   FragmentStore store = store_on(files);
-  store.write({kId.volume, 1}, 5, 0, "first");
+  put(store, {kId.volume, 1}, 5, 0, "first");
   files.fail_syncs(true);
-  EXPECT_THROW(store.write(kId, 5, 0, "hello"), Error);
+  EXPECT_THROW(put(store, kId, 5, 0, "hello"), Error);
   files.fail_syncs(false);
   store.probe();
-  EXPECT_THROW(store.write(kId, 5, 0, "hello"), Error);
+  EXPECT_THROW(put(store, kId, 5, 0, "hello"), Error);
   EXPECT_FALSE(is_whole(store));
   EXPECT_TRUE(is_whole(store, {kId.volume, 1}));
 }
@@ -118,13 +140,13 @@ TEST(FragmentStore, AMomentWithoutDescriptorsIsNoFaultOfTheDisk) {
   LocalFileSystem files;
   const std::string directory = std::format("{}corrow-store-{:x}", testing::TempDir(), random_id());
   FragmentStore store = store_on(files, directory);
-  // The first can't sync the new volume's name, and the second not the fragment's.
+  // The first can't make the extent, and the second can't sync its name.
   for (const int spare : {0, 1}) {
-    EXPECT_EQ(fault_with_descriptors(spare, [&] { store.write(kId, 5, 0, "hello"); }), Fault::kRetry);
+    EXPECT_EQ(fault_with_descriptors(spare, [&] { put(store, kId, 5, 0, "hello"); }), Fault::kRetry);
     store.probe();
     EXPECT_TRUE(store.writable());
   }
-  store.write(kId, 5, 0, "hello");
+  put(store, kId, 5, 0, "hello");
   EXPECT_EQ(fault_with_descriptors(0, [&] { is_whole(store); }), Fault::kRetry);
   EXPECT_TRUE(is_whole(store));
   files.remove(directory);
@@ -133,24 +155,28 @@ TEST(FragmentStore, AMomentWithoutDescriptorsIsNoFaultOfTheDisk) {
 TEST(FragmentStore, AFileUnderAnotherNameIsDamage) {
   MemoryFileSystem files;
   FragmentStore store = store_on(files);
-  store.write(kId, 5, 0, "hello");
-  files.rename(kPath, "data/owner-me/0000000000000abc/8.2");
-  EXPECT_FALSE(is_whole(store, {kId.volume, 8, 2}));
+  put(store, kId, 5, 0, "hello");
+  put(store, {0xdef, 7, 2}, 5, 0, "hello");
+  files.rename(kPath, "data/owner-me/extents/0000000000000def.2.extent");
+  EXPECT_FALSE(is_whole(store, {0xdef, 7, 2}));
 }
 
 TEST(FragmentStore, TheFileIsAsDocumented) {
   using namespace std::string_literals;
   MemoryFileSystem files;
-  store_on(files).write(kId, 5, 0, "hello");
+  FragmentStore store = store_on(files);
+  put(store, kId, 5, 0, "hello");
+  put(store, object(8), 0, 0, "");
   const auto crc = [](const Bytes& bytes) {
     return Bytes(std::from_range, std::bit_cast<std::array<char, 4>>(checksum(bytes)));
   };
   const Bytes name = "\xbc\x0a\0\0\0\0\0\0\7\0\0\0\2\0\0\0"s;
   const Bytes header = "CRWF\1\0\0\0"s + name + "\5\0\0\0"s;
   const Bytes zero(4, 0);
-  files.damage(kPath, [&](Bytes& file) {
-    EXPECT_EQ(file, header + crc(header + zero) + "hello" + crc(name + zero + "hello"));
-  });
+  const Bytes frame = header + crc(header + zero) + "hello" + crc(name + zero + "hello");
+  EXPECT_EQ(contents(files, kPath).substr(0, kBlock + 4), frame + Bytes(kBlock - frame.size(), 0) + "CRWF");
+  const Bytes place = zero + "\5\0\0\0"s;
+  EXPECT_EQ(contents(files, kTable).substr(0, 16), "\7\0\0\0"s + place + crc(name + place));
 }
 
 TEST(FragmentStore, NoDamageGoesUnnoticedOrGivesWrongBytes) {
@@ -159,7 +185,7 @@ TEST(FragmentStore, NoDamageGoesUnnoticedOrGivesWrongBytes) {
     MemoryFileSystem files;
     FragmentStore store = store_on(files);
     const Bytes bytes = pattern(random() % (round % 2 ? 40 : 3 * kBlock));
-    store.write(kId, bytes.size(), 0, bytes);
+    put(store, kId, bytes.size(), 0, bytes);
     files.damage(kPath, [&](Bytes& file) {
       const size_t at = random() % file.size();
       random() % 3 ? void(file[at] ^= static_cast<char>(1 + random() % 255)) : file.resize(at);
@@ -173,6 +199,233 @@ TEST(FragmentStore, NoDamageGoesUnnoticedOrGivesWrongBytes) {
       ASSERT_EQ(out, bytes.substr(offset, out.size()));
     } catch (const Error& error) {
       ASSERT_EQ(error.fault(), Fault::kMissing);
+    }
+  }
+}
+
+TEST(Extents, FilesGrowWithBytesAndNoByteIsWrittenTwice) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 50, 3000);
+  const Bytes before = contents(files, kPath);
+  put(store, object(3), 5, 0, "again");
+  put(store, object(50), 5, 0, "later");
+  EXPECT_EQ(files.files().size(), 2U);
+  const Bytes after = contents(files, kPath);
+  EXPECT_TRUE(after.starts_with(before));
+  EXPECT_EQ(after.find("CRWF", before.size()) % kBlock, 0U);
+  EXPECT_EQ(store.open(object(3)).length(), 5U);
+}
+
+TEST(Extents, AStartReadsOnlyTheSummaryAndWhatHasChangedSince) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  for (uint64_t volume = 1; volume <= 20; ++volume) put(store, {volume, 0, 0}, 5, 0, "hello");
+  fill(store, 10, 100);
+  store.save_summary();
+  put(store, object(10), 5, 0, "later");
+  files.reads = 0;
+  FragmentStore again = store_on(files);
+  EXPECT_EQ(files.reads, 2);
+  EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 11}));
+  EXPECT_EQ(again.extents(20)[0].objects, (std::vector<uint32_t>{0, 1}));
+  EXPECT_EQ(again.size(20), store.size(20));
+  EXPECT_TRUE(is_whole(again, {20, 0, 0}));
+}
+
+TEST(Extents, AShorterExtentLacksItsTailWhateverTheSummaryAndTheTableSay) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 10, 100);
+  store.save_summary();
+  files.damage(kPath, [](Bytes& file) { file.resize(6 * kBlock + 50); });
+  FragmentStore again = store_on(files);
+  EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 6}));
+  put(again, object(8), 5, 0, "again");
+  EXPECT_TRUE(is_whole(again, object(8)));
+  EXPECT_FALSE(is_whole(again, object(6)));
+}
+
+TEST(Extents, ATornFrameIsNeverFinishedAndHidesNoLaterOne) {
+  for (const size_t torn_byte : {0U, kBlock}) {
+    MemoryFileSystem files;
+    FragmentStore store = store_on(files);
+    fill(store, 3, 2 * kBlock);
+    files.cut_power();  // The table was never synced.
+    files.damage(kPath, [&](Bytes& file) { file.replace(3 * kBlock + torn_byte, kBlock, kBlock, 0); });
+    FragmentStore again = store_on(files);
+    EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1, 2, 3}));
+    put(again, object(3), 5, 0, "later");
+    EXPECT_EQ(contents(files, kPath).size() / kBlock, 9U);
+  }
+}
+
+TEST(Extents, ALastPartFinishesNothingIfAnEarlierOneWasLost) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  const Bytes bytes = pattern(kBlock + 5);
+  put(store, kId, bytes.size(), 0, bytes.substr(0, kBlock));
+  store.remove(store.list(kId.volume));
+  EXPECT_EQ(fault_of([&] { put(store, kId, bytes.size(), kBlock, bytes.substr(kBlock)); }), Fault::kRetry);
+  EXPECT_TRUE(bounds_in(store).empty());
+  EXPECT_TRUE(store.writable());
+}
+
+TEST(Extents, NoDamageToTheTableOrTheSummaryLosesOrRevivesAFragment) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 500; ++round) {
+    MemoryFileSystem files;
+    FragmentStore store = store_on(files);
+    fill(store, 6, random() % (3 * kBlock));
+    const auto entries = store.list(kId.volume);
+    store.remove(std::span(entries).subspan(2, 2));
+    store.save_summary();
+    for (const std::string& path : {kTable, std::string("data/owner-me/summary")}) {
+      files.damage(path, [&](Bytes& file) {
+        const size_t at = random() % (path == kTable ? 6 * 16 : file.size());
+        if (random() % 3) file[at] ^= 1;
+        if (random() % 3 == 0 && path != kTable) file.resize(at);
+      });
+    }
+    if (round % 5 == 0) files.remove(kTable);
+    FragmentStore again = store_on(files);
+    ASSERT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 2, 4, 6}));
+    for (uint32_t i = 0; i < 6; ++i) ASSERT_EQ(is_whole(again, object(i)), i / 2 != 1);
+  }
+}
+
+TEST(Extents, ARemovedFragmentStaysRemovedThroughAPowerCut) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 3, 100);
+  store.save_summary();
+  store.remove(std::array{store.list(kId.volume)[1]});
+  files.cut_power();
+  FragmentStore again = store_on(files);
+  EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1, 2, 3}));
+}
+
+TEST(Extents, OneThatIsMadeAnewIsNotTakenForItsNamesake) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  put(store, object(1), 5, 0, "first");
+  store.save_summary();
+  files.remove(kPath);
+  put(store, object(2), 5, 0, "other");
+  FragmentStore again = store_on(files);
+  EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{2, 3}));
+}
+
+TEST(Extents, ARecordTakesOneReadAndSoDoNeighbours) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 4, 200'000);
+  const auto reads_for = [&](const std::vector<std::pair<uint32_t, uint32_t>>& places) {
+    std::vector<Bytes> got(places.size(), Bytes(50'000, 0));
+    std::vector<FragmentRead> reads;
+    for (const auto& [number, offset] : places) {
+      reads.push_back({object(number), offset, got[reads.size()],
+                       checksum(pattern(200'000 + number).substr(offset, 50'000))});
+    }
+    files.reads = 0;
+    store.read(reads, Urgency::kAwaited);
+    for (size_t i = 0; i < reads.size(); ++i) EXPECT_EQ(checksum(got[i]), reads[i].checksum);
+    return files.reads.load();
+  };
+  EXPECT_EQ(reads_for({{2, 70'000}}), 1);
+  EXPECT_EQ(reads_for({{3, 0}, {0, 0}, {1, 0}}), 3);
+  EXPECT_EQ(reads_for({{2, 0}, {1, 100'000}, {1, 150'000}, {2, 0}}), 1);
+}
+
+TEST(Extents, AScrubReadsInSequenceAndGoesOnWhereItStopped) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 7, 1'500'000);
+  for (const size_t byte : {100, 9'000'000}) files.damage(kPath, [&](Bytes& file) { file[byte] ^= 1; });
+  files.reads = 0;
+  FragmentStore::Scrubbed first = store.scrub({});
+  EXPECT_LE(files.reads, 2);
+  EXPECT_EQ(first.suspects, std::vector{object(0)});
+  store.save_summary();
+
+  FragmentStore again = store_on(files);
+  size_t bytes = first.bytes;
+  std::vector<FragmentId> suspects;
+  for (auto step = again.scrub({}); !step.ends_pass; step = again.scrub({})) {
+    bytes += step.bytes;
+    suspects.append_range(step.suspects);
+  }
+  EXPECT_EQ(bytes, 7 * 1'500'000 + 21U);
+  EXPECT_EQ(suspects, std::vector{object(5)});
+}
+
+// Files of stored formats 1 and 2, in two volumes. Object 1 has a rotten header, and 2 a rotten block.
+void make_old_files(FileSystem& files) {
+  for (const uint64_t volume : {1, 2}) {
+    const std::string folder = std::format("data/owner-me/{:016x}", volume);
+    files.make_directory(folder);
+    for (uint32_t number = 0; number < 4; ++number) {
+      const Bytes bytes = pattern(number * 5000);
+      const FragmentPart part{{volume, number, 3}, number * 5000, 0, bytes};
+      const std::shared_ptr<File> file = files.open_to_write(std::format("{}/{}.3", folder, number));
+      FragmentFile(part.id, part.length, file, 0).write(part, Caching::kOn);
+      if (number == 1 || number == 2) file->write(number == 1 ? 25 : 9000, "rot");
+      file->sync();
+    }
+    files.open_to_write(folder + "/4.3.part");
+    for (const char* each : {"", "/..", "/../..", "/../../.."}) files.open_directory(folder + each)->sync();
+  }
+}
+
+// A disk that stops before its nth change.
+class StoppingFileSystem : public MemoryFileSystem {
+ public:
+  int changes_left = -1;
+  std::unique_ptr<File> open_to_write(const std::string& path) override {
+    count();
+    return MemoryFileSystem::open_to_write(path);
+  }
+  std::unique_ptr<File> open_to_change(const std::string& path) override {
+    count();
+    return MemoryFileSystem::open_to_change(path);
+  }
+  std::unique_ptr<File> open_directory(const std::string& path) override {
+    count();
+    return MemoryFileSystem::open_directory(path);
+  }
+  // A deletion may reach the disk at once.
+  void remove(const std::string& path) override {
+    count();
+    MemoryFileSystem::remove(path);
+    MemoryFileSystem::open_directory(path + "/..")->sync();
+  }
+
+ private:
+  void count() {
+    if (changes_left == 0) fail(Fault::kRetry, "the machine has stopped");
+    changes_left -= changes_left > 0;
+  }
+};
+
+TEST(Migration, SurvivesACrashOrAPowerCutAtEachStepAndKeepsDamageVisible) {
+  bool finished = false;
+  for (int round = 0; !finished; ++round) {
+    StoppingFileSystem files;
+    make_old_files(files);
+    files.changes_left = round / 2;
+    finished = !fault_of([&] { store_on(files); }) && files.changes_left > 0;
+    files.changes_left = -1;
+    if (round % 2) files.cut_power();
+    store_on(files);
+    files.cut_power();
+    FragmentStore store = store_on(files);
+    ASSERT_EQ(files.files().size(), 4U);
+    for (const uint64_t volume : {1, 2}) {
+      for (uint32_t number = 0; number < 4; ++number)
+        ASSERT_EQ(is_whole(store, {volume, number, 3}), number != 2) << round;
+      Bytes sound(100, 0);
+      store.open({volume, 2, 3}).read(0, sound, checksum(pattern(10'000).substr(0, 100)));
+      EXPECT_EQ(store.extents(volume)[3].objects, (std::vector<uint32_t>{0, 4}));
     }
   }
 }

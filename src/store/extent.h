@@ -1,0 +1,106 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "store/extent_table.h"
+
+namespace corrow {
+
+// A fragment on a disk.
+struct FragmentEntry {
+  FragmentId id;
+  uint64_t size = 0;      // Of its frame.
+  bool finished = false;  // If not, it can't be read.
+};
+
+// What an extent holds, in brief.
+struct ExtentSummary {
+  uint64_t size = 0;  // Of the file.
+  uint64_t table_size = 0;
+  uint64_t bytes = 0;             // Of all its frames, finished or not.
+  std::vector<uint32_t> objects;  // The finished ones, as bounds: [a, b, c, d] is a <= n < b and c <= n < d.
+  bool has_drafts = false;
+};
+
+// One file that holds a slot's fragments, each in a frame of its own blocks. Frames are only ever added at
+// the end, and no block is used twice. A frame is a draft until all of it is synced, and again once a later
+// frame of the same object is. Safe to use from many threads.
+class Extent {
+ public:
+  static constexpr uint32_t kMostObjects = 1 << 16;
+  static constexpr std::string_view kSuffix = ".extent";
+  static constexpr std::string_view kTableSuffix = ".table";
+  using Sync = std::function<void(File&)>;
+
+  // `found` has the sizes of the files. If it is `complete`, they are not read until a fragment is wanted.
+  Extent(FileSystem& files, const std::string& directory, ExtentId id, Sync sync, ExtentSummary found,
+         bool complete);
+  // Makes the files. Their names are synced with the first write.
+  static std::shared_ptr<Extent> create(FileSystem& files, const std::string& directory, ExtentId id,
+                                        Sync sync);
+  // Without a suffix.
+  static std::string name_of(ExtentId id);
+
+  // Writes and syncs. The part that ends a fragment must not come before the others, and makes it readable.
+  // False if an earlier part was removed meanwhile. Throws kMissing if the file is gone.
+  bool write(std::span<const FragmentPart> parts, Caching caching);
+  void sync_table();
+  // Frees their space.
+  void remove(std::span<const FragmentEntry> entries);
+  // Deletes the files.
+  void destroy();
+
+  std::unique_ptr<File> open() { return files_.open(path_); }
+  std::optional<Frame> find(uint32_t object);
+  // The first finished fragment whose object is `object` or later.
+  std::optional<std::pair<uint32_t, Frame>> find_from(uint32_t object);
+  std::vector<FragmentEntry> list();
+  // These two never touch the disk.
+  ExtentSummary summary();
+  uint64_t bytes() const;
+
+ private:
+  using Row = ExtentTable::Row;
+  static constexpr Frame kNoFrame{~uint32_t{0}, 0};
+  struct Draft {
+    Frame frame;
+    bool open = false;                    // It is still being written.
+    std::map<uint32_t, uint32_t> synced;  // The end of each part, by its offset.
+  };
+
+  void load();
+  std::vector<Row> search(std::span<const std::pair<uint32_t, uint32_t>> gaps,
+                          std::vector<Row>& unfinished) const;
+  void enter(uint32_t object, Frame frame);
+  Frame frame_for(const FragmentPart& part);
+  void reserve_ahead(File& file);
+  bool finish(std::span<const FragmentPart> parts, std::span<const Frame> frames);
+  std::unique_ptr<File> open_to_change();
+  void require_present() const;
+  std::unique_ptr<File> record(std::span<const Row> rows);
+
+  FileSystem& files_;
+  const std::string directory_;
+  const ExtentId id_;
+  const std::string stem_ = directory_ + '/' + name_of(id_);
+  const std::string path_ = stem_ + std::string(kSuffix);
+  const Sync sync_;
+  std::atomic<bool> loaded_ = false;
+  std::atomic<bool> name_synced_ = true;
+  std::atomic<bool> destroyed_ = false;
+
+  std::mutex table_mutex_;  // Held across calls to the disk, and taken first.
+  ExtentTable table_;
+
+  mutable std::mutex mutex_;
+  std::vector<Frame> frames_;  // By object.
+  std::multimap<uint32_t, Draft> drafts_;
+  uint32_t end_ = 0;       // The first block that was never given out.
+  uint32_t reserved_ = 0;  // The disk has been asked to keep the blocks before this one together.
+  ExtentSummary summary_;
+  bool objects_changed_ = false;  // Since `summary_` listed them.
+};
+
+}  // namespace corrow

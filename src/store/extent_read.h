@@ -1,0 +1,23 @@
+#pragma once
+
+#include "store/disk_queue.h"
+#include "store/extent.h"
+
+namespace corrow {
+
+// A range of a fragment to read.
+struct FragmentRead {
+  FragmentId id;
+  uint32_t offset = 0;
+  std::span<char> out;
+  // With it the read is as FragmentFile::read(), and without as read_blocks().
+  std::optional<uint32_t> checksum;
+  std::optional<uint32_t> length;  // That of the whole fragment. It is set once `out` is filled and sound.
+};
+
+// Makes the reads in the order of the file, and neighbours as one. It leaves off once `stop` is set. Throws
+// as FileSystem::open.
+void read_extent(Extent& extent, std::span<FragmentRead> reads, DiskQueue::Turn& turn,
+                 const std::stop_token& stop);
+
+}  // namespace corrow

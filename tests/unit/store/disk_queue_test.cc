@@ -1,0 +1,62 @@
+#include "store/disk_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "support/errors.h"
+#include "support/eventually.h"
+
+namespace corrow {
+namespace {
+
+using Turn = DiskQueue::Turn;
+
+TEST(DiskQueue, BulkReadsWaitTheirTurnAndOthersDoNot) {
+  DiskQueue queue;
+  std::optional<Turn> first(std::in_place, queue, Urgency::kBulk);
+  const Turn second(queue, Urgency::kBulk);
+  std::atomic<bool> entered = false;
+  const std::jthread third([&] { Turn(queue, Urgency::kBulk).read(1, [&] { entered = true; }); });
+  for (const Urgency urgency : {Urgency::kAtOnce, Urgency::kAwaited}) Turn(queue, urgency).read(1, [] {});
+  std::this_thread::sleep_for(50ms);
+  EXPECT_FALSE(entered);
+  first.reset();
+  EXPECT_TRUE(eventually([&] { return entered.load(); }));
+}
+
+TEST(DiskQueue, AReadThatNobodyAwaitsAnyMoreLeavesTheQueue) {
+  DiskQueue queue;
+  const Turn first(queue, Urgency::kBackground);
+  const std::jthread second([&](const std::stop_token& stop) {
+    EXPECT_EQ(fault_of([&] { Turn(queue, Urgency::kBackground, stop).read(1, [] {}); }), Fault::kRetry);
+  });
+}
+
+TEST(DiskQueue, BackgroundWorkRestsForAsLongAsItWorkedWhileOthersUseTheDisk) {
+  DiskQueue queue;
+  const auto start = Clock::now();
+  Turn(queue, Urgency::kBackground).read(1, [&] {
+    std::this_thread::sleep_for(100ms);
+    Turn(queue, Urgency::kAwaited).read(1, [] {});
+  });
+  const Turn next(queue, Urgency::kBackground);
+  EXPECT_GE(Clock::now() - start, 200ms);
+}
+
+TEST(DiskQueue, ADiskIsMerelyBusyOnlyWhileItHasWorkAndGetsThroughIt) {
+  DiskQueue queue;
+  EXPECT_FALSE(queue.is_merely_busy());
+  Turn turn(queue, Urgency::kBulk);
+  EXPECT_TRUE(eventually([&] {
+    turn.read(1, [] {});
+    return queue.is_merely_busy();
+  }));
+  turn.read(1, [&] { EXPECT_TRUE(eventually([&] { return !queue.is_merely_busy(); })); });
+  for (int i = 0; i < 4; ++i) turn.read(1, [] { std::this_thread::sleep_for(100ms); });
+  EXPECT_FALSE(queue.is_merely_busy());
+}
+
+}  // namespace
+}  // namespace corrow
