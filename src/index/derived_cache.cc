@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMostEntries = 512;
 // Room is made an eighth at a time, since that means ranking everything.
 constexpr size_t kFreedShare = 8;
+// A remnant is kept only if it is this many times smaller.
+constexpr size_t kRemnantShare = 16;
 
 }  // namespace
 
@@ -22,7 +24,7 @@ std::shared_ptr<const DerivedCache::Entries> DerivedCache::beside(const SegmentI
 }
 
 void DerivedCache::keep(const SegmentInfo& segment, const std::shared_ptr<const Derived>& derived,
-                        size_t bytes, Duration cost) {
+                        Duration cost) {
   {
     const std::lock_guard lock(mutex_);
     std::shared_ptr<const Entries>& known = segments_[segment.footer];
@@ -37,15 +39,15 @@ void DerivedCache::keep(const SegmentInfo& segment, const std::shared_ptr<const 
     entries.push_back(derived);
     known = std::make_shared<const Entries>(std::move(entries));
   }
-  charge(*derived, bytes, cost);
+  charge(*derived, cost);
 }
 
-void DerivedCache::charge(const Derived& derived, size_t bytes, Duration cost) {
-  derived.bytes_ += bytes;
+void DerivedCache::charge(const Derived& derived, Duration cost) {
+  const size_t grown = derived.bytes();
+  held_ += static_cast<int64_t>(grown - derived.bytes_.exchange(grown));
   derived.cost_ += std::chrono::nanoseconds(cost).count();
   note_use(derived);
-  held_ += static_cast<int64_t>(bytes);
-  if (this->bytes() > capacity_) make_room();
+  if (bytes() > capacity_) make_room();
   grown_();
 }
 
@@ -71,6 +73,12 @@ void DerivedCache::make_room() {
   for (const Ranked& least : all) {
     if (total <= capacity_ - capacity_ / kFreedShare) break;
     Entries left = **least.among;
+    if (const auto remnant = least.derived->remnant();
+        remnant && remnant->bytes() * kRemnantShare < least.bytes) {
+      total += remnant->bytes_ = remnant->bytes();
+      remnant->cost_ = least.derived->cost_.load();
+      note_use(*left.emplace_back(remnant));
+    }
     std::erase_if(left, [&](const auto& each) { return each.get() == least.derived; });
     *least.among = std::make_shared<const Entries>(std::move(left));
     floor_ = std::max<double>(floor_, least.worth);

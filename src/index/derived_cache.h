@@ -18,10 +18,13 @@ namespace corrow {
 class Derived {
  public:
   virtual ~Derived() = default;
+  virtual size_t bytes() const = 0;
+  // Something small that takes its place when room runs out, or null.
+  virtual std::shared_ptr<const Derived> remnant() const { return nullptr; }
 
  private:
   friend class DerivedCache;
-  mutable std::atomic<size_t> bytes_ = 0;
+  mutable std::atomic<size_t> bytes_ = 0;  // As last counted.
   mutable std::atomic<int64_t> cost_ = 0;  // The nanoseconds that making it took.
   mutable std::atomic<uint64_t> uses_ = 0;
   mutable std::atomic<double> worth_ = 0;
@@ -42,10 +45,9 @@ class DerivedCache {
 
   // Never null.
   std::shared_ptr<const Entries> beside(const SegmentInfo& segment);
-  void keep(const SegmentInfo& segment, const std::shared_ptr<const Derived>& derived, size_t bytes,
-            Duration cost);
-  // For a part that was added later.
-  void charge(const Derived& derived, size_t bytes, Duration cost);
+  void keep(const SegmentInfo& segment, const std::shared_ptr<const Derived>& derived, Duration cost);
+  // Once it has grown.
+  void charge(const Derived& derived, Duration cost);
   void note_use(const Derived& derived) const;
 
   size_t bytes() const { return held_; }

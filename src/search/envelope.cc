@@ -48,6 +48,7 @@ class Widener {
       const Offsets loose = window(*asked_.window).loose;
       wide.window = {std::max<Nanos>(loose.low, 0), loose.high};
     }
+    outline.pair_limits = outline.limits.size();
     for (const LookSpec& veto : asked_.vetoes) {
       Both<LookSpec> both = look(veto);
       wide.near.push_back({std::move(both.loose)});
@@ -195,7 +196,8 @@ bool Envelope::is_for(const Outline& outline) const {
   return true;
 }
 
-Envelope Envelope::around(const Question& question, std::span<const Envelope* const> relatives) {
+Envelope Envelope::around(const Question& question, std::span<const Envelope* const> relatives,
+                          std::span<const double> shares) {
   const Outline outline = Outline::of(question);
   Envelope made{.loose_vetoes = question.search.vetoes.size(),
                 .founder = relatives.empty() ? outline : relatives.front()->founder};
@@ -209,7 +211,8 @@ Envelope Envelope::around(const Question& question, std::span<const Envelope* co
   }
   const double of_range = kMarginOfRange + kSharedMargin / static_cast<double>(std::max<size_t>(moving, 1));
   for (auto [range, limit] : std::views::zip(made.asked, outline.limits)) {
-    const double margin = std::max(kMarginOfScale * limit.scale, of_range * (range.high - range.low));
+    const double share = made.covered.size() < shares.size() ? shares[made.covered.size()] : 1;
+    const double margin = std::max(share * kMarginOfScale * limit.scale, of_range * (range.high - range.low));
     // A threshold that goes down by steps is not taken to 0 in one.
     made.covered.push_back(
         {range.low > 0 ? std::max(range.low - margin, range.low / 2) : range.low - margin,

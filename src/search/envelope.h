@@ -31,6 +31,7 @@ struct Outline {
   };
   uint64_t shape = 0;  // A hash of all the rest.
   std::vector<Limit> limits;
+  size_t pair_limits = 0;  // The first, which are those of the members' cuts, `where` and the window.
 
   static Outline of(const Question& question);
 };
@@ -49,8 +50,10 @@ struct Envelope {
   bool is_for(const Outline& outline) const;
 
   // Leaves a margin around the question's values, and around those that `relatives` were made for. The more
-  // they differ the wider it is, so a sweep soon stays inside.
-  static Envelope around(const Question& question, std::span<const Envelope* const> relatives);
+  // they differ the wider it is, so a sweep soon stays inside. The first limits get only `shares` of their
+  // first margins.
+  static Envelope around(const Question& question, std::span<const Envelope* const> relatives,
+                         std::span<const double> shares = {});
 };
 
 }  // namespace corrow

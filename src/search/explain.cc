@@ -15,7 +15,7 @@ constexpr std::array<std::string_view, kSources> kReasons = {
     "a search like it left a shortlist",
     "a wider search left a shortlist",
     "no shortlist serves it yet, so it reads the bands",
-    "too many pairs pass to list them, so it reads the bands",
+    "too many pairs pass to keep a list of them, so it reads the bands",
     "it reads the bands, since shortlists are off or of no use to it",
 };
 

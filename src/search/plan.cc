@@ -82,10 +82,7 @@ class Planner {
     std::vector cuts{asked.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
                      asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed)};
     if (question.drops_vetoed()) cuts.push_back(split_by(asked.where, expr::Source::kNear).first);
-    if (asked.window)
-      cuts.push_back(expr::parse_cut(
-          {"window", std::format("{} ns <= dt <= {} ns", asked.window->low, asked.window->high)},
-          {.context = expr::Context::kPair}));
+    cuts.push_back(asked.window_cut());
     const auto [own, by_class] = split_by(Expression::all_of(cuts), expr::Source::kClass);
     plan_.listed_cut = plan_.compile(own);
     plan_.listed_class_cut = plan_.compile_cut(by_class);

@@ -88,7 +88,7 @@ const Buffer& Reader::column_of(ListedEvents events, size_t column) {
   auto& stored = list_columns_[list];
   if (!stored) stored = std::make_unique<ListColumns>(*this, *list, listed->first_row);
   if (list->add(column, stored->read(column)))
-    cache().derived().charge(*listed->list, list->column(column)->size(), thread_time() - before);
+    cache().derived().charge(*listed->list, thread_time() - before);
   return *list->column(column);
 }
 

@@ -195,8 +195,9 @@ bool Scan::seek_in_segment() {
 
 // Reads up to the first end of a current block, and interleaves the bands by row.
 void Scan::read_stretch(std::vector<Place>& out) {
-  const BlockBounds& shortest =
-      std::ranges::min(tracks_, {}, [](const Track& track) { return track.bounds().last_row; }).bounds();
+  const BlockBounds& shortest = std::ranges::min_element(tracks_, {}, [](const Track& track) {
+                                  return track.bounds().last_row;
+                                })->bounds();
   uint64_t base = segment_->first_row;
   uint32_t end = std::min({base + shortest.last_row + 1, source_.end, rows_.end}) - base;
   const size_t start = out.size();

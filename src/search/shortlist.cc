@@ -38,6 +38,19 @@ std::optional<Surroundings> Surroundings::of(const Timeline& timeline, const Tim
   return found;
 }
 
+std::shared_ptr<const Derived> Shortlist::remnant() const {
+  constexpr Duration kRest = 60s;
+  if (crowded) return nullptr;
+  auto left = std::make_shared<Shortlist>();
+  left->recipe = recipe;
+  left->surroundings = surroundings;
+  left->first = first;
+  left->end = end;
+  left->crowded = true;
+  left->expiry = Clock::now() + kRest;
+  return left;
+}
+
 size_t Shortlist::bytes() const {
   size_t total = sizeof(Shortlist) + std::span(surroundings).size_bytes() + prompts.bytes() +
                  delayed.bytes() + doubts.size();

@@ -85,14 +85,18 @@ struct Shortlist : Derived {
   Surroundings::Segments surroundings;
   uint32_t first = 0;  // The segment's rows in which its prompts lie.
   uint32_t end = 0;
-  bool crowded = false;  // They have too many pairs to list, and nothing follows.
+  bool crowded = false;  // They have too many pairs to list or to keep, and nothing follows.
+  Clock::time_point expiry = Clock::time_point::max();
 
   EventList prompts;  // One for each pair, in the result's order.
   EventList delayed;
   std::vector<Doubt> doubts;         // For each pair, the loose vetoes that see something.
   std::vector<Witnesses> witnesses;  // For each of the recipe's roles.
 
-  size_t bytes() const;
+  size_t bytes() const override;
+  // Making a list costs more than one search. So where lists push each other out, their rows count as crowded
+  // for a while.
+  std::shared_ptr<const Derived> remnant() const override;
 };
 
 // How a search stands to a recipe.

@@ -178,7 +178,7 @@ class Making {
   }
 
   void keep(const std::shared_ptr<Shortlist>& list) {
-    reader_.cache().derived().keep(segment_.stored, list, list->bytes(), thread_time() - used_);
+    reader_.cache().derived().keep(segment_.stored, list, thread_time() - used_);
     ++reader_.cache().lists_built;
     made_.push_back(list);
   }
@@ -221,9 +221,12 @@ class Making {
   }
 
   std::vector<Witnesses> find_witnesses(const Listed& listed) {
-    std::vector<std::vector<Interval>> wanted(plan_.roles.size());
+    std::vector<Windows> wanted(plan_.roles.size());
     auto want = [&](const Tuples& anchors, const Look& look) {
-      wanted[look.role].append_range(Windows::of(anchors, look.from, look.to).united());
+      for (const auto [start, end] : Windows::of(anchors, look.from, look.to).united()) {
+        wanted[look.role].start.push_back(start);
+        wanted[look.role].end.push_back(end);
+      }
     };
     auto want_classes = [&](const Events& events, size_t role) {
       for (size_t index : needs_[role].classes)
@@ -246,7 +249,7 @@ class Making {
     // A role's classes have earlier roles.
     std::vector<Witnesses> all(plan_.roles.size());
     for (size_t role = all.size(); role-- > 0;) {
-      TimeSet times = united(std::move(wanted[role]));
+      TimeSet times = wanted[role].united();
       if (times.empty()) continue;
       const Copier copier(plan_, needs_[role], around_.first_row);
       Table copied = Table::zeros(copier.schema());

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "search/implication.h"
+#include "search/margins.h"
 #include "search/prompt_rows.h"
 #include "search/shortlist_making.h"
 
@@ -85,10 +86,11 @@ Shortlists::Found Shortlists::choose(const Timeline::Segment& segment, uint64_t 
   const uint64_t segment_end = segment.first_row + segment.rows;
   Found found{.end = segment_end, .unsought_from = segment.first_row, .unsought_end = segment_end};
   uint64_t next_start = segment_end;
+  const auto now = Clock::now();
   for (const auto& entry : entries) {
     const auto& list = static_cast<const Shortlist&>(*entry);
     const Fit& fit = fit_of(list.recipe);
-    if (!fit.serves || (list.crowded && !fit.suffices)) continue;
+    if (!fit.serves || (list.crowded && (!fit.suffices || list.expiry < now))) continue;
     const auto around = Surroundings::of(*plan_.timeline, segment, list.recipe->reach);
     if (!around || around->segments != list.surroundings) continue;
 
@@ -119,14 +121,17 @@ Shortlists::Found Shortlists::look_up(Reader& reader, uint64_t row) {
 }
 
 // Null if another page has begun there. Should its list be evicted at once, no later page makes it again.
-const ListMaker* Shortlists::maker_for(uint64_t row) {
+const ListMaker* Shortlists::maker_for(RowRange rows, Reader& reader) {
   std::unique_lock lock(mutex_);
-  if (!begun_.insert(row).second) return nullptr;
+  if (!begun_.insert(rows.first).second) return nullptr;
   if (!maker_) {
     std::vector<const Envelope*> relatives;
     for (const auto& recipe : fits_ | std::views::keys)
       if (recipe->envelope.is_for(outline_)) relatives.push_back(&recipe->envelope);
-    maker_ = std::make_unique<ListMaker>(plan_, role_, Envelope::around(question_, relatives));
+    lock.unlock();
+    auto made = std::make_unique<ListMaker>(plan_, role_, envelope_for(question_, relatives, rows, reader));
+    lock.lock();
+    if (!maker_) maker_ = std::move(made);
   }
   lock.unlock();
   return fit_of(maker_->recipe).suffices ? maker_.get() : nullptr;
@@ -138,11 +143,12 @@ Shortlists::Found Shortlists::obtain(Reader& reader, uint64_t row) {
   Found found = look_up(reader, row);
   DerivedCache::Entries made;  // The cache may not keep them.
   while (!found.sought && share_in_scope(plan_, segment) >= kLeastShareInScope) {
-    const ListMaker* maker = maker_for(found.unsought_from);
+    const RowRange rows{found.unsought_from, found.unsought_end};
+    const ListMaker* maker = maker_for(rows, reader);
     const auto around =
         maker ? Surroundings::of(*plan_.timeline, segment, maker->recipe->reach) : std::nullopt;
     if (!around) break;
-    made.append_range(maker->make(*around, {found.unsought_from, found.unsought_end}, reader));
+    made.append_range(maker->make(*around, rows, reader));
     DerivedCache::Entries entries = *cache.beside(segment.stored);
     entries.append_range(made);
     found = choose(segment, row, entries);

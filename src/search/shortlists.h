@@ -4,7 +4,7 @@
 #include <mutex>
 #include <set>
 
-#include "search/reader.h"
+#include "search/scan.h"
 
 namespace corrow {
 
@@ -34,7 +34,7 @@ class Shortlists {
  private:
   Found choose(const Timeline::Segment& segment, uint64_t row, const DerivedCache::Entries& entries);
   const Fit& fit_of(const std::shared_ptr<const Recipe>& recipe);
-  const ListMaker* maker_for(uint64_t row);
+  const ListMaker* maker_for(RowRange rows, Reader& reader);
 
   const Plan& plan_;
   const Question question_;

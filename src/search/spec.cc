@@ -261,6 +261,12 @@ expr::Expression SearchSpec::pair_cut() const {
                                    delayed.with_subject(Subject::kEvent, Subject::kDelayed), where});
 }
 
+expr::Expression SearchSpec::window_cut() const {
+  if (!window) return {};
+  return expr::parse_cut({"window", std::format("{} ns <= dt <= {} ns", window->low, window->high)},
+                         {.context = expr::Context::kPair});
+}
+
 SearchRequest parse_search_request(const Json& json) {
   SpecEntry entry(json, "");
   SearchReader reader({entry["search"].json(), ""});

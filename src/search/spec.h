@@ -98,6 +98,8 @@ struct SearchSpec {
 
   // `prompt`, `delayed` and `where` as one cut on kPrompt, kDelayed and near outputs.
   expr::Expression pair_cut() const;
+  // The same of `window`.
+  expr::Expression window_cut() const;
 };
 
 enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExplain };

@@ -1,8 +1,9 @@
 #include "search/window.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 
-#include "base/time_set.h"
 #include "search/reach.h"
 
 namespace corrow {
@@ -33,9 +34,15 @@ Windows Windows::of(const Tuples& anchors, WindowEnd from, WindowEnd to) {
 
 std::vector<Interval> Windows::united() const {
   if (!std::ranges::is_sorted(start)) {
-    std::vector<Interval> all(start.size());
-    std::ranges::transform(start, end, all.begin(), [](Nanos from, Nanos to) { return Interval{from, to}; });
-    return corrow::united(std::move(all));
+    // Which end goes with which start makes no difference to the union, so each is sorted on its own.
+    Windows sorted;
+    for (uint32_t i : indices_where(start.size(), [&](uint32_t i) { return start[i] < end[i]; })) {
+      sorted.start.push_back(start[i]);
+      sorted.end.push_back(end[i]);
+    }
+    for (std::vector<Nanos>* times : {&sorted.start, &sorted.end})
+      hwy::VQSort(times->data(), times->size(), hwy::SortAscending());
+    return sorted.united();
   }
   // Whether a window joins the last is a coin toss, so the loop does not branch on it.
   std::vector<Interval> all(start.size() + 1);

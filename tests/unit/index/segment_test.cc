@@ -172,6 +172,12 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
   EXPECT_GT(refused, 1000);
 }
 
+struct Blob : Derived {
+  explicit Blob(size_t bytes) : size(bytes) {}
+  size_t bytes() const override { return size; }
+  size_t size;
+};
+
 TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
   MemorySegments store;
   std::vector<Table> tables;
@@ -185,7 +191,7 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
     threads.emplace_back([&, thread] {
       for (size_t turn = 0; turn < 300; ++turn) {
         size_t which = turn * (thread + 1) % segments.size();
-        cache.derived().keep(segments[which], std::make_shared<Derived>(), 20'000, 1ms);
+        cache.derived().keep(segments[which], std::make_shared<Blob>(20'000), 1ms);
         const Nanos time = tables[which].columns[0].values<Nanos>()[turn];
         auto count = [&] {
           return rows_before(*cache.footer(segments[which]), time,
@@ -213,7 +219,7 @@ TEST(SegmentCache, DerivedDataOutlastsAnyScanAndAllKeepsToTheCapacity) {
   };
   for (int turn = 0; turn < 10; ++turn) {
     scan();
-    if (turn == 5) cache.derived().keep(first, std::make_shared<Derived>(), kCapacity / 2, 1ms);
+    if (turn == 5) cache.derived().keep(first, std::make_shared<Blob>(kCapacity / 2), 1ms);
     EXPECT_LE(counters["index_cache_bytes"] + counters["derived_bytes"], kCapacity);
   }
   EXPECT_EQ(cache.derived().beside(first)->size(), 1);
@@ -223,11 +229,11 @@ TEST(DerivedCache, WhatSavesLeastForItsBytesGoesFirstAndWhatIsUnusedSinks) {
   Counters counters;
   DerivedCache cache(1000, counters, [] {});
   auto segment = [](uint32_t object) { return SegmentInfo{.footer = {.volume = 1, .object = object}}; };
-  const auto used = std::make_shared<Derived>();
-  cache.keep(segment(0), used, 100, 10ms);
-  cache.keep(segment(1), std::make_shared<Derived>(), 100, 10ms);
+  const auto used = std::make_shared<Blob>(100);
+  cache.keep(segment(0), used, 10ms);
+  cache.keep(segment(1), std::make_shared<Blob>(100), 10ms);
   for (uint32_t object = 2; object < 500; ++object) {
-    cache.keep(segment(object), std::make_shared<Derived>(), 100, 1ms);
+    cache.keep(segment(object), std::make_shared<Blob>(100), 1ms);
     cache.note_use(*used);
     EXPECT_LE(cache.bytes(), 1000);
     EXPECT_TRUE(object != 30 || cache.beside(segment(1))->size() == 1);

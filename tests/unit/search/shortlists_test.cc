@@ -216,6 +216,27 @@ TEST(Shortlists, LiveTimeListsTheEventsOfItsVetoes) {
   EXPECT_LT(snapshot.counters["band_rows_searched"] - tested, 20'000);
 }
 
+TEST(Shortlists, ListsThatDoNotFitAreNotMadeAgainAndAgain) {
+  TestSnapshot snapshot(
+      runs_of(random_events({400'000, 1e6, 20000}, 9)), [] { return 200'000; },
+      std::numeric_limits<Nanos>::max(), 300'000);
+  const Json search = {{"prompt", "energy > 2"}, {"delayed", "energy > 0.5"}, {"window", {0, "3 ms"}}};
+  const Json first = snapshot.search({{"search", search}, {"output", "count"}}).report;
+  const int64_t built = snapshot.counters["shortlists_built"];
+  EXPECT_GT(snapshot.counters["derived_evicted"], 0);
+  EXPECT_EQ(snapshot.search({{"search", search}, {"output", "count"}}).report, first);
+  EXPECT_EQ(snapshot.counters["shortlists_built"], built);
+}
+
+TEST(Shortlists, AMarginStopsShortOfAWall) {
+  std::vector<TestEvent> events = random_events({200'000, 1e6, 20000}, 10);
+  for (TestEvent& event : events) event.x = event.event % 40 == 0 ? 1000 : 10'300;
+  TestSnapshot snapshot(runs_of(events), [] { return 200'000; });
+  const Json search = {{"prompt", "x < 10 m"}};
+  const Json count = snapshot.search({{"search", search}, {"output", "count"}}).report["count"];
+  EXPECT_EQ(explained(snapshot, search)[0]["layers"], Json({{"shortlist", count}}));
+}
+
 TEST(Shortlists, ASmallScopeMakesNone) {
   const std::vector<TestEvent> events = quiet_events(7);
   TestSnapshot snapshot(runs_of(events), [] { return 60'000; });
