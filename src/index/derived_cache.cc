@@ -42,6 +42,16 @@ void DerivedCache::keep(const SegmentInfo& segment, const std::shared_ptr<const 
   charge(*derived, cost);
 }
 
+void DerivedCache::drop(const SegmentInfo& segment, const Derived& derived) {
+  const std::lock_guard lock(mutex_);
+  const auto found = segments_.find(segment.footer);
+  if (found == segments_.end()) return;
+  Entries left = *found->second;
+  if (std::erase_if(left, [&](const auto& each) { return each.get() == &derived; }) > 0)
+    held_ -= static_cast<int64_t>(derived.bytes_);
+  found->second = std::make_shared<const Entries>(std::move(left));
+}
+
 void DerivedCache::charge(const Derived& derived, Duration cost) {
   const size_t grown = derived.bytes();
   held_ += static_cast<int64_t>(grown - derived.bytes_.exchange(grown));

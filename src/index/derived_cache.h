@@ -46,6 +46,7 @@ class DerivedCache {
   // Never null.
   std::shared_ptr<const Entries> beside(const SegmentInfo& segment);
   void keep(const SegmentInfo& segment, const std::shared_ptr<const Derived>& derived, Duration cost);
+  void drop(const SegmentInfo& segment, const Derived& derived);
   // Once it has grown.
   void charge(const Derived& derived, Duration cost);
   void note_use(const Derived& derived) const;

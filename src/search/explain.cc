@@ -74,7 +74,9 @@ class Explain : public Output {
   }
 
   void tally(Reader& reader, size_t role, const Shortlists::Found& found, RowRange rows, Page& page) const {
-    Source source = !plan_.shortlists ? kNeverListed : found.sought ? kCrowded : kNoListYet;
+    Source source = !plan_.shortlists                  ? kNeverListed
+                    : found.sought && !found.in_making ? kCrowded
+                                                       : kNoListYet;
     std::optional<uint64_t> tested = found.listed ? listed_rows(*found.listed, role, rows) : std::nullopt;
     if (tested) {
       source = found.listed->fit->suffices ? kOwnList : kWiderList;

@@ -55,6 +55,7 @@ class PairFinder {
         if (cursor_.prompt >= source.end)
           source = plan_.shortlists ? plan_.shortlists->obtain(reader_, cursor_.prompt)
                                     : Shortlists::Found{.end = slice_.end};
+        if (source.in_making && limits_.may_wait) break;
         const uint64_t end = std::min(source.end, range.end);
         source.listed ? take_listed(*source.listed, end) : take_from_bands(end);
       }

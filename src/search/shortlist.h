@@ -85,7 +85,8 @@ struct Shortlist : Derived {
   Surroundings::Segments surroundings;
   uint32_t first = 0;  // The segment's rows in which its prompts lie.
   uint32_t end = 0;
-  bool crowded = false;  // They have too many pairs to list or to keep, and nothing follows.
+  bool crowded = false;    // They have too many pairs to list or to keep, and nothing follows.
+  bool in_making = false;  // It only says that a list is about to come.
   Clock::time_point expiry = Clock::time_point::max();
 
   EventList prompts;  // One for each pair, in the result's order.

@@ -26,6 +26,8 @@ constexpr int64_t kCrowdBytes = 1 << 20;
 constexpr uint64_t kCrowdGrowth = 3;
 // Well within a call's time, so that a slow search is not begun again and again.
 constexpr Duration kLongestMaking = 250ms;
+// For a list that another search is making.
+constexpr Duration kLongestWait = 2s;
 constexpr size_t kMostWitnesses = 1 << 19;
 
 // Copies events into columns of a table: their rows, and then the columns that their role needs.
@@ -132,7 +134,12 @@ class Making {
         bytes_per_row_(maker.bytes_per_row),
         segment_(reader_.segment_at(rows.first)) {}
 
+  ~Making() { reader_.cache().derived().drop(segment_.stored, *notice_); }
+
   DerivedCache::Entries run() && {
+    notice_->crowded = notice_->in_making = true;
+    notice_->expiry = began_ + kLongestWait;
+    reader_.cache().derived().keep(segment_.stored, notice_, kLongestMaking);
     const PairCopier copier(plan_, needs_, around_.first_row);
     Table pairs = Table::zeros(copier.schema());
     const PageLimits limits{kCrowdBytes + kCrowdBytes / 4, began_ + kLongestMaking};
@@ -276,6 +283,7 @@ class Making {
   const Timeline::Segment& segment_;
   const Clock::time_point began_ = Clock::now();
   const Duration used_ = thread_time();
+  const std::shared_ptr<Shortlist> notice_ = blank(rows_.first, rows_.end);  // To other searches.
   DerivedCache::Entries made_;
 };
 

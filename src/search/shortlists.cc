@@ -103,6 +103,7 @@ Shortlists::Found Shortlists::choose(const Timeline::Segment& segment, uint64_t 
       next_start = std::min(next_start, first);
     } else {
       found.sought |= fit.suffices;
+      found.in_making |= list.in_making;
       Listed listed{{entry, &list}, &fit, &segment, around->first_row};
       if (list.crowded)
         next_start = std::min(next_start, end);
@@ -111,7 +112,9 @@ Shortlists::Found Shortlists::choose(const Timeline::Segment& segment, uint64_t 
     }
   }
   if (found.listed) found.end = segment.first_row + found.listed->list->end;
-  if (!found.listed || !found.listed->fit->suffices) found.end = std::min(found.end, next_start);
+  const bool suffices = found.listed && found.listed->fit->suffices;
+  if (!suffices) found.end = std::min(found.end, next_start);
+  found.in_making &= !suffices;
   return found;
 }
 

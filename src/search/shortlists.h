@@ -24,6 +24,7 @@ class Shortlists {
     std::optional<Listed> listed;  // Nullopt: the bands must serve.
     uint64_t end = 0;              // That holds up to this row, in the same segment.
     bool sought = false;           // There is a list that suffices, or these rows are known to be crowded.
+    bool in_making = false;        // Or another search is making one, and there is none yet.
     uint64_t unsought_from = 0;    // Otherwise, the rows around for which that is not so.
     uint64_t unsought_end = 0;
   };

@@ -127,9 +127,18 @@ class Job : public std::enable_shared_from_this<Job> {
       first_turn_ = start;
       if (start - arrival_ >= kSliceWorkTime) rested_.notify_all();
     }
+    Cursor
+        next;  // The slices before it wait for other searches' shortlists, so like searches share the making.
     while (wants_work() && running_ < most_runners_ && Clock::now() < start + kUnitTime) {
-      const Slice slice{todo_.begin()->first, todo_.begin()->second};
-      todo_.erase(todo_.begin());
+      const auto first = todo_.lower_bound(next);
+      if (first == todo_.end()) {
+        lock.unlock();
+        std::this_thread::sleep_until(start + kUnitTime);
+        lock.lock();
+        break;
+      }
+      const Slice slice{first->first, first->second};
+      todo_.erase(first);
       ++running_;
       lock.unlock();
       bool placed = false;
@@ -138,9 +147,12 @@ class Job : public std::enable_shared_from_this<Job> {
       };
       try {
         Page page =
-            search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
+            search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way, true}, cache_);
         lock.lock();
-        record(slice, std::move(page));
+        if (page.resume == slice.from)
+          next = {todo_[slice.from] = slice.end};
+        else
+          record(slice, std::move(page));
       } catch (const Dropped&) {
         lock.lock();
         todo_[slice.from] = slice.end;

@@ -237,6 +237,28 @@ TEST(Shortlists, AMarginStopsShortOfAWall) {
   EXPECT_EQ(explained(snapshot, search)[0]["layers"], Json({{"shortlist", count}}));
 }
 
+TEST(Shortlists, ASearchWaitsForTheListThatALikeOneIsMaking) {
+  TestSnapshot snapshot(runs_of(quiet_events(11)), [] { return 60'000; });
+  const Search first({{"search", Analyst(0, 0).vetoed()}}, snapshot.timeline());
+  const Search second({{"search", Analyst(1, 0.02).vetoed()}}, snapshot.timeline());
+  const Slice slice = first.slices().front();
+  const PageLimits patient{1 << 20, Clock::time_point::max(), {}, {}, true};
+  bool waited = false;
+  auto meanwhile = [&] {
+    if (!waited && snapshot.counters["derived_bytes"] > 0) {
+      waited = true;
+      EXPECT_EQ(second.run(slice, patient, snapshot.cache()).resume, slice.from);
+    }
+  };
+  first.run(slice, {1 << 20, Clock::time_point::max(), {}, meanwhile}, snapshot.cache());
+  EXPECT_TRUE(waited);
+  const int64_t built = snapshot.counters["shortlists_built"];
+  const Page page = second.run(slice, patient, snapshot.cache());
+  EXPECT_FALSE(page.resume);
+  EXPECT_GT(page.rows.rows, 0);
+  EXPECT_EQ(snapshot.counters["shortlists_built"], built);
+}
+
 TEST(Shortlists, ASmallScopeMakesNone) {
   const std::vector<TestEvent> events = quiet_events(7);
   TestSnapshot snapshot(runs_of(events), [] { return 60'000; });
