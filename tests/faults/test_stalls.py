@@ -65,3 +65,12 @@ def test_a_client_leaves_a_gateway_that_is_cut_off(machines):
         snapshot.count(**NEIGHBOURS)
         with FAULTS["isolate"](machines, machines[2], None), FAULTS["isolate"](machines, machines[5], None):
             assert promptly(snapshot.count) == RUNS * ROWS - 1
+
+
+def test_a_client_leaves_a_gateway_that_is_cut_off_from_the_rows_that_it_borrows(machines):
+    """The scope is one segment, which this gateway holds now and then, though not the next."""
+    with FAULTS["isolate"](machines, machines[3], None):
+        for segment in range(8):
+            with through(machines, 3) as snapshot:
+                start = 1000 * segment * ROWS // 4
+                assert promptly(snapshot.count, times=[[start, start + 1000 * ROWS // 4]]) == ROWS // 4
