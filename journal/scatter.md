@@ -30,6 +30,8 @@ search had a median of 94 ms.
 
 ## Stragglers
 
+[Another rule](stalls.md#judging-a-call) has since replaced this one.
+
 Pings find a paused node, but not one that is merely slow, and among hundreds there always is one. Gateways had learnt
 weights for slow nodes, with no proven gain. Those moved slices for later searches, and did nothing for the one under way.
 
@@ -72,7 +74,7 @@ remembered until they change. In a profile at 20,500 segments the holders still 
 ledger's own functions about 3 ms.
 
 A table of first choices, so that each segment is always searched by the same holder, was considered and dropped: every
-holder keeps the skims resident, so it would help only scans.
+holder keeps the skims resident, so it would help only scans. [That changed](homes.md) with shortlists.
 
 ## Wrong guesses
 

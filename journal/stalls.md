@@ -19,6 +19,9 @@ For 12 s it strikes two nodes, one of them a client's gateway. These are the slo
 | Cut off | **12.2** | 0.12 | **12.6** | **12.2** | 0.61 | 0.08 | 0.44 | 0.16 |
 | Paused | 1.0 | 0.20 | 1.2 | 0.57 | 0.91 | 0.10 | 0.59 | 0.94 |
 
+With shortlists and homes, the three faults that had stalled were run again, old and new in turn, three times each, at loads of up to 57.
+The slowest search of a run took 5.5 to 12.1 s before. Now it took 0.5 to 1.7 s, and at most 0.9 s leaving out the large result.
+
 The real run's logs are gone, so it is not proven that it had these causes. The symptoms are the same.
 
 ## Three causes
@@ -45,6 +48,8 @@ These were weighed on paper; only the last was built.
 A call is poor if it is 40 ms old and has had under a quarter of the usual share. That is the median, and at least the third lowest, since two nodes may be in trouble.
 Calls under way count with the work known so far, so when every node keeps its call waiting, none is asked and none is hedged.
 A search of one or two nodes has nothing to compare, and waits 160 ms.
+
+A poor call is noted in the node's record of its peers' health, so the next searches go round that node. That is left out where there was nothing to compare.
 
 The 40 ms cost something: 0.3.0 hedged after 5 ms and twice the median. A hedge was then as warm as the first call, and is no longer.
 
