@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pyarrow as pa
 
-from corrow import memory, parts
+from corrow import memory, parts, tables
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.progress import Progress
@@ -41,6 +41,9 @@ class Query:
             "compression": _COMPRESSION,
         }
         self._request |= {"skims": self.search.pop("skims", True), "search": self.search, "options": options}
+        if "tables" in self.search:
+            self.search["tables"], packed = tables.prepared(self.search["tables"])
+            self._request["search"] = self.search | {"tables": packed}
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""

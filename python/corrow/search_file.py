@@ -11,7 +11,7 @@ from corrow.errors import InputError
 from corrow.text_files import read_json, read_text, read_toml
 
 # Tables whose keys the user chose, and so keep their case.
-_NAMED = ("classes", "near", "columns")
+_NAMED = ("classes", "near", "columns", "sums", "define", "tables")
 # The search's own keys whose value is text, and so would pass for a class.
 _TEXT_KEYS = ("prompt", "delayed", "where", "runs", "gap_margin", "good_runs")
 
@@ -26,7 +26,18 @@ def read_search(path: PathLike) -> dict[str, Any]:
         raise InputError(f'{path} holds no search; to list every event, write prompt = "true"')
     if isinstance(good_runs := search.get("good_runs"), str):
         search["good_runs"] = Path(path).parent / good_runs
+    if isinstance(tables := search.get("tables"), dict):
+        search["tables"] = {name: _beside(path, table) for name, table in tables.items()}
     return search
+
+
+def _beside(path: PathLike, table: Any) -> Any:
+    """A table's file is named from the search file's folder."""
+    if isinstance(table, dict):
+        return table | {
+            key: _beside(path, table[key]) for key in ("file", "values") if isinstance(table.get(key), str)
+        }
+    return Path(path).parent / table if isinstance(table, str) else table
 
 
 def _read_toml(path: PathLike) -> dict[str, Any]:
@@ -45,13 +56,14 @@ def _check_headings(search: dict[str, Any], path: PathLike) -> None:
     """A key below `[classes]` makes a class that nothing uses, and the search would run without that cut."""
     if isinstance(search.get("vetoes"), dict):
         raise InputError(f"{path}: head each veto with [[vetoes]], in two pairs of brackets")
-    classes = search.get("classes")
-    for name, value in classes.items() if isinstance(classes, dict) else ():
-        if name.lower() not in search and (name.lower() in _TEXT_KEYS or isinstance(value, list)):
-            raise InputError(
-                f"{path}: `{name}` stands below [classes], which makes it a class: "
-                "move it above the first [heading]. If it is a class, rename it"
-            )
+    for heading, sort in [("classes", "class"), ("define", "quantity"), ("tables", "table")]:
+        named = search.get(heading)
+        for name, value in named.items() if isinstance(named, dict) else ():
+            if name.lower() not in search and (name.lower() in _TEXT_KEYS or isinstance(value, list)):
+                raise InputError(
+                    f"{path}: `{name}` stands below [{heading}], which makes it a {sort}: "
+                    f"move it above the first [heading]. If it is a {sort}, rename it"
+                )
 
 
 def _read_json(path: PathLike) -> dict[str, Any]:

@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
+from corrow import histograms
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.extras import require
 from corrow.good_runs import GoodRuns, read_list
 from corrow.origin import Origin
 from corrow.pairs import Pairs
@@ -24,7 +24,8 @@ if TYPE_CHECKING:
     from corrow.compare import Comparison
     from corrow.members import Members
 
-_OPTIONS = {"live_time": ("probes", "seed", "dt", "volume")}  # By output. They are no keys of the search.
+# By output. They are no keys of the search.
+_OPTIONS = {"live_time": ("probes", "seed", "dt", "volume"), "histogram": ("axes", "weight")}
 _SUMMARIES = {
     "cut_flow": pa.schema({"step": pa.string(), "count": pa.int64()}),
     "live_time": pa.schema(
@@ -110,7 +111,7 @@ class Snapshot:
     def save(self, path: PathLike, /, output: str = "rows", **search: Any) -> int:
         """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows.
 
-        With an `output` of "cut_flow" or "live_time" it saves that table instead.
+        With an `output` of "cut_flow", "live_time" or "histogram" it saves that table instead.
         """
         if output != "rows":
             query, table = self._summary(search, output)
@@ -161,16 +162,14 @@ class Snapshot:
         """A `hist.Hist` over one or two axes, each `{"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}`.
 
         An axis may have `edges` instead of `bins` and `range`. The nodes fill it, so no pair travels.
+        With `weight`, an expression, each pair adds that instead of 1.
         """
-        hist = require("hist", "plot")
-        found = self._query(search, "histogram", axes=[axes] if isinstance(axes, dict) else axes).finish()
-        labelled = [
-            hist.axis.Variable(axis["edges"], label=f"{axis['of']} [{axis['unit']}]".removesuffix(" []"))
-            for axis in found["histogram"]["axes"]
-        ]
-        histogram = hist.Hist(*labelled, storage=hist.storage.Int64())
-        histogram.view(flow=True).flat[:] = found["histogram"]["counts"]
-        return histogram
+        search["axes"] = [axes] if isinstance(axes, dict) else axes
+        return histograms.to_hist(self._query_with_options(search, "histogram").finish()["histogram"])
+
+    def histogram_table(self, axes: Json | Sequence[Json], /, **search: Any) -> pa.Table:
+        """The same with a row for each bin: its edges, `count`, and with a weight, `sum` and `variance`."""
+        return self._summary(search | {"axes": [axes] if isinstance(axes, dict) else axes}, "histogram")[1]
 
     def live_time(self, /, **search: Any) -> pa.Table:
         """For each `run`, the time `recorded`, what is `live` after the vetoes, and its `error`; in ns.
@@ -201,11 +200,16 @@ class Snapshot:
             search = self._list_at(search["good_runs"]).restrict(search)
         return Query(self.db, self.id, search, output, **options)
 
+    def _query_with_options(self, arguments: Json, output: str) -> Query:
+        search = {key: value for key, value in arguments.items() if key not in _OPTIONS.get(output, ())}
+        return self._query(search, output, **_options(arguments, output))
+
     def _summary(self, search: Json, output: str) -> tuple[Query, pa.Table]:
-        if output not in _SUMMARIES:
-            raise InputError(f"the output is one of rows, {', '.join(_SUMMARIES)}; not {output!r}")
-        keys = {key: value for key, value in search.items() if key not in _OPTIONS.get(output, ())}
-        query = self._query(keys, output, **_options(search, output))
+        if output not in (*_SUMMARIES, "histogram"):
+            raise InputError(f"the output is one of rows, {', '.join(_SUMMARIES)}, histogram; not {output!r}")
+        query = self._query_with_options(search, output)
+        if output == "histogram":
+            return query, pa.table(histograms.to_columns(query.finish()[output]))
         return query, pa.Table.from_pylist(query.finish()[output], _SUMMARIES[output])
 
     def _named_in(self, events: Any, part: Sequence[int] | None) -> "tuple[Origin, Members]":

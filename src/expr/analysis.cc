@@ -25,6 +25,9 @@ class Narrowing {
       }
       case Op::kNot:
         return given(*condition.operands[0], !outcome);
+      case Op::kBracketed:
+        return intersect(given(*condition.operands[0], outcome),
+                         given(*condition.operands[outcome ? 1 : 2], outcome));
       case Op::kInput:
         return inside(condition, ValueSet::between(outcome, outcome));
       case Op::kIsNan:

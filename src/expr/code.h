@@ -35,6 +35,7 @@ decltype(auto) visit_rep(Rep rep, Visitor&& visitor) {
 struct Slot {
   uint32_t offset = 0;  // In bytes per row of a chunk.
   bool constant = false;
+  auto operator<=>(const Slot&) const = default;
 };
 
 // One chunk's evaluation.
@@ -62,7 +63,8 @@ using Kernel = void (*)(const Step&, const Frame&);
 struct Step {
   Kernel kernel = nullptr;
   Slot out;
-  uint32_t input = 0;  // What a load reads.
+  uint32_t input = 0;  // What a load reads; or which of a table's axes.
+  const Lookup* table = nullptr;
   std::array<Slot, 9> operands;
 };
 
@@ -73,6 +75,7 @@ struct alignas(64) CacheLine {
 struct Code {
   std::vector<Input> inputs;
   std::vector<Step> steps;
+  std::vector<std::shared_ptr<const Lookup>> tables;  // That the steps read.
   size_t chunk = 0;
   std::vector<CacheLine> constants;
   size_t scratch_lines = 0;

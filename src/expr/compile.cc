@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "expr/emitter.h"
+#include "expr/lookup.h"
 #include "expr/mistakes.h"
 #include "expr/suggest.h"
 
@@ -44,6 +45,7 @@ class Compiler {
  private:
   // The middle of a chained comparison is one node in two places.
   Operand value(const Node& node) {
+    if (node.op == Op::kBracketed) return values_[&node] = value(*node.operands[0]);
     if (auto known = values_.find(&node); known != values_.end()) return known->second;
     std::vector<Operand> operands;
     for (const NodePtr& operand : node.operands) operands.push_back(value(*operand));
@@ -93,6 +95,8 @@ class Compiler {
       case kShiftLeft:
       case kShiftRight:
         return bits(node, operands);
+      case kLookup:
+        return table_value(node.table, operands);
       default:
         return on_reals(node.op, operands);
     }
@@ -139,6 +143,26 @@ class Compiler {
     if (find_unit(input.name)) lacks += std::format(", and the unit is written `1 {}`", input.name);
     if (use.class_names) known.append_range(*use.class_names);
     use.span.refuse(std::format("{}. {}", lacks, suggest(input.name, known, "names")));
+  }
+
+  // Cells are numbered in floats, so that NaN stands for none.
+  Operand table_value(const std::shared_ptr<const Lookup>& table, const std::vector<Operand>& place) {
+    auto bin = [&](uint32_t axis) {
+      if (table->axes[axis].whole.empty() || place[axis].real())
+        return emitter_.consult(kernels_.find_bin(Rep::kReal), table, axis, place[axis], Rep::kReal);
+      Operand value = place[axis];
+      if (const Bounds fits = Bounds::of(Type::kInt64); !value.bounds.within(fits))
+        value =
+            arithmetic(Op::kMax, arithmetic(Op::kMin, value, Operand::of(fits.high)), Operand::of(fits.low));
+      return emitter_.consult(kernels_.find_bin(Rep::kInt), table, axis, value, Rep::kInt);
+    };
+    Operand cell =
+        table->axes.empty() ? emitter_.consult(kernels_.find_run(), table, 0, place[0], Rep::kInt) : bin(0);
+    for (uint32_t axis = 1; axis < table->axes.size(); ++axis) {
+      const Operand before = on_reals(Op::kMultiply, {cell, Operand::of(table->axes[axis].bins())});
+      cell = on_reals(Op::kAdd, {before, bin(axis)});
+    }
+    return emitter_.consult(kernels_.table_value(), table, 0, cell, Rep::kReal);
   }
 
   Operand logic(Op op, const std::vector<Operand>& operands) {

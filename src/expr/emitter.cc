@@ -1,6 +1,7 @@
 #include "expr/emitter.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/error.h"
 
@@ -48,6 +49,13 @@ Operand Emitter::emit(Kernel kernel, const std::vector<Operand>& operands, Rep r
   return value;
 }
 
+Operand Emitter::consult(Kernel kernel, const std::shared_ptr<const Lookup>& table, uint32_t axis,
+                         const Operand& operand, Rep rep) {
+  if (!std::ranges::contains(code_.tables, table)) code_.tables.push_back(table);
+  const Step step{.kernel = kernel, .input = axis, .table = table.get(), .operands = {slot(operand, rep)}};
+  return {.rep = Rep::kReal, .slot = append(step, Rep::kReal), .valid = operand.valid};
+}
+
 Operand Emitter::validity(const Operand& value) {
   return value.valid ? Operand{.slot = *value.valid} : Operand::truth(true);
 }
@@ -85,17 +93,17 @@ Code Emitter::finish(const Operand& result) && {
 
 Slot Emitter::slot(const Operand& value, Rep rep) {
   if (value.constant) {
-    constants_.push_back({*value.constant, rep, {constant_bytes_, true}});
-    constant_bytes_ += rep_width(rep);
-    return constants_.back().slot;
-  }
-  if (value.input) {
-    auto [place, fresh] = loaded_.try_emplace({*value.input, rep});
-    if (fresh)
-      place->second =
-          append({.kernel = kernels_.load(input_types_.at(*value.input), rep), .input = *value.input}, rep);
+    const Wide bits =
+        rep == Rep::kReal ? std::bit_cast<int64_t>(value.constant->real) : value.constant->whole();
+    const auto [place, fresh] = constant_slots_.try_emplace({rep, bits}, Slot{constant_bytes_, true});
+    if (fresh) {
+      constants_.push_back({*value.constant, rep, place->second});
+      constant_bytes_ += rep_width(rep);
+    }
     return place->second;
   }
+  if (value.input)
+    return append({.kernel = kernels_.load(input_types_.at(*value.input), rep), .input = *value.input}, rep);
   auto is_word = [](Rep each) { return each == Rep::kInt || each == Rep::kUInt; };
   if (value.rep == rep || (is_word(value.rep) && is_word(rep))) return value.slot;
   return append({.kernel = kernels_.convert(value.rep, rep), .operands = {value.slot}}, rep);
@@ -104,6 +112,9 @@ Slot Emitter::slot(const Operand& value, Rep rep) {
 Slot Emitter::append(Step step, Rep result) {
   check(step.kernel != nullptr, "every operator has a kernel for its operands");
   step.out = {scratch_bytes_};
+  const auto [known, fresh] = appended_.try_emplace(
+      {std::bit_cast<uintptr_t>(step.kernel), step.input, step.table, step.operands}, step.out);
+  if (!fresh) return known->second;
   scratch_bytes_ += rep_width(result);
   code_.steps.push_back(step);
   return step.out;

@@ -32,6 +32,9 @@ class Emitter {
   // Runs `kernel` on `operands`, each converted to `rep`. The result is null wherever one of them is.
   Operand emit(Kernel kernel, const std::vector<Operand>& operands, Rep rep, Rep result,
                Bounds bounds = {0, 1});
+  // Runs a kernel that reads `table`, or one of its axes, on `operand` as a `rep`. The result is a kReal.
+  Operand consult(Kernel kernel, const std::shared_ptr<const Lookup>& table, uint32_t axis,
+                  const Operand& operand, Rep rep);
   // A kBool: whether `value` is not null.
   static Operand validity(const Operand& value);
   // `value`, null also where the kBool `condition` is false.
@@ -55,7 +58,9 @@ class Emitter {
   const Kernels& kernels_ = Kernels::best();
   Code code_;
   std::map<uint32_t, Type> input_types_;
-  std::map<std::pair<uint32_t, Rep>, Slot> loaded_;
+  // A defined name is written out at each use, and still worked out once.
+  std::map<std::tuple<uintptr_t, uint32_t, const Lookup*, decltype(Step::operands)>, Slot> appended_;
+  std::map<std::pair<Rep, Wide>, Slot> constant_slots_;  // By their bits.
   std::vector<Constant> constants_;
   uint32_t constant_bytes_ = 0;  // For each row, as is the next.
   uint32_t scratch_bytes_ = 0;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 
+#include "expr/lookup.h"
+
 namespace corrow::expr {
 namespace {
 
@@ -97,7 +99,9 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
       return at_corners(left, right, std::minus());
     case Op::kMultiply: {
       if (is_same_input(*node.operands[0], *node.operands[1])) return square(left);
-      Estimate product = at_corners(left, right, std::multiplies());
+      // Where 0 meets infinity there is NaN, and the numbers beside it are 0.
+      Estimate product =
+          at_corners(left, right, [](double x, double y) { return x == 0 || y == 0 ? 0 : x * y; });
       product.nan |= (holds_zero(a) && !is_finite(b)) || (holds_zero(b) && !is_finite(a));
       return product;
     }
@@ -191,6 +195,10 @@ Estimate estimate(const Node& node, const Assumptions& assumptions) {
     case Op::kEqual:
     case Op::kNotEqual:
       return compare(node.op, operand(0), operand(1));
+    case Op::kBracketed:
+      return operand(0);
+    case Op::kLookup:
+      return {node.table->range};
     case Op::kLineDistance:
       return {{0, kInfinity}};
     default: {

@@ -58,8 +58,8 @@ NodePtr relax(const NodePtr& node, bool wanted, const std::function<bool(const E
 
 bool Node::is_condition() const {
   using enum Op;
-  return std::ranges::contains(std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual, kIsNan},
-                               op) ||
+  return std::ranges::contains(
+             std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual, kIsNan, kBracketed}, op) ||
          (op == kInput && input.source == Source::kClass);
 }
 
@@ -104,15 +104,24 @@ void Span::refuse(std::string_view message) const {
 
 Expression::Expression() : root_(std::make_shared<Node>()) {}
 
-Expression Expression::all_of(const std::vector<Expression>& cuts) {
-  auto all = std::make_shared<Node>();
-  for (const Expression& cut : cuts) {
-    if (cut.passes_everything()) continue;
-    all->operands.push_back(cut.root_);
-    all->size += cut.root_->size;
-    all->depth = std::max(all->depth, cut.root_->depth + 1);
+Expression Expression::of(const Number& number) {
+  return Expression(std::make_shared<Node>(Node{.op = Op::kNumber, .number = number}));
+}
+
+Expression Expression::of(Op op, const std::vector<Expression>& operands, Span span) {
+  auto node = std::make_shared<Node>(Node{.op = op, .span = std::move(span)});
+  for (const Expression& operand : operands) {
+    node->operands.push_back(operand.root_);
+    node->size += operand.root_->size;
+    node->depth = std::max(node->depth, operand.root_->depth + 1);
   }
-  return Expression(all->operands.size() == 1 ? all->operands.front() : all);
+  return Expression(node);
+}
+
+Expression Expression::all_of(const std::vector<Expression>& cuts) {
+  std::vector<Expression> parts = cuts;
+  std::erase_if(parts, std::mem_fn(&Expression::passes_everything));
+  return parts.size() == 1 ? parts.front() : of(Op::kAnd, parts);
 }
 
 std::vector<Expression> Expression::conjuncts() const {
@@ -141,13 +150,7 @@ Expression Expression::with_value(const Input& input, const Number& value) const
   return Expression(replace_input(*root_, input, value));
 }
 
-Expression Expression::negated() const {
-  return Expression(std::make_shared<Node>(Node{.op = Op::kNot,
-                                                .operands = {root_},
-                                                .span = root_->span,
-                                                .size = root_->size + 1,
-                                                .depth = root_->depth + 1}));
-}
+Expression Expression::negated() const { return of(Op::kNot, {*this}, root_->span); }
 
 Expression Expression::relaxed(const std::function<bool(const Expression&)>& keep) const {
   return Expression(relax(root_, true, keep));

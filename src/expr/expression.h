@@ -65,6 +65,8 @@ enum class Op : uint8_t {
   kSqrt, kAbs, kMin, kMax, kIsNan,
   kExp, kLog, kLog10, kSin, kCos, kAtan2,
   kLineDistance,  // A point, a point on the line and its direction: nine operands.
+  kLookup,        // In `table`, by its operands.
+  kBracketed,     // The first of three conditions. The others are a looser and a stricter: see bracket.h.
 };
 // clang-format on
 
@@ -85,6 +87,7 @@ struct Span {
   [[noreturn]] void refuse(std::string_view message) const;
 };
 
+struct Lookup;
 struct Node;
 using NodePtr = std::shared_ptr<const Node>;
 
@@ -94,11 +97,13 @@ struct Node {
   Number number;                                                // Of kNumber, in ns, mm and MeV.
   Input input;                                                  // Of kInput.
   std::shared_ptr<const std::vector<std::string>> class_names;  // What an unknown column may have meant.
+  std::shared_ptr<const Lookup> table;                          // Of kLookup.
   Kind kind;
   Span span;
   size_t size = 1;  // Nodes in this tree.
   int depth = 1;
-  bool implicit = false;  // Of the kNotEqual that makes a number true unless it is 0.
+  // Of a test that nobody wrote: that a number is not 0, or that a place lies within a table.
+  bool implicit = false;
 
   // Whether it is true or false by its form, whatever the columns' types.
   bool is_condition() const;
@@ -110,6 +115,9 @@ class Expression {
   // The cut that passes everything.
   Expression();
   explicit Expression(NodePtr root) : root_(std::move(root)) {}
+  // These check nothing, and give a plain number or a condition.
+  static Expression of(const Number& number);
+  static Expression of(Op op, const std::vector<Expression>& operands, Span span = {});
   static Expression all_of(const std::vector<Expression>& cuts);
 
   const Node& root() const { return *root_; }
@@ -149,8 +157,8 @@ struct Scope {
   Context context = Context::kEvent;
   bool has_delayed = true;        // False in a search for single events.
   std::optional<Subject> member;  // What `member` means, given `around`.
-  // The cut on kEvent that a class name stands for; nullopt if the name is no class.
-  std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_class;
+  // What the name of a class, a quantity or a table stands for, on kEvent; nullopt for any other name.
+  std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_name;
   std::shared_ptr<const std::vector<std::string>> class_names;
   std::map<std::string, Kind, std::less<>> near_outputs;
 };

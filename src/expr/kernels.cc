@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "expr/elementary.h"
+#include "expr/lookup.h"
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
 #undef HWY_TARGET_INCLUDE
@@ -76,6 +77,37 @@ void order_exactly(const Step& step, const Frame& frame) {
   };
   map_rows(frame.write<double>(step.out), frame.rows, order, frame.read<Wide>(step.operands[0]),
            frame.read<double>(step.operands[1]));
+}
+
+// Neighbouring rows are nearly always of one run.
+void find_runs(const Step& step, const Frame& frame) {
+  const std::vector<uint32_t>& runs = step.table->runs;
+  const auto* wanted = frame.read<int64_t>(step.operands[0]);
+  auto* out = frame.write<double>(step.out);
+  for (size_t first = 0, end = 0; first < frame.rows; first = end) {
+    const int64_t run = wanted[first];
+    const auto found = std::ranges::lower_bound(runs, run);
+    const double index =
+        found != runs.end() && *found == run ? static_cast<double>(found - runs.begin()) : NAN;
+    for (; end < frame.rows && wanted[end] == run; ++end) out[end] = index;
+  }
+}
+
+template <class T, std::vector<T> Edges::* kEdges>
+void find_bins(const Step& step, const Frame& frame) {
+  const Edges& edges = step.table->axes[step.input];
+  auto bin_of = [finder = BinFinder(edges.*kEdges), bins = edges.bins()](T value) -> double {
+    const size_t bin = finder(value) - 1;
+    return bin < bins ? static_cast<double>(static_cast<int64_t>(bin)) : NAN;
+  };
+  map_rows(frame.write<double>(step.out), frame.rows, bin_of, frame.read<T>(step.operands[0]));
+}
+
+void read_table(const Step& step, const Frame& frame) {
+  auto value_at = [values = step.table->values.data()](double index) {
+    return std::isnan(index) ? index : values[static_cast<int32_t>(index)];
+  };
+  map_rows(frame.write<double>(step.out), frame.rows, value_at, frame.read<double>(step.operands[0]));
 }
 
 double real_modulo(double a, double b) {
@@ -203,6 +235,14 @@ class TargetKernels final : public Kernels {
       return std::sqrt(dx * dx + dy * dy + dz * dz);
     });
   }
+
+  Kernel find_run() const override { return find_runs; }
+
+  Kernel find_bin(Rep rep) const override {
+    return rep == Rep::kInt ? find_bins<int64_t, &Edges::whole> : find_bins<double, &Edges::real>;
+  }
+
+  Kernel table_value() const override { return read_table; }
 
   size_t list_rows(Slot passed, const Frame& frame, uint32_t* out) const override {
     namespace hn = hwy::HWY_NAMESPACE;

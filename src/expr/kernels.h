@@ -4,7 +4,7 @@
 
 namespace corrow::expr {
 
-// The loops that compiled code is made of. None branches on a value or fails, whatever the values are.
+// The loops that compiled code is made of. None fails, whatever the values are.
 class Kernels {
  public:
   // Those for this processor's widest vectors. All give the same results.
@@ -22,6 +22,11 @@ class Kernels {
   virtual Kernel order() const = 0;
   // kR, kRho or kDistance, from the kReal values of Input::supplied().
   virtual Kernel length(Source source) const = 0;
+  // These read the step's table. The first two give an index as a kReal, or NaN for none: that of a kInt
+  // among the runs, and that of a kReal's or kInt's bin. The last gives the value at such an index.
+  virtual Kernel find_run() const = 0;
+  virtual Kernel find_bin(Rep rep) const = 0;
+  virtual Kernel table_value() const = 0;
 
   // Writes the row numbers at which the kBool `passed` is true, and returns how many. `out` has room for a
   // chunk.

@@ -141,9 +141,13 @@ NodePtr Names::of_subject(Subject subject, const Token& name, const Span& span) 
   if (is_word(name, "r")) return builder_.input({Source::kR, subject}, kLength, span);
   if (is_word(name, "rho")) return builder_.input({Source::kRho, subject}, kLength, span);
   std::string text(name.text);
-  if (name.sort == Token::Sort::kName && scope_.find_class) {
-    if (std::optional<Expression> cut = scope_.find_class(text, span))
-      return builder_.apply(Op::kAnd, {cut->with_subject(Subject::kEvent, subject).shared_root()}, span);
+  if (name.sort == Token::Sort::kName && scope_.find_name) {
+    if (std::optional<Expression> meant = scope_.find_name(text, span)) {
+      Node value = meant->with_subject(Subject::kEvent, subject).root();
+      if (value.is_condition()) return builder_.apply(Op::kAnd, {std::make_shared<Node>(value)}, span);
+      value.span = span;
+      return std::make_shared<Node>(std::move(value));
+    }
   }
   return std::make_shared<Node>(Node{.op = Op::kInput,
                                      .input = Input::column(text, subject),

@@ -22,7 +22,7 @@ class Names {
  private:
   std::vector<std::string> subject_names() const;
   Subject subject(const Token& name) const;
-  // A column, a class, `r` or `rho`.
+  // A column, a name that the search defines, `r` or `rho`.
   NodePtr of_subject(Subject subject, const Token& name, const Span& span) const;
   NodePtr separation(std::string_view name, Subject to, Subject from, const Span& span) const;
   NodePtr bare_separation(const Token& name) const;

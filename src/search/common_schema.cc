@@ -42,37 +42,6 @@ Variants all_variants(const Timeline& timeline) {
   return variants;
 }
 
-Variants variants_in_reach(const Timeline& timeline, const std::vector<std::vector<Interval>>& scope,
-                           Offsets reach) {
-  std::vector<Interval> spans(timeline.runs.size(), {kAllTime.end, kAllTime.start});
-  for (const Timeline::Segment& segment : timeline.segments) {
-    Interval& span = spans[segment.run];
-    span = {std::min(span.start, segment.stored.first_time), shifted(segment.stored.last_time, 1)};
-  }
-  // Live time looks around every moment of a run's recording, not only around its events.
-  auto recorded_span = [&](size_t run) -> Interval {
-    const std::vector<Interval>& recorded = timeline.runs[run].recorded;
-    if (recorded.empty()) return spans[run];
-    return {std::min(spans[run].start, recorded.front().start),
-            std::max(spans[run].end, recorded.back().end)};
-  };
-  std::vector<Interval> reached;
-  for (size_t run = 0; run < spans.size(); ++run) {
-    for (Interval times : scope[run]) {
-      Interval span = recorded_span(run);
-      times = {std::max(times.start, span.start), std::min(times.end, span.end)};
-      if (times.start < times.end)
-        reached.push_back({shifted(times.start, reach.low), shifted(times.end, reach.high)});
-    }
-  }
-  Variants variants;
-  for (size_t run = 0; run < spans.size(); ++run) {
-    auto next = std::ranges::upper_bound(reached, spans[run].start, {}, &Interval::end);
-    if (next != reached.end() && next->start < spans[run].end) add_variant(variants, timeline.runs[run]);
-  }
-  return variants;
-}
-
 template <class From, class To>
 void convert(std::span<const From> values, std::span<To> out, Type from, const Field& to) {
   if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
@@ -108,10 +77,43 @@ Schema schema_of(const Variants& variants) {
 
 }  // namespace
 
+std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const PromptScope& prompts,
+                                                Offsets reach) {
+  const std::vector<TimeSet> scope = prompts.by_run(timeline);
+  std::vector<Interval> spans(timeline.runs.size(), {kAllTime.end, kAllTime.start});
+  for (const Timeline::Segment& segment : timeline.segments) {
+    Interval& span = spans[segment.run];
+    span = {std::min(span.start, segment.stored.first_time), shifted(segment.stored.last_time, 1)};
+  }
+  // Live time looks around every moment of a run's recording, not only around its events.
+  auto recorded_span = [&](size_t run) -> Interval {
+    const std::vector<Interval>& recorded = timeline.runs[run].recorded;
+    if (recorded.empty()) return spans[run];
+    return {std::min(spans[run].start, recorded.front().start),
+            std::max(spans[run].end, recorded.back().end)};
+  };
+  std::vector<Interval> reached;
+  for (size_t run = 0; run < spans.size(); ++run) {
+    for (Interval times : scope[run]) {
+      Interval span = recorded_span(run);
+      times = {std::max(times.start, span.start), std::min(times.end, span.end)};
+      if (times.start < times.end)
+        reached.push_back({shifted(times.start, reach.low), shifted(times.end, reach.high)});
+    }
+  }
+  std::vector<const Timeline::Run*> runs;
+  for (size_t run = 0; run < spans.size(); ++run) {
+    auto next = std::ranges::upper_bound(reached, spans[run].start, {}, &Interval::end);
+    if (next != reached.end() && next->start < spans[run].end) runs.push_back(&timeline.runs[run]);
+  }
+  return runs;
+}
+
 CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
   const Variants all = all_variants(timeline);
   if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all};
-  const Variants reached = variants_in_reach(timeline, scope.by_run(timeline), reach);
+  Variants reached;
+  for (const Timeline::Run* run : runs_in_reach(timeline, scope, reach)) add_variant(reached, *run);
   return {schema_of(reached.empty() ? all : reached), reached};
 }
 

@@ -11,6 +11,10 @@ struct CommonSchema {
   std::vector<const Timeline::Run*> variants;  // The first of those runs with each distinct schema.
 };
 
+// Those with events that may bear on a pair, in time order.
+std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const PromptScope& prompts,
+                                                Offsets reach);
+
 CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach);
 // That of another plan on the same snapshot, given its variants' run numbers.
 CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants);

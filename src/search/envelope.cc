@@ -28,6 +28,9 @@ struct Both {
   T strict;
 };
 
+// Which of the two forms will be used.
+enum Wanted : uint8_t { kLoose, kStrict, kBoth };
+
 NodePtr with_operands(const Node& node, std::vector<NodePtr> operands) {
   auto copy = std::make_shared<Node>(node);
   copy->operands = std::move(operands);
@@ -41,9 +44,9 @@ class Widener {
   Widener(const Question& question, std::span<const expr::Range> ranges)
       : asked_(question.search), ranges_(ranges) {
     note(question.use);
-    wide.prompt = cut(asked_.prompt).loose;
-    wide.delayed = cut(asked_.delayed).loose;
-    wide.where = cut(asked_.where).loose;
+    wide.prompt = cut(asked_.prompt, kLoose).loose;
+    wide.delayed = cut(asked_.delayed, kLoose).loose;
+    wide.where = cut(asked_.where, kLoose).loose;
     if (asked_.window) {
       const Offsets loose = window(*asked_.window).loose;
       wide.window = {std::max<Nanos>(loose.low, 0), loose.high};
@@ -107,21 +110,28 @@ class Widener {
     const auto with = cut(spec.with);
     const auto where = cut(spec.where);
     const auto ends = window(spec.window);
+    const double count = spec.at_least;
+    const expr::Range counts = limit({count, count, count / 2});
     const size_t index = wide.classes.size();
-    wide.classes.push_back({std::to_string(index), events.loose, with.loose, ends.loose, where.loose});
-    wide.classes.push_back(
-        {std::to_string(index + 1), events.strict, with.strict, ends.strict, where.strict});
+    wide.classes.push_back({std::to_string(index), events.loose, with.loose, ends.loose, where.loose,
+                            static_cast<uint32_t>(std::ceil(counts.low))});
+    wide.classes.push_back({std::to_string(index + 1), events.strict, with.strict, ends.strict, where.strict,
+                            static_cast<uint32_t>(std::min<double>(counts.high, INT32_MAX))});
     return classes_[name] = index;
   }
 
-  Both<Expression> cut(const Expression& expression) {
-    auto [loose, strict] = condition(expression.shared_root());
+  Both<Expression> cut(const Expression& expression, Wanted wanted = kBoth) {
+    auto [loose, strict] = condition(expression.shared_root(), wanted);
     return {Expression(std::move(loose)), Expression(std::move(strict))};
   }
 
-  Both<NodePtr> condition(const NodePtr& node) {
+  Both<NodePtr> condition(const NodePtr& node, Wanted wanted) {
+    // So a calibrated search is of one kind with the plain one, and no list depends on a table.
+    if (node->op == Op::kBracketed)
+      return {wanted == kStrict ? node : condition(node->operands[1], kLoose).loose,
+              wanted == kLoose ? node : condition(node->operands[2], kStrict).strict};
     note(std::to_underlying(node->op));
-    if (node->op == Op::kAnd || node->op == Op::kOr || node->op == Op::kNot) return logic(*node);
+    if (node->op == Op::kAnd || node->op == Op::kOr || node->op == Op::kNot) return logic(*node, wanted);
     if (node->op == Op::kInput && node->input.source == expr::Source::kClass) return membership(*node);
     const std::optional<Bound> bound = Bound::of(*node);
     if (!note_value(bound ? *node->operands[bound->term] : *node))
@@ -141,11 +151,12 @@ class Widener {
     return {against(range.low), against(range.high)};
   }
 
-  Both<NodePtr> logic(const Node& node) {
+  Both<NodePtr> logic(const Node& node, Wanted wanted) {
+    if (node.op == Op::kNot && wanted != kBoth) wanted = wanted == kLoose ? kStrict : kLoose;
     note(node.operands.size());
     Both<std::vector<NodePtr>> parts;
     for (const NodePtr& operand : node.operands) {
-      auto [loose, strict] = condition(operand);
+      auto [loose, strict] = condition(operand, wanted);
       parts.loose.push_back(std::move(loose));
       parts.strict.push_back(std::move(strict));
     }
@@ -165,10 +176,11 @@ class Widener {
     return {of(index), of(index + 1)};
   }
 
-  // False if it reads a class or a near output, of which nothing can then be said.
+  // False if it reads a class, a near output or a table, of which nothing can then be said.
   bool note_value(const Node& node) {
     const expr::Input& input = node.input;
     note(std::to_underlying(node.op));
+    if (node.op == Op::kLookup) return false;
     if (node.op == Op::kNumber) note(std::bit_cast<uint64_t>(node.number.real));
     if (node.op != Op::kInput)
       return std::ranges::all_of(node.operands, [&](const NodePtr& operand) { return note_value(*operand); });

@@ -151,6 +151,12 @@ std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {
   return bound;
 }
 
+std::vector<double> Tuples::evaluate(const expr::Program& value) const {
+  std::vector<double> values(size_);
+  value.evaluate(bind(value), values);
+  return values;
+}
+
 Indices Tuples::select(const expr::Program& cut) const {
   Indices passed;
   if (size_ > 0) cut.select(bind(cut), size_, passed);

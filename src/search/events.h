@@ -94,6 +94,8 @@ class Tuples {
   std::vector<expr::Values> bind(const expr::Program& program) const;
   // The rows that pass `cut`.
   Indices select(const expr::Program& cut) const;
+  // The nearest float64 for each row; NaN for null.
+  std::vector<double> evaluate(const expr::Program& value) const;
 
   Table near;  // Has the plan's near schema once it is computed, and no columns before.
 

@@ -1,63 +1,108 @@
 #include <algorithm>
+#include <cmath>
+#include <format>
 #include <ranges>
 
+#include "search/exact_sums.h"
 #include "search/output.h"
 
 namespace corrow {
 namespace {
 
+bool reads_near(const expr::Program& program) {
+  return std::ranges::contains(program.inputs(), expr::Source::kNear, &expr::Input::source);
+}
+
 class Axis {
  public:
-  Axis(const AxisSpec& spec, const Plan& plan)
-      : spec_(spec),
-        program_(plan.compile(spec.of)),
-        bins_per_unit_(static_cast<double>(spec.edges.size() - 1) /
-                       (spec.edges.back() - spec.edges.front())) {}
+  Axis(const AxisSpec& spec, const Plan& plan) : spec_(spec), program_(plan.compile(spec.of)) {}
 
   // The underflow, the bins and the overflow.
-  size_t cells() const { return spec_.edges.size() + 1; }
-  bool needs_near() const {
-    return std::ranges::contains(program_.inputs(), expr::Source::kNear, &expr::Input::source);
-  }
+  size_t cells() const { return spec_.edges.bins() + 2; }
+  bool needs_near() const { return reads_near(program_); }
 
   // Takes each pair's cell among the axes so far to its cell with this one added.
   void refine(const Tuples& pairs, std::span<uint32_t> places) const {
-    std::vector<double> values(pairs.size());
-    program_.evaluate(pairs.bind(program_), values);
-    for (size_t i = 0; i < values.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
+    auto place_among = [&](const auto& edges, const auto& values) {
+      const expr::BinFinder cell_of(edges);
+      for (size_t i = 0; i < places.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
+    };
+    if (spec_.edges.whole.empty() || program_.type() != Type::kInt64)
+      return place_among(spec_.edges.real, pairs.evaluate(program_));
+    Column column = program_.evaluate(pairs.bind(program_), pairs.size());
+    for (size_t i = 0; i < column.valid.size(); ++i)
+      if (!column.valid[i]) column.values<int64_t>()[i] = INT64_MAX;
+    place_among(spec_.edges.whole, column.values<int64_t>());
   }
 
   Json describe() const {
-    return {{"of", spec_.of.text()}, {"unit", expr::unit_name(spec_.of.root().kind)}, {"edges", spec_.edges}};
+    const auto& [real, whole] = spec_.edges;
+    return {{"of", spec_.of.text()},
+            {"unit", expr::unit_name(spec_.of.root().kind)},
+            {"edges", whole.empty() ? Json(real) : Json(whole)}};
   }
 
  private:
-  // Guesses that the bins are even, but lets the edges decide.
-  size_t cell_of(double value) const {
-    const std::vector<double>& edges = spec_.edges;
-    if (value < edges.front()) return 0;
-    if (!(value < edges.back())) return edges.size();
-    auto last = static_cast<double>(edges.size() - 2);
-    auto guess = static_cast<size_t>(std::min(last, (value - edges.front()) * bins_per_unit_));
-    if (edges[guess] <= value && value < edges[guess + 1]) return guess + 1;
-    return std::ranges::upper_bound(edges, value) - edges.begin();
-  }
-
   const AxisSpec& spec_;
   expr::Program program_;
-  double bins_per_unit_;
+};
+
+// For each cell, the sum of the weights and that of their squares. They are exact, so a tally adds them up to
+// the same bits however the search is sliced.
+class WeightSums {
+ public:
+  explicit WeightSums(size_t cells) : cells_(cells), sums_(2 * cells) {}
+  WeightSums(size_t cells, const Tally& total) : WeightSums(cells) {
+    for (const auto& [key, count] : total)
+      if (key >= first_key())
+        sums_.entry((key - first_key()) / (2 * cells), (key - first_key()) % (2 * cells)) = count;
+  }
+
+  void add(std::span<const uint32_t> cells, std::span<const double> weights) {
+    for (auto [cell, weight] : std::views::zip(cells, weights)) {
+      sums_.add(cell, weight);
+      sums_.add(cells_ + cell, weight * weight);
+    }
+  }
+
+  void move_to(Page& page) {
+    sums_.carry();
+    for (size_t plane = 0; plane < ExactSums::kPlanes; ++plane)
+      for (auto [sum, digit] : std::views::enumerate(sums_.plane(plane)))
+        if (digit != 0) page.count(first_key() + plane * 2 * cells_ + sum, digit);
+    sums_ = ExactSums(2 * cells_);
+  }
+
+  // JSON has no NaN and no infinity, so those are text.
+  void report(Json& histogram) const {
+    for (size_t sum = 0; sum < 2 * cells_; ++sum) {
+      const double value = sums_[sum];
+      histogram[sum < cells_ ? "sums" : "squares"].push_back(
+          std::isfinite(value) ? Json(value) : Json(std::format("{}", value)));
+    }
+  }
+
+ private:
+  uint64_t first_key() const { return kFirstOutputKey + cells_; }
+
+  size_t cells_;
+  ExactSums sums_;
 };
 
 // Takes one page's pairs. Their cells are saved up, since those that repeat can then be counted together.
 class PageFiller : public Output {
  public:
-  PageFiller(const std::vector<Axis>& axes, size_t cells) : axes_(axes), cells_(cells) {}
+  PageFiller(const std::vector<Axis>& axes, size_t cells, const std::optional<expr::Program>& weight)
+      : axes_(axes), cells_(cells), weight_(weight), sums_(cells) {}
 
-  bool needs_near() const override { return std::ranges::any_of(axes_, &Axis::needs_near); }
+  bool needs_near() const override {
+    return std::ranges::any_of(axes_, &Axis::needs_near) || (weight_ && reads_near(*weight_));
+  }
 
   void add(const Tuples& pairs, Page& page) const override {
     saved_.resize(saved_.size() + pairs.size());
     for (const Axis& axis : axes_) axis.refine(pairs, std::span(saved_).last(pairs.size()));
+    if (weight_) sums_.add(std::span(saved_).last(pairs.size()), pairs.evaluate(*weight_));
     if (saved_.size() >= kMostSaved) flush(page);
   }
 
@@ -72,6 +117,7 @@ class PageFiller : public Output {
         if (counts[cell] > 0) page.count(kFirstOutputKey + cell, counts[cell]);
     }
     saved_.clear();
+    if (weight_) sums_.move_to(page);
   }
 
  private:
@@ -79,17 +125,21 @@ class PageFiller : public Output {
 
   const std::vector<Axis>& axes_;
   size_t cells_;
-  mutable Indices saved_;  // Unlike other outputs, this one belongs to a single thread.
+  const std::optional<expr::Program>& weight_;
+  // Unlike other outputs, this one belongs to a single thread.
+  mutable Indices saved_;
+  mutable WeightSums sums_;
 };
 
 class Histogram : public Output {
  public:
   explicit Histogram(const Plan& plan) {
     for (const AxisSpec& spec : plan.request.axes) cells_ *= axes_.emplace_back(spec, plan).cells();
+    if (plan.request.weight) weight_ = plan.compile(*plan.request.weight);
   }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
-    PageFiller filler(axes_, cells_);
+    PageFiller filler(axes_, cells_, weight_);
     Page page = filler.run(slice, limits, reader);
     filler.flush(page);
     return page;
@@ -98,14 +148,16 @@ class Histogram : public Output {
   void report(const Tally& total, Json& report) const override {
     std::vector<int64_t> counts(cells_);
     for (const auto& [key, count] : total)
-      if (key >= kFirstOutputKey) counts.at(key - kFirstOutputKey) = count;
+      if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_) counts[key - kFirstOutputKey] = count;
     for (const Axis& axis : axes_) report["histogram"]["axes"].push_back(axis.describe());
     report["histogram"]["counts"] = counts;
+    if (weight_) WeightSums(cells_, total).report(report["histogram"]);
   }
 
  private:
   std::vector<Axis> axes_;
   size_t cells_ = 1;
+  std::optional<expr::Program> weight_;
 };
 
 }  // namespace

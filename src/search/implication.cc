@@ -13,9 +13,10 @@ using expr::Op;
 // Nested lists can take exponential time, so a proof gives up after this many steps.
 constexpr int kMostSteps = 20'000;
 
-// Classes and near outputs go by names, which mean nothing outside their search.
+// Classes and near outputs go by names, which mean nothing outside their search. A table is the same only as
+// its very self.
 bool same_value(const Node& a, const Node& b) {
-  if (a.op != b.op) return false;
+  if (a.op != b.op || a.table != b.table) return false;
   if (a.op == Op::kNumber)
     return std::bit_cast<uint64_t>(a.number.real) == std::bit_cast<uint64_t>(b.number.real) &&
            a.number.integer == b.number.integer &&
@@ -38,6 +39,10 @@ struct Claim {
   Claim unnegated() const {
     return node->op == Op::kNot ? Claim{node->operands[0].get(), classes, !holds}.unnegated() : *this;
   }
+  // Of a bracketed comparison: a claim in plain limits that follows from this one, and one from which it
+  // follows.
+  Claim weaker() const { return about(node->operands[holds ? 1 : 2]); }
+  Claim stronger() const { return about(node->operands[holds ? 2 : 1]); }
   bool needs_all() const { return node->op == (holds ? Op::kAnd : Op::kOr); }
   bool needs_one() const { return node->op == (holds ? Op::kOr : Op::kAnd); }
   bool is_class() const { return node->op == Op::kInput && node->input.source == expr::Source::kClass; }
@@ -54,6 +59,10 @@ class Prover {
     wanted = wanted.unnegated();
     auto from_part = [&](const expr::NodePtr& part) { return implies(given.about(part), wanted); };
     auto to_part = [&](const expr::NodePtr& part) { return implies(given, wanted.about(part)); };
+    if (given.node->op == Op::kBracketed)
+      return implies(given.weaker(), wanted) || from_part(given.node->operands[0]);
+    if (wanted.node->op == Op::kBracketed)
+      return implies(given, wanted.stronger()) || to_part(wanted.node->operands[0]);
     if (wanted.needs_all()) return std::ranges::all_of(wanted.node->operands, to_part);
     if (given.needs_one()) return std::ranges::all_of(given.node->operands, from_part);
     if (given.needs_all() || wanted.needs_one())
@@ -70,7 +79,7 @@ class Prover {
       const ClassSpec& strict = first.definition();
       const ClassSpec& loose = second.definition();
       return first.node->input.subject == second.node->input.subject &&
-             lies_within(strict.window, loose.window) &&
+             lies_within(strict.window, loose.window) && strict.at_least >= loose.at_least &&
              implies(first.about(strict.events), second.about(loose.events)) &&
              implies(first.about(strict.where), second.about(loose.where)) &&
              implies(first.about(strict.with), second.about(loose.with));

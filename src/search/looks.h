@@ -2,16 +2,13 @@
 
 #include "search/events.h"
 
-// What a search asks of the events around others: classes, vetoes and near columns.
+// What a search asks of the events around others, for classes and vetoes.
 namespace corrow {
 
-// The anchors that some event matches. Ascending.
+// The anchors that enough events match. Ascending.
 Indices matched_anchors(const Tuples& anchors, const Look& look);
 
 // The indices of those of `events` (the subject kEvent) that are in the class.
 Indices class_members(const Tuples& events, const ClassPlan& plan);
-
-// The plan's near columns for these pairs.
-Table near_columns(const Tuples& pairs, const Plan& plan);
 
 }  // namespace corrow

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "search/listed_pairs.h"
-#include "search/looks.h"
+#include "search/near.h"
 #include "search/prompt_rows.h"
 #include "search/rarer_side.h"
 #include "search/shortlists.h"
 #include "search/vetoes.h"
+#include "search/window.h"
 
 namespace corrow {
 namespace {

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "search/events.h"
+#include "search/name_check.h"
 #include "search/reach.h"
 #include "search/role_lists.h"
 #include "search/shortlists.h"
@@ -193,6 +194,7 @@ class Planner {
         {spec.name, plan_.compile(spec.events),
          look(add_role("with of " + spec.name, spec.with), {Subject::kEvent, spec.window.low},
               {Subject::kEvent, spec.window.high}, spec.where, Subject::kOther)});
+    plan_.classes.back().look.at_least = spec.at_least;
   }
 
   Look around_member(const LookSpec& spec, size_t role, Subject member) const {
@@ -224,12 +226,22 @@ class Planner {
 
   void add_near(const NearSpec& spec) {
     size_t role = add_role(spec.look.name, spec.look.events);
-    NearPlan near{.looks = looks_of(spec.look, role), .pick_last = spec.pick_last};
+    NearPlan near{.looks = looks_of(spec.look, role), .pick = spec.pick};
+    if (spec.closeness) {
+      near.closeness = plan_.compile(*spec.closeness);
+      const expr::Node& root = spec.closeness->root();
+      if (root.op == expr::Op::kInput && root.input.source == expr::Source::kDistance)
+        near.nearest_to = root.input.subject;
+    }
     if (spec.look.around == Around::kEither) near.overlap = around_both(spec.look, role);
     plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
-    for (const NearSpec::Output& output : spec.outputs) {
+    for (const NamedValue& output : spec.outputs) {
       near.outputs.push_back(plan_.compile(output.value));
       plan_.near_schema.push_back({output.name, near.outputs.back().type()});
+    }
+    for (const NamedValue& sum : spec.sums) {
+      near.sums.push_back(plan_.compile(sum.value));
+      plan_.near_schema.push_back({sum.name, Type::kFloat64});
     }
     plan_.near.push_back(std::move(near));
   }
@@ -246,6 +258,7 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
                 ? common_schema(*timeline, json[kVariantsKey].get<std::vector<uint32_t>>())
                 : common_schema(*timeline, scope, reach);
   position_columns = find_position(schema());
+  if (!json.contains(kVariantsKey)) check_names(*this);
   Planner planner(*this);
   planner.plan_search();
   if (!request.skims || search().events) return;

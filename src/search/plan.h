@@ -38,6 +38,7 @@ struct Look {
   // Given only where the anchor is one member of a pair: the times from it at which the other may lie. That
   // one never counts, so it takes two events there to match.
   std::optional<Offsets> partner;
+  uint32_t at_least = 1;  // It takes this many events to match. Only a class asks for more than one.
 };
 
 struct ClassPlan {
@@ -64,8 +65,11 @@ struct VetoYield {
 struct NearPlan {
   std::vector<Look> looks;      // It sees the events that any of them matches.
   std::optional<Look> overlap;  // The events that two of them match.
-  bool pick_last = true;
+  NearSpec::Pick pick = NearSpec::Pick::kLast;
+  std::optional<expr::Program> closeness;
+  std::optional<expr::Subject> nearest_to;  // If the closeness is just the distance from this member.
   std::vector<expr::Program> outputs;
+  std::vector<expr::Program> sums;
 };
 
 class RoleLists;
@@ -106,7 +110,7 @@ struct Plan {
   std::vector<ClassPlan> classes;
   std::vector<VetoPlan> vetoes;
   std::vector<NearPlan> near;
-  Schema near_schema;  // For each near, its count and then its outputs.
+  Schema near_schema;  // For each near, its count, its outputs and its sums.
 
   Condition pair_condition;                 // The part of `where` that needs no near output.
   std::optional<expr::Program> near_where;  // The rest.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "search/spec_table_cuts.h"
+
 namespace corrow {
 namespace {
 
@@ -63,15 +65,23 @@ Expression volume_cut(const SearchRequest& request) {
   if (!is_about_position(request.probes.volume))
     fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
   const Expression of_members = request.search.pair_cut().relaxed([](const Expression& test) {
-    return is_about_position(test) && !(test.uses(kPrompt) && test.uses(kDelayed));
+    if (test.uses(kPrompt) && test.uses(kDelayed)) return false;
+    if (is_about_place_and_time(test))
+      test.root().span.refuse(
+          "live time: a veto depends on where a pair lies, and the place that this cut allows changes with "
+          "the "
+          "run or the time. Leave it out here, and give its usual place as the option `volume`.");
+    return is_about_position(test);
   });
   return Expression::all_of(
       {request.probes.volume, of_members.with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
 }
 
 ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
+  // A table's edges may lie far outside the detector, so they are no limit by themselves.
+  const Expression written = cut.relaxed([](const Expression& test) { return !test.root().implicit; });
   for (size_t axis = 0; axis < box_.size(); ++axis)
-    box_[axis] = {edge(cut, kPosition[axis].name, -1), edge(cut, kPosition[axis].name, 1)};
+    box_[axis] = {edge(written, kPosition[axis].name, -1), edge(written, kPosition[axis].name, 1)};
   std::vector<Point> trials;
   for (uint64_t i = 0; i < kTrialPoints; ++i) trials.push_back(in_box(seeded_random(0, i)));
   if (std::cmp_less(std::ranges::count(inside(trials), 1), kFewestInside))

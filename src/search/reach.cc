@@ -51,6 +51,9 @@ Offsets reach_of(const SearchRequest& request) {
   auto add = [&](const expr::Expression& expression) { reach = hull(reach, reaches.of(expression, at)); };
   add(search.where);
   for (const AxisSpec& axis : request.axes) add(axis.of);
+  if (request.weight) add(*request.weight);
+  for (const NamedValue& defined : search.defined)
+    reach = hull(reach, reaches.of(defined.value, {{Subject::kEvent, {0, delayed.high}}}));
 
   auto add_look = [&](const LookSpec& look) {
     at[Subject::kEvent] = {at[look.from.anchor].low + look.from.offset,
@@ -61,7 +64,9 @@ Offsets reach_of(const SearchRequest& request) {
   for (const LookSpec& veto : search.vetoes) add_look(veto);
   for (const NearSpec& near : search.near) {
     add_look(near.look);
-    for (const NearSpec::Output& output : near.outputs) add(output.value);
+    if (near.closeness) add(*near.closeness);
+    for (const NamedValue& output : near.outputs) add(output.value);
+    for (const NamedValue& sum : near.sums) add(sum.value);
   }
   return reach;
 }

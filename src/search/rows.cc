@@ -16,24 +16,29 @@ struct Source {
   Kind kind = Kind::kMember;
   size_t column = 0;  // In the plan's schema, or its near schema.
   Subject member = Subject::kPrompt;
+  std::optional<expr::Expression> defined;  // What is computed, unless that is `dt` or `distance`.
 };
 
-void add_member(const Schema& schema, Subject member, const std::string& prefix,
-                std::vector<Source>& sources) {
+void add_member(const Plan& plan, Subject member, const std::string& prefix, std::vector<Source>& sources) {
+  const Schema& schema = plan.schema();
   auto add = [&](size_t column) {
     sources.push_back(
         {{prefix + schema[column].name, schema[column].type}, Source::Kind::kMember, column, member});
   };
   for (size_t column : {kRunColumn, kEventColumn, kTimeColumn}) add(column);
   for (size_t column = kFirstSelectionColumn; column < schema.size(); ++column) add(column);
+  for (const auto& [name, value] : plan.search().defined)
+    sources.push_back({.field = {prefix + name},
+                       .kind = Source::Kind::kComputed,
+                       .defined = value.with_subject(Subject::kEvent, member)});
 }
 
 // The types of the computed ones are not yet known.
 std::vector<Source> all_sources(const Plan& plan) {
   std::vector<Source> sources;
-  add_member(plan.schema(), Subject::kPrompt, "prompt_", sources);
+  add_member(plan, Subject::kPrompt, "prompt_", sources);
   if (plan.search().window) {
-    add_member(plan.schema(), Subject::kDelayed, "delayed_", sources);
+    add_member(plan, Subject::kDelayed, "delayed_", sources);
     sources.push_back({{"dt"}, Source::Kind::kComputed});
     if (plan.position_columns) sources.push_back({{"distance"}, Source::Kind::kComputed});
   }
@@ -71,11 +76,15 @@ class Rows : public Output {
   explicit Rows(const Plan& plan) : sources_(chosen_sources(plan)) {
     for (Source& source : sources_) {
       if (source.kind != Source::Kind::kComputed) continue;
-      // Compiled for the common schema alone: a run without positions gives NaN, and is no reason to refuse.
+      // A distance is compiled for the common schema alone: a run without positions gives NaN, and is no
+      // reason to refuse.
       const std::string& name = source.field.name;
       source.column = computed_.size();
-      computed_.emplace_back(expr::parse_value({name, name}, {.context = expr::Context::kPair}),
-                             expr::Layout::of(plan.schema()));
+      if (source.defined)
+        computed_.push_back(plan.compile(*source.defined));
+      else
+        computed_.emplace_back(expr::parse_value({name, name}, {.context = expr::Context::kPair}),
+                               expr::Layout::of(plan.schema()));
       source.field.type = computed_.back().type();
     }
     schema_.append_range(sources_ | std::views::transform(&Source::field));
@@ -96,7 +105,9 @@ class Rows : public Output {
         valid = pairs[source.member].append_to(out.data, source.column);
       } else if (source.kind == Source::Kind::kComputed) {
         const expr::Program& program = computed_[source.column];
-        out.data += program.evaluate(pairs.bind(program), pairs.size()).data;
+        Column values = program.evaluate(pairs.bind(program), pairs.size());
+        out.data += values.data;
+        valid = std::move(values.valid);
       } else {
         out.data += pairs.near.columns[source.column].data;
         valid = pairs.near.columns[source.column].valid;

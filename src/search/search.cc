@@ -42,8 +42,11 @@ Search::~Search() = default;
 const Schema& Search::schema() const { return state_->output->schema(); }
 
 size_t Search::bins() const {
-  size_t bins = 1;
-  for (const AxisSpec& axis : state_->plan.request.axes) bins *= axis.edges.size() + 1;
+  // A bin's count, and the digits that its two exact sums usually take.
+  constexpr size_t kCountsWithWeight = 16;
+  const SearchRequest& request = state_->plan.request;
+  size_t bins = request.weight ? kCountsWithWeight : 1;
+  for (const AxisSpec& axis : request.axes) bins *= axis.edges.bins() + 2;
   return bins;
 }
 

@@ -1,13 +1,14 @@
 #include "search/spec.h"
 
 #include <algorithm>
-#include <cmath>
 #include <format>
 #include <set>
 
 #include "expr/suggest.h"
-#include "search/spec_classes.h"
+#include "search/spec_bins.h"
+#include "search/spec_names.h"
 #include "search/spec_scope.h"
+#include "search/spec_table_cuts.h"
 #include "search/spec_vetoes.h"
 
 namespace corrow {
@@ -21,7 +22,7 @@ constexpr size_t kMaxVetoes = 128;
 constexpr size_t kMaxNear = 32;
 constexpr size_t kMaxNearColumns = 64;
 constexpr size_t kMaxColumns = 4096;
-constexpr size_t kMaxBins = 1 << 20;
+constexpr size_t kMaxWeightedBins = 1 << 16;
 constexpr uint64_t kMaxProbes = 10'000'000;
 constexpr Nanos kOffTime = 1'000'000;  // A window that starts this late is taken for an off-time one.
 
@@ -33,31 +34,6 @@ Offsets read_pair_window(const SpecEntry& entry) {
         "this is negative, but the delayed event always comes after the prompt. Start at \"0 ns\" or later, "
         "and to look back in time, swap `prompt` and `delayed`.");
   return window;
-}
-
-std::vector<double> read_edges(const SpecEntry& axis, const expr::Kind& kind) {
-  auto limit = [&](const SpecEntry& entry) {
-    return entry.json().is_number() ? entry.json().get<double>()
-                                    : expr::parse_constant(entry.expression(), kind).real;
-  };
-  std::vector<double> edges;
-  if (axis["edges"].given()) {
-    if (axis["bins"].given() || axis["range"].given())
-      axis.refuse("give `edges`, or `bins` and `range`, but not both.");
-    for (const SpecEntry& edge : axis["edges"].items(kMaxBins)) edges.push_back(limit(edge));
-  } else {
-    uint64_t bins = axis["bins"].whole(1, kMaxBins);
-    auto [from, to] = axis["range"].two(R"([0, 12] or ["0 m", "2 m"])");
-    double low = limit(from), high = limit(to);
-    // As NumPy's linspace, so that the bins are those of a histogram made from the rows.
-    for (uint64_t i = 0; i < bins; ++i)
-      edges.push_back(static_cast<double>(i) * ((high - low) / static_cast<double>(bins)) + low);
-    edges.push_back(high);
-  }
-  if (edges.size() < 2 || !std::ranges::all_of(edges, [](double edge) { return std::isfinite(edge); }) ||
-      std::ranges::adjacent_find(edges, std::greater_equal()) != edges.end())
-    axis.refuse("an axis needs two or more finite edges, each above the last.");
-  return edges;
 }
 
 std::vector<std::string> read_columns(const SpecEntry& entry) {
@@ -85,7 +61,7 @@ void name_steps_apart(SearchSpec& search) {
 
 class SearchReader {
  public:
-  explicit SearchReader(const SpecEntry& search) : classes_(checked(search)["classes"], spec_) {
+  explicit SearchReader(const SpecEntry& search) : names_(checked(search), spec_) {
     if (search["window"].given())
       spec_.window = read_pair_window(search["window"]);
     else if (search["delayed"].given())
@@ -101,21 +77,24 @@ class SearchReader {
     if (search["columns"].given()) spec_.columns = read_columns(search["columns"]);
   }
 
-  std::vector<AxisSpec> read_axes(const SpecEntry& entry) {
-    std::vector<AxisSpec> axes;
+  void read_histogram(const SpecEntry& options, SearchRequest& request) {
+    if (options["weight"].given())
+      request.weight = expr::parse_value(options["weight"].expression(), scope(Context::kPair));
+    const SpecEntry entry = options["axes"];
+    std::vector<AxisSpec>& axes = request.axes;
     size_t bins = 1;
     for (const SpecEntry& axis : entry.items(2)) {
       axis.allow({"of", "bins", "range", "edges"});
       expr::Expression of = expr::parse_value(axis["of"].expression(), scope(Context::kPair));
-      axes.push_back({of, read_edges(axis, of.root().kind)});
-      bins *= axes.back().edges.size() - 1;
+      axes.push_back({of, read_axis_edges(axis, of.root().kind)});
+      bins *= axes.back().edges.bins();
     }
     if (axes.empty())
       entry.refuse(
           R"(a histogram needs one axis or two, such as {"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}.)");
-    if (bins > kMaxBins)
-      entry.refuse(std::format("this makes {} bins, and the limit is {}.", bins, kMaxBins));
-    return axes;
+    if (const size_t most = request.weight ? kMaxWeightedBins : kMaxBins; bins > most)
+      entry.refuse(std::format("this makes {} bins, and the limit is {}{}.", bins, most,
+                               request.weight ? " with a weight" : ""));
   }
 
   ProbeSpec read_probes(const SpecEntry& options) {
@@ -137,12 +116,12 @@ class SearchReader {
  private:
   static SpecEntry checked(const SpecEntry& search) {
     search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
-                  "events", "gap_margin", "columns"});
+                  "events", "gap_margin", "columns", "define", "tables"});
     return search;
   }
 
   expr::Scope scope(Context context, std::optional<Subject> member = std::nullopt) {
-    expr::Scope scope = classes_.scope(context);
+    expr::Scope scope = names_.scope(context);
     scope.has_delayed = spec_.window.has_value();
     scope.member = member;
     if (context == Context::kPair) scope.near_outputs = near_outputs_;
@@ -224,16 +203,31 @@ class SearchReader {
   }
 
   void read_near(const std::string& name, const SpecEntry& entry) {
-    entry.allow({"events", "window", "around", "where", "pick", "columns"});
+    entry.allow({"events", "window", "around", "where", "pick", "by", "columns", "sums"});
     NearSpec near{read_look(name, entry)};
-    near.pick_last = !entry["pick"].given() || entry["pick"].choice({"first", "last"}) == 1;
-    add_near_output(name + "_count", expr::kPlain, entry);
-    for (const auto& [column, text] : entry["columns"].members(kMaxNearColumns)) {
-      expr::Expression value = expr::parse_value(text.expression(), scope(Context::kVeto));
-      near.outputs.push_back({name + "_" + column, value});
-      add_near_output(near.outputs.back().name, value.root().kind, text);
+    if (entry["pick"].given())
+      near.pick = static_cast<NearSpec::Pick>(entry["pick"].choice({"first", "last", "closest"}));
+    if (const SpecEntry by = entry["by"]; near.pick == NearSpec::Pick::kClosest) {
+      const expr::Text usual{by.place(),
+                             entry["around"].json() == "delayed" ? "distance(delayed)" : "distance(prompt)"};
+      near.closeness = expr::parse_value(by.given() ? by.expression() : usual, scope(Context::kVeto));
+    } else if (by.given()) {
+      by.refuse(R"(this needs pick = "closest".)");
     }
+    add_near_output(name + "_count", expr::kPlain, entry);
+    near.outputs = read_near_values(name, entry["columns"]);
+    near.sums = read_near_values(name, entry["sums"]);
     spec_.near.push_back(std::move(near));
+  }
+
+  std::vector<NamedValue> read_near_values(const std::string& near, const SpecEntry& entry) {
+    std::vector<NamedValue> values;
+    for (const auto& [column, text] : entry.members(kMaxNearColumns)) {
+      values.push_back(
+          {std::format("{}_{}", near, column), expr::parse_value(text.expression(), scope(Context::kVeto))});
+      add_near_output(values.back().name, values.back().value.root().kind, text);
+    }
+    return values;
   }
 
   void add_near_output(const std::string& name, const expr::Kind& kind, const SpecEntry& entry) {
@@ -250,7 +244,7 @@ class SearchReader {
   }
 
   SearchSpec spec_;
-  ClassTable classes_;
+  SearchNames names_;
   std::map<std::string, expr::Kind, std::less<>> near_outputs_;
 };
 
@@ -281,11 +275,14 @@ SearchRequest parse_search_request(const Json& json) {
   SpecEntry options = entry["options"];
   // The gateway has checked the options of a request that it narrowed.
   if (options.given() && !json.contains(kVariantsKey))
-    options.allow({"axes", "probes", "seed", "dt", "volume"});
-  if (request.output == SearchOutput::kHistogram) request.axes = reader.read_axes(options["axes"]);
+    options.allow({"axes", "weight", "probes", "seed", "dt", "volume"});
+  if (request.output == SearchOutput::kHistogram) reader.read_histogram(options, request);
   request.probes = reader.read_probes(options);
   request.search = std::move(reader).spec();
-  if (request.output == SearchOutput::kLiveTime) spell_out_vetoes(request.search);
+  if (request.output == SearchOutput::kLiveTime) {
+    spell_out_tables(request.search);
+    spell_out_vetoes(request.search);
+  }
   return request;
 }
 

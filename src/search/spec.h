@@ -7,12 +7,14 @@
 #include "base/json.h"
 #include "base/time_set.h"
 #include "expr/expression.h"
+#include "expr/lookup.h"
 #include "index/timeline.h"
 #include "index/times.h"
 
 // A search request, parsed and checked. A missing cut is the Expression that passes everything.
 //
-// Class names are written out in every cut. One without `with` leaves no trace. One with it becomes
+// The names of quantities, tables and classes are written out in every expression. A class without `with`
+// leaves no trace. One with it becomes
 // `(its events cut) and INPUT`, where INPUT has Source::kClass and names an entry of SearchSpec::classes.
 namespace corrow {
 
@@ -25,14 +27,15 @@ struct Offsets {
   Nanos high = 0;
 };
 
-// An event is in the class if it passes `events`, and some other event passes `with`, has
-// `other.time - time` in `window`, and passes `where` (on kEvent and kOther).
+// An event is in the class if it passes `events`, and `at_least` other events pass `with`, have
+// `other.time - time` in `window`, and pass `where` (on kEvent and kOther).
 struct ClassSpec {
   std::string name;
   expr::Expression events;
   expr::Expression with;
   Offsets window;
   expr::Expression where;
+  uint32_t at_least = 1;
 };
 
 // One end of a window: the time of `anchor` plus `offset`.
@@ -56,14 +59,20 @@ struct LookSpec {
   expr::Expression where;
 };
 
+struct NamedValue {
+  std::string name;
+  expr::Expression value;
+};
+
+// Its values are on kEvent, kPrompt and kDelayed, and are named in full, as "mu_gap".
 struct NearSpec {
-  struct Output {
-    std::string name;        // In full, as "mu_gap".
-    expr::Expression value;  // On kEvent (the one picked), kPrompt and kDelayed.
-  };
+  enum class Pick : uint8_t { kFirst, kLast, kClosest };
+
   LookSpec look;  // The count is called `look.name + "_count"`.
-  bool pick_last = true;
-  std::vector<Output> outputs;
+  Pick pick = Pick::kLast;
+  std::optional<expr::Expression> closeness;  // Given kClosest, what is least for the event picked.
+  std::vector<NamedValue> outputs;            // Of the event picked.
+  std::vector<NamedValue> sums;               // Over all the events.
 };
 
 struct RunRange {
@@ -94,6 +103,8 @@ struct SearchSpec {
   Nanos gap_margin = 0;
 
   std::vector<std::string> columns;  // Of the rows: distinct, or empty for all.
+  std::vector<NamedValue> defined;   // On kEvent. The rows have each for each member.
+  std::vector<std::shared_ptr<const expr::Lookup>> tables;
   std::vector<std::string> warnings;
 
   // `prompt`, `delayed` and `where` as one cut on kPrompt, kDelayed and near outputs.
@@ -105,8 +116,8 @@ struct SearchSpec {
 enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExplain };
 
 struct AxisSpec {
-  expr::Expression of;        // Sees what the search's `where` sees.
-  std::vector<double> edges;  // At least two, ascending, in ns, mm or MeV. A bin includes its lower edge.
+  expr::Expression of;  // Sees what the search's `where` sees.
+  expr::Edges edges;    // In ns, mm or MeV.
 };
 
 // The pairs whose chance of being vetoed gives the live time. Both members lie at one point.
@@ -123,7 +134,8 @@ struct SearchRequest {
   SearchSpec search;
   SearchOutput output = SearchOutput::kRows;
   bool skims = true;
-  std::vector<AxisSpec> axes;  // Of a histogram: one or two.
+  std::vector<AxisSpec> axes;              // Of a histogram: one or two.
+  std::optional<expr::Expression> weight;  // Likewise. It sees what an axis sees.
   ProbeSpec probes;
 };
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "expr/bracket.h"
 #include "expr/suggest.h"
 
 namespace corrow {
@@ -97,7 +98,7 @@ expr::Text SpecEntry::expression() const {
 }
 
 expr::Expression SpecEntry::cut(const expr::Scope& scope) const {
-  return given() ? expr::parse_cut(expression(), scope) : expr::Expression();
+  return given() ? expr::bracketed(expr::parse_cut(expression(), scope)) : expr::Expression();
 }
 
 Nanos SpecEntry::offset() const {

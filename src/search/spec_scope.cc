@@ -16,14 +16,6 @@ constexpr size_t kMaxPicks = 2'000'000;
 constexpr size_t kLongestWord = 64;
 constexpr uint32_t kLastRun = std::numeric_limits<uint32_t>::max();
 
-std::optional<uint32_t> run_number(std::string_view text) {
-  while (text.starts_with(' ')) text.remove_prefix(1);
-  while (text.ends_with(' ')) text.remove_suffix(1);
-  uint32_t run = 0;
-  auto [end, error] = std::from_chars(text.begin(), text.end(), run);
-  return error == std::errc{} && end == text.end() ? std::optional(run) : std::nullopt;
-}
-
 RunRange read_run_range(const SpecEntry& entry) {
   if (entry.json().is_number()) {
     auto run = static_cast<uint32_t>(entry.whole(0, kLastRun));
@@ -52,12 +44,6 @@ std::optional<Nanos> iso_time(const std::string& text) {
   return (sys_days(date) + hours(field(4)) + minutes(field(5)) + seconds(field(6)) - zone + fraction)
       .time_since_epoch()
       .count();
-}
-
-std::optional<Nanos> as_time(const Json& json) {
-  if (json.is_number_integer() && std::in_range<Nanos>(as_unsigned(json).value_or(0)))
-    return json.get<Nanos>();
-  return json.is_string() ? iso_time(json.get_ref<const std::string&>()) : std::nullopt;
 }
 
 // A list may be long, so a place is named only where it may be needed.
@@ -189,6 +175,20 @@ std::vector<Interval> run_spans(const Timeline& timeline) {
 }
 
 }  // namespace
+
+std::optional<uint32_t> run_number(std::string_view text) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  while (text.ends_with(' ')) text.remove_suffix(1);
+  uint32_t run = 0;
+  auto [end, error] = std::from_chars(text.begin(), text.end(), run);
+  return error == std::errc{} && end == text.end() ? std::optional(run) : std::nullopt;
+}
+
+std::optional<Nanos> as_time(const Json& json) {
+  if (json.is_number_integer() && std::in_range<Nanos>(as_unsigned(json).value_or(0)))
+    return json.get<Nanos>();
+  return json.is_string() ? iso_time(json.get_ref<const std::string&>()) : std::nullopt;
+}
 
 void read_scope(const SpecEntry& search, SearchSpec& spec) {
   if (SpecEntry runs = search["runs"]; runs.given()) {

@@ -40,6 +40,7 @@ struct Sight {
   Assumptions crowd;  // Countless events, at the very time and place.
   std::optional<Input>
       gap;  // The time since the last of them, to the member that `look.from` is anchored on.
+  bool takes_several = false;  // `some` holds only given more than one event.
 
   bool read_by(const std::vector<Input>& inputs) const {
     return std::ranges::any_of(none | std::views::keys,
@@ -54,7 +55,9 @@ Sight sight_of(const ClassSpec& spec, Subject member) {
   return {{spec.name, spec.with, {member, spec.window.low}, {member, spec.window.high}, Around::kNone, where},
           {{input, exactly(0)}},
           {{input, exactly(1)}},
-          {{input, exactly(1)}}};
+          {{input, exactly(1)}},
+          std::nullopt,
+          spec.at_least > 1};
 }
 
 Sight sight_of(const NearSpec& spec) {
@@ -72,8 +75,9 @@ Sight sight_of(const NearSpec& spec) {
       sight.crowd[output] = exactly(0);
     if (source != Source::kDt) continue;
     sight.some[output] = ValueSet::between(-kInfinity, kInfinity);
-    if (spec.pick_last && root.input.subject == spec.look.from.anchor) sight.gap = output;
+    if (spec.pick == NearSpec::Pick::kLast && root.input.subject == spec.look.from.anchor) sight.gap = output;
   }
+  for (const NamedValue& sum : spec.sums) sight.none[near_input(sum.name)] = exactly(0);
   return sight;
 }
 
@@ -114,6 +118,11 @@ class CutReader {
         open.push_back(&sight);
         continue;
       }
+      if (sight.takes_several)
+        cut.root().span.refuse(std::format(
+            "live time: this drops a pair for several events around it, by the `at_least` of {}, and no veto "
+            "does that. Leave this cut out here, and count it as an efficiency.",
+            expr::quote(sight.look.name)));
       if (search_.vetoes.size() >= kMostVetoes)
         cut.root().span.refuse(std::format("live time: this is over the limit of {} vetoes.", kMostVetoes));
       const bool whole = veto->from.offset == sight.look.from.offset;

@@ -4,7 +4,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from .expression import constant, exact, passes, real
+from .expression import constant, evaluate, exact, passes, real
+from .tables import look_up
 
 CHUNK = 1 << 20  # Combinations held in memory at once.
 
@@ -12,14 +13,17 @@ CHUNK = 1 << 20  # Combinations held in memory at once.
 class Events:
     """All events below the watermark, in event order."""
 
-    def __init__(self, table, classes, watermark=None):
+    def __init__(self, table, spec, watermark=None):
         if watermark is not None:
             table = table.filter(pc.less(table["time"], pa.scalar(watermark, pa.int64())))
         table = table.drop_columns([name for name in ["raw"] if name in table.column_names])
         table = table.sort_by([("time", "ascending"), ("run", "ascending"), ("event", "ascending")])
         self.columns = {name: table[name].to_numpy() for name in table.column_names}
         self.time = self.columns["time"]
-        self.classes = {name: {"events": c} if isinstance(c, str) else c for name, c in classes.items()}
+        self.classes = {
+            name: {"events": c} if isinstance(c, str) else c for name, c in spec.get("classes", {}).items()
+        }
+        self.defined, self.tables = spec.get("define", {}), spec.get("tables", {})
         self._members = {}
 
     def passing(self, cut):
@@ -56,7 +60,8 @@ class Events:
                 self, rows[i], {"other": other}, {"distance": own.distance(other), "dt": own.dt(other)}
             )
             found.append(rows[i][(others != rows[i]) & passes(definition.get("where"), scope)])
-        return np.concatenate(found)
+        rows, counts = np.unique(np.concatenate(found), return_counts=True)
+        return rows[counts >= definition.get("at_least", 1)]
 
 
 class Rows:
@@ -79,6 +84,10 @@ class Rows:
             return self.extra[name]
         if name in self.events.classes:
             return self.events.members(name)[self.rows]
+        if name in self.events.defined:
+            return evaluate(self.events.defined[name], Rows(self.events, self.rows))
+        if name in self.events.tables:
+            return look_up(self.events.tables[name], Rows(self.events, self.rows))
         if name in ("r", "rho") and name not in self.events.columns:
             x, y, z = self.position()
             return np.sqrt(x * x + y * y + z * z if name == "r" else x * x + y * y)

@@ -4,6 +4,7 @@ Floats are float64 arrays. Integers are arrays of Python ints, so they are exact
 """
 
 import ast
+import math
 import operator
 import re
 from fractions import Fraction
@@ -139,6 +140,16 @@ def evaluate(text, scope):
 def passes(cut, scope):
     """A missing cut passes everything."""
     return _truth(evaluate(cut, scope)) if cut else np.ones(len(scope), dtype=bool)
+
+
+def instant(value):
+    return value if isinstance(value, int) else int(np.datetime64(value.removesuffix("Z"), "ns").astype(int))
+
+
+def exact_sum(terms):
+    """Rounded once. `math.fsum` would refuse to add the two infinities."""
+    odd = terms[~np.isfinite(terms)]
+    return sum(odd.tolist()) if len(odd) else math.fsum(terms)
 
 
 def constant(text):

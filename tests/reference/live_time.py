@@ -12,7 +12,7 @@ def live_time(table, spec, recorded, dt):
 
     No veto's `where` may mention the pair.
     """
-    events = Events(table, spec.get("classes", {}))
+    events = Events(table, spec)
     stretches = [stretch for run in recorded.values() for stretch in run]
     after_gaps = np.array(sorted({start for start, _ in stretches} - {end for _, end in stretches}))
     answer = {}

@@ -6,16 +6,12 @@ import numpy as np
 import pyarrow as pa
 
 from .events import Events, Rows
-from .expression import constant, evaluate, passes, real
+from .expression import constant, evaluate, exact_sum, instant, passes, real
 
 
 def search(table, spec, watermark=None):
     """The result table of `spec`, but for the address columns."""
     return Pairs(table, spec, watermark).table()
-
-
-def instant(value):
-    return value if isinstance(value, int) else int(np.datetime64(value.removesuffix("Z"), "ns").astype(int))
 
 
 def in_scope(spec, run, event, time):
@@ -43,7 +39,7 @@ class Pairs:
 
     def __init__(self, table, spec, watermark=None):
         self.spec = spec
-        self.events = Events(table, spec.get("classes", {}), watermark)
+        self.events = Events(table, spec, watermark)
         self.rows = self._combinations()  # The rows of "prompt" and, unless it finds singles, "delayed".
         self.near = {}  # Masked arrays.
         self.left = {"window": len(self)}
@@ -73,6 +69,8 @@ class Pairs:
             for member, rows in self.rows.items()
             for name, values in self.events.columns.items()
         }
+        for member, rows in self._members(slice(None)).items():
+            columns |= {f"{member}_{name}": rows.name(name).tolist() for name in self.events.defined}
         columns |= self._measures(self._members(slice(None)))
         near = {name: pa.array(values.data.tolist(), mask=values.mask) for name, values in self.near.items()}
         return pa.table(columns | near)
@@ -134,10 +132,22 @@ class Pairs:
     def _add_near(self, name, definition):
         count = np.zeros(len(self), dtype=np.int64)
         picked = np.zeros(len(self), dtype=np.int64)
+        sums = {column: np.zeros(len(self)) for column in definition.get("sums", {})}
         for pairs, rows in self._hits(definition):
+            seen = Rows(self.events, rows, self._members(pairs))
             hit, first, sizes = np.unique(pairs, return_index=True, return_counts=True)
             count[hit] = sizes
+            for column, totals in sums.items():
+                terms = real(evaluate(definition["sums"][column], seen))
+                totals[hit] = [
+                    exact_sum(terms[at : at + size]) for at, size in zip(first, sizes, strict=True)
+                ]
+            if definition.get("pick") == "closest":
+                member = "delayed" if definition.get("around") == "delayed" else "prompt"
+                far = real(evaluate(definition.get("by", f"distance({member})"), seen))
+                rows = rows[np.lexsort([-rows, np.where(np.isnan(far), np.inf, far), pairs])]
             picked[hit] = rows[first + sizes - 1 if definition.get("pick", "last") == "last" else first]
+        self.near |= {f"{name}_{column}": np.ma.array(totals, mask=False) for column, totals in sums.items()}
         self.near[f"{name}_count"] = np.ma.array(count, mask=np.zeros(len(self), dtype=bool))
         scope = Rows(self.events, picked, self._members(slice(None)))
         for column, text in definition.get("columns", {}).items():

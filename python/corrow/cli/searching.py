@@ -25,6 +25,14 @@ def register(commands: Commands) -> None:
     answer.add_argument("--cut-flow", action="store_true", help="print what is left after each step")
     answer.add_argument("--live-time", action="store_true", help="print the live time of each run")
     answer.add_argument("--explain", action="store_true", help="print how the search would run")
+    answer.add_argument(
+        "--histogram",
+        action="append",
+        nargs=4,
+        metavar=("OF", "BINS", "LOW", "HIGH"),
+        help='print a histogram, as of dt 50 "0 ns" "1 ms"; twice for two axes',
+    )
+    parser.add_argument("--weight", metavar="EXPRESSION", help="for --histogram: what each pair adds")
     parser.add_argument(
         "--volume", metavar="CUT", help="for --live-time: where pairs occur, if no cut says so"
     )
@@ -67,19 +75,27 @@ def register(commands: Commands) -> None:
 def search(options: Options) -> None:
     """Find the pairs that a search file describes, or repeat a saved result's search."""
     if options.output and options.explain:
-        raise InputError("-o saves pairs, a cut flow or live time, so it does not go with --explain")
-    if options.output and (options.cut_flow or options.live_time):
+        raise InputError(
+            "-o saves pairs, a cut flow, live time or a histogram, so it does not go with --explain"
+        )
+    if options.output and (options.cut_flow or options.live_time or options.histogram):
         _refuse_to_overwrite(options.file, options.output)
     if options.volume is not None and not options.live_time:
         raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
+    if options.weight is not None and not options.histogram:
+        raise InputError("--weight goes only with --histogram")
     if not options.output:
         import_arrow_without_numpy()
     arguments, own_snapshot = _read_search(options)
     if options.volume is not None:
         arguments["volume"] = options.volume
+    if options.histogram:
+        arguments |= {"axes": [_axis(*words) for words in options.histogram], "weight": options.weight}
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
     if options.output:
-        output = "cut_flow" if options.cut_flow else "live_time" if options.live_time else "rows"
+        output = next(
+            (kind for kind in ("cut_flow", "live_time", "histogram") if getattr(options, kind)), "rows"
+        )
         rows = snapshot.save(options.output, output, **arguments)
         print(f"{rows:,} rows from snapshot {snapshot.id} are in {options.output}", file=sys.stderr)
         if options.count:
@@ -161,6 +177,12 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
         metavar=("START", "END"),
         help="keep to these times, in ISO 8601 or nanoseconds; repeatable",
     )
+    parser.add_argument(
+        "--define", action="append", type=_named, metavar="NAME=EXPRESSION", help="add or replace a quantity"
+    )
+    parser.add_argument(
+        "--table", action="append", type=_named, metavar="NAME=FILE", help="add or replace a table"
+    )
     parser.add_argument("--good-runs", metavar="LIST", help="keep to the runs and times in this file")
     parser.add_argument(
         "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
@@ -182,7 +204,9 @@ def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
         if (value := getattr(options, key)) is not None
     }
     if not is_saved_result(options.file):
-        return narrowed(read_search(options.file), options.runs, options.times) | given, None
+        return narrowed(
+            _redefined(read_search(options.file), options), options.runs, options.times
+        ) | given, None
     origin = read_origin(options.file)
     options.dataset = options.dataset or origin.dataset
     if origin.steps and origin.steps[0] == "table":
@@ -191,7 +215,27 @@ def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
         print(f"this is the search as it was before {' and '.join(origin.steps)}", file=sys.stderr)
     if getattr(options, origin.output, False):
         given = (origin.options or {}) | given
-    return narrowed(origin.search, options.runs, options.times) | given, origin.snapshot
+    return narrowed(_redefined(origin.search, options), options.runs, options.times) | given, origin.snapshot
+
+
+def _redefined(search: dict[str, Any], options: Options) -> dict[str, Any]:
+    from corrow.tables import with_files
+
+    if options.define and isinstance(defined := search.get("define", {}), dict):
+        search = search | {"define": defined | dict(options.define)}
+    if options.table and isinstance(tables := search.get("tables", {}), dict):
+        search = search | {"tables": with_files(tables, dict(options.table))}
+    return search
+
+
+def _named(text: str) -> tuple[str, str]:
+    if not (match := re.fullmatch(r"\s*(\w+)\s*=(?!=)\s*(.+)", text, re.S)):
+        raise argparse.ArgumentTypeError(f"write a name, `=` and its value, not {text!r}")
+    return match[1], match[2]
+
+
+def _axis(of: str, bins: str, *limits: str) -> dict[str, Any]:
+    return {"of": of, "bins": int(bins) if bins.isdecimal() else bins, "range": limits}
 
 
 def _part(text: str) -> tuple[int, int]:
@@ -230,6 +274,9 @@ def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -
         runs = snapshot.live_time(**arguments).to_pylist()
         rows = ([run["run"], *(run[key] / SECOND for key in ("recorded", "live", "error"))] for run in runs)
         return text_table(["run", "recorded [s]", "live [s]", "error [s]"], rows)
+    if options.histogram:
+        bins = snapshot.histogram_table(arguments.pop("axes"), **arguments).to_pydict()
+        return text_table(list(bins), zip(*bins.values(), strict=True))
     if options.explain:
         keys = ["role", "skim", "rows", "why"]
         return text_table(

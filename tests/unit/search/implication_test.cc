@@ -36,7 +36,8 @@ TEST(Implication, AStricterLimitImpliesALooserAndNotTheReverse) {
   }
   EXPECT_FALSE(proved_cut("not (energy > 1)", "energy <= 2"));  // NaN passes the first.
   EXPECT_FALSE(proved_cut("time < 1700000000000000001 ns", "time < 1700000000000000000 ns"));
-  EXPECT_FALSE(proved_cut("energy * 2 > 3", "energy * 3 > 3"));
+  EXPECT_FALSE(proved_cut("energy * 3 > 3", "energy * 2 > 3"));
+  EXPECT_TRUE(proved_cut("energy * 2 > 3", "energy * 3 > 3"));
 }
 
 TEST(Implication, ClassesGoByDefinitionAndNotByName) {

@@ -47,7 +47,7 @@ TEST(Spec, ReadsEveryKey) {
   EXPECT_EQ(spec.vetoes[1].to.anchor, Subject::kDelayed);
   EXPECT_EQ(spec.vetoes[2].from.anchor, Subject::kDelayed);
   EXPECT_THAT(spec.vetoes[2].where.inputs(), ElementsAre(expr::Input::column("x", Subject::kDelayed)));
-  EXPECT_FALSE(spec.near[0].pick_last);
+  EXPECT_EQ(spec.near[0].pick, NearSpec::Pick::kFirst);
   EXPECT_THAT(*spec.times, ElementsAre(Interval{1767225600'000000000, 1769904000'000000001}));
   EXPECT_THAT(*spec.events, ElementsAre(EventId{1, 7}, EventId{2, 5}));
   EXPECT_THAT(spec.warnings, IsEmpty());

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "expr/expression.h"
+
+namespace corrow::expr {
+
+// The same cut, in which each limit on a calibrated quantity has become a kBracketed node. That also holds
+// two cuts with plain limits on what is stored: a looser, which it implies, and a stricter, which implies it.
+// With a `scale` from 0.98 to 1.02, `energy * scale > 2` lies between `energy > 1.96` and `energy > 2.05`.
+//
+// Only a table's least and greatest values go into them, so derived data need never know of a table. The
+// stricter cut holds only for the runs that the tables list.
+Expression bracketed(const Expression& cut);
+
+}  // namespace corrow::expr
