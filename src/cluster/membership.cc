@@ -11,16 +11,43 @@ namespace {
 // Up to here each node has the configured lifetime. Beyond, the cluster's heartbeats a second stay the same.
 constexpr int64_t kNodesAtFullRate = 250;
 constexpr size_t kVolumesAtOnce = 256;
-constexpr Duration kProbePause = 3s;
 // The request is a node's id. The reply is empty unless a process that serves answers at its address.
 constexpr std::string_view kIsServedMethod = "storage.is_served";
 constexpr Duration kIsServedTimeout = 500ms;
 constexpr size_t kWitnesses = 3;  // Any two may fail.
 
-void set_disk_trouble(Member& member, const std::optional<std::string>& trouble) {
-  member.set_unwritable(trouble.has_value());
-  member.set_disk_trouble(trouble.value_or(""));
-}
+// What a member's record should say of its disks.
+struct DiskNews {
+  explicit DiskNews(const Disks& store) : disks(store.report()), trouble(store.trouble()) {}
+
+  // False if the record is near enough as it is. Each change makes every node review its repairs, and some
+  // file systems' capacities drift.
+  bool update(Member& member) const {
+    const uint64_t capacity =
+        Disks::space_of({std::from_range, disks | std::views::filter(&Disks::Report::for_raw)}).capacity;
+    const auto [less, more] = std::minmax({capacity, member.raw_capacity()});
+    const auto is_same = [](const Disks::Report& disk, const Disk& known) {
+      return disk.folder == known.folder() && name_of(disk.state) == known.state();
+    };
+    if (member.unwritable() == trouble.has_value() && more - less <= more / 32 &&
+        std::ranges::equal(disks, member.disks(), is_same))
+      return false;
+    member.set_unwritable(trouble.has_value());
+    member.set_disk_trouble(trouble.value_or(""));
+    member.set_raw_capacity(capacity);
+    member.clear_disks();
+    for (const Disks::Report& disk : disks) {
+      Disk& known = *member.add_disks();
+      known.set_folder(disk.folder);
+      known.set_state(std::string(name_of(disk.state)));
+      known.set_trouble(disk.trouble);
+    }
+    return true;
+  }
+
+  std::vector<Disks::Report> disks;
+  std::optional<std::string> trouble;
+};
 
 }  // namespace
 
@@ -76,15 +103,22 @@ void Membership::serve() {
 void Membership::enrol() {
   const NodeAddress& self = context_.options.self;
   const bool holds_data = !context_.store.volumes().empty();
+  const DiskNews news(context_.store);
   context_.catalog.transact([&](Transaction& transaction) {
     const auto before = transaction.get<Member>(member_key(self.id));
     // After a restore it may have joined since the backup. Its files then wait for the review.
     if (!before && holds_data && !disk_awaits_review(transaction.unguarded(), self.id)) {
       // A catalog made anew would have all of it swept.
       fail(Fault::kInput,
-           "{} holds data, but the catalog has never heard of node {}; restore the catalog, or empty the "
+           "{} or another of its disks holds data, but the catalog has never heard of node {}; restore the "
+           "catalog, or empty the "
            "directory to give the data up",
            context_.options.directory, self.id);
+    }
+    // So might a disk that it can't see.
+    for (const Disks::Report& disk : news.disks) {
+      if (!before && !disk.device)
+        fail(Fault::kRetry, "a new node needs all its disks; {}: {}", disk.folder, disk.trouble);
     }
     if (before && before->incarnation() == context_.incarnation) return;
     Member member;
@@ -95,7 +129,7 @@ void Membership::enrol() {
     member.set_etcd_client_port(self.etcd_client_port);
     member.set_etcd_peer_port(self.etcd_peer_port);
     member.set_incarnation(context_.incarnation);
-    set_disk_trouble(member, context_.store.trouble());
+    news.update(member);
     member.set_draining(before && before->draining() && !before->removed());
     transaction.put(member_key(self.id), std::move(member));
   });
@@ -125,7 +159,7 @@ void Membership::come_up() {
     if (!tenure()) return context_.options.replaced();
     context_.options.note_draining((*context_.map.roster())[context_.self].draining);
     beat();
-    report_disk();
+    report_disks();
   });
 }
 
@@ -154,21 +188,14 @@ void Membership::beat() {
   next_beat_ = now + lifetime() / 4;
 }
 
-void Membership::report_disk() {
-  if (context_.store.writable()) {
-    next_probe_ = Clock::now() + kProbePause;
-  } else if (Clock::now() > next_probe_) {
-    context_.store.probe();
-    next_probe_ = Clock::now() + kProbePause;
-  }
-  context_.counters["disk_free_bytes"] = static_cast<int64_t>(context_.store.free_bytes());
-  const std::optional<std::string> trouble = context_.store.trouble();
-  if ((*context_.map.roster())[context_.self].unwritable == trouble.has_value()) return;
+void Membership::report_disks() {
+  const DiskNews news(context_.store);
+  context_.counters["disk_free_bytes"] = static_cast<int64_t>(Disks::space_of(news.disks).available);
+  const std::string key = member_key(context_.self);
+  if (Member known = *context_.catalog.view().get<Member>(key); !news.update(known)) return;
   context_.catalog.transact([&](Transaction& transaction) {
-    Member member = *transaction.get<Member>(member_key(context_.self));
-    if (member.unwritable() == trouble.has_value()) return;
-    set_disk_trouble(member, trouble);
-    transaction.put(member_key(context_.self), std::move(member));
+    if (Member member = *transaction.get<Member>(key); news.update(member))
+      transaction.put(key, std::move(member));
   });
 }
 

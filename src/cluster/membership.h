@@ -15,7 +15,7 @@ class Membership {
   // another process.
   Membership(Context context, Kv& kv);
 
-  // Starts the heartbeat, and keeps the catalog told whether the disk takes writes. Throws kRetry.
+  // Starts the heartbeat, and keeps the catalog told how the disks are. Throws kRetry.
   void come_up();
   // Starts answering the nodes that start later.
   void serve();
@@ -27,12 +27,11 @@ class Membership {
   Duration lifetime();
   std::optional<Kv::Guard> tenure() const;
   void beat();
-  void report_disk();
+  void report_disks();
 
   Context context_;
   Kv& kv_;
   Clock::time_point next_beat_;
-  Clock::time_point next_probe_;
   std::jthread heartbeat_;
 };
 

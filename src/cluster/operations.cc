@@ -48,6 +48,15 @@ std::string_view name_of(const NodeState& state) {
   return state.unwritable ? "unwritable" : "up";
 }
 
+Json disks_on_record(const Catalog& catalog, NodeId node) {
+  Json disks = Json::array();
+  if (const auto member = catalog.view().get<Member>(member_key(node))) {
+    for (const Disk& disk : member->disks())
+      disks.push_back({{"folder", disk.folder()}, {"state", disk.state()}, {"trouble", disk.trouble()}});
+  }
+  return disks;
+}
+
 NodeId node_in(const Json& request) {
   const Json& node = request.at("node");
   if (!node.is_number_integer() || node < 0 || node > std::numeric_limits<NodeId>::max()) {
@@ -107,6 +116,7 @@ Json storage_status(Context context, const Directory& directory, const std::set<
   const auto roster = context.map.roster();
   Roster answering = *roster;
   for (const NodeId node : silent) answering.nodes.erase(node);
+  std::erase_if(answering.nodes, [](const auto& node) { return node.second.has_silent_disk; });
   Census census = take_census(context.map.volumes(), answering);
   Json nodes = Json::array();
   for (const auto& [id, state] : std::map(std::from_range, roster->nodes)) {
@@ -115,7 +125,8 @@ Json storage_status(Context context, const Directory& directory, const std::set<
                      {"address", host_and_port(address.host, address.client_port)},
                      {"rack", address.rack},
                      {"state", name_of(state)},
-                     {"volumes", census.volumes_of[id]}});
+                     {"volumes", census.volumes_of[id]},
+                     {"disks", disks_on_record(context.catalog, id)}});
     if (state.unwritable) nodes.back()["disk_trouble"] = state.disk_trouble;
   }
   return {{"nodes", std::move(nodes)},
@@ -126,6 +137,22 @@ Json storage_status(Context context, const Directory& directory, const std::set<
             {"degraded_bytes", census.degraded_bytes},
             {"unmeasured_volumes", census.unmeasured_volumes},
             {"written_off_objects", census.written_off_objects}}}};
+}
+
+Json disk_status(const Disks& disks) {
+  Json all = Json::array();
+  for (const Disks::Report& disk : disks.report()) {
+    all.push_back({{"folder", disk.folder},
+                   {"state", name_of(disk.state)},
+                   {"trouble", disk.trouble},
+                   {"index", disk.for_index},
+                   {"raw", disk.for_raw},
+                   {"capacity_bytes", disk.space.capacity},
+                   {"free_bytes", disk.space.available},
+                   {"stored_bytes", disk.stored},
+                   {"volumes", disk.volumes}});
+  }
+  return all;
 }
 
 void add_node_operations(Context context, Api& api) {

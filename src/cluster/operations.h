@@ -10,5 +10,7 @@ Json storage_status(Context context, const Directory& directory, const std::set<
 
 // The actions `drain` and `remove_node`.
 void add_node_operations(Context context, Api& api);
+// As Storage::disks.
+Json disk_status(const Disks& disks);
 
 }  // namespace corrow::cluster

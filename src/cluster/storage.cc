@@ -2,6 +2,7 @@
 
 #include "cluster/membership.h"
 #include "cluster/operations.h"
+#include "repair/disk_keeper.h"
 #include "repair/inspector.h"
 #include "repair/repairer.h"
 #include "repair/sweeper.h"
@@ -21,11 +22,19 @@ StorageOptions checked(StorageOptions options) {
          kMostFragments);
   }
   if (options.repair_bytes_per_second == 0 || options.scrub_bytes_per_second == 0 ||
-      std::min({options.down_after, options.sweep_grace, options.scrub_pause, options.rebalance_pause}) <=
-          0s) {
+      std::min({options.down_after, options.disk_timeout, options.sweep_grace, options.scrub_pause,
+                options.rebalance_pause}) <= 0s) {
     fail(Fault::kInput, "storage's rates and periods must be more than 0");
   }
   return options;
+}
+
+DiskOptions disk_options(const StorageOptions& options) {
+  return {.own = options.directory,
+          .listed = options.disks,
+          .is_index = [](uint64_t volume) { return cluster::tier_of(volume) == cluster::kIndex; },
+          .period = std::min(options.down_after, options.disk_timeout) / 10,
+          .timeout = options.disk_timeout};
 }
 
 FragmentStore::OnResize count_in(Counters& counters) {
@@ -45,9 +54,11 @@ struct Storage::State {
   Directory& directory;
   Counters& counters;
 
-  FragmentStore store{files, options.directory,
-                      std::format("cluster-{}-node-{}", options.cluster_id, options.self.id),
-                      count_in(counters)};
+  Disks store{files, disk_options(options),
+              std::format("cluster-{}-node-{}", options.cluster_id, options.self.id), count_in(counters)};
+  // From the start, since a disk may hang while the node is checking it.
+  std::jthread watch = run_periodically("disks", disk_options(options).period,
+                                        [this](const std::stop_token&) { store.tick(); });
   cluster::ClusterMap map{options.self.id, catalog, directory};
   cluster::Context context{options.self.id, random_id(), options, catalog, map, peers, store, counters};
   cluster::Membership membership{context, kv};
@@ -56,9 +67,11 @@ struct Storage::State {
   cluster::Reader reader{context, holder};
   cluster::Writer writer{context};
   cluster::VolumeLocks locks;
+  cluster::DiskKeeper keeper{context, locks};
   cluster::Sweeper sweeper{context, locks};
   cluster::Repairer repairer{context, reader, locks};
   std::jthread upkeep;  // Stopping it stops all the work that it started.
+  std::jthread losses;  // Apart from the upkeep, which may be waiting for the very disk.
 };
 
 Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
@@ -67,6 +80,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   counters["index_bytes_stored"] = counters["raw_bytes_stored"] = 0;
   state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
   state_->inspector.take_inventory();
+  state_->keeper.report();
   state_->membership.come_up();
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
@@ -75,7 +89,11 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
     state->repairer.tick(stop);
     state->inspector.tick(stop);
     state->sweeper.tick(stop);
+    state->keeper.tidy();
   });
+  state_->losses =
+      run_periodically("lost disks", disk_options(state_->options).period / 2,
+                       [state = state_.get()](const std::stop_token&) { state->keeper.report(); });
 }
 
 Storage::~Storage() = default;
@@ -84,6 +102,7 @@ ObjectWriter& Storage::writer() { return state_->writer; }
 ObjectReader& Storage::reader() { return state_->reader; }
 
 void Storage::add_operations(Api& api) { cluster::add_node_operations(state_->context, api); }
+Json Storage::disks() const { return cluster::disk_status(state_->store); }
 Json Storage::status(const std::set<NodeId>& silent) const {
   return cluster::storage_status(state_->context, state_->directory, silent);
 }

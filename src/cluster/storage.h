@@ -32,6 +32,8 @@ class Storage {
   // From the catalog: the keys "nodes" and "redundancy" of the status in docs/protocol.md.
   // The nodes in `silent` add nothing to the redundancy, though they may not count as down yet.
   Json status(const std::set<NodeId>& silent = {}) const;
+  // This node's own, as they are now: a node's "disks" in that status.
+  Json disks() const;
 
  private:
   struct State;

@@ -1,5 +1,6 @@
 #include "corrowd/config.h"
 
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -49,6 +50,42 @@ std::vector<NodeAddress> read_nodes(const toml::table& shared) {
   return nodes;
 }
 
+// Two spellings of a path give the same string.
+std::string folder_at(const std::filesystem::path& file, const std::string& path) {
+  return (absolute(file).parent_path() / path / "").lexically_normal().parent_path();
+}
+
+std::vector<std::string> read_disks(const std::filesystem::path& file, const toml::table& own) {
+  required<std::string>(own, "tls.key");  // A file that is half written must not retire any disk.
+  if (own["settings"]["disks"] || own["tls"]["disks"])
+    fail(Fault::kInput, "{}: 'disks' must stand above [tls] and [settings]", file.string());
+  std::vector<std::string> folders;
+  const toml::array* given = own["disks"].as_array();
+  if (!own.contains("disks") || (given && given->empty())) return folders;
+  for (const toml::node& disk : list(own, "disks", toml::node_type::string)) {
+    const std::string folder = folder_at(file, disk.value_or(""));
+    if (disk.as_string()->get().empty() || std::ranges::contains(folders, folder))
+      fail(Fault::kInput, "{}: 'disks' has an empty name, or lists {} twice", file.string(), folder);
+    folders.push_back(folder);
+  }
+  return folders;
+}
+
+// Reads the file again each time. While it is wrong, the last good list holds.
+std::function<std::vector<std::string>()> follow_disks(const std::filesystem::path& file,
+                                                       std::vector<std::string> folders) {
+  return [file = absolute(file), folders = std::move(folders), complaint = std::string()]() mutable {
+    try {
+      folders = read_disks(file, parse(file));
+      complaint.clear();
+    } catch (const Error& error) {
+      if (std::exchange(complaint, error.what()) != error.what())
+        spdlog::warn("keeping the list of disks as it was: {}", error.what());
+    }
+    return folders;
+  };
+}
+
 }  // namespace
 
 Config read_config(const std::filesystem::path& file) {
@@ -67,7 +104,8 @@ Config read_config(const std::filesystem::path& file) {
 
   config.node.storage.cluster_id = cluster;
   config.node.storage.self = *self;
-  config.node.storage.directory = path("data") / "objects";
+  config.node.storage.directory = folder_at(file, required<std::string>(own, "data"));
+  config.node.storage.disks = follow_disks(file, read_disks(file, own));
   config.node.datasets.self = id;
   // Nodes on one host divide its cores. More busy threads than cores would hold locks while they wait for
   // one.

@@ -28,6 +28,11 @@ void add_tolerance(Json& status) {
   tolerates = std::min(tolerates.get<int64_t>(), spare);
 }
 
+// The node's own word, which the catalog may not have yet.
+bool has_silent_disk(const Json& node) {
+  return std::ranges::any_of(node["disks"], [](const Json& disk) { return disk["state"] == "silent"; });
+}
+
 void count_as_lost(Json& status, const Node& node, const std::set<NodeId>& silent) {
   if (!silent.empty()) status["redundancy"] = node.redundancy(silent);
   drop_voters(status["catalog"], silent);
@@ -91,10 +96,13 @@ Json Daemon::status(Node* node, bool activity) {
   }
   if (node && activity) {
     std::set<NodeId> silent;
+    std::set<NodeId> doubtful;
     for (const Json& each : status["nodes"]) {
       if (is_silent(each)) silent.insert(each["id"].get<NodeId>());
+      if (is_silent(each) || has_silent_disk(each)) doubtful.insert(each["id"].get<NodeId>());
     }
     count_as_lost(status, *node, silent);
+    if (doubtful != silent) status["redundancy"] = node->redundancy(doubtful);
     // A node that has just restarted answers, but has no vote yet.
     drop_voters(status["catalog"], etcd_.without_member(status["catalog"]["following"]));
   }
@@ -118,6 +126,7 @@ Json Daemon::status_for_metrics() {
     node["state"] = "silent";
   }
   status["catalog"] = survey.catalog;
+  status["own_disks"] = node_->disks();
   count_as_lost(status, *node_, silent);
   add_tolerance(status);
   return status;

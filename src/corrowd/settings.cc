@@ -29,6 +29,7 @@ std::map<std::string_view, Setting> settings_of(Config& config) {
       {"raw_data_fragments", {&storage.raw_data_fragments, 1, 20}},
       {"raw_parity_fragments", {&storage.raw_parity_fragments, 2, 8}},
       {"down_after_seconds", seconds(storage.down_after)},
+      {"disk_timeout_seconds", seconds(storage.disk_timeout)},
       {"repair_delay_seconds", seconds(storage.repair_delay)},
       {"repair_bytes_per_second", {&storage.repair_bytes_per_second}},
       {"sweep_grace_seconds", seconds(storage.sweep_grace)},

@@ -17,8 +17,12 @@ constexpr size_t kFewestClocks = 3;
 }  // namespace
 
 Monitor::Monitor(const Admission& searches, const Counters& counters, Peers& peers,
-                 const Directory& directory)
-    : searches_(searches), counters_(counters), peers_(peers), directory_(directory) {
+                 const Directory& directory, std::function<Json()> disks)
+    : searches_(searches),
+      counters_(counters),
+      peers_(peers),
+      directory_(directory),
+      disks_(std::move(disks)) {
   peers.serve(std::string(kActivity),
               [this](const Bytes&, const std::stop_token&) { return activity().dump(); });
   peers.serve(std::string(kCancel), [this](const Bytes& request, const std::stop_token&) {
@@ -51,6 +55,7 @@ void Monitor::add_activity(Json& status) {
     if (reply == replies.end()) continue;
     Json activity = Json::parse(reply->second);
     node["counters"] = std::move(activity["counters"]);
+    node["disks"] = activity.value("disks", node["disks"]);
     status["searches"].insert(status["searches"].end(), activity["searches"].begin(),
                               activity["searches"].end());
     for (Json& report : activity["health"]) reports.push_back(std::move(report));
@@ -74,7 +79,10 @@ Json Monitor::activity() const {
     searches.push_back(
         {{"id", call.id}, {"user", call.user}, {"node", peers_.self()}, {"seconds", age.count()}});
   }
-  return {{"counters", counters_.read()}, {"searches", searches}, {"health", peers_.health().report()}};
+  return {{"counters", counters_.read()},
+          {"disks", disks_()},
+          {"searches", searches},
+          {"health", peers_.health().report()}};
 }
 
 bool Monitor::cancel_here(const Json& request) const {

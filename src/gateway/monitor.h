@@ -15,11 +15,13 @@ inline bool is_silent(const Json& node) { return node["counters"].is_null() && n
 // it.
 class Monitor {
  public:
-  Monitor(const Admission& searches, const Counters& counters, Peers& peers, const Directory& directory);
+  Monitor(const Admission& searches, const Counters& counters, Peers& peers, const Directory& directory,
+          std::function<Json()> disks);
 
   void add_operations(Api& api);
 
-  // Adds "searches", "health", and each node's "counters", to a status of docs/protocol.md.
+  // Adds "searches", "health", and each node's "counters" and present "disks", to a status of
+  // docs/protocol.md.
   void add_activity(Json& status);
 
   // The median of the nodes' wall clocks. Throws kRetry if too few answer.
@@ -33,6 +35,7 @@ class Monitor {
   const Counters& counters_;
   Peers& peers_;
   const Directory& directory_;
+  const std::function<Json()> disks_;
 };
 
 }  // namespace corrow

@@ -1,5 +1,7 @@
 #include "membership/node_state.h"
 
+#include <algorithm>
+
 namespace corrow::cluster {
 
 NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
@@ -9,7 +11,9 @@ NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
           .disk_trouble = member->disk_trouble(),
           .up = heartbeat && heartbeat->incarnation() == member->incarnation(),
           .unwritable = member->unwritable(),
-          .draining = member->draining()};
+          .draining = member->draining(),
+          .has_silent_disk = std::ranges::contains(member->disks(), "silent", &Disk::state),
+          .raw_capacity = member->raw_capacity()};
 }
 
 NodeState state_of(Transaction& transaction, NodeId node) {

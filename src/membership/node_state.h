@@ -19,6 +19,8 @@ struct NodeState {
   bool up = false;           // Its present incarnation has checked its disk, and has a heartbeat.
   bool unwritable = false;
   bool draining = false;
+  bool has_silent_disk = false;  // Any of its slots may be out of reach.
+  uint64_t raw_capacity = 0;     // 0 if it has not said.
   Clock::time_point down_since;  // As this node saw it.
 
   bool takes_data() const { return up && !unwritable && !draining; }

@@ -26,7 +26,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       searches_(datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
-      monitor_(searches_.running(), counters, peers, directory) {}
+      monitor_(searches_.running(), counters, peers, directory, [this] { return storage_.disks(); }) {}
 
 Node::~Node() { peers_.close(); }
 

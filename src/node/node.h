@@ -39,6 +39,7 @@ class Node {
   void catch_up(Kv::Revision revision);
   // That key of the status, if the nodes `silent` are lost.
   Json redundancy(const std::set<NodeId>& silent) const { return storage_.status(silent)["redundancy"]; }
+  Json disks() const { return storage_.disks(); }
 
  private:
   Peers& peers_;

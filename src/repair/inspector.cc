@@ -58,10 +58,19 @@ void Inspector::take_inventory() {
 }
 
 void Inspector::tick(const std::stop_token& stop) {
-  if (!patrol_.valid() && Clock::now() >= std::min(next_scrub_, next_patrol_)) {
-    patrol_ = std::async(std::launch::async, &Inspector::patrol, this, stop);
-  } else if (patrol_.valid() && patrol_.wait_for(0s) == std::future_status::ready) {
-    patrol_.get();
+  const std::vector<Disks::Store> stores = context_.store.stores();
+  for (const Disks::Store& store : stores)
+    patrols_.try_emplace(store, context_.options.scrub_bytes_per_second);
+  for (auto next = patrols_.begin(); next != patrols_.end();) {
+    const auto at = next++;
+    auto& [store, own] = *at;
+    if (own.running.valid()) {
+      if (own.running.wait_for(0s) == std::future_status::ready) own.running.get();
+    } else if (!std::ranges::contains(stores, store)) {
+      patrols_.erase(at);
+    } else if (Clock::now() >= std::min(own.next_scrub, own.next_summary)) {
+      own.running = std::async(std::launch::async, &Inspector::patrol, this, store, std::ref(own), stop);
+    }
   }
   follow_up();
 }
@@ -92,21 +101,21 @@ void Inspector::follow_up() {
 }
 
 // Scrubs if that is due, until the pass ends or it is time for a summary.
-void Inspector::patrol(const std::stop_token& stop) {
-  FragmentStore& store = context_.store;
-  if (Clock::now() >= next_patrol_) {
-    next_patrol_ = Clock::now() + kBetweenSummaries;
-    store.save_summary();
+void Inspector::patrol(const Disks::Store& store, Patrol& patrol, const std::stop_token& stop) {
+  if (Clock::now() >= patrol.next_summary) {
+    patrol.next_summary = Clock::now() + kBetweenSummaries;
+    store->save_summary();
   }
-  while (Clock::now() >= next_scrub_ && Clock::now() < next_patrol_) {
-    const FragmentStore::Scrubbed step = store.scrub(stop);
+  while (Clock::now() >= patrol.next_scrub && Clock::now() < patrol.next_summary &&
+         std::ranges::contains(context_.store.stores(), store)) {
+    const FragmentStore::Scrubbed step = store->scrub(stop);
     context_.counters["scrub_bytes_read"] += step.bytes;
     std::unique_lock lock(mutex_);
     suspects_.insert_range(step.suspects);
     lock.unlock();
-    scrub_rate_.pay(step.bytes, stop);
+    patrol.rate.pay(step.bytes, stop);
     if (!step.ends_pass) continue;
-    next_scrub_ = Clock::now() + context_.options.scrub_pause;
+    patrol.next_scrub = Clock::now() + context_.options.scrub_pause;
     take_inventory();
   }
 }

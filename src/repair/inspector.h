@@ -15,7 +15,8 @@ class Inspector {
 
   // Looks for every fragment that this node should have, by name alone. Throws kRetry.
   void take_inventory();
-  // Follows up suspicions, and keeps a scrub going until `stop` is set. For one thread at a time.
+  // Follows up suspicions, and keeps a scrub of each disk going until `stop` is set. For one thread at a
+  // time.
   void tick(const std::stop_token& stop);
   // A read of this fragment failed. That may be the reader's mistake, so it is checked first.
   void suspect(FragmentId id);
@@ -26,21 +27,26 @@ class Inspector {
     int slot;
     NumberSet objects;
   };
+  // Of one disk.
+  struct Patrol {
+    explicit Patrol(uint64_t bytes_per_second) : rate(bytes_per_second) {}
+    Throttle rate;
+    Clock::time_point next_scrub;
+    Clock::time_point next_summary;
+    std::future<void> running;
+  };
 
   // The live objects of a slot that the catalog takes to be here, but that are absent or, if in `to_read`,
   // damaged.
   std::optional<Loss> inspect(uint64_t id, const NumberSet& to_read);
   void report(std::span<const Loss> losses);
   void follow_up();
-  void patrol(const std::stop_token& stop);
+  void patrol(const Disks::Store& store, Patrol& patrol, const std::stop_token& stop);
 
   Context context_;
-  Throttle scrub_rate_{context_.options.scrub_bytes_per_second};
   std::mutex mutex_;
   std::set<FragmentId> suspects_;
-  Clock::time_point next_scrub_;
-  Clock::time_point next_patrol_;
-  std::future<void> patrol_;
+  std::map<Disks::Store, Patrol> patrols_;
 };
 
 }  // namespace corrow::cluster

@@ -13,8 +13,14 @@ constexpr double kShortOfOpen = 0.6;
 std::vector<Job> moves_in(const Roster& roster, const Balance& balance, const VolumeWalk& volumes,
                           NodeId self, Tier tier) {
   auto loads = balance.loads[tier];
-  const double mean = std::ranges::fold_left(loads | std::views::values, 0.0, std::plus()) / loads.size();
-  const double own = loads.at(self);
+  // How full a node would be with `more` bytes.
+  const auto fill = [&](NodeId node, double more) {
+    return (loads[node] + more) / roster.weight(node, tier);
+  };
+  double weight = 0;
+  for (const NodeId node : loads | std::views::keys) weight += roster.weight(node, tier);
+  const double mean = std::ranges::fold_left(loads | std::views::values, 0.0, std::plus()) / weight;
+  const double own = fill(self, 0);
   std::vector<Job> moves;
   if (own >= mean * kShortOfSealed) return moves;
   volumes([&](uint64_t id, const VolumePtr& volume) {
@@ -22,9 +28,10 @@ std::vector<Job> moves_in(const Roster& roster, const Balance& balance, const Vo
         volume->slot_bytes() == 0 || slot_of(*volume, self) || is_unsettled(roster, *volume)) {
       return;
     }
+    const double margin = 0.75 * volume->slot_bytes();
     for (int slot = 0; slot < volume->slots_size(); ++slot) {
       const NodeId holder = volume->slots(slot).node();
-      if (loads[holder] > mean && loads[holder] - own >= 1.5 * volume->slot_bytes() &&
+      if (fill(holder, 0) > mean && fill(holder, -margin) >= fill(self, margin) &&
           roster.rack_mates(*volume, slot, self) <= roster.rack_mates(*volume, slot, holder)) {
         moves.push_back({Job::kRebalance, id, slot, holder});
       }

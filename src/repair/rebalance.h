@@ -12,8 +12,8 @@ struct Balance {
 };
 Balance weigh(const Roster& roster, const VolumeWalk& volumes);
 
-// A slot for `self` to take from a fuller node, if it holds well under its share of the index or of the raw
-// records. Each such move narrows the gap between the two, so moves come to an end.
+// A slot for `self` to take from a node that is fuller for its size, if it holds well under its share of the
+// index or of the raw records. Each such move narrows the gap between the two, so moves come to an end.
 std::optional<Job> choose_rebalance(const Roster& roster, const Balance& balance, const VolumeWalk& volumes,
                                     NodeId self);
 

@@ -30,7 +30,7 @@ class JobRun {
   // sweeper from the copies until the swap has landed or never can.
   void take_over() {
     if (const VolumePtr volume = context_.map.volume(job_.volume))
-      context_.store.require_room(volume->slot_bytes());
+      context_.store.require_room(job_.volume, volume->slot_bytes());
     if (!claim()) return;
     const VolumePtr claimed = context_.map.volume(job_.volume);
     if (!claimed) return;
@@ -40,7 +40,7 @@ class JobRun {
     edit([&](Volume& volume, Slot& slot) {
       if (!is_mine_to_take(slot)) return false;
       const NumberSet lacking = live_objects(volume) - whole;
-      const bool gains = is_empty(lacking) || !is_empty(whole) || (*roster)[slot.node()].draining;
+      const bool gains = is_empty(lacking) || !is_empty(whole) || is_leaving(*roster, slot);
       if (!gains || !is_empty(lacking - stranded)) fail(Fault::kRetry, "some objects are out of reach");
       slot = succession(volume, slot, lacking);
       return true;
@@ -82,7 +82,7 @@ class JobRun {
   bool is_needed(const Roster& roster, const Volume& volume) const {
     const Slot& slot = volume.slots(job_.slot);
     return slot.node() == job_.holder &&
-           (job_.kind == Job::kRebalance || roster[slot.node()].draining || !roster.is_whole(volume, slot));
+           (job_.kind == Job::kRebalance || is_leaving(roster, slot) || !roster.is_whole(volume, slot));
   }
 
   bool claim() {

@@ -28,8 +28,7 @@ bool has_able_heir(const Roster& roster, const Slot& slot) {
 
 bool is_unsettled(const Roster& roster, const Volume& volume) {
   return has_live_objects(volume) && std::ranges::any_of(volume.slots(), [&](const Slot& slot) {
-           return !roster.is_whole(volume, slot) || roster[slot.node()].draining ||
-                  has_able_heir(roster, slot);
+           return !roster.is_whole(volume, slot) || is_leaving(roster, slot) || has_able_heir(roster, slot);
          });
 }
 
@@ -55,7 +54,7 @@ std::set<NodeId> RepairPlanner::find_awaited(const Roster& roster, const VolumeL
 bool RepairPlanner::needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
                                     Clock::time_point now) const {
   const NodeState& holder = roster[slot.node()];
-  if (holder.draining) return true;
+  if (is_leaving(roster, slot)) return true;
   if (awaited_.contains(slot.node())) return false;
   if (!holder.up) return now - holder.down_since >= (roster.tolerance(volume) > 0 ? delay_ : delay_ / 4);
   if (roster.is_whole(volume, slot)) return false;
@@ -79,7 +78,10 @@ std::optional<Job> RepairPlanner::job_for(const Roster& roster, uint64_t id, con
                         std::ranges::any_of(roster.nodes | std::views::keys,
                                             [&](NodeId node) { return can_inherit(roster, volume, node); });
     if (vacant && is_own_turn(roster, id, volume, i, now)) return Job{Job::kTakeOver, id, i, slot.node()};
-    if (!vacant && slot.node() == self_ && !roster.is_whole(volume, slot) && !roster[self_].unwritable) {
+    if (slot.node() != self_ || roster.is_whole(volume, slot)) continue;
+    // A disk that is back may have all that the slot lacks, and be the only one that does.
+    const bool is_back = is_empty(live_objects(volume) - slot.missing()) && is_here_(id);
+    if (is_back || (!vacant && !roster[self_].unwritable)) {
       return Job{Job::kMend, id, i, self_};
     }
   }

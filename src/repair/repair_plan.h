@@ -22,6 +22,10 @@ struct Job {
 
 // Some node is copying the slot, and seems able to finish.
 bool has_able_heir(const Roster& roster, const Slot& slot);
+// Its holder wants rid of it.
+inline bool is_leaving(const Roster& roster, const Slot& slot) {
+  return roster[slot.node()].draining || (slot.leaving() && roster[slot.node()].up);
+}
 // Some slot is not whole, or is on its way to another node.
 bool is_unsettled(const Roster& roster, const Volume& volume);
 
@@ -29,7 +33,10 @@ bool is_unsettled(const Roster& roster, const Volume& volume);
 // does a job, and a job that its first choice leaves undone falls to the next.
 class RepairPlanner {
  public:
-  RepairPlanner(NodeId self, Duration delay) : self_(self), delay_(delay) {}
+  // `is_here` says whether one of this node's disks has files of a volume.
+  RepairPlanner(
+      NodeId self, Duration delay, std::function<bool(uint64_t)> is_here = [](uint64_t) { return false; })
+      : self_(self), delay_(delay), is_here_(std::move(is_here)) {}
   // The most endangered volume first.
   std::vector<Job> plan(const Roster& roster, const VolumeList& unsettled, Clock::time_point now);
   // The nodes whose repair the last plan held back, because too many went down at once.
@@ -45,6 +52,7 @@ class RepairPlanner {
 
   const NodeId self_;
   const Duration delay_;
+  const std::function<bool(uint64_t)> is_here_;
   std::set<NodeId> awaited_;
   // For each slot that needs a successor and might fall to this node: since when.
   std::map<std::pair<uint64_t, int>, Clock::time_point> vacant_since_, vacant_before_;

@@ -33,7 +33,8 @@ class Repairer {
   Throttle throttle_{context_.options.repair_bytes_per_second};
 
   // For tick() alone.
-  RepairPlanner planner_{context_.self, context_.options.repair_delay};
+  RepairPlanner planner_{context_.self, context_.options.repair_delay,
+                         [this](uint64_t volume) { return context_.store.find(volume) != nullptr; }};
   std::shared_ptr<const Roster> reviewed_roster_;
   Clock::time_point next_review_;
 

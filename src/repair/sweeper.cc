@@ -35,7 +35,8 @@ void Sweeper::Tally::add(const FragmentStore::Entry& entry, bool committed) {
 }
 
 Sweeper::Sweeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {
-  if (context_.store.volumes().empty()) excuse_empty_disk(context_.catalog, context_.self);
+  if (context_.store.volumes().empty() && context_.store.stores().size() == context_.store.report().size())
+    excuse_empty_disk(context_.catalog, context_.self);
 }
 
 bool Sweeper::past_grace(Clock::time_point since) const {

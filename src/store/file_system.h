@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -42,6 +43,11 @@ class FileSystem {
     uint64_t capacity = 0;
     uint64_t available = 0;
   };
+  struct Place {
+    uint64_t device = 0;
+    uint64_t inode = 0;
+    bool operator==(const Place&) const = default;
+  };
 
   virtual ~FileSystem() = default;
 
@@ -63,6 +69,8 @@ class FileSystem {
   // In no order. Empty if there is no such directory.
   virtual std::vector<Entry> list(const std::string& directory) = 0;
   virtual Space space(const std::string& directory) = 0;
+  // nullopt if there is no such path.
+  virtual std::optional<Place> locate(const std::string& path) = 0;
 };
 
 }  // namespace corrow

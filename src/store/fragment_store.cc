@@ -133,7 +133,7 @@ void FragmentStore::stop_writes(const Error& cause) {
   std::lock_guard lock(mutex_);
   if (trouble_) return;
   trouble_ = cause.what();
-  spdlog::warn("this node takes no writes: {}", cause.what());
+  spdlog::warn("a disk takes no writes: {}", cause.what());
 }
 
 void FragmentStore::require_room(uint64_t bytes) {
@@ -242,17 +242,9 @@ void FragmentStore::probe() {
     std::lock_guard lock(mutex_);
     if (sync_failed_) return;
     trouble_.reset();
-    spdlog::info("this node takes writes again");
+    spdlog::info("the disk of {} takes writes again", root_);
   } catch (const Error& error) {
     spdlog::debug("still no writes: {}", error.what());
-  }
-}
-
-uint64_t FragmentStore::free_bytes() {
-  try {
-    return files_.space(root_).available;
-  } catch (const Error&) {
-    return 0;
   }
 }
 

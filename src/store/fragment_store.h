@@ -57,8 +57,6 @@ class FragmentStore {
   // Notes what the extents hold and how far the scrub has come, for the next start. Throws kRetry.
   void save_summary();
 
-  // 0 if the disk does not say.
-  uint64_t free_bytes();
   // Throws unless `bytes` more would fit.
   void require_room(uint64_t bytes);
   // Why the disk takes no writes, once one has failed.

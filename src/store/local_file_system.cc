@@ -1,6 +1,7 @@
 #include "store/local_file_system.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -166,6 +167,14 @@ FileSystem::Space LocalFileSystem::space(const std::string& directory) {
   const fs::space_info space = fs::space(directory, code);
   require(code, "measure", directory);
   return {space.capacity, space.available};
+}
+
+std::optional<FileSystem::Place> LocalFileSystem::locate(const std::string& path) {
+  struct stat status{};
+  const int result = ::stat(path.c_str(), &status);
+  if (result < 0 && errno == ENOENT) return std::nullopt;
+  require(result, "reach", path);
+  return Place{status.st_dev, status.st_ino};
 }
 
 }  // namespace corrow

@@ -16,6 +16,7 @@ class LocalFileSystem : public FileSystem {
   std::unique_ptr<File> open_directory(const std::string& path) override;
   std::vector<Entry> list(const std::string& directory) override;
   Space space(const std::string& directory) override;
+  std::optional<Place> locate(const std::string& path) override;
 };
 
 }  // namespace corrow

@@ -2,7 +2,7 @@
 
 #include "base/counters.h"
 #include "membership/peers.h"
-#include "store/fragment_store.h"
+#include "store/disks.h"
 #include "volumes/cluster_map.h"
 #include "volumes/storage_options.h"
 
@@ -16,7 +16,7 @@ struct Context {
   Catalog& catalog;
   ClusterMap& map;
   Peers& peers;
-  FragmentStore& store;
+  Disks& store;
   Counters& counters;
 };
 

@@ -50,8 +50,9 @@ void Holder::serve() {
                          return answer_read(request, Work::kBulkRead, stop);
                        });
   context_.peers.serve(std::string(kIsBusyMethod), [this](const Bytes& request, const std::stop_token&) {
-    const bool busy = std::ranges::any_of(array_in<uint64_t>(request),
-                                          [this](uint64_t) { return context_.store.is_merely_busy(); });
+    const bool busy = std::ranges::any_of(array_in<uint64_t>(request), [this](uint64_t volume) {
+      return context_.store.is_merely_busy(volume);
+    });
     return Bytes(busy ? "busy" : "");
   });
 }

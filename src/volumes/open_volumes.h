@@ -46,7 +46,7 @@ class OpenVolumes {
   std::list<Open> open_;  // The least lately used first.
   size_t opening_ = 0;
   uint64_t written_ = 0;
-  Dealer dealer_;
+  Dealer dealer_{tier_};
 };
 
 }  // namespace corrow::cluster

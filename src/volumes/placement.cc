@@ -5,11 +5,23 @@
 #include "base/mix.h"
 
 namespace corrow::cluster {
+namespace {
+
+// Bounds the work of a deal in which every node must take part.
+constexpr double kLeastShare = 1.0 / 64;
+
+}  // namespace
 
 std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count) {
   std::ranges::shuffle(candidates, random_);
   // A node that is new or was away goes first, but does not make up for all the turns that it missed.
   for (const NodeId node : candidates) turns_[node] = std::max(turns_[node] + 1, most_turns_) - 1;
+
+  double largest = 0;
+  for (const NodeId node : candidates) largest = std::max(largest, roster.weight(node, tier_));
+  const auto passes = [&](NodeId node) {
+    return !std::bernoulli_distribution(std::max(roster.weight(node, tier_) / largest, kLeastShare))(random_);
+  };
 
   std::vector<NodeId> hand;
   std::map<std::string_view, int> in_rack;
@@ -17,6 +29,10 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
       return std::tuple(in_rack[roster[node].rack], turns_[node], std::ranges::contains(last_hand_, node));
     });
+    if (passes(*best)) {
+      ++turns_[*best];
+      continue;
+    }
     hand.push_back(*best);
     most_turns_ = std::max(most_turns_, ++turns_[*best]);
     if (!roster[*best].rack.empty()) ++in_rack[roster[*best].rack];

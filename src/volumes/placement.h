@@ -8,13 +8,16 @@ namespace corrow::cluster {
 
 // Chooses the nodes of one writer's new volumes as if dealing cards: each node has its turn before any has
 // another, and one volume's nodes are not the next one's. Distinct racks come before either.
+// For raw records, a node with a part of the largest capacity takes only that part of its turns.
 class Dealer {
  public:
+  explicit Dealer(Tier tier = kIndex) : tier_(tier) {}
   // `count` of `candidates`, which has at least that many, in random order but for the first. Each node
   // is first in its share of its hands, since a volume's first slot is the home of its searches.
   std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count);
 
  private:
+  const Tier tier_;
   std::mt19937_64 random_{random_id()};
   std::map<NodeId, uint64_t> turns_;
   std::map<NodeId, int64_t> firsts_owed_;  // In parts of a hand.

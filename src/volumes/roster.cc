@@ -14,6 +14,15 @@ size_t Roster::staying() const {
   return std::ranges::count(nodes | std::views::values, false, &NodeState::draining);
 }
 
+double Roster::weight(NodeId node, Tier tier) const {
+  if (tier == kIndex) return 1;
+  if (const uint64_t own = (*this)[node].raw_capacity) return own;
+  // Release 0.3.0 gives no capacity.
+  uint64_t largest = 1;
+  for (const NodeState& state : nodes | std::views::values) largest = std::max(largest, state.raw_capacity);
+  return largest;
+}
+
 bool Roster::is_whole(const Volume& volume, const Slot& slot) const {
   return (*this)[slot.node()].up && is_empty(missing_objects(volume, slot));
 }

@@ -15,6 +15,9 @@ struct Roster {
   const NodeState& operator[](NodeId node) const;
   // Up or down, but not draining.
   size_t staying() const;
+  // In proportion to the share of a tier that the node should hold. Raw records follow capacity. The index is
+  // small, and its holders do the searching, so all get the same.
+  double weight(NodeId node, Tier tier) const;
 
   // The slot's node is up and has every live object.
   bool is_whole(const Volume& volume, const Slot& slot) const;

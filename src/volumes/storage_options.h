@@ -13,7 +13,9 @@ namespace corrow {
 struct StorageOptions {
   std::string cluster_id;
   NodeAddress self;
-  std::string directory;  // For this node's objects; made if absent.
+  std::string directory;  // This node's own folder; made if absent.
+  // As DiskOptions::listed.
+  std::function<std::vector<std::string>()> disks = [] { return std::vector<std::string>(); };
 
   // Raw packs are coded once the cluster has two more nodes than fragments, and are three copies until
   // then. With 1 data fragment they are always three copies.
@@ -21,6 +23,7 @@ struct StorageOptions {
   uint32_t raw_parity_fragments = 3;
 
   Duration down_after = 10s;       // Without a heartbeat. Longer in a cluster of over 250 nodes.
+  Duration disk_timeout = 30s;     // For a disk that hangs, before its data is rebuilt.
   Duration repair_delay = 20s;     // For a node that is down to come back, before its data is rebuilt.
   Duration sweep_grace = 10min;    // For a writer to commit, and for readers of a released object to finish.
   Duration scrub_pause = 10min;    // Between passes over the disk.

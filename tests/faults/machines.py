@@ -20,7 +20,16 @@ from corrow.text_files import write_toml
 from .network import BEHIND, Network
 from .sync_log import SyncLog
 
-CONTROLS = ["clock_offset_s", "disk_full", "sync_fails", "sync_delay_ms", "read_delay_ms"]  # As in shim.cc.
+# As in shim.cc.
+CONTROLS = [
+    "clock_offset_s",
+    "disk_full",
+    "sync_fails",
+    "sync_delay_ms",
+    "read_delay_ms",
+    "dead_disks",
+    "hanging_disks",
+]
 # Small segments make many edges, and short delays let repairs, sweeps and scrubs happen during a test.
 SETTINGS = {
     "segment_rows": 200,
@@ -70,7 +79,10 @@ class Machine:
             controls.write(struct.pack("q", value))
 
     def files(self):
-        return sorted(Path(folder, name) for folder, _, names in os.walk(self.node.data) for name in names)
+        disks = [self.node.data, *self.node.folder.glob("disk-*")]
+        return sorted(
+            Path(folder, name) for disk in disks for folder, _, names in os.walk(disk) for name in names
+        )
 
     def fragments(self):
         """The files that hold or list them."""
@@ -148,10 +160,10 @@ def wait_for_redundancy(cluster, survivors, seconds=RECOVERY_SECONDS):
 
 
 @contextmanager
-def faulty_cluster(folder, nodes=7, **settings):
+def faulty_cluster(folder, nodes=7, disks=None, **settings):
     """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""
     cluster = LocalCluster(folder)
-    cluster.configure(nodes, SETTINGS | settings)
+    cluster.configure(nodes, SETTINGS | settings, disks)
     machines = Machines(cluster)
     try:
         for machine in machines:
@@ -161,6 +173,6 @@ def faulty_cluster(folder, nodes=7, **settings):
     finally:
         end_all(cluster.nodes, signal.SIGKILL)
         cluster.down()
-        for data in cluster.folder.glob("node-*/*data"):
+        for data in [*cluster.folder.glob("node-*/*data"), *cluster.folder.glob("node-*/disk-*")]:
             shutil.rmtree(data)
         machines.network.close()

@@ -14,7 +14,7 @@ from unittest import mock
 
 import corrow
 
-from . import arranged, full_runs, schedule, statuses, write_off
+from . import arranged, disks, full_runs, schedule, statuses, write_off
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Violation
 
 ROOT = Path(__file__).parents[2]
@@ -36,6 +36,10 @@ def under_a_write_off(folder, bug):
 def against_the_disks(folder, bug):
     """One machine at a time, since with two the catalog's margin gives the right figure by itself."""
     return statuses.run(folder, 0, [[kind] for kind in bug.kinds])[0]
+
+
+def as_disks_fail(folder, bug):
+    return breaches(disks.run(folder, 0, [bug.kinds] * bug.episodes, patience=30), bug)
 
 
 def with_a_full_run(folder, bug):
@@ -224,6 +228,16 @@ BUGS = {
         replaces=True,
         options={"situation": arranged.lacking_columns},
         trial=when_arranged,
+    ),
+    "keeps_quiet_about_a_dead_disk": Bug(
+        "src/repair/disk_keeper.cc",
+        "if (held) *volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);",
+        "",
+        DURABLE,
+        ["dead", "dead"],
+        replaces=True,
+        episodes=4,
+        trial=as_disks_fail,
     ),
     "counts_a_silent_node_as_sound": Bug(
         "src/corrowd/daemon.cc",

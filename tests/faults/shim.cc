@@ -28,6 +28,7 @@ constexpr time_t kLongestUptime = 1'000'000'000;
 
 struct Controls {
   std::atomic<int64_t> clock_offset_s, disk_full, sync_fails, sync_delay_ms, read_delay_ms;
+  std::atomic<int64_t> dead_disks, hanging_disks;  // Bit N stands for the folder disk-N.
 };
 
 const Controls& controls() {
@@ -59,16 +60,32 @@ struct stat status_of(int fd) {
   return file;
 }
 
-void note(const char* what, int fd, long first, long second) {
+std::string path_of(int fd) {
   std::string path(PATH_MAX, '\0');
   readlink(("/proc/self/fd/" + std::to_string(fd)).c_str(), path.data(), path.size() - 1);
+  return path;
+}
+
+// Waits while the file's disk hangs. Names can still be listed, as from the kernel's cache.
+bool on_dead_disk(int fd) {
+  if (!controls().dead_disks && !controls().hanging_disks) return false;
+  const std::string path = path_of(fd);
+  const size_t place = path.rfind("/disk-");
+  const int64_t bit = place == std::string::npos ? 0 : 1 << atoi(&path[place + 6]);
+  while (controls().hanging_disks & bit) usleep(1000);
+  errno = EIO;
+  return controls().dead_disks & bit;
+}
+
+void note(const char* what, int fd, long first, long second) {
+  const std::string path = path_of(fd);
   dprintf(sync_log(), "%s %ld %ld %lu %s\n", what, first, second, status_of(fd).st_ino, path.c_str());
 }
 
 int sync_and_log(int (*real)(int), int fd) {
   const long logged = status_of(sync_log()).st_size, size = status_of(fd).st_size;
   usleep(controls().sync_delay_ms * 1000);
-  if (controls().sync_fails) {
+  if (controls().sync_fails || on_dead_disk(fd)) {
     errno = EIO;
     return -1;
   }
@@ -100,7 +117,7 @@ ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
     const std::lock_guard lock(disk);
     for (int64_t waited = 0; waited < controls().read_delay_ms; ++waited) usleep(1000);
   }
-  return real(fd, bytes, size, offset);
+  return on_dead_disk(fd) ? -1 : real(fd, bytes, size, offset);
 }
 
 ssize_t write(int fd, const void* bytes, size_t size) {
@@ -110,7 +127,7 @@ ssize_t write(int fd, const void* bytes, size_t size) {
 
 ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   REAL(pwrite);
-  const ssize_t count = out_of_space(fd) ? -1 : real(fd, bytes, size, offset);
+  const ssize_t count = out_of_space(fd) || on_dead_disk(fd) ? -1 : real(fd, bytes, size, offset);
   if (count > 0) note(fcntl(fd, F_GETFL) & O_DIRECT ? "direct" : "write", fd, offset, offset + count);
   return count;
 }

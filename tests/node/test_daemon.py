@@ -36,6 +36,8 @@ def edit_config(folder, **changes):
         ({"settings": {"segment_rows": 2.5}}, "whole number"),
         ({"settings": {"raw_parity_fragments": 1}}, "from 2 to"),
         ({"settings": {"cache_bytes": "1 GB"}}, "must be a number"),
+        ({"disks": ["a", "./a/"]}, "twice"),
+        ({"disks": "a"}, "the list 'disks'"),
         ({"id": 77}, "does not list node 77"),
         ({"listen": 7}, "'listen' is missing or has the wrong type"),
         ({"tls": {"authority": "no.pem", "certificate": "node.pem", "key": "node.key"}}, "can't read"),
@@ -142,6 +144,25 @@ def test_paused_nodes_do_not_hold_up_a_scrape(make_cluster, serve_metrics):
     for node in cluster.nodes[3:6]:  # Three, as the first two lose their seats after 5 s.
         node.pause()
     eventually(lambda: "corrow_catalog_quorum 0" in scrape())
+
+
+def test_metrics_have_types_and_idle_connections_do_not_hold_them_up(make_cluster, serve_metrics):
+    cluster = make_cluster()
+    scrape = serve_metrics(cluster)
+    host, port = tomllib.loads((cluster.nodes[0].folder / "node.toml").read_text())["metrics"].split(":")
+    with socket.create_connection((host, port)) as idle:
+        text = scrape()
+        idle.settimeout(30)
+        while idle.recv(4096):  # Until the node drops it.
+            pass
+    types = dict(line.split()[2:] for line in text.splitlines() if line.startswith("# TYPE corrow_"))
+    assert all(kind == ("counter" if name.endswith("_total") else "gauge") for name, kind in types.items())
+    assert types.keys() == {
+        line.split()[2] for line in text.splitlines() if line.startswith("# HELP corrow_")
+    }
+    assert {"corrow_raw_bytes_read_total", "corrow_raw_bytes_stored"} <= types.keys()
+    assert f'corrow_node_disk_state{{disk="{cluster.nodes[0].data}",state="up"}} 1' in text
+    assert 'corrow_disks{state="up"} 5' in text
 
 
 def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster, serve_metrics):

@@ -8,17 +8,20 @@ constexpr double kMessageLoss = 0.01;
 
 }  // namespace
 
-Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded) : seed_(seed), network_(seed) {
+Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded, bool several_disks)
+    : seed_(seed), network_(seed) {
   options_.cores = 2;
   options_.cache_bytes = 16 << 10;
   options_.datasets.segment_rows = segment_rows;
   StorageOptions& storage = options_.storage;
   storage.cluster_id = "simulated";
   storage.directory = "/data";
+  if (several_disks) storage.disks = [] { return kBays; };
   storage.raw_data_fragments = coded ? 2 : 1;
   storage.raw_parity_fragments = 2;
   // So short that repair, sweeping and scrubbing race with the clients.
   storage.down_after = 200ms;
+  if (several_disks) storage.disk_timeout = 1s;
   storage.repair_delay = 100ms;
   storage.sweep_grace = 300ms;
   storage.scrub_pause = 200ms;
@@ -36,18 +39,22 @@ void Machines::start(NodeId id) {
   if (life(id)) return;
   auto fresh = std::make_shared<Life>(id, store_, network_, addresses_, seed_ * kCount + id);
   if (disks_[id]) fresh->disk.restore(disks_[id]);
+  for (size_t bay = 0; bay < options_.storage.disks().size(); ++bay) {
+    const auto mounted = std::make_shared<FaultyDisk>();
+    if (const auto& image = disk(id, bay)) mounted->restore(image);
+    fresh->mount(bay, mounted);
+  }
   fresh->link.lose_commits(noisy_ ? kCommitLoss : 0);
   network_.isolate(id, false);
   NodeOptions options = options_;
   options.storage.self = addresses_[id];
   options.datasets.self = id;
   try {
-    fresh->node = std::make_unique<Node>(options, fresh->disk, fresh->link, fresh->peers, fresh->directory,
+    fresh->node = std::make_unique<Node>(options, fresh->files, fresh->link, fresh->peers, fresh->directory,
                                          fresh->counters);
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;
-    disks_[id] = fresh->disk.image();
-    return;
+    return keep_disks(id, *fresh);
   }
   fresh->node->add_operations(fresh->api);
   std::lock_guard lock(mutex_);
@@ -64,8 +71,13 @@ void Machines::cut_power(NodeId id) {
   ended->dead = true;
   network_.unplug(id);
   ended->link.sever();
-  disks_[id] = ended->disk.image();
+  keep_disks(id, *ended);
   ended->peers.close();
+}
+
+void Machines::keep_disks(NodeId id, const Life& life) {
+  disks_[id] = life.disk.image();
+  for (const auto& [bay, mounted] : life.bays) disk(id, bay) = mounted->image();
 }
 
 void Machines::isolate(NodeId id, bool isolated) {

@@ -2,17 +2,26 @@
 
 #include "node/node.h"
 #include "support/lossy_network.h"
-#include "support/memory_file_system.h"
 #include "support/memory_kv.h"
+#include "support/mounted_disks.h"
 
 namespace corrow {
+
+// The folders of a machine that has several disks.
+inline const std::vector<std::string> kBays = {"/bay0", "/bay1", "/bay2"};
 
 // One life of a node, from its start to a power cut.
 struct Life {
   Life(NodeId id, Kv& store, LossyNetwork& network, const std::vector<NodeAddress>& nodes, uint64_t seed)
       : directory(nodes), link(store, seed), transport(network.attach(id)), peers(id, *transport) {}
 
+  void mount(size_t bay, std::shared_ptr<FaultyDisk> mounted) {
+    files.mount(kBays[bay], bays[bay] = std::move(mounted));
+  }
+
   MemoryFileSystem disk;
+  MountedDisks files{disk};
+  std::map<size_t, std::shared_ptr<FaultyDisk>> bays;
   Directory directory;
   Counters counters;
   KvLink link;
@@ -28,7 +37,7 @@ class Machines {
  public:
   static constexpr NodeId kCount = 7;
 
-  Machines(uint64_t seed, uint32_t segment_rows, bool coded);
+  Machines(uint64_t seed, uint32_t segment_rows, bool coded, bool several_disks = false);
   ~Machines();
 
   // Does nothing to a running node. A node that can't reach the catalog stays down.
@@ -37,6 +46,8 @@ class Machines {
   void cut_power(NodeId id);
   // What the disk of a stopped machine holds; null for an empty one.
   MemoryFileSystem::Image& disk(NodeId id) { return disks_.at(id); }
+  // The same for one of its further disks.
+  MemoryFileSystem::Image& disk(NodeId id, size_t bay) { return bays_.at(id)[bay]; }
   void isolate(NodeId id, bool isolated);
   // Loses and delays messages and catalog commits, or stops doing so.
   void set_noisy(bool noisy);
@@ -45,6 +56,8 @@ class Machines {
   std::shared_ptr<Life> life(NodeId id) const;
 
  private:
+  void keep_disks(NodeId id, const Life& life);
+
   const uint64_t seed_;
   NodeOptions options_;
   std::vector<NodeAddress> addresses_;
@@ -52,6 +65,7 @@ class Machines {
   LossyNetwork network_;
   bool noisy_ = false;
   std::array<MemoryFileSystem::Image, kCount> disks_;
+  std::array<std::map<size_t, MemoryFileSystem::Image>, kCount> bays_;
   mutable std::mutex mutex_;
   std::array<std::shared_ptr<Life>, kCount> lives_;
 };

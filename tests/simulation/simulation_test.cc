@@ -8,6 +8,7 @@
 #include <future>
 
 #include "simulation/client.h"
+#include "simulation/disk_faults.h"
 #include "simulation/model.h"
 
 namespace corrow {
@@ -28,7 +29,11 @@ std::vector<model::Event> members(const Table& rows, const std::string& role) {
 
 class Simulation : public testing::TestWithParam<uint64_t> {
  protected:
-  Simulation() { spdlog::set_level(spdlog::level::off); }
+  explicit Simulation(bool several_disks = false) : several_disks_(several_disks) {
+    spdlog::set_level(spdlog::level::off);
+  }
+
+  void keep_the_promises(const std::function<void()>& fault);
 
   void swap(SimulatedClient& client, uint32_t version) {
     // Every other version keeps the raw records of the one before.
@@ -135,17 +140,18 @@ class Simulation : public testing::TestWithParam<uint64_t> {
     pause();
   }
 
+  const bool several_disks_;
   const uint64_t seed_ = GetParam();
   std::mt19937_64 random_{seed_};
   const std::array<NodeId, 2> victims_{static_cast<NodeId>(seed_ % 7),
                                        static_cast<NodeId>((seed_ + 1 + seed_ / 7 % 6) % 7)};
   std::array<MemoryFileSystem::Image, 2> old_disks_;
-  Machines machines_{seed_, static_cast<uint32_t>(4 + random_() % 40), random_() % 2 == 0};
+  Machines machines_{seed_, static_cast<uint32_t>(4 + random_() % 40), random_() % 2 == 0, several_disks_};
   std::atomic<uint32_t> saved_version_ = 0;
   std::atomic<Nanos> saved_until_ = 0;
 };
 
-TEST_P(Simulation, KeepsThePromises) {
+void Simulation::keep_the_promises(const std::function<void()>& fault) {
   SimulatedClient client(machines_, seed_);
   swap(client, 1);
   client.action("open_run", {{"run", model::kLiveRun}, {"writer", "daq"}});
@@ -168,7 +174,7 @@ TEST_P(Simulation, KeepsThePromises) {
                  verify(analyst, snapshots.emplace_back(latest(analyst)), model::search());
                }),
         repeat(4, [&](SimulatedClient& analyst) { verify(analyst, first, model::search()); })};
-    for (int fault = 0; fault < kFaults; ++fault) inject_fault();
+    for (int i = 0; i < kFaults; ++i) fault();
     machines_.set_noisy(false);
     for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
     for (std::jthread& thread : clients) thread.request_stop();
@@ -187,6 +193,20 @@ TEST_P(Simulation, KeepsThePromises) {
   for (int i = 0; i < 3; ++i) verify(client, snapshots[random_() % snapshots.size()], model::search());
 }
 
+TEST_P(Simulation, KeepsThePromises) {
+  keep_the_promises([this] { inject_fault(); });
+}
+
+class SimulationOnSeveralDisks : public Simulation {
+ protected:
+  SimulationOnSeveralDisks() : Simulation(true) {}
+};
+
+TEST_P(SimulationOnSeveralDisks, KeepsThePromises) {
+  DiskFaults faults(machines_, seed_);
+  keep_the_promises([&] { EXPECT_TRUE(faults.strike_and_recover()); });
+}
+
 auto seeds() {
   uint64_t first = 1;
   uint64_t last = 12;
@@ -196,6 +216,7 @@ auto seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Simulation, seeds(), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, SimulationOnSeveralDisks, seeds(), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace corrow

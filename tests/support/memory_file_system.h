@@ -58,11 +58,12 @@ class MemoryFileSystem : public FileSystem {
     change(file.bytes);
     if (file.bytes != before) file.synced_bytes = file.bytes;
   }
-  // The size of every file, by path.
+  // The size of every file but the disk's label, by path.
   std::map<std::string, uint64_t> files() const {
     std::lock_guard lock(mutex_);
     std::map<std::string, uint64_t> found;
     collect(*root_, "", found);
+    std::erase_if(found, [](const auto& file) { return file.first.ends_with("/label"); });
     return found;
   }
 
@@ -109,6 +110,12 @@ class MemoryFileSystem : public FileSystem {
   Space space(const std::string&) override {
     std::lock_guard lock(mutex_);
     return {capacity_, available()};
+  }
+  std::optional<Place> locate(const std::string& path) override {
+    std::lock_guard lock(mutex_);
+    const auto inode = find(path);
+    if (!inode) return std::nullopt;
+    return Place{reinterpret_cast<uintptr_t>(this), reinterpret_cast<uintptr_t>(inode.get())};
   }
 
  private:

@@ -16,13 +16,16 @@ def register(commands: Commands) -> None:
     parser.add_argument(
         "--nodes", type=int, metavar="N", help="5 to 1000 (default: 7, or as many as DIR has)"
     )
+    parser.add_argument("--disks", type=int, metavar="N", help="folders for raw records on each node")
     _add_settings(parser)
 
     commands.add("down", down, connects=False).add_argument("folder", metavar="DIR", type=Path)
 
     parser = commands.add("init", init, connects=False)
     parser.add_argument("folder", metavar="DIR", type=Path)
-    parser.add_argument("hosts", metavar="HOSTS", type=Path, help="a file of lines HOST[:PORT] [RACK]")
+    parser.add_argument(
+        "hosts", metavar="HOSTS", type=Path, help="a file of lines HOST[:PORT] [RACK] [disks=FOLDER,...]"
+    )
     parser.add_argument("--metrics-port", type=int, metavar="PORT", help="for Prometheus; 0 turns it off")
     parser.add_argument("--new-admin-token", action="store_true", help="replace the one in DIR/client.toml")
     _add_settings(parser)
@@ -32,7 +35,7 @@ def up(options: Options) -> None:
     """Start a cluster on this machine, or those of its nodes that aren't running."""
     from corrow.local import LocalCluster
 
-    cluster = LocalCluster.up(options.folder, options.nodes, _settings(options))
+    cluster = LocalCluster.up(options.folder, options.nodes, _settings(options), options.disks)
     print(f"# {len(cluster.nodes)} nodes are running. To use them:")
     print(f"export CORROW_CONFIG={shlex.quote(str(cluster.config))}")
 
@@ -56,7 +59,9 @@ def init(options: Options) -> None:
     if not 0 <= (options.metrics_port or 0) < 65536:
         raise InputError(f"--metrics-port must be a port, or 0; not {options.metrics_port}")
     folder = ClusterFolder(options.folder)
-    added = folder.add(read_hosts(options.hosts))
+    listed = read_hosts(options.hosts)
+    added = folder.add(listed)
+    folder.set_disks({host.address: host.disks for host in listed if host.disks is not None})
     folder.change_settings(settings)
     if options.metrics_port is not None:
         folder.serve_metrics(options.metrics_port)

@@ -17,9 +17,9 @@ _TOLERATED = 2
 
 
 def register(commands: Commands) -> None:
-    commands.add("status", status).add_argument(
-        "--json", action="store_true", help="everything, counters too"
-    )
+    parser = commands.add("status", status)
+    parser.add_argument("--disks", action="store_true", help="every disk, not only those in trouble")
+    parser.add_argument("--json", action="store_true", help="everything, counters too")
     commands.add("cancel", cancel).add_argument("search", metavar="ID", help="as `corrow status` shows it")
 
     commands.add("wait", wait).add_argument("node", type=int, metavar="NODE")
@@ -51,7 +51,7 @@ def status(options: Options) -> None:
     from corrow.cli.status_report import report
 
     answer = connect(options).status()
-    print(json.dumps(answer, indent=2) if options.json else report(answer))
+    print(json.dumps(answer, indent=2) if options.json else report(answer, options.disks))
 
 
 def cancel(options: Options) -> None:
@@ -68,7 +68,10 @@ def wait(options: Options) -> None:
         if options.node in answer["catalog"]["learners"]:
             return f"node {options.node} to get its vote back"
         if answer["redundancy"]["tolerates"] < _TOLERATED:
-            return "the catalog to have two voters to spare"
+            silent = any(
+                disk["state"] == "silent" for node in answer["nodes"] for disk in node.get("disks", ())
+            )
+            return "a silent disk to answer or fail" if silent else "the catalog to have two voters to spare"
         return None
 
     await_status(connect(options).through(options.node), obstacle, options.timeout, counters=True)

@@ -8,9 +8,10 @@ from corrow.display import size, text_table
 from corrow.wire import Json
 
 _MOST_NODES = 40  # Of a bigger cluster, only the nodes that need attention are listed.
+_DISK_SIZES = ("stored_bytes", "free_bytes", "capacity_bytes")
 
 
-def report(status: Json) -> str:
+def report(status: Json, all_disks: bool = False) -> str:
     heading = f"Cluster {status['cluster']}, as node {status['node']} sees it"
     if not status["ready"]:
         return f"{heading}\nThis node is not ready.\n{_catalog(status['catalog'])}"
@@ -19,6 +20,7 @@ def report(status: Json) -> str:
     summary = [
         heading,
         f"Nodes: {', '.join(f'{count} {state}' for state, count in states.most_common())}{stale}",
+        *_disk_states(status["nodes"]),
         _catalog(status["catalog"]),
         _redundancy(status["redundancy"]),
     ]
@@ -27,6 +29,7 @@ def report(status: Json) -> str:
     sections = [
         "\n".join(summary),
         _nodes(status),
+        _disks(status["nodes"], all_disks),
         _health(status["health"]),
         _unwritable(status["nodes"]),
         _datasets(status["datasets"]),
@@ -91,6 +94,32 @@ def _nodes(status: Json) -> str:
         for node in shown
     ]
     return text_table(["node", "address", "rack", "state", "catalog", "stored", "free"], rows) if rows else ""
+
+
+def _disk_states(nodes: list[Json]) -> list[str]:
+    if all(len(node.get("disks", ())) < 2 for node in nodes):
+        return []
+    states = Counter(disk["state"] for node in nodes if node["state"] != "down" for disk in node["disks"])
+    return [f"Disks: {', '.join(f'{count} {state}' for state, count in states.most_common())}"]
+
+
+def _disks(nodes: list[Json], every: bool) -> str:
+    """Unless `every`, only those that need attention. A node's only disk is in the node's own row."""
+    rows = [
+        [
+            node["id"],
+            disk["folder"],
+            ", ".join(kind for kind in ("index", "raw") if disk.get(kind)),
+            disk["state"] if node["state"] != "down" else "unknown",
+            *(size(disk[key]) if disk.get("capacity_bytes") else None for key in _DISK_SIZES),
+            disk["trouble"],
+        ]
+        for node in nodes
+        for disk in node.get("disks", ())
+        if every or (disk["state"] != "up" and node["state"] != "down" and len(node["disks"]) > 1)
+    ]
+    headings = ["node", "disk", "takes", "state", "stored", "free", "size", "why"]
+    return text_table(headings, rows) if rows else ""
 
 
 def _health(troubles: list[Json]) -> str:

@@ -67,6 +67,12 @@ class ClusterFolder:
             merged = config["settings"] | dict(settings)
             config["settings"] = {name: value for name, value in merged.items() if value is not None}
 
+    def set_disks(self, disks: Mapping[str, Sequence[str]]) -> None:
+        """Gives the nodes at these addresses their folders for raw records. A running node follows at once."""
+        for host, config in self._edit_nodes() if disks else ():
+            if host.address in disks:
+                config["disks"] = list(disks[host.address])
+
     def serve_metrics(self, port: int) -> None:
         """Further nodes on one host take the next ports. 0 turns metrics off."""
         earlier: Counter[str] = Counter()

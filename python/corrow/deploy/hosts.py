@@ -1,7 +1,8 @@
 """The machines of a cluster, and the file that lists them."""
 
+import os
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from corrow.atomic import PathLike
 from corrow.errors import InputError
@@ -9,7 +10,11 @@ from corrow.text_files import read_text
 
 PORTS = ("client_port", "peer_port", "etcd_client_port", "etcd_peer_port")
 DEFAULT_PORT = 7400
-_LINE = re.compile(r"(?P<name>[A-Za-z0-9][A-Za-z0-9._-]*)(?::(?P<port>[0-9]{1,5}))?(?:\s+(?P<rack>\S+))?")
+SYNTAX = "HOST[:PORT] [RACK] [disks=FOLDER,...]"
+_LINE = re.compile(
+    r"(?P<name>[A-Za-z0-9][A-Za-z0-9._-]*)(?::(?P<port>[0-9]{1,5}))?(?:\s+(?P<rack>(?!disks=)\S+))?"
+    r"(?:\s+disks=(?P<disks>\S*))?"
+)
 
 
 @dataclass(frozen=True)
@@ -17,6 +22,7 @@ class Host:
     name: str  # An IPv4 address or a DNS name.
     port: int = DEFAULT_PORT  # The first of the node's PORTS, which are consecutive.
     rack: str = ""
+    disks: tuple[str, ...] | None = field(default=None, compare=False)  # None leaves them as they are.
 
     @property
     def address(self) -> str:
@@ -28,14 +34,19 @@ class Host:
 
 
 def read_hosts(path: PathLike) -> list[Host]:
-    """Reads lines of `HOST[:PORT] [RACK]`; `#` starts a comment."""
+    """Reads lines of `HOST[:PORT] [RACK] [disks=FOLDER,...]`; `#` starts a comment."""
     hosts: list[Host] = []
     for number, line in enumerate(read_text(path).splitlines(), 1):
         if not (text := line.partition("#")[0].strip()):
             continue
         if not (match := _LINE.fullmatch(text)):
-            raise InputError(f"{path}, line {number}: expected HOST[:PORT] [RACK], not {text!r}")
-        host = Host(match["name"].lower(), int(match["port"] or DEFAULT_PORT), match["rack"] or "")
+            raise InputError(f"{path}, line {number}: expected {SYNTAX}, not {text!r}")
+        if (match["rack"] or "").startswith("disk="):
+            raise InputError(f"{path}, line {number}: write disks=, not disk=")
+        disks = None if match["disks"] is None else tuple(filter(None, match["disks"].split(",")))
+        if disks and len({os.path.normpath(disk) for disk in disks}) < len(disks):
+            raise InputError(f"{path}, line {number}: a disk is listed twice")
+        host = Host(match["name"].lower(), int(match["port"] or DEFAULT_PORT), match["rack"] or "", disks)
         if not 0 < host.port <= 65536 - len(PORTS):
             raise InputError(f"{path}, line {number}: {host.port} can't be the first of {len(PORTS)} ports")
         hosts.append(host)

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 DEFAULT_NODES = 7
 _POLL_SECONDS = 0.05
 _PROBES_AT_ONCE = 32
+_MOST_DISKS = 100
 
 
 class LocalCluster:
@@ -41,13 +42,17 @@ class LocalCluster:
 
     @classmethod
     def up(
-        cls, folder: PathLike, nodes: int | None = None, settings: Mapping[str, Any] | None = None
+        cls,
+        folder: PathLike,
+        nodes: int | None = None,
+        settings: Mapping[str, Any] | None = None,
+        disks: int | None = None,
     ) -> Self:
         """Makes the cluster or grows it to `nodes`, starts the stopped nodes, and waits until ready."""
         cluster = cls(folder)
         fresh = not cluster.nodes
         try:
-            cluster.configure(nodes, settings)
+            cluster.configure(nodes, settings, disks)
             cluster.start()
         except BaseException:
             if fresh:
@@ -55,8 +60,15 @@ class LocalCluster:
             raise
         return cluster
 
-    def configure(self, nodes: int | None = None, settings: Mapping[str, Any] | None = None) -> None:
-        """Writes the files for `nodes` nodes. A node takes up `settings` when it next starts."""
+    def configure(
+        self, nodes: int | None = None, settings: Mapping[str, Any] | None = None, disks: int | None = None
+    ) -> None:
+        """Writes the files for `nodes` nodes. A node takes up `settings` when it next starts.
+
+        Each node keeps its raw records in `disks` folders that stand for disks; with 0, beside its index.
+        """
+        if not 0 <= (disks or 0) <= _MOST_DISKS:
+            raise InputError(f"a node of a local cluster has 0 to {_MOST_DISKS} disks, not {disks}")
         check_size(DEFAULT_NODES if nodes is None else nodes)
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._locked():
@@ -70,7 +82,9 @@ class LocalCluster:
                 claimed = ports.claim(missing, self._claims, {host.port for host in hosts})
                 self._files.add([Host(ports.LOOPBACK, port) for port in claimed])
             self._files.change_settings(settings or {})
-        self._list_nodes()
+            self._list_nodes()
+            if disks is not None:
+                self._files.set_disks({node.address: node.make_disks(disks) for node in self.nodes})
 
     def start(self) -> None:
         """Starts the nodes that aren't running, and waits until all but the paused ones are ready."""

@@ -64,10 +64,20 @@ class LocalNode:
         self._signal(signal.SIGCONT)
 
     def wipe(self) -> None:
-        """Kills the node and empties its disk."""
+        """Kills the node and empties its disks."""
         self.kill()
         if self.data.exists():
             shutil.rmtree(self.data)
+        for disk in self.folder.glob("disk-*"):
+            shutil.rmtree(disk)
+            (disk / "objects").mkdir(parents=True)
+
+    def make_disks(self, count: int) -> list[str]:
+        """Makes those that are missing, and returns their names. No mount point vouches for them."""
+        names = [f"disk-{number}" for number in range(count)]
+        for name in names:
+            (self.folder / name / "objects").mkdir(parents=True, exist_ok=True)
+        return names
 
     def _spawn(self, program: str) -> None:
         with self.log.open("ab") as log:

@@ -8,8 +8,8 @@
 #include "support/errors.h"
 #include "support/eventually.h"
 #include "support/lossy_network.h"
-#include "support/memory_file_system.h"
 #include "support/memory_kv.h"
+#include "support/mounted_disks.h"
 #include "volumes/roster.h"
 
 namespace corrow::cluster {
@@ -51,7 +51,7 @@ class TestCluster {
   // Nothing is repaired, swept, scrubbed or moved unless a test asks for it.
   static StorageOptions quiet() {
     return {.cluster_id = "test",
-            .directory = "data/objects",
+            .directory = "data",
             .down_after = 1s,
             .repair_delay = 1h,
             .sweep_grace = 1h,
@@ -70,10 +70,15 @@ class TestCluster {
     StorageOptions own = options;
     own.self = {.id = node, .host = "memory", .rack = racks_ ? std::to_string(node % racks_) : ""};
     own.replaced = [this, node] { replaced = node; };
+    own.disks = [&list = listed[node]] {
+      const auto folders = list.load();
+      return folders ? *folders : std::vector<std::string>();
+    };
     return own;
   }
+  MountedDisks& mounts(NodeId node) { return mounts_.try_emplace(node, disks[node]).first->second; }
   void start(NodeId node) {
-    processes_[node] = std::make_unique<Process>(kv, network, options_of(node), disks[node]);
+    processes_[node] = std::make_unique<Process>(kv, network, options_of(node), mounts(node));
     sync();
   }
   void crash(NodeId node) {
@@ -210,12 +215,15 @@ class TestCluster {
   MemoryKv kv;
   Catalog catalog{kv};  // The test's own.
   LossyNetwork network;
-  std::map<NodeId, MemoryFileSystem> disks;
+  std::map<NodeId, MemoryFileSystem> disks;  // The root disks.
+  std::map<NodeId, std::atomic<std::shared_ptr<std::vector<std::string>>>>
+      listed;  // As StorageOptions::disks.
   std::vector<Saved> saved;
   std::atomic<std::optional<NodeId>> replaced;  // The last node that had a process told to end.
 
  private:
   NodeId racks_;
+  std::map<NodeId, MountedDisks> mounts_;
   std::map<NodeId, std::unique_ptr<Process>> processes_;
 };
 

@@ -1,0 +1,138 @@
+#include "repair/disk_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/restore.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr size_t kVolumesAtOnce = 256;
+constexpr Duration kTidyPause = 3s;
+
+void edit_volumes(Catalog& catalog, std::span<const uint64_t> ids,
+                  const std::function<bool(uint64_t, Volume&)>& edit) {
+  for (const auto some : ids | std::views::chunk(kVolumesAtOnce)) {
+    catalog.transact([&](Transaction& transaction) {
+      for (const uint64_t id : some) edit_volume(transaction, id, std::bind_front(edit, id));
+    });
+  }
+}
+
+}  // namespace
+
+DiskKeeper::DiskKeeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {
+  for (const auto& [id, copies] : context_.store.doubled()) context_.store.make_home(id, fullest(id, copies));
+}
+
+// The seal stops the commit of a write that the disk had acknowledged. The record is written even if it stays
+// the same, so that a repair's last word, whose fate was unknown, can't land after it.
+void DiskKeeper::fence(std::span<const uint64_t> volumes) {
+  edit_volumes(context_.catalog, volumes, [self = context_.self](uint64_t, Volume& volume) {
+    const auto held = slot_of(volume, self);
+    const auto inherited = slot_inherited_by(volume, self);
+    if (held) *volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);
+    if (inherited) volume.mutable_slots(*inherited)->clear_heir();
+    volume.set_sealed(true);
+    return held || inherited;
+  });
+}
+
+// A repair that is under way may yet report files of the dead disk as whole. So its volume is reported at
+// once, and again when the repair has ended. Only then may it have another home.
+void DiskKeeper::report_losses() {
+  std::vector<uint64_t> news;
+  std::map<uint64_t, std::shared_ptr<void>> held;
+  for (const uint64_t id : context_.store.lost()) {
+    if (auto lock = locks_.try_lock(id)) held[id] = std::move(lock);
+    if (held.contains(id) || !fenced_.contains(id)) news.push_back(id);
+  }
+  if (news.empty()) return;
+  fence(news);
+  spdlog::warn("{} volumes were on a disk that is out of service, and will be repaired", news.size());
+  fenced_.insert_range(news);
+  for (const uint64_t id : held | std::views::keys) {
+    context_.store.forget(id);
+    fenced_.erase(id);
+  }
+}
+
+void DiskKeeper::report() {
+  report_losses();
+  // A disk may stay full for years, so this gets at most a fiftieth of the time.
+  const auto start = Clock::now();
+  if (start < next_marking_) return;
+  mark_leaving();
+  next_marking_ = start + std::min<Duration>(50 * (Clock::now() - start), kTidyPause);
+}
+
+void DiskKeeper::tidy() {
+  if (Clock::now() < next_tidy_) return;
+  next_tidy_ = Clock::now() + std::min(kTidyPause, context_.options.down_after);
+  for (const auto& [id, copies] : context_.store.doubled()) {
+    if (const auto lock = locks_.try_lock(id)) settle_copies(id, copies);
+  }
+}
+
+// A disk that takes no writes keeps what is whole on it. Its volumes are sealed, which sends their writers to
+// new ones. A node that is unwritable as a whole needs none of this.
+void DiskKeeper::mark_leaving() {
+  const std::set<uint64_t> retiring = context_.store.volumes_on(DiskState::kRetiring);
+  std::set<uint64_t> closed = retiring;
+  if (!context_.store.trouble()) closed.insert_range(context_.store.volumes_on(DiskState::kUnwritable));
+  const auto mark = [&](uint64_t id, Volume& volume) {
+    const auto own = slot_of(volume, context_.self);
+    if (!own) return false;
+    Slot& slot = *volume.mutable_slots(*own);
+    const bool leaving =
+        retiring.contains(id) || (closed.contains(id) && !is_empty(missing_objects(volume, slot)));
+    const bool sealed = volume.sealed() || closed.contains(id);
+    const bool changes = leaving != slot.leaving() || sealed != volume.sealed();
+    slot.set_leaving(leaving);
+    volume.set_sealed(sealed);
+    return changes;
+  };
+  leaving_.insert_range(closed);
+  std::vector<uint64_t> changing;
+  for (const uint64_t id : leaving_) {
+    const VolumePtr stored = context_.map.volume(id);
+    if (Volume copy = stored ? *stored : Volume(); mark(id, copy)) changing.push_back(id);
+  }
+  edit_volumes(context_.catalog, changing, mark);
+  leaving_ = std::move(closed);
+}
+
+// The one that has most of this node's slot. The home wins a tie.
+Disks::Store DiskKeeper::fullest(uint64_t id, const std::vector<Disks::Store>& copies) const {
+  const VolumePtr volume = context_.map.volume(id);
+  const auto slot = volume ? slot_of(*volume, context_.self) : std::nullopt;
+  if (!slot) return copies.front();
+  const NumberSet live = live_objects(*volume);
+  return *std::ranges::max_element(copies, {}, [&](const Disks::Store& store) {
+    return numbers_in(objects_in(store->extents(id)[fragment_in_slot(*volume, *slot)]) & live).size();
+  });
+}
+
+// Spare files may be the last of their kind, so they stay until every slot is whole. Those of a volume that
+// is not this node's come before the sweeper, one disk after the other.
+void DiskKeeper::settle_copies(uint64_t id, const std::vector<Disks::Store>& copies) {
+  const VolumePtr volume = context_.map.volume(id);
+  const auto slot = volume ? slot_of(*volume, context_.self) : std::nullopt;
+  if (!slot) return;
+  if (!is_empty(missing_objects(*volume, volume->slots(*slot)))) {
+    const Disks::Store best = fullest(id, copies);
+    if (best == copies.front()) return;
+    fence({&id, 1});
+    return context_.store.make_home(id, best);
+  }
+  const auto may_go = [&](const VolumePtr& now) {
+    return now && context_.map.roster()->is_whole(*now) && context_.store.find(id) == copies.front() &&
+           !disk_awaits_review(context_.catalog.view(), context_.self);
+  };
+  if (!may_go(volume)) return;
+  context_.catalog.sync();
+  if (!may_go(context_.map.volume(id))) return;
+  for (const Disks::Store& spare : copies | std::views::drop(1)) context_.store.remove_copy(id, spare);
+}
+
+}  // namespace corrow::cluster

@@ -1,0 +1,242 @@
+#include "store/disks.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <ranges>
+
+namespace corrow {
+namespace {
+
+Disks::Store store_of(const std::shared_ptr<Mount>& mount) { return {mount, &mount->store()}; }
+
+}  // namespace
+
+Disks::Disks(FileSystem& files, DiskOptions options, std::string owner, FragmentStore::OnResize on_resize)
+    : options_(std::move(options)),
+      shared_{files,           std::move(owner), std::move(on_resize),
+              options_.period, options_.timeout, std::bind_front(&Disks::welcome, this)} {
+  follow_list();
+  const auto deadline = Clock::now() + options_.timeout;
+  for (const Entry& entry : entries_) entry.bay.await(entry.for_index ? Clock::time_point::max() : deadline);
+  const Bay::Condition own = entries_.front().bay.condition();
+  if (own.state == DiskState::kForeign) throw Error(Fault::kInput, own.trouble);
+  if (stores().empty()) throw Error(Fault::kRetry, own.trouble);
+}
+
+Disks::~Disks() = default;
+
+// A disk that is no longer listed serves until it has no volumes left.
+void Disks::follow_list() {
+  std::vector<std::string> listed = options_.listed();
+  if (listed.empty()) listed = {options_.own};
+  std::list<Entry> gone;  // Destroyed after the lock is released.
+  std::lock_guard lock(mutex_);
+  // A node with one disk has nothing to serve while that hangs, so it is spared the cost.
+  if (listed != std::vector{options_.own}) shared_.isolated = true;
+  if (entries_.empty()) entries_.emplace_back(shared_, options_.own, true).for_index = true;
+  for (const std::string& folder : listed) {
+    if (!std::ranges::contains(entries_, folder, &Entry::folder))
+      entries_.emplace_back(shared_, folder, false);
+  }
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto entry = next++;
+    entry->for_raw = std::ranges::contains(listed, entry->folder);
+    entry->closed |= !entry->for_raw && !entry->for_index && volumes_of(entry->bay.condition().mount) == 0;
+    if (entry->closed && entry->bay.close()) gone.splice(gone.end(), entries_, entry);
+  }
+}
+
+void Disks::tick() {
+  {
+    std::lock_guard lock(mutex_);
+    for (Entry& entry : entries_) entry.bay.tick();
+    std::erase_if(mounts_, [](const auto& mount) { return mount->is_idle(); });
+  }
+  follow_list();
+}
+
+void Disks::welcome(const std::shared_ptr<Mount>& mount) {
+  std::lock_guard lock(mutex_);
+  // Each would take the other's files for spare ones.
+  if (std::ranges::any_of(
+          mounts_, [&](const auto& other) { return !other->ended() && other->place() == mount->place(); }))
+    fail(Fault::kInput, "the same disk is in service in another folder");
+  mounts_.push_back(mount);
+  adopt(mount);
+}
+
+void Disks::adopt(const std::shared_ptr<Mount>& mount) {
+  for (const uint64_t volume : mount->store().volumes()) {
+    if (Mounts& copies = copies_[volume]; !std::ranges::contains(copies, mount)) copies.push_back(mount);
+  }
+}
+
+size_t Disks::volumes_of(const std::shared_ptr<Mount>& mount) const {
+  return std::ranges::count_if(
+      copies_, [&](const auto& copies) { return std::ranges::contains(copies.second, mount); });
+}
+
+Bay::Condition Disks::condition_of(const Entry& entry) {
+  Bay::Condition condition = entry.bay.condition();
+  if (condition.mount && condition.state != DiskState::kSilent && !entry.for_raw && !entry.for_index)
+    return {DiskState::kRetiring, "it is no longer listed, and its data is moving away", condition.mount};
+  return condition;
+}
+
+Disks::Store Disks::find(uint64_t volume) const {
+  std::lock_guard lock(mutex_);
+  const auto found = copies_.find(volume);
+  return found == copies_.end() || found->second.front()->ended() ? nullptr : store_of(found->second.front());
+}
+
+Disks::Store Disks::require(uint64_t volume) const {
+  Store store = find(volume);
+  if (!store) fail(Fault::kMissing, "no disk here has volume {:016x}", volume);
+  return store;
+}
+
+// Disks take turns in proportion to their free space, so that all fill up together. The index goes to the
+// others only if its own disk can't take it, and a silent disk is the last choice.
+std::shared_ptr<Mount> Disks::choose(bool index, uint64_t bytes) {
+  std::map<std::pair<bool, bool>, std::vector<std::pair<Entry*, std::shared_ptr<Mount>>>> ranks;
+  for (Entry& entry : entries_) {
+    const auto [state, trouble, mount] = entry.bay.condition();
+    const bool meant = index ? entry.for_index : entry.for_raw;
+    if (mount && (meant || entry.for_raw) && mount->store().writable() && mount->space().available >= bytes)
+      ranks[{state == DiskState::kSilent, !meant}].emplace_back(&entry, mount);
+  }
+  if (ranks.empty()) return nullptr;
+  const auto& fit = ranks.begin()->second;
+  double total = 0;
+  for (const auto& [entry, mount] : fit) total += mount->space().available + 1;
+  for (const auto& [entry, mount] : fit) entry->credit[index] += (mount->space().available + 1) / total;
+  const auto& [entry, mount] =
+      *std::ranges::max_element(fit, {}, [&](const auto& each) { return each.first->credit[index]; });
+  --entry->credit[index];
+  return mount;
+}
+
+Disks::Store Disks::place(uint64_t volume, uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  if (const auto found = copies_.find(volume); found != copies_.end()) return store_of(found->second.front());
+  if (const auto mount = choose(options_.is_index(volume), bytes)) {
+    copies_[volume] = {mount};
+    return store_of(mount);
+  }
+  lock.unlock();
+  fail(Fault::kRetry, "its disk takes no writes: {}", trouble().value_or("none has room"));
+}
+
+std::vector<Disks::Store> Disks::stores() const {
+  std::lock_guard lock(mutex_);
+  return {std::from_range,
+          mounts_ | std::views::filter(std::not_fn(&Mount::ended)) | std::views::transform(store_of)};
+}
+
+// Asks the disks again, since a write that came too late may have put back a volume that was removed.
+std::vector<uint64_t> Disks::volumes() {
+  std::lock_guard lock(mutex_);
+  for (const auto& mount : mounts_ | std::views::filter(std::not_fn(&Mount::ended))) adopt(mount);
+  return {std::from_range, copies_ | std::views::keys};
+}
+
+std::vector<Disks::Report> Disks::report() const {
+  std::lock_guard lock(mutex_);
+  std::map<const Mount*, size_t> homes;
+  for (const Mounts& copies : copies_ | std::views::values) ++homes[copies.front().get()];
+  const auto has_lost = [&](const Entry& entry) {
+    return std::ranges::any_of(homes | std::views::keys, [&](const Mount* mount) {
+      return mount->ended() && std::filesystem::path(mount->objects()).parent_path() == entry.folder;
+    });
+  };
+  std::vector<Report> reports;
+  for (const Entry& entry : entries_ | std::views::filter(std::not_fn(&Entry::closed))) {
+    const auto [state, trouble, mount] = condition_of(entry);
+    reports.push_back({entry.folder, entry.for_index, entry.for_raw, state, trouble});
+    if (has_lost(entry)) reports.back().state = DiskState::kSilent;
+    if (!mount) continue;
+    reports.back().device = mount->place().device;
+    reports.back().space = mount->space();
+    reports.back().stored = mount->stored();
+    reports.back().volumes = homes[mount.get()];
+  }
+  return reports;
+}
+
+// Folders on one file system count once.
+FileSystem::Space Disks::space_of(const std::vector<Report>& disks) {
+  FileSystem::Space total;
+  std::set<uint64_t> devices;
+  for (const Report& disk : disks) {
+    if (!disk.device || !devices.insert(*disk.device).second) continue;
+    total.capacity += disk.space.capacity;
+    total.available += disk.space.available;
+  }
+  return total;
+}
+
+std::optional<std::string> Disks::trouble() const {
+  std::lock_guard lock(mutex_);
+  std::optional<std::string> first;
+  for (const Entry& entry : entries_ | std::views::filter(&Entry::for_raw)) {
+    const auto [state, why, mount] = entry.bay.condition();
+    const std::optional<std::string> own = mount ? mount->store().trouble() : entry.folder + ": " + why;
+    if (!own) return std::nullopt;
+    if (!first) first = own;
+  }
+  return first;
+}
+
+std::vector<uint64_t> Disks::lost() const {
+  std::lock_guard lock(mutex_);
+  std::vector<uint64_t> volumes;
+  for (const auto& [volume, copies] : copies_) {
+    if (copies.front()->ended()) volumes.push_back(volume);
+  }
+  return volumes;
+}
+
+void Disks::forget(uint64_t volume) {
+  std::lock_guard lock(mutex_);
+  std::erase_if(copies_[volume], [](const auto& mount) { return mount->ended(); });
+  if (copies_[volume].empty()) copies_.erase(volume);
+}
+
+std::set<uint64_t> Disks::volumes_on(DiskState state) const {
+  std::lock_guard lock(mutex_);
+  std::set<uint64_t> volumes;
+  for (const Entry& entry : entries_) {
+    const Bay::Condition condition = condition_of(entry);
+    if (condition.state != state) continue;
+    for (const auto& [volume, copies] : copies_) {
+      if (copies.front() == condition.mount) volumes.insert(volume);
+    }
+  }
+  return volumes;
+}
+
+std::map<uint64_t, std::vector<Disks::Store>> Disks::doubled() const {
+  std::lock_guard lock(mutex_);
+  std::map<uint64_t, std::vector<Store>> found;
+  for (const auto& [volume, copies] : copies_) {
+    auto serving = copies | std::views::filter(std::not_fn(&Mount::ended));
+    if (!copies.front()->ended() && std::ranges::distance(serving) > 1)
+      found[volume].assign_range(serving | std::views::transform(store_of));
+  }
+  return found;
+}
+
+void Disks::make_home(uint64_t volume, const Store& store) {
+  std::lock_guard lock(mutex_);
+  if (const auto found = copies_.find(volume); found != copies_.end())
+    std::ranges::partition(found->second, [&](const auto& mount) { return store_of(mount) == store; });
+}
+
+void Disks::remove_copy(uint64_t volume, const Store& store) {
+  store->remove_volume(volume);
+  std::lock_guard lock(mutex_);
+  std::erase_if(copies_[volume], [&](const auto& mount) { return store_of(mount) == store; });
+  if (copies_[volume].empty()) copies_.erase(volume);
+}
+
+}  // namespace corrow

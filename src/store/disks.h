@@ -1,0 +1,134 @@
+#pragma once
+
+#include <list>
+
+#include "store/bay.h"
+
+namespace corrow {
+
+struct DiskOptions {
+  std::string own;  // The node's own folder. It is the first choice for the index.
+  // The folders for raw records, or none to keep those in `own` too. It is asked again and again.
+  std::function<std::vector<std::string>()> listed;
+  std::function<bool(uint64_t volume)> is_index;
+  Duration period;   // Between checks of each disk.
+  Duration timeout;  // For a disk that hangs.
+};
+
+// All disks of a node, as one store. Each volume has its home on one of them. When that disk fails, the
+// volume stays there, with nothing to read and no way to write, until it is forgotten: so no fragment is ever
+// begun on one disk and finished on another. Safe to use from many threads.
+class Disks {
+ public:
+  using Store = std::shared_ptr<FragmentStore>;
+  struct Report {
+    std::string folder;
+    bool for_index = false;
+    bool for_raw = false;
+    DiskState state = DiskState::kUp;
+    std::string trouble;
+    std::optional<uint64_t> device;  // This and the rest are set only if it serves.
+    FileSystem::Space space;
+    uint64_t stored = 0;
+    size_t volumes = 0;
+  };
+
+  // Returns once each disk has answered, or a listed one has timed out. Throws kInput if `own` has another
+  // owner, and kRetry if no disk serves.
+  Disks(FileSystem& files, DiskOptions options, std::string owner, FragmentStore::OnResize on_resize);
+  ~Disks();
+
+  // The volume's home, or null if it has none in service.
+  Store find(uint64_t volume) const;
+  // The same, but gives it one if it has none, on a disk with `bytes` free. Throws kRetry.
+  Store place(uint64_t volume, uint64_t bytes);
+  // One for each disk in service.
+  std::vector<Store> stores() const;
+  // Those with a home.
+  std::vector<uint64_t> volumes();
+
+  // These are as in FragmentStore.
+  void write(std::span<const FragmentPart> parts, Caching caching, Urgency urgency) {
+    if (!parts.empty()) place(parts.front().id.volume, 0)->write(parts, caching, urgency);
+  }
+  void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {}) const {
+    require(reads.front().id.volume)->read(reads, urgency, stop);
+  }
+  FragmentFile open(FragmentId id) const { return require(id.volume)->open(id); }
+  bool is_merely_busy(uint64_t volume) const {
+    const Store store = find(volume);
+    return store && store->is_merely_busy();
+  }
+  std::map<uint32_t, ExtentSummary> extents(uint64_t volume) const {
+    const Store store = find(volume);
+    return store ? store->extents(volume) : std::map<uint32_t, ExtentSummary>();
+  }
+  bool verify(FragmentId id, const std::function<void(size_t)>& pace) const {
+    const Store store = find(id.volume);
+    return store && store->verify(id, pace);
+  }
+  std::vector<FragmentStore::Entry> list(uint64_t volume) const {
+    const Store store = find(volume);
+    return store ? store->list(volume) : std::vector<FragmentStore::Entry>();
+  }
+  uint64_t size(uint64_t volume) const {
+    const Store store = find(volume);
+    return store ? store->size(volume) : 0;
+  }
+  void remove(std::span<const FragmentStore::Entry> entries) const {
+    if (const Store store = entries.empty() ? nullptr : find(entries.front().id.volume))
+      store->remove(entries);
+  }
+  void remove_volume(uint64_t volume) {
+    if (const Store store = find(volume)) remove_copy(volume, store);
+  }
+  void require_room(uint64_t volume, uint64_t bytes) { place(volume, bytes)->require_room(bytes); }
+
+  // Call it once a period. It follows the list of folders, and notices disks that hang.
+  void tick();
+  std::vector<Report> report() const;
+  static FileSystem::Space space_of(const std::vector<Report>& disks);
+  // Why the node takes no writes: it has no disk left that takes raw records.
+  std::optional<std::string> trouble() const;
+
+  // The volumes whose home has failed.
+  std::vector<uint64_t> lost() const;
+  // Lets such a volume have another home.
+  void forget(uint64_t volume);
+  // The volumes whose home is on a disk in this state.
+  std::set<uint64_t> volumes_on(DiskState state) const;
+
+  // The volumes that are on several disks in service, as when an old one is back. The home comes first.
+  std::map<uint64_t, std::vector<Store>> doubled() const;
+  void make_home(uint64_t volume, const Store& store);
+  void remove_copy(uint64_t volume, const Store& store);
+
+ private:
+  using Mounts = std::vector<std::shared_ptr<Mount>>;
+  struct Entry {
+    Entry(Bay::Shared& shared, const std::string& path, bool own) : folder(path), bay(shared, path, own) {}
+    const std::string folder;
+    bool for_index = false;
+    bool for_raw = false;
+    bool closed = false;
+    std::array<double, 2> credit{};  // Towards its next volume of raw records, and of the index.
+    Bay bay;
+  };
+
+  static Bay::Condition condition_of(const Entry& entry);
+  Store require(uint64_t volume) const;
+  void follow_list();
+  void welcome(const std::shared_ptr<Mount>& mount);
+  void adopt(const std::shared_ptr<Mount>& mount);
+  std::shared_ptr<Mount> choose(bool index, uint64_t bytes);
+  size_t volumes_of(const std::shared_ptr<Mount>& mount) const;
+
+  const DiskOptions options_;
+  Bay::Shared shared_;
+  mutable std::mutex mutex_;
+  std::map<uint64_t, Mounts> copies_;  // By volume: its home, then any other disk that has files of it.
+  Mounts mounts_;                      // Each has been welcomed. Some may have ended.
+  std::list<Entry> entries_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,103 @@
+#include "store/mount.h"
+
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+#include <utility>
+
+namespace corrow {
+namespace {
+
+constexpr size_t kLabelBytes = 16;
+constexpr size_t kLargestPage = 64 << 10;
+constexpr Duration kProbePause = 3s;
+
+}  // namespace
+
+Mount::Mount(FileSystem& files, const std::string& objects, FileSystem::Place place, const std::string& owner,
+             const std::atomic<bool>& isolated, FragmentStore::OnResize on_resize)
+    : objects_(objects),
+      label_path_(std::filesystem::path(objects).replace_filename("label")),
+      place_(place),
+      on_resize_(std::move(on_resize)),
+      files_(files, objects, place, isolated),
+      label_(find_label()),
+      store_(files_, objects, owner, std::bind_front(&Mount::note_resize, this)) {}
+
+void Mount::begin() {
+  try {
+    if (!label_) label_ = write_label();
+  } catch (const Error& error) {
+    spdlog::debug("{} stays without a label: {}", objects_, error.what());
+  }
+  check();
+}
+
+// From the disk itself, since the kernel's cache goes on answering for a dead one.
+std::string Mount::read_label() {
+  const auto file = files_.open(label_path_);
+  std::string label(kLabelBytes, ' ');
+  file->evict(0, kLargestPage);
+  file->read(0, label);
+  return label;
+}
+
+// In one step, since a disk that had lost its label could no longer be found dead.
+std::string Mount::write_label() {
+  const std::string draft = label_path_ + ".new";
+  files_.remove(draft);
+  const auto file = files_.open_to_write(draft);
+  file->write(0, std::format("{:016x}", random_id()));
+  file->sync();
+  files_.rename(draft, label_path_);
+  return read_label();
+}
+
+// One that can't be read is written anew. If that fails too, the disk is dead.
+std::optional<std::string> Mount::find_label() {
+  if (!files_.locate(label_path_)) return std::nullopt;
+  try {
+    return read_label();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kMissing) throw;
+    return write_label();
+  }
+}
+
+void Mount::check() {
+  files_.require_mounted();
+  try {
+    if (label_ && read_label() != *label_) fail(Fault::kMissing, "another disk has taken its place");
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kRetry) throw;  // kRetry is a shortage in this process.
+  }
+  const FileSystem::Space space = files_.space(objects_);
+  capacity_ = space.capacity;
+  available_ = space.available;
+
+  const bool due = Clock::now() > next_probe_;
+  if (due) store_.probe();
+  if (due || store_.writable()) next_probe_ = Clock::now() + kProbePause;
+}
+
+void Mount::end() {
+  files_.cut_off();
+  std::lock_guard lock(mutex_);
+  for (const auto& [volume, size] : std::exchange(sizes_, {})) on_resize_(volume, -size);
+  stored_ = 0;
+}
+
+uint64_t Mount::stored() const {
+  std::lock_guard lock(mutex_);
+  return stored_;
+}
+
+void Mount::note_resize(uint64_t volume, int64_t change) {
+  std::lock_guard lock(mutex_);
+  if (ended()) return;
+  if ((sizes_[volume] += change) == 0) sizes_.erase(volume);
+  stored_ += change;
+  on_resize_(volume, change);
+}
+
+}  // namespace corrow

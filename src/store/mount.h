@@ -1,0 +1,56 @@
+#pragma once
+
+#include "base/types.h"
+#include "store/disk_files.h"
+#include "store/fragment_store.h"
+
+namespace corrow {
+
+// One spell of a disk in service, from when it is found until it fails or is taken away. Nothing that is
+// known of it is carried into the next. Safe to use from many threads, but check() is for one.
+class Mount {
+ public:
+  // The store is in `objects`, which exists at `place`. Throws kInput if it has another owner.
+  Mount(FileSystem& files, const std::string& objects, FileSystem::Place place, const std::string& owner,
+        const std::atomic<bool>& isolated, FragmentStore::OnResize on_resize);
+  ~Mount() { end(); }
+
+  // Gives the disk a label if it has none, and checks it for the first time.
+  void begin();
+  // Makes sure that the disk still answers and is still the same one, and measures it. Throws if not.
+  void check();
+  // Its bytes no longer count from then on.
+  void end();
+  bool ended() const { return files_.is_cut_off(); }
+  bool is_idle() const { return files_.is_idle(); }
+
+  FragmentStore& store() { return store_; }
+  const std::string& objects() const { return objects_; }
+  FileSystem::Place place() const { return place_; }
+  // As of the last check.
+  FileSystem::Space space() const { return {capacity_, available_}; }
+  uint64_t stored() const;
+
+ private:
+  std::string read_label();
+  std::string write_label();
+  std::optional<std::string> find_label();
+  void note_resize(uint64_t volume, int64_t change);
+
+  const std::string objects_;
+  const std::string label_path_;
+  const FileSystem::Place place_;
+  const FragmentStore::OnResize on_resize_;
+  mutable std::mutex mutex_;
+  std::map<uint64_t, int64_t> sizes_;  // By volume.
+  int64_t stored_ = 0;
+  std::atomic<uint64_t> capacity_ = 0;
+  std::atomic<uint64_t> available_ = 0;
+  Clock::time_point next_probe_;
+
+  DiskFiles files_;
+  std::optional<std::string> label_;  // A disk that was found full may have none.
+  FragmentStore store_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,15 @@
+"""Single disks that die, hang, are unmounted or change bays, under load."""
+
+import pytest
+
+from . import disks
+from .test_destroyed import assert_none
+
+
+@pytest.mark.parametrize(
+    "hands",
+    [[["dead", "dead"]] * 3, [["hanging", "dead"], ["unmounted", "swapped"]]],
+    ids=["dead", "mixed"],
+)
+def test_promises_hold(tmp_path, hands):
+    assert_none(disks.run(tmp_path, 0, hands))

@@ -1,0 +1,67 @@
+"""Several disks, as an operator configures and sees them."""
+
+import tomllib
+
+import pytest
+from corrow import cli
+
+from tests.ingest.events import assert_holds, make_run
+from tests.waiting import eventually
+
+
+def disks_of(db, node):
+    return {disk["folder"].rpartition("/")[2]: disk for disk in db.status()["nodes"][node]["disks"]}
+
+
+def test_a_running_cluster_gains_disks_and_loses_and_retires_one(make_cluster, capsys):
+    cluster = make_cluster(5, down_after_seconds=2, sweep_grace_seconds=3)
+    db, first = cluster.connect(), cluster.nodes[0]
+    db.load(make_run(1, 300))
+    processes = [node.pid for node in cluster.nodes]
+
+    assert cli.run(["up", str(cluster.folder), "--disks", "2"]) == 0
+    for node in range(5):
+        eventually(lambda node=node: [disk["state"] for disk in disks_of(db, node).values()] == ["up"] * 3)
+    run = 1
+    while not all(disks_of(db, 0)[name]["stored_bytes"] for name in ["disk-0", "disk-1"]):
+        run += 1
+        db.through(run % 5).load(make_run(run, 300))
+
+    (first.folder / "disk-0").rename(first.folder / "pulled")
+    eventually(lambda: disks_of(db, 0)["disk-0"]["state"] == "absent")
+    capsys.readouterr()
+    assert cli.run(["--config", str(cluster.config), "status"]) == 0
+    shown = capsys.readouterr().out
+    assert "Disks: 14 up, 1 absent" in shown
+    assert "no disk is mounted there" in shown and "disk-1" not in shown
+    assert cli.run(["--config", str(cluster.config), "wait", "0"]) == 0
+    assert not (first.folder / "disk-0").exists()
+
+    assert cli.run(["up", str(cluster.folder), "--disks", "1"]) == 0
+    eventually(lambda: all(len(node["disks"]) == 2 for node in db.status()["nodes"]))
+    assert [node.pid for node in cluster.nodes] == processes
+
+    for node in cluster.nodes[3:]:
+        node.wipe()
+    assert_holds(db.snapshot(), *(make_run(each, 300) for each in range(1, run + 1)))
+
+
+def test_init_takes_each_machines_disks_from_the_hosts_file(tmp_path):
+    def disks(node):
+        return tomllib.loads((tmp_path / f"site/node-{node}/node.toml").read_text()).get("disks")
+
+    def init(*lines):
+        (tmp_path / "hosts").write_text("\n".join([*lines, "c", "d", "e"]))
+        return cli.run(["init", str(tmp_path / "site"), str(tmp_path / "hosts")])
+
+    assert init("a east disks=/mnt/1,/mnt/2", "b:7500 disks=/mnt/1") == 0
+    assert [disks(node) for node in range(3)] == [["/mnt/1", "/mnt/2"], ["/mnt/1"], None]
+    assert init("a east disks=/mnt/2", "b:7500") == 0
+    assert [disks(node) for node in range(2)] == [["/mnt/2"], ["/mnt/1"]]
+
+
+@pytest.mark.parametrize("line", ["a disks=/mnt/1,/mnt/1/", "a disk=/mnt/1", "a disks=/mnt/1 /mnt/2"])
+def test_init_refuses_a_wrong_list_of_disks(tmp_path, capsys, line):
+    (tmp_path / "hosts").write_text(f"b\nc\nd\ne\n{line}")
+    assert cli.run(["init", str(tmp_path / "site"), str(tmp_path / "hosts")]) != 0
+    assert "line 5" in capsys.readouterr().err

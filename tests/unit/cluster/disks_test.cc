@@ -1,0 +1,348 @@
+// Nodes with several disks. Node 0 is the one whose disks the tests break.
+
+#include "store/disks.h"
+
+#include "repair/rebalance.h"
+#include "test_cluster.h"
+#include "volumes/placement.h"
+
+namespace corrow::cluster {
+namespace {
+
+constexpr uint64_t kGiga = uint64_t{1} << 30;
+
+bool has_data(const MemoryFileSystem& disk) {
+  return std::ranges::any_of(disk.files(),
+                             [](const auto& file) { return file.first.ends_with(Extent::kSuffix); });
+}
+
+class SeveralDisks : public testing::Test {
+ protected:
+  static StorageOptions options() {
+    StorageOptions options = TestCluster::quiet();
+    options.raw_data_fragments = 1;
+    return options;
+  }
+
+  ~SeveralDisks() override {
+    for (const auto& disk : disks_) disk->set_state(FaultyDisk::kSound);
+  }
+
+  // Three nodes, so that each holds a slot of every volume, and no other node can take one over.
+  void start(NodeId nodes = 3) {
+    for (const auto& [folder, disk] : std::views::zip(folders_, disks_)) bays().mount(folder, disk);
+    list({"/a", "/b"});
+    for (NodeId node = 0; node < nodes; ++node) cluster_.start(node);
+  }
+  // Until both of node 0's disks have packs. A writer that restarts opens new volumes.
+  void fill() {
+    while (disk(0)["stored_bytes"] == 0 || disk(1)["stored_bytes"] == 0) {
+      cluster_.fill(1, 2);
+      restart(1);
+    }
+  }
+  void restart(NodeId node) {
+    cluster_.crash(node);
+    cluster_.start(node);
+  }
+  MountedDisks& bays() { return cluster_.mounts(0); }
+  void list(std::vector<std::string> folders) {
+    cluster_.listed[0] = std::make_shared<std::vector<std::string>>(std::move(folders));
+  }
+
+  Json disk(size_t index) { return cluster_[0].storage.disks().at(index + 1); }
+  bool becomes(size_t index, std::string_view state) {
+    return eventually([&] { return cluster_.status()["nodes"][0]["disks"][index + 1]["state"] == state; });
+  }
+  // Node 0 can give all that was saved with no other node running.
+  bool has_everything() {
+    const auto is_settled = [](const Json& disk) { return disk["state"] != "silent"; };
+    if (!eventually([&] {
+          return std::ranges::all_of(cluster_[0].storage.disks(), is_settled) && cluster_.healed();
+        }))
+      return false;
+    cluster_.crash_together({1, 2});
+    return cluster_.read_back(0);
+  }
+
+  const std::array<std::string, 2> folders_ = {"/a", "/b"};
+  const std::array<std::shared_ptr<FaultyDisk>, 2> disks_ = {std::make_shared<FaultyDisk>(),
+                                                             std::make_shared<FaultyDisk>()};
+  TestCluster cluster_{0, options()};
+};
+
+TEST_F(SeveralDisks, KeepTheIndexApartFromRawRecords) {
+  start();
+  fill();
+  const Json own = cluster_[0].storage.disks()[0];
+  EXPECT_EQ(own["stored_bytes"], cluster_[0].counters["index_bytes_stored"].load());
+  EXPECT_EQ(disk(0)["stored_bytes"].get<int64_t>() + disk(1)["stored_bytes"].get<int64_t>(),
+            cluster_[0].counters["raw_bytes_stored"]);
+}
+
+TEST_F(SeveralDisks, ADeadOneCostsOnlyItsOwnDataAndNeedsNoOperator) {
+  start();
+  fill();
+  const int64_t held = disk(0)["stored_bytes"];
+  disks_[0]->set_state(FaultyDisk::kDead);
+  ASSERT_TRUE(becomes(0, "failed"));
+  ASSERT_TRUE(
+      eventually([&] { return cluster_.total("repair_bytes_written") > held / 2 && cluster_.healed(); }));
+  EXPECT_LE(cluster_.total("repair_bytes_written"), held);
+  EXPECT_EQ(cluster_.status()["nodes"][0]["state"], "up");
+  cluster_.fill(1, 2);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, AWriteThatADeadOneAcknowledgedCannotBeCommitted) {
+  start();
+  const ObjectId object = cluster_.write_pack(1, 5, 9000).front().object();
+  const size_t home = disk(0)["volumes"] == 1 ? 0 : 1;
+  disks_[home]->set_state(FaultyDisk::kDead);
+  ASSERT_TRUE(eventually([&] { return cluster_.volume(object.volume)->sealed(); }));
+  EXPECT_EQ(cluster_.commit(object), Commit::kSealed);
+}
+
+TEST_F(SeveralDisks, TheStatusCountsALossThatCannotBeRepaired) {
+  start();
+  fill();
+  for (const auto& disk : disks_) disk->set_state(FaultyDisk::kDead);
+  ASSERT_TRUE(eventually([&] { return cluster_.status()["nodes"][0]["state"] == "unwritable"; }));
+  EXPECT_TRUE(eventually([&] { return cluster_.status()["redundancy"]["tolerates"] == 1; }));
+  EXPECT_TRUE(cluster_.read_back(0));
+
+  bays().mount("/a", std::make_shared<FaultyDisk>());
+  ASSERT_TRUE(becomes(0, "up"));
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, OneThatHangsSetsItsCallersFree) {
+  cluster_.options.disk_timeout = 2s;
+  start();
+  fill();
+  disks_[0]->set_state(FaultyDisk::kHanging);
+  EXPECT_TRUE(cluster_.read_back(0));
+  ASSERT_TRUE(becomes(0, "failed"));
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, OneThatIsSilentCountsAsLost) {
+  cluster_.options.disk_timeout = 12s;
+  start();
+  fill();
+  disks_[0]->set_state(FaultyDisk::kHanging);
+  ASSERT_TRUE(becomes(0, "silent"));
+  EXPECT_EQ(cluster_.status()["redundancy"]["tolerates"], 1);
+}
+
+TEST_F(SeveralDisks, AFolderWithNothingMountedIsLeftEmpty) {
+  start();
+  fill();
+  bays().mount("/a", nullptr);
+  ASSERT_TRUE(eventually([&] { return !fault_of([&] { cluster_.fill(1, 4); }); }));
+  ASSERT_TRUE(becomes(0, "absent"));
+  restart(0);
+  cluster_.fill(1, 4);
+  EXPECT_EQ(disk(0)["state"], "absent");
+  EXPECT_TRUE(cluster_.disks[0].list("/a").empty());
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, ANewNodeWaitsForAllOfThem) {
+  list({"/nowhere"});
+  EXPECT_EQ(fault_of([&] { cluster_.start(0); }), Fault::kRetry);
+}
+
+TEST_F(SeveralDisks, CanChangeBaysWithNoRepair) {
+  start();
+  fill();
+  cluster_.crash(0);
+  bays().mount("/a", disks_[1]);
+  bays().mount("/b", disks_[0]);
+  cluster_.start(0);
+  EXPECT_TRUE(has_everything());
+  EXPECT_EQ(cluster_.total("fragments_lost") + cluster_.total("repair_bytes_written"), 0);
+}
+
+TEST_F(SeveralDisks, ThatOfAnotherNodeIsLeftAlone) {
+  start();
+  fill();
+  cluster_.mounts(2).mount("/c", disks_[0]);
+  bays().mount("/a", nullptr);
+  ASSERT_TRUE(becomes(0, "absent"));
+  const auto before = disks_[0]->files();
+  cluster_.listed[2] = std::make_shared<std::vector<std::string>>(std::vector<std::string>{"data", "/c"});
+  ASSERT_TRUE(eventually([&] { return cluster_.status()["nodes"][2]["disks"][1]["state"] == "foreign"; }));
+  restart(2);
+  cluster_.fill(1, 4);
+  EXPECT_EQ(disks_[0]->files(), before);
+}
+
+TEST_F(SeveralDisks, OneThatIsMountedTwiceServesOnce) {
+  start();
+  fill();
+  bays().mount("/c", disks_[0]);
+  list({"/a", "/b", "/c"});
+  EXPECT_TRUE(becomes(2, "foreign"));
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, OneThatIsBackAfterTheRepairLosesItsSpareFiles) {
+  start();
+  fill();
+  bays().mount("/a", nullptr);
+  ASSERT_TRUE(eventually([&] { return cluster_.total("repair_bytes_written") > 0 && cluster_.healed(); }));
+  bays().mount("/a", disks_[0]);
+  ASSERT_TRUE(becomes(0, "up"));
+  EXPECT_TRUE(eventually([&] { return !has_data(*disks_[0]); }));
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, OneThatIsBackGivesTheLastCopies) {
+  start();
+  fill();
+  cluster_.crash_together({1, 2});
+  bays().mount("/a", nullptr);
+  ASSERT_TRUE(eventually([&] { return cluster_.status()["nodes"][0]["disks"][1]["state"] == "absent"; }));
+  EXPECT_NE(fault_of([&] { cluster_.read_back(0); }), std::nullopt);
+  bays().mount("/a", disks_[0]);
+  EXPECT_TRUE(eventually([&] {
+    return cluster_.status()["redundancy"]["tolerates"] == 0 && !fault_of([&] { cluster_.read_back(0); });
+  }));
+  EXPECT_TRUE(cluster_.read_back(0));
+}
+
+TEST_F(SeveralDisks, OneThatIsBackWithOldContentsCatchesUp) {
+  start();
+  list({"/a"});
+  ASSERT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 2; }));
+  cluster_.fill(1, 1);
+  const auto copy = std::make_shared<FaultyDisk>();
+  copy->restore(disks_[0]->image());
+  cluster_.fill(1, 5);
+  bays().mount("/a", copy);
+  ASSERT_TRUE(eventually([&] { return cluster_.total("repair_bytes_written") > 0; }));
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, AFullOneServesWhileTheOthersTakeTheWrites) {
+  start();
+  fill();
+  for (const size_t full : {0, 1}) {
+    disks_[1 - full]->set_capacity(kGiga << 20);
+    ASSERT_TRUE(
+        eventually([&] { return disk(1 - full)["state"] == "up" && disk(1 - full)["free_bytes"] > 0; }));
+    disks_[full]->set_capacity(1);
+    ASSERT_TRUE(eventually([&] { return !fault_of([&] { cluster_.fill(1, 4); }); }));
+  }
+  EXPECT_EQ(cluster_.status()["nodes"][0]["state"], "up");
+  EXPECT_EQ(cluster_.total("repair_bytes_written"), 0);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, WhatAFullOneLacksGoesToAnotherNode) {
+  start(4);
+  fill();
+  cluster_.crash(0);
+  for (const auto& [path, size] : disks_[0]->files()) {
+    if (path.ends_with(Extent::kSuffix))
+      disks_[0]->damage(path, [](Bytes& bytes) { std::ranges::fill(bytes, 'x'); });
+  }
+  disks_[0]->set_capacity(1);
+  cluster_.start(0);
+  ASSERT_TRUE(becomes(0, "unwritable"));
+  EXPECT_TRUE(cluster_.read_back(0));
+  EXPECT_TRUE(eventually([&] {
+    return cluster_.read_back(0) && cluster_.total("repair_bytes_written") > 0 && cluster_.healed();
+  }));
+}
+
+TEST_F(SeveralDisks, OneThatIsNoLongerListedIsEmptiedFirst) {
+  cluster_.options.sweep_grace = 1s;
+  start(4);
+  fill();
+  list({"/b"});
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_EQ(cluster_.total("fragments_lost"), 0);
+    return cluster_[0].storage.disks().size() == 2;
+  }));
+  EXPECT_FALSE(has_data(*disks_[0]));
+  cluster_.crash_together({1, 2});
+  EXPECT_TRUE(cluster_.read_back(0));
+}
+
+TEST_F(SeveralDisks, CanBeAddedToARunningNodeWithOneFolder) {
+  for (NodeId node = 0; node < 3; ++node) cluster_.start(node);
+  cluster_.fill(1, 3);
+  for (const auto& [folder, disk] : std::views::zip(folders_, disks_)) bays().mount(folder, disk);
+  list({"/a", "/b"});
+  ASSERT_TRUE(becomes(0, "up") && becomes(1, "up"));
+  fill();
+  EXPECT_EQ(cluster_.total("repair_bytes_written"), 0);
+  EXPECT_TRUE(has_everything());
+}
+
+TEST(Disks, TakeVolumesInProportionToTheirFreeSpace) {
+  MemoryFileSystem root;
+  MountedDisks files(root);
+  for (const auto& [folder, size] : {std::pair("/small", 100), {"/large", 300}}) {
+    const auto disk = std::make_shared<FaultyDisk>();
+    disk->set_capacity(size * kGiga);
+    files.mount(folder, disk);
+  }
+  Disks disks(files,
+              {"data", [] { return std::vector<std::string>{"/small", "/large"}; },
+               [](uint64_t) { return false; }, 1h, 1h},
+              "test", [](uint64_t, int64_t) {});
+  for (uint64_t volume = 0; volume < 40; ++volume) disks.place(volume, 0);
+  disks.place(40, 200 * kGiga);
+  const std::vector<size_t> volumes(std::from_range,
+                                    disks.report() | std::views::transform(&Disks::Report::volumes));
+  EXPECT_EQ(volumes, (std::vector<size_t>{0, 10, 31}));
+}
+
+TEST(Capacity, GuidesTheDealingOfRawVolumes) {
+  Roster roster;
+  for (NodeId node = 0; node < 40; ++node)
+    roster.nodes[node] = {.up = true, .raw_capacity = node % 2 ? 3 * kGiga : kGiga};
+  const std::vector<NodeId> nodes(std::from_range, roster.nodes | std::views::keys);
+  // Many writers, with a few volumes each.
+  std::array<double, 2> held{};
+  for (int writer = 0; writer < 500; ++writer) {
+    Dealer dealer(kRaw);
+    for (int volume = 0; volume < 4; ++volume) {
+      for (const NodeId node : dealer.deal(roster, nodes, 3)) ++held[node % 2];
+    }
+  }
+  EXPECT_NEAR(held[1] / held[0], 3, 0.6);
+}
+
+TEST(Capacity, GuidesRebalancing) {
+  Roster roster;
+  for (NodeId node = 0; node < 8; ++node)
+    roster.nodes[node] = {.up = true, .raw_capacity = node < 2 ? 3 * kGiga : kGiga};
+  std::map<uint64_t, std::shared_ptr<Volume>> volumes;
+  for (uint64_t i = 0; i < 400; ++i) {
+    Volume& volume = *(volumes[2 * i + kRaw] = std::make_shared<Volume>());
+    volume.set_data_fragments(1);
+    volume.set_sealed(true);
+    volume.set_slot_bytes(1000);
+    *volume.mutable_committed() = set_of({0});
+    for (uint64_t slot = 0; slot < 3; ++slot) volume.add_slots()->set_node((3 * i + slot) % 8);
+  }
+  const VolumeWalk walk = [&](const VolumeVisit& visit) {
+    for (const auto& [id, volume] : volumes) visit(id, volume);
+  };
+  for (NodeId node = 0; node < 8; ++node) {
+    while (const auto job = choose_rebalance(roster, weigh(roster, walk), walk, node))
+      volumes[job->volume]->mutable_slots(job->slot)->set_node(node);
+  }
+  // The shares are 300 and 100 slots, and a node stops at 85% of its own.
+  for (const auto& [node, bytes] : weigh(roster, walk).loads[kRaw]) {
+    EXPECT_GE(bytes, node < 2 ? 255'000 : 85'000);
+    EXPECT_LE(bytes, node < 2 ? 300'000 : 150'000);
+  }
+}
+
+}  // namespace
+}  // namespace corrow::cluster
