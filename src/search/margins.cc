@@ -11,7 +11,7 @@ constexpr Duration kLongestTrial = 5ms;
 constexpr uint64_t kRowsPerRarePair = 1024;
 constexpr uint64_t kFewPairs = 64;
 // Otherwise each margin is cut to the first of these shares that adds at most a tenth to the pairs.
-constexpr std::array kShares = {1.0, 1.0 / 2, 1.0 / 4, 1.0 / 8, 1.0 / 16};
+constexpr std::array kShares = {1.0, 1.0 / 2, 1.0 / 4, 1.0 / 16, 1.0 / 64};
 constexpr double kMostGrowth = 1.1;
 
 // Counts the pairs that pass each of some cuts.

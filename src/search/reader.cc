@@ -33,7 +33,7 @@ bool covers(std::span<const Interval> all, std::span<const Interval> some) {
 }  // namespace
 
 Reader::Using::~Using() {
-  reader_.listed_ = nullptr;
+  reader_.late_columns_.erase(std::exchange(reader_.listed_, nullptr)->list.get());
   reader_.list_columns_.clear();
 }
 
@@ -81,15 +81,30 @@ uint32_t Reader::open(ListedEvents events, size_t first) {
   return add({events.of->segment, events.of->first_row, first, events});
 }
 
+LateColumns& Reader::late_columns(const Listed& listed) {
+  std::shared_ptr<LateColumns>& late = late_columns_[listed.list.get()];
+  if (late) return *late;
+  late = listed.list->late_columns.load().lock();
+  if (late) {
+    cache().derived().note_use(*late);
+  } else {
+    listed.list->late_columns = late = std::make_shared<LateColumns>();
+    cache().derived().keep(listed.segment->stored, late, {});
+  }
+  return *late;
+}
+
 const Buffer& Reader::column_of(ListedEvents events, size_t column) {
   const auto& [listed, list] = events;
-  if (const Buffer* values = list->column(column)) return *values;
+  if (const auto& values = list->columns[column]) return *values;
+  LateColumns& late = late_columns(*listed);
+  if (const Buffer* values = late.find(*list, column)) return *values;
   const Duration before = thread_time();
   auto& stored = list_columns_[list];
   if (!stored) stored = std::make_unique<ListColumns>(*this, *list, listed->first_row);
-  if (list->add(column, stored->read(column)))
-    cache().derived().charge(*listed->list, thread_time() - before);
-  return *list->column(column);
+  const Buffer& values = late.add(*list, column, stored->read(column));
+  cache().derived().charge(late, thread_time() - before);
+  return values;
 }
 
 std::optional<ListedEvents> Reader::witnesses_for(size_t role, std::span<const Interval> times) const {

@@ -131,6 +131,7 @@ class Reader {
   };
 
   uint32_t add(Block block);
+  LateColumns& late_columns(const Listed& listed);
   const void* load(uint32_t block, size_t column);
   const void* stored_values(Block& block, size_t stored_column);
   const void* converted_values(Block& block, const Field& field);
@@ -147,6 +148,7 @@ class Reader {
   const Listed* listed_ = nullptr;
   std::map<std::pair<size_t, uint64_t>, std::optional<Listed>>
       role_sources_;  // By role, and the row at which it ends.
+  std::map<const Shortlist*, std::shared_ptr<LateColumns>> late_columns_;
   std::map<const EventList*, std::unique_ptr<ListColumns>> list_columns_;
 };
 

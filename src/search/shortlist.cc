@@ -4,17 +4,23 @@
 
 namespace corrow {
 
-bool EventList::add(size_t index, Buffer values) const {
-  auto made = std::make_unique<const Buffer>(std::move(values));
-  const Buffer* none = nullptr;
-  return columns_[index].values.compare_exchange_strong(none, made.get()) && made.release() != nullptr;
+size_t EventList::bytes() const {
+  size_t total = std::span(rows).size_bytes() + std::span(columns).size_bytes();
+  for (const auto& values : columns) total += values ? values->size() + Buffer::kPadding : 0;
+  return total;
 }
 
-size_t EventList::bytes() const {
-  size_t total = rows.size() * sizeof(uint32_t) + columns_.size() * sizeof(Slot);
-  for (size_t index = 0; index < columns_.size(); ++index)
-    if (const Buffer* values = column(index)) total += values->size() + Buffer::kPadding;
-  return total;
+const Buffer* LateColumns::find(const EventList& events, size_t column) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = columns_.find({&events, column});
+  return found == columns_.end() ? nullptr : &found->second;
+}
+
+const Buffer& LateColumns::add(const EventList& events, size_t column, Buffer values) {
+  const std::lock_guard lock(mutex_);
+  const auto [at, is_new] = columns_.try_emplace({&events, column}, std::move(values));
+  if (is_new) bytes_ += at->second.size() + 2 * Buffer::kPadding;
+  return at->second;
 }
 
 std::optional<Surroundings> Surroundings::of(const Timeline& timeline, const Timeline::Segment& segment,

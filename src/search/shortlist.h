@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/time_set.h"
@@ -28,27 +30,28 @@
 //    over in a snapshot that has others.
 namespace corrow {
 
-// Events copied out of the bands. Safe to use from many threads.
-class EventList {
- public:
-  EventList() = default;
-  EventList(std::vector<uint32_t> its_rows, size_t columns) : rows(std::move(its_rows)), columns_(columns) {}
+// Events copied out of the bands.
+struct EventList {
+  std::vector<uint32_t> rows;                  // Counted from the first row of the first segment in reach.
+  std::vector<std::optional<Buffer>> columns;  // Those of the plan's schema that its search tested.
 
   size_t size() const { return rows.size(); }
-  // In the plan's schema. Null until it is added.
-  const Buffer* column(size_t index) const { return columns_[index].values.load(std::memory_order_acquire); }
-  // False if another thread did so first.
-  bool add(size_t index, Buffer values) const;
   size_t bytes() const;
+};
 
-  std::vector<uint32_t> rows;  // Counted from the first row of the first segment in reach.
+// The other columns of a shortlist's events, as results have needed them. They are kept apart, since they may
+// be larger than the list and are quicker to read again. Safe to use from many threads.
+class LateColumns : public Derived {
+ public:
+  // Null if it has not been added.
+  const Buffer* find(const EventList& events, size_t column) const;
+  const Buffer& add(const EventList& events, size_t column, Buffer values);
+  size_t bytes() const override { return bytes_; }
 
  private:
-  struct Slot {
-    ~Slot() { delete values.load(); }
-    std::atomic<const Buffer*> values = nullptr;
-  };
-  mutable std::vector<Slot> columns_;
+  mutable std::mutex mutex_;
+  std::map<std::pair<const EventList*, size_t>, Buffer> columns_;
+  std::atomic<size_t> bytes_ = sizeof(LateColumns);
 };
 
 // Every event that passes a role's cut in some times, in event order. There may be others.
@@ -80,7 +83,7 @@ struct Surroundings {
 using Doubt = uint8_t;
 inline Doubt doubt_of(size_t veto) { return 1 << veto % 8; }
 
-struct Shortlist : Derived {
+struct Shortlist final : Derived {
   std::shared_ptr<const Recipe> recipe;
   Surroundings::Segments surroundings;
   uint32_t first = 0;  // The segment's rows in which its prompts lie.
@@ -93,6 +96,7 @@ struct Shortlist : Derived {
   EventList delayed;
   std::vector<Doubt> doubts;         // For each pair, the loose vetoes that see something.
   std::vector<Witnesses> witnesses;  // For each of the recipe's roles.
+  mutable std::atomic<std::weak_ptr<LateColumns>> late_columns;
 
   size_t bytes() const override;
   // Making a list costs more than one search. So where lists push each other out, their rows count as crowded

@@ -50,11 +50,12 @@ class Copier {
   }
 
   EventList list(std::span<const Column> copied, size_t count) const {
-    EventList events({std::from_range, copied[0].values<uint32_t>().first(count)}, plan_.schema().size());
+    EventList events{{std::from_range, copied[0].values<uint32_t>().first(count)}};
+    events.columns.resize(plan_.schema().size());
     for (size_t i = 0; i < columns_.size(); ++i) {
       Buffer values(count * width(copied[i + 1].field.type));
       copied[i + 1].data.copy(values.as<char>().data(), values.size());
-      events.add(columns_[i], std::move(values));
+      events.columns[columns_[i]] = std::move(values);
     }
     return events;
   }
@@ -194,9 +195,9 @@ class Making {
   uint64_t crowd_ending_at(uint64_t row) {
     for (const auto entries = reader_.cache().derived().beside(segment_.stored);
          const auto& entry : *entries) {
-      const auto& before = static_cast<const Shortlist&>(*entry);
-      if (before.recipe == recipe_ && before.crowded && segment_.first_row + before.end == row)
-        return before.end - before.first;
+      const auto* before = dynamic_cast<const Shortlist*>(entry.get());
+      if (before && before->recipe == recipe_ && before->crowded && segment_.first_row + before->end == row)
+        return before->end - before->first;
     }
     return 0;
   }
@@ -217,6 +218,7 @@ class Making {
           for (uint32_t pair : matched_anchors(pairs, look)) list->doubts[first + pair] |= doubt_of(veto);
     });
     list->witnesses = find_witnesses(listed);
+    list->late_columns = std::weak_ptr<LateColumns>();  // Any were of the first witnesses.
   }
 
   template <class Visit>

@@ -88,7 +88,9 @@ Shortlists::Found Shortlists::choose(const Timeline::Segment& segment, uint64_t 
   uint64_t next_start = segment_end;
   const auto now = Clock::now();
   for (const auto& entry : entries) {
-    const auto& list = static_cast<const Shortlist&>(*entry);
+    const auto* each = dynamic_cast<const Shortlist*>(entry.get());
+    if (!each) continue;
+    const Shortlist& list = *each;
     const Fit& fit = fit_of(list.recipe);
     if (!fit.serves || (list.crowded && (!fit.suffices || list.expiry < now))) continue;
     const auto around = Surroundings::of(*plan_.timeline, segment, list.recipe->reach);
