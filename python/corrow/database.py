@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from corrow.live_run import LiveRun
 
 DEFAULT_TIMEOUT = 60.0
+_STATUS_TRIES = 3
 
 
 def connect(
@@ -133,7 +134,13 @@ class Database(Connection):
 
     def status(self, *, counters: bool = True) -> Json:
         """The cluster's state, as docs/protocol.md describes it."""
-        return self.gateways.read("status", {"counters": counters}, least_patience=0.5)
+        for _ in range(min(len(self.gateways), _STATUS_TRIES)):
+            status = self.gateways.read("status", {"counters": counters}, least_patience=0.5)
+            # A node that is kept out knows little. One of 0.3.0 or earlier can't even tell that it is.
+            if "kept_out" in status and all(each["node"] != status["node"] for each in status["kept_out"]):
+                break
+            self.gateways.move_on()
+        return status
 
     def cancel(self, search_id: str) -> None:
         """Ends a running search, named as in `status()["searches"]`."""

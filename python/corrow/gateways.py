@@ -159,6 +159,10 @@ class Gateways:
             usual = sorted(self._nodes[:LANES], key=lambda other: other is node)
             self._nodes = usual + self._nodes[LANES:]
 
+    def move_on(self) -> None:
+        """Has the next request go to another node."""
+        self.demote(self.pick([]) or self._nodes[0])
+
     def _avoided_until(self, node: Node) -> float:
         until, silent_since = self._avoided.get(node, (0, 0))
         return until if node.last_heard <= silent_since else 0

@@ -45,6 +45,10 @@ class Kv {
   static constexpr size_t kMaxOperations = 4096;
   static constexpr size_t kMaxCommitBytes = 4 << 20;
 
+  // The record of the cluster's level. Releases up to 0.3.0 can't read a catalog that has it, and name it in
+  // their log.
+  static constexpr std::string_view kLevelKey = "level/needs-0.4.0-or-later";
+
   virtual ~Kv() = default;
 
   // Linearizable: at least the revision of every commit that had returned, anywhere, before this call.

@@ -4,6 +4,7 @@
 #include "base/threads.h"
 #include "catalog/restore.h"
 #include "membership/calls.h"
+#include "membership/upgrade.h"
 
 namespace corrow::cluster {
 namespace {
@@ -122,6 +123,7 @@ void Membership::enrol() {
     }
     if (before && before->incarnation() == context_.incarnation) return;
     Member member;
+    enrol_release(transaction, member, /*is_new=*/!before);
     member.set_host(self.host);
     member.set_rack(self.rack);
     member.set_client_port(self.client_port);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "corrowd/kept_out.h"
 #include "corrowd/metrics.h"
 #include "etcd/quorum.h"
 #include "net/tls_transport.h"
@@ -10,6 +11,7 @@ namespace corrow {
 namespace {
 
 constexpr Duration kLongestWaitInScrape = 100ms;
+constexpr Duration kKeptOutPause = 10s;  // Each try to join reads the whole catalog.
 
 // The leader's node may not yet know that `nodes` have failed.
 void drop_voters(Json& catalog, const std::set<NodeId>& nodes) {
@@ -49,7 +51,9 @@ Daemon::Daemon(Config config)
       peers_(config_.etcd.self, *transport_),
       etcd_(config_.etcd, *transport_, directory_),
       server_(std::make_unique<FlightServer>(config_.listen, config_.node.storage.self.client_port,
-                                             credentials_, service())) {}
+                                             credentials_, service())) {
+  serve_release(*transport_);
+}
 
 Daemon::~Daemon() {
   // Closing first makes the clients' calls fail at once, so that the server need not wait for them.
@@ -57,11 +61,21 @@ Daemon::~Daemon() {
 }
 
 void Daemon::join(std::function<void()> replaced) {
+  if (kept_out_ && Clock::now() < next_try_) throw KeptOut(*kept_out_);
   NodeOptions options = config_.node;
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   options.lineage = etcd_.lineage();
   options.storage.replaced = std::move(replaced);
-  node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
+  try {
+    node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
+  } catch (const KeptOut& refusal) {
+    kept_out_ = refusal.what();
+    next_try_ = Clock::now() + kKeptOutPause;
+    etcd_.set_leaving(true);
+    server_->offer(service());
+    throw;
+  }
+  kept_out_.reset();
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
     metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status_for_metrics(); });
@@ -74,21 +88,29 @@ Service Daemon::service() {
   Service service{.complete = node != nullptr};
   etcd_.add_operations(service.api);
   if (node) node->add_operations(service.api);
-  service.api.actions["status"] = {Role::kRead, [this, node](const Caller&, const Json& request) {
-                                     return status(node, request.value("counters", true));
-                                   }};
-  service.authenticate = [this, node](std::string_view token) {
+  service.api.actions["status"] = {
+      Role::kRead, [this, node, kept_out = kept_out_](const Caller&, const Json& request) {
+        Json answer = status(node, request.value("counters", true));
+        if (kept_out)
+          answer["kept_out"].push_back({{"node", config_.etcd.self}, {"release", this_release().name}});
+        return answer;
+      }};
+  service.authenticate = [this, node,
+                          why = kept_out_.value_or("this node is starting")](std::string_view token) {
     if (node) return node->authenticate(token);
     if (auto admin = find_admin(token, config_.node.admin_token_sha256)) return *admin;
-    fail(Fault::kRetry, "this node is starting");
+    throw Error(Fault::kRetry, why);
   };
   return service;
 }
 
 Json Daemon::status(Node* node, bool activity) {
+  std::optional<ReleaseSurvey> releases;
+  if (activity) releases.emplace(*transport_, directory_);
   Json status = {{"cluster", config_.etcd.cluster_id},
                  {"node", config_.etcd.self},
                  {"ready", node && etcd_.settled()},
+                 {"kept_out", Json::array()},
                  {"catalog", etcd_.status()}};
   if (node) {
     node->catch_up(status["catalog"]["revision"]);
@@ -106,6 +128,7 @@ Json Daemon::status(Node* node, bool activity) {
     // A node that has just restarted answers, but has no vote yet.
     drop_voters(status["catalog"], etcd_.without_member(status["catalog"]["following"]));
   }
+  if (releases) releases->add_to(status);
   add_tolerance(status);
   return status;
 }

@@ -37,6 +37,8 @@ class Daemon {
   std::unique_ptr<Transport> transport_;
   Peers peers_;
   Etcd etcd_;
+  std::optional<std::string> kept_out_;  // Why, while this release can't join.
+  Clock::time_point next_try_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<RollCall> roll_call_;
   Recent<Survey> survey_;

@@ -181,7 +181,8 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   expect_ok(link.cluster.MemberList(&context, {}, &list));
   auto answering = std::ranges::find(list.members(), list.header().member_id(), &api::Member::id);
   if (answering == list.members().end() || answering->name() != member_name(options_.cluster_id, link.node))
-    fail(Fault::kRetry, "the etcd at node {}'s port is not a member of this cluster", link.node);
+    fail(Fault::kRetry,
+         "the etcd at node {}'s port is not a member of this cluster, or is of 0.3.0 or earlier", link.node);
   check_origin(list.header());
   link.identified = true;
 
@@ -229,6 +230,7 @@ std::vector<Seat> Client::seats_of(const google::protobuf::RepeatedPtrField<api:
     seat.set_member(member.id());
     seat.set_node(node_at(directory_, member.peer_urls(0)));
     seat.set_learner(member.is_learner());
+    seat.set_named_as_of_old(member.name() == old_member_name(options_.cluster_id, seat.node()));
     seat.set_parked(member.peer_urls(0) == parking_url(seat.node()));
   }
   std::ranges::sort(seats, {}, &Seat::node);

@@ -4,6 +4,7 @@
 #include "etcd/backup.h"
 #include "etcd/etcd_kv.h"
 #include "etcd/member.h"
+#include "etcd/old_members.h"
 #include "etcd/orders.h"
 #include "etcd/parking.h"
 #include "etcd/starter.h"
@@ -72,6 +73,7 @@ struct Etcd::State {
     const Report report = member.report();
     const std::vector<Seat> seats = client.discover();
     if (!seats.empty()) {
+      if (report.running()) stop_old_members(transport, seats);
       if (!found_at) found_at = Clock::now();
       settled = settled || has_settled(seats, report) || Clock::now() - *found_at > kLongestSettling;
       member.mark_founded();

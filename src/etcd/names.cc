@@ -27,6 +27,10 @@ NodeId node_at(const Directory& directory, const std::string& peer_url) {
 }
 
 std::string member_name(const std::string& cluster_id, NodeId node) {
+  return old_member_name(cluster_id, node) + "-levelled";
+}
+
+std::string old_member_name(const std::string& cluster_id, NodeId node) {
   return std::format("{}-{}", cluster_id, node);
 }
 

@@ -17,6 +17,9 @@ std::string parking_url(NodeId node);
 std::string peer_url(const Directory& directory, const Seat& seat);
 // kUnknownNode if the directory has no node with this peer URL.
 NodeId node_at(const Directory& directory, const std::string& peer_url);
+// A node talks only to members with the name that it expects. So releases up to 0.3.0, which give the old
+// name, and later ones never use each other's members.
 std::string member_name(const std::string& cluster_id, NodeId node);
+std::string old_member_name(const std::string& cluster_id, NodeId node);
 
 }  // namespace corrow::etcd

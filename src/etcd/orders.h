@@ -10,7 +10,8 @@ namespace corrow::etcd {
 constexpr std::string_view kOrderMethod = "etcd.order";
 
 // Sends all orders at once. Returns the reports of the nodes that obeyed in time.
-Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout);
+Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout,
+                    std::string_view method = kOrderMethod);
 
 // Asks each node for its report.
 Reports survey(Transport& transport, const std::set<NodeId>& nodes);

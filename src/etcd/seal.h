@@ -4,12 +4,14 @@
 
 #include "base/address.h"
 #include "base/types.h"
+#include "catalog/kv.h"
 
 // etcd's database has no checksums, so a value is stored with the CRC-32 of its key and itself at its end.
 namespace corrow::etcd {
 
 inline Bytes sealed(std::string_view key, std::string_view value) {
-  const uint32_t sum = checksum(value, checksum(key));
+  uint32_t sum = checksum(value, checksum(key));
+  if (key == Kv::kLevelKey) sum = ~sum;  // Earlier releases take it for damaged, and go no further.
   return Bytes(value).append(reinterpret_cast<const char*>(&sum), sizeof(sum));
 }
 

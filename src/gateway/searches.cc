@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "gateway/scatter.h"
+#include "membership/upgrade.h"
 
 namespace corrow {
 namespace {
@@ -130,9 +131,10 @@ class Searches::Result : public Download {
   bool done_ = false;
 };
 
-Searches::Searches(Datasets& datasets, ObjectReader& reader, Peers& peers, const Worker& worker,
-                   Counters& counters)
-    : datasets_(datasets),
+Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
+                   const Worker& worker, Counters& counters)
+    : catalog_(catalog),
+      datasets_(datasets),
       reader_(reader),
       peers_(peers),
       worker_(worker),
@@ -166,7 +168,10 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   auto timeline = datasets_.resolve(dataset, snapshot);
   const Stretch stretch = parse_stretch(request, timeline->rows());
   request.erase(kVariantsKey);
-  Query query{caller.user, dataset, timeline->snapshot};
+  Query query{.user = caller.user,
+              .dataset = dataset,
+              .snapshot = timeline->snapshot,
+              .level = level_in_force(catalog_.view())};
   return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
                                   stretch);
 }

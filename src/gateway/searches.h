@@ -10,7 +10,8 @@ namespace corrow {
 // The gateway of this node's clients' searches.
 class Searches {
  public:
-  Searches(Datasets& datasets, ObjectReader& reader, Peers& peers, const Worker& worker, Counters& counters);
+  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
+           const Worker& worker, Counters& counters);
 
   void add_operations(Api& api);
 
@@ -23,6 +24,7 @@ class Searches {
   void refuse_if_overloaded(const std::string& user);
   std::unique_ptr<Download> start(const Caller& caller, Json request);
 
+  const Catalog& catalog_;
   Datasets& datasets_;
   ObjectReader& reader_;
   Peers& peers_;

@@ -9,7 +9,7 @@ NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
   return {.rack = member->rack(),
           .incarnation = member->incarnation(),
           .disk_trouble = member->disk_trouble(),
-          .up = heartbeat && heartbeat->incarnation() == member->incarnation(),
+          .up = heartbeat && heartbeat->incarnation() == member->incarnation() && member->level() > 0,
           .unwritable = member->unwritable(),
           .draining = member->draining(),
           .has_silent_disk = std::ranges::contains(member->disks(), "silent", &Disk::state),

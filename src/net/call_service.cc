@@ -13,6 +13,9 @@ void CallService::serve(std::string method, Handler handler) {
 
 Message CallService::run(Message request, const std::stop_token& abandoned) {
   try {
+    if (!this_release().hears(request.head.level) && request.head.method.data() != kReleaseMethod)
+      fail(Fault::kRetry, "node {} runs release {}, which can't work with the caller's", self_,
+           this_release().name);
     std::shared_lock lock(mutex_);
     auto route = routes_.find(request.head.method.data());
     if (route == routes_.end() || request.head.to != self_) fail(Fault::kRetry, "the node is not ready");

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "base/error.h"
+#include "base/release.h"
 #include "base/types.h"
 
 namespace corrow {
@@ -24,7 +25,10 @@ struct Message {
     NodeId to = 0;  // Keeps a request from reaching another node that has taken over the port.
     Kind kind = Kind::kRequest;
     uint8_t fault = 0;
-    std::array<char, 26> method{};  // Ends with a 0.
+    // Of the release that makes a request. Up to 0.3.0 the method began here, so those releases and later
+    // ones understand none of each other's calls.
+    Level level = 0;
+    std::array<char, 25> method{};  // Ends with a 0.
   };
 
   Head head;

@@ -17,13 +17,14 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
            Counters& counters)
     : peers_(peers),
       catalog_(kv),
+      upgrade_(catalog_),
       restore_(catalog_, options.lineage),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
       datasets_(with_clock(options.datasets, [this] { return monitor_.cluster_clock(); }), catalog_,
                 storage_.writer(), storage_.reader(), counters),
       cache_(storage_.reader(), options.cache_bytes, counters),
       worker_(datasets_, cache_, peers, Seal(options.storage.cluster_id), options.cores, counters),
-      searches_(datasets_, storage_.reader(), peers, worker_, counters),
+      searches_(catalog_, datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
       monitor_(searches_.running(), counters, peers, directory, [this] { return storage_.disks(); }) {}
@@ -31,6 +32,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
 Node::~Node() { peers_.close(); }
 
 void Node::add_operations(Api& api) {
+  upgrade_.add_operations(api);
   restore_.add_operations(api);
   storage_.add_operations(api);
   datasets_.add_operations(api);
@@ -55,6 +57,7 @@ Json Node::status(bool activity) {
     if (node["state"] != "down") running.push_back(node["id"]);
   }
   status["restore"] = restore_.status(running);
+  upgrade_.describe(status);
   if (activity) monitor_.add_activity(status);
   return status;
 }

@@ -8,6 +8,7 @@
 #include "gateway/monitor.h"
 #include "gateway/searches.h"
 #include "index/segment_cache.h"
+#include "membership/upgrade.h"
 
 namespace corrow {
 
@@ -44,6 +45,7 @@ class Node {
  private:
   Peers& peers_;
   Catalog catalog_;
+  Upgrade upgrade_;  // Before all that writes to the catalog or a disk.
   RestoreReview restore_;
   Storage storage_;
   Datasets datasets_;

@@ -26,6 +26,7 @@ Bytes encode(const SliceCall& call) {
   message.set_dataset(call.query.dataset);
   message.set_snapshot(call.query.snapshot);
   message.set_request(call.query.request);
+  message.set_level(call.query.level);
   message.set_id(call.id);
   message.set_long_running(call.long_running);
   message.set_byte_budget(call.byte_budget);
@@ -38,7 +39,10 @@ Bytes encode(const SliceCall& call) {
 SliceCall decode_call(const Bytes& bytes) {
   proto::SliceCall message;
   check(message.ParseFromString(bytes) && message.slices_size() % 3 == 0, "a slice call parses");
-  SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request()},
+  if (!this_release().works_at(message.level()))
+    fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, message.level());
+  SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
+                           static_cast<Level>(message.level())},
                  .id = message.id(),
                  .long_running = message.long_running(),
                  .byte_budget = message.byte_budget()};

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/release.h"
 #include "search/search.h"
 
 namespace corrow {
@@ -17,6 +18,8 @@ struct Query {
   std::string dataset;
   std::string snapshot;  // An id.
   std::string request;   // The client's, in JSON.
+  // The cluster's when the search began. Each node plans for itself, and all must plan as this level does.
+  Level level = this_release().level;
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };
@@ -44,6 +47,7 @@ struct SliceReply {
 
 Bytes encode(const SliceCall& call);
 Bytes encode(SliceReply reply);
+// Throws kRetry if this release can't plan at the call's level.
 SliceCall decode_call(const Bytes& bytes);
 SliceReply decode_reply(const Bytes& bytes, const Schema& schema);
 

@@ -94,8 +94,8 @@ def test_the_peer_port_answers_only_this_clusters_nodes(cluster, make_cluster):
             except (ssl.SSLError, ConnectionError):
                 return b""
 
-    # Only a caller that got through the handshake hears from the node itself.
-    assert b"the node is not ready" in refusal(cluster.nodes[1])
+    # Only a caller that got through the handshake hears from the node itself. This call has no level.
+    assert b"can't work with the caller" in refusal(cluster.nodes[1])
     assert refusal(None) == b""
     assert refusal(make_cluster().nodes[1]) == b""
 

@@ -35,6 +35,8 @@ def register(commands: Commands) -> None:
         "--undo", action="store_true", help="repair it after all, from a disk that has turned up"
     )
 
+    commands.add("finalise", finalise).add_argument("release", metavar="RELEASE", help="such as 0.4.0")
+
     users = commands.group("user", "Add, remove and list users.")
     parser = users.add("add", add_user)
     parser.add_argument("name", metavar="NAME")
@@ -109,6 +111,11 @@ def write_off(options: Options) -> None:
 def remove_node(options: Options) -> None:
     """Take a drained or dead node out of the cluster."""
     connect(options).action("remove_node", node=options.node)
+
+
+def finalise(options: Options) -> None:
+    """End an upgrade: let the nodes use the new release's formats. No node can go back afterwards."""
+    connect(options).action("finalise", release=options.release)
 
 
 def add_user(options: Options) -> None:

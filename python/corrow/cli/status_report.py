@@ -4,6 +4,7 @@ import time
 from collections import Counter
 
 from corrow import times
+from corrow.cli import release_report
 from corrow.display import size, text_table
 from corrow.wire import Json
 
@@ -14,7 +15,14 @@ _DISK_SIZES = ("stored_bytes", "free_bytes", "capacity_bytes")
 def report(status: Json, all_disks: bool = False) -> str:
     heading = f"Cluster {status['cluster']}, as node {status['node']} sees it"
     if not status["ready"]:
-        return f"{heading}\nThis node is not ready.\n{_catalog(status['catalog'])}"
+        lines = [
+            heading,
+            "This node is not ready.",
+            _catalog(status["catalog"]),
+            *release_report.lines(status),
+        ]
+        return "\n".join(lines)
+    status = status | {"nodes": release_report.nodes(status)}
     states = Counter(_state(node) for node in status["nodes"])
     stale = "" if status["catalog"]["quorum"] else ", when there was last a quorum"
     summary = [
@@ -23,14 +31,15 @@ def report(status: Json, all_disks: bool = False) -> str:
         *_disk_states(status["nodes"]),
         _catalog(status["catalog"]),
         _redundancy(status["redundancy"]),
+        *release_report.lines(status),
     ]
-    if status["restore"]:
+    if status.get("restore"):
         summary.append(_restore(status["restore"]))
     sections = [
         "\n".join(summary),
         _nodes(status),
         _disks(status["nodes"], all_disks),
-        _health(status["health"]),
+        _health(status.get("health", [])),
         _unwritable(status["nodes"]),
         _datasets(status["datasets"]),
         _searches(status["searches"]),
@@ -39,7 +48,8 @@ def report(status: Json, all_disks: bool = False) -> str:
 
 
 def _state(node: Json) -> str:
-    return "silent" if node["state"] != "down" and node["counters"] is None else str(node["state"])
+    silent = node["state"] not in ("down", release_report.KEPT_OUT) and node["counters"] is None
+    return "silent" if silent else str(node["state"])
 
 
 def _catalog(catalog: Json) -> str:
@@ -87,13 +97,15 @@ def _nodes(status: Json) -> str:
             node["id"],
             node["address"],
             node["rack"],
+            node.get("release"),
             _state(node),
             roles.get(node["id"], ""),
             *_disk(node["counters"]),
         ]
         for node in shown
     ]
-    return text_table(["node", "address", "rack", "state", "catalog", "stored", "free"], rows) if rows else ""
+    headings = ["node", "address", "rack", "release", "state", "catalog", "stored", "free"]
+    return text_table(headings, rows) if rows else ""
 
 
 def _disk_states(nodes: list[Json]) -> list[str]:

@@ -3,6 +3,8 @@
 
 #include <fstream>
 
+#include "base/plain.h"
+#include "etcd/seal.h"
 #include "support/errors.h"
 #include "test_members.h"
 
@@ -106,6 +108,14 @@ TEST_F(KvTest, WatchOfCompactedHistoryFails) {
 TEST_F(KvTest, RefusesADamagedValue) {
   ASSERT_TRUE(members.etcdctl({"put", "key", "without its checksum"}));
   EXPECT_THAT([&] { kv.list(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("damaged")));
+}
+
+TEST_F(KvTest, TheLevelIsStoredWithAChecksumThatReleasesWithoutLevelsRefuse) {
+  const std::string key(Kv::kLevelKey);
+  kv.commit({}, {{key, "4"}});
+  EXPECT_EQ(kv.list().entries.at(0).value, "4");
+  const uint32_t theirs = checksum("4", checksum(key));
+  EXPECT_FALSE(unsealed(key, "4" + Bytes(bytes_of(std::span(&theirs, 1)))));
 }
 
 TEST_F(KvTest, SpaceIsGivenBackAfterCompaction) {

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/plain.h"
+#include "base/release.h"
 #include "base/threads.h"
 #include "net/connection.h"
 #include "net/tls_transport.h"
@@ -100,6 +101,22 @@ TEST_P(TlsTransport, AHandlersErrorReachesTheCaller) {
   EXPECT_EQ(error.fault(), Fault::kMissing);
   EXPECT_STREQ(error.what(), "not here");
   EXPECT_EQ(ask("unknown").get().error().fault(), Fault::kRetry);
+}
+
+TEST_P(TlsTransport, OnlyThisReleaseAndItsNeighboursAreHeard) {
+  nodes[GetParam()]->serve(std::string(kReleaseMethod),
+                           [](const Bytes&, const std::stop_token&) { return Bytes(); });
+  // Without a level, the method's first letter takes its place.
+  const auto from = [&](int level, std::string_view method) {
+    return ask(std::format("{}{}{}", kWithoutLevel, static_cast<char>(level), method)).get().has_value();
+  };
+  const Release& own = this_release();
+  for (const int level : {int{own.oldest}, own.level + 1}) EXPECT_TRUE(from(level, "echo"));
+  for (const int level : {own.oldest - 1, own.level + 2}) {
+    EXPECT_FALSE(from(level, "echo"));
+    EXPECT_TRUE(from(level, kReleaseMethod));
+  }
+  EXPECT_EQ(ask(std::string(kWithoutLevel) + "echo").get().error().fault(), Fault::kRetry);
 }
 
 TEST_P(TlsTransport, ATimeoutACancellationAndACloseEachAbandonTheHandler) {
@@ -223,7 +240,7 @@ TEST_P(TlsTransportToAnother, BothEndsChangeTheirKeyAsBytesGoBy) {
   };
   connection->dial("127.0.0.1", directory.find(1)->peer_port, {on_message, [](const std::string&) {}});
   for (uint64_t call = 0; call < 7; ++call)
-    connection->send({{.call = call, .to = 1, .method = {"echo"}}, request});
+    connection->send({{.call = call, .to = 1, .level = this_release().level, .method = {"echo"}}, request});
   context.run();
   EXPECT_EQ(echoed, 7);
   EXPECT_THAT(updates, testing::ElementsAre(1, 1));
@@ -234,7 +251,7 @@ TEST_P(TlsTransportToAnother, MalformedFramesEndOnlyTheirOwnConnection) {
     Message::Head head;
     uint32_t total, offset, length, version;
   };
-  const Message::Head head{.call = 1, .to = 1, .method = {"echo"}};
+  const Message::Head head{.call = 1, .to = 1, .level = this_release().level, .method = {"echo"}};
   const std::array<Frame, 3> frames = {{{head, 8, 0, 0, 1}, {head, 8, 0, 4, 1}, {head, 8, 4, 4, 1}}};
   asio::io_context context;
   asio::ssl::context tls = as_a_node();

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "base/error.h"
+#include "support/errors.h"
 
 namespace corrow {
 namespace {
@@ -23,6 +23,14 @@ Table result_rows(uint32_t rows) {
     table.columns[3].values<Address>()[row] = {.volume = 7, .offset = 100 * row, .length = 50, .seal = row};
   }
   return table;
+}
+
+TEST(SliceCall, OneThatWasPlannedAtAnotherLevelIsRefused) {
+  const auto at = [](int level) { return encode(SliceCall{.query = {.level = static_cast<Level>(level)}}); };
+  const Release& own = this_release();
+  EXPECT_EQ(decode_call(at(own.oldest)).query.level, own.oldest);
+  for (const int level : {0, own.oldest - 1, own.level + 1})
+    EXPECT_EQ(fault_of([&] { decode_call(at(level)); }), Fault::kRetry);
 }
 
 TEST(SliceReply, RowsTravelPackedAndComeBackUnchanged) {

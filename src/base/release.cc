@@ -1,0 +1,10 @@
+#include "base/release.h"
+
+namespace corrow {
+
+const Release& this_release() {
+  static constexpr Release kRelease{.name = CORROW_VERSION, .oldest = 4, .level = 4};
+  return kRelease;
+}
+
+}  // namespace corrow

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace corrow {
+
+// Numbers a set of calls between nodes and of stored formats. A cluster works at one level, which an
+// administrator raises: see membership/upgrade.h. Release 0.4.0 has level 4, and earlier ones have none.
+using Level = uint8_t;
+
+struct Release {
+  std::string_view name;
+  Level oldest;  // That of the release before, or `level` if the two can't run together.
+  Level level;
+
+  bool works_at(uint32_t other) const { return oldest <= other && other <= level; }
+  // Whether it takes calls from a release of that level. The next one still speaks this one's.
+  bool hears(uint32_t caller) const { return oldest <= caller && caller <= level + 1U; }
+};
+
+const Release& this_release();
+
+// Put before a method's name, it makes the call as release 0.3.0 would. Only such nodes answer it.
+inline constexpr std::string_view kWithoutLevel = "old:";
+// Every release from 0.4.0 on answers this call from any other.
+inline constexpr std::string_view kReleaseMethod = "release";
+
+}  // namespace corrow

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "base/directory.h"
+#include "base/json.h"
+#include "base/transport.h"
+
+namespace corrow {
+
+// Starts telling any node which release this one runs.
+void serve_release(Transport& transport);
+
+// Asks every node for its release. One that is kept out can't say so in the catalog.
+class ReleaseSurvey {
+ public:
+  ReleaseSurvey(Transport& transport, const Directory& directory);
+
+  // Waits for the answers, and fills in `kept_out` in the status of docs/protocol.md.
+  void add_to(Json& status);
+
+ private:
+  struct Asked {
+    std::future<Reply> release;
+    std::future<Reply> old_ping;
+  };
+  std::map<NodeId, Asked> asked_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/api.h"
+#include "base/release.h"
+#include "catalog/catalog.h"
+#include "cluster.pb.h"
+
+namespace corrow {
+
+// The level at which the cluster works, and all that may join it. It never falls, so a view that lags is
+// safe.
+Level level_in_force(const CatalogView& view);
+
+// The gate: may this node write a format, or make a call, that came with `level`? Until it may, the release
+// before must understand all that it does. Reading and answering need no gate.
+inline bool may_use(const CatalogView& view, Level level) { return level <= level_in_force(view); }
+
+// Thrown at the start of a node that can't work at the cluster's level, before it has changed anything.
+class KeptOut : public Error {
+ public:
+  explicit KeptOut(const std::string& why) : Error(Fault::kRetry, why) {}
+};
+
+// For the transaction that enrols this node as `member`. Throws KeptOut.
+void enrol_release(Transaction& transaction, cluster::Member& member, bool is_new);
+
+// The cluster's way from one level to the next.
+class Upgrade {
+ public:
+  // The first node to get here gives the cluster its level. Throws KeptOut, and kRetry.
+  explicit Upgrade(Catalog& catalog);
+
+  // The action `finalise`.
+  void add_operations(Api& api);
+  // Adds `upgrade`, and each node's `release`, to the status in docs/protocol.md.
+  void describe(Json& status) const;
+
+ private:
+  Catalog& catalog_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,81 @@
+#include "membership/upgrade.h"
+
+#include <gtest/gtest.h>
+
+#include "membership/node_state.h"
+#include "support/errors.h"
+#include "support/memory_kv.h"
+
+namespace corrow::cluster {
+namespace {
+
+class UpgradeTest : public testing::Test {
+ protected:
+  void finalised_at(uint32_t level) {
+    Levels levels;
+    levels.set_in_force(level);
+    levels.set_highest(level);
+    levels.set_release("other");
+    catalog.transact([&](Transaction& in) { in.put(std::string(Kv::kLevelKey), levels); });
+  }
+  void enrol(NodeId node) {
+    catalog.transact([&](Transaction& in) {
+      Member member;
+      enrol_release(in, member, !in.get<Member>(member_key(node)));
+      in.put(member_key(node), member);
+    });
+  }
+
+  const Release& own = this_release();
+  MemoryKv kv;
+  Catalog catalog{kv};
+};
+
+TEST_F(UpgradeTest, TheFirstNodeGivesTheClusterItsLevel) {
+  const Upgrade upgrade(catalog);
+  EXPECT_TRUE(may_use(catalog.view(), own.level));
+  EXPECT_FALSE(may_use(catalog.view(), own.level + 1));
+}
+
+TEST_F(UpgradeTest, ANodeThatIsTooOldOrTooNewChangesNothing) {
+  for (const uint32_t level : {own.oldest - 1, own.level + 1}) {
+    finalised_at(level);
+    const Kv::Revision before = kv.revision();
+    EXPECT_THROW(Upgrade{catalog}, KeptOut);
+    EXPECT_THROW(enrol(0), KeptOut);
+    EXPECT_EQ(kv.revision(), before);
+  }
+}
+
+TEST_F(UpgradeTest, ANewMemberSpoilsAFinalisationThatHasNotSeenIt) {
+  Levels levels;
+  levels.set_in_force(own.level);
+  levels.set_highest(own.level + 1);
+  const std::string key(Kv::kLevelKey);
+  catalog.transact([&](Transaction& in) { in.put(key, levels); });
+  const Kv::Guard read{key, catalog.view().find(key)->changed()};
+  enrol(0);
+  EXPECT_FALSE(kv.commit({read}, {{key, levels.SerializeAsString()}}));
+}
+
+TEST_F(UpgradeTest, FinalisingIsRepeatableButOnlyForTheReleaseThatRuns) {
+  Upgrade upgrade(catalog);
+  Api api;
+  upgrade.add_operations(api);
+  const auto finalise = [&](std::string_view release) {
+    return fault_of([&] { api.actions["finalise"].run({}, {{"release", release}}); });
+  };
+  EXPECT_EQ(finalise(own.name), std::nullopt);
+  EXPECT_EQ(finalise("99.0.0"), Fault::kConflict);
+}
+
+TEST(NodeState, AMemberWithoutALevelIsNeverUp) {
+  Member member;
+  const Heartbeat heartbeat;
+  EXPECT_FALSE(state_of(&member, &heartbeat).up);
+  member.set_level(this_release().level);
+  EXPECT_TRUE(state_of(&member, &heartbeat).up);
+}
+
+}  // namespace
+}  // namespace corrow::cluster
