@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from corrow.atomic import PathLike
+from corrow.errors import InputError
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.saved import save_table
@@ -15,7 +16,7 @@ from corrow.saved import save_table
 
 @dataclass(frozen=True, repr=False)
 class Comparison:
-    """Pairs are matched by their members' run and event. Each table is in its own snapshot's order."""
+    """Pairs are matched by their members' run and event, and any shift. Each table is in its own snapshot's order."""
 
     gained: pa.Table
     lost: pa.Table
@@ -60,6 +61,12 @@ def compare(
 ) -> Comparison:
     """`runs` are by snapshot id. The `hidden` columns serve only to place the members in time."""
     keys = earlier.origin.columns_for("a comparison", ["run", "event"], earlier.table.column_names)
+    if "shifts" in earlier.search:
+        if "shift" not in earlier.table.column_names:
+            raise InputError(
+                "a comparison needs shift, which the result lacks: add it to the search's `columns`"
+            )
+        keys.append("shift")
     before, after = earlier.table.drop_columns(hidden), later.table.drop_columns(hidden)
     shown = {"columns": after.column_names} if hidden else {}
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")

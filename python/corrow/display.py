@@ -39,6 +39,18 @@ def text_table(headings: Sequence[str], rows: Iterable[Sequence[Any]]) -> str:
     )
 
 
+def live_time_cells(table: pa.Table) -> tuple[list[str], list[list[Any]]]:
+    """Headings and rows, with lengths of time in seconds and moments in ISO 8601."""
+    headings, columns = [], []
+    for name, values in table.to_pydict().items():
+        is_length = name in ("recorded", "live", "error")
+        headings.append(f"{name} [s]" if is_length else name)
+        if is_length:
+            values = [value / times.SECOND for value in values]
+        columns.append(map(times.iso, values) if name in ("start", "end") else values)
+    return headings, [list(row) for row in zip(*columns, strict=True)]
+
+
 def size(count: float) -> str:
     for unit in ("B", "kB", "MB", "GB", "TB"):
         if count < 999.5:

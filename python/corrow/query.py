@@ -81,5 +81,5 @@ class Query:
 
 def _nothing_in_scope(report: Json) -> bool:
     if "live_time" in report:  # It counts no entries.
-        return not any(run["recorded"] for run in report["live_time"])
+        return not any(row["recorded"] for row in report["live_time"])
     return report.get("entries") == 0

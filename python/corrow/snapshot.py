@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from corrow import histograms
+from corrow import histograms, summaries
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
@@ -23,15 +23,6 @@ from corrow.wire import Json
 if TYPE_CHECKING:
     from corrow.compare import Comparison
     from corrow.members import Members
-
-# By output. They are no keys of the search.
-_OPTIONS = {"live_time": ("probes", "seed", "dt", "volume"), "histogram": ("axes", "weight")}
-_SUMMARIES = {
-    "cut_flow": pa.schema({"step": pa.string(), "count": pa.int64()}),
-    "live_time": pa.schema(
-        {"run": pa.uint32(), "recorded": pa.int64(), "live": pa.int64(), "error": pa.float64()}
-    ),
-}
 
 
 class Result(Pairs):
@@ -115,11 +106,8 @@ class Snapshot:
         """
         if output != "rows":
             query, table = self._summary(search, output)
-            save_table(
-                path,
-                table,
-                replace(self._origin(query), output=output, options=_options(search, output) or None),
-            )
+            options = summaries.split_options(search, output)[1] or None
+            save_table(path, table, replace(self._origin(query), output=output, options=options))
             return len(table)
         query = self._query(search)
 
@@ -174,6 +162,7 @@ class Snapshot:
     def live_time(self, /, **search: Any) -> pa.Table:
         """For each `run`, the time `recorded`, what is `live` after the vetoes, and its `error`; in ns.
 
+        With `per`, a length of time or a list of [start, end], each row has `start` and `end` for `run`.
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
         """
         return self._summary(search, "live_time")[1]
@@ -201,16 +190,14 @@ class Snapshot:
         return Query(self.db, self.id, search, output, **options)
 
     def _query_with_options(self, arguments: Json, output: str) -> Query:
-        search = {key: value for key, value in arguments.items() if key not in _OPTIONS.get(output, ())}
-        return self._query(search, output, **_options(arguments, output))
+        search, options = summaries.split_options(arguments, output)
+        return self._query(search, output, **options)
 
     def _summary(self, search: Json, output: str) -> tuple[Query, pa.Table]:
-        if output not in (*_SUMMARIES, "histogram"):
-            raise InputError(f"the output is one of rows, {', '.join(_SUMMARIES)}, histogram; not {output!r}")
+        if output not in summaries.OUTPUTS:
+            raise InputError(f"the output is one of rows, {', '.join(summaries.OUTPUTS)}; not {output!r}")
         query = self._query_with_options(search, output)
-        if output == "histogram":
-            return query, pa.table(histograms.to_columns(query.finish()[output]))
-        return query, pa.Table.from_pylist(query.finish()[output], _SUMMARIES[output])
+        return query, summaries.table(query.finish(), output, search)
 
     def _named_in(self, events: Any, part: Sequence[int] | None) -> "tuple[Origin, Members]":
         from corrow import event_numbers
@@ -235,7 +222,3 @@ class Snapshot:
 
     def _origin(self, query: Query) -> Origin:
         return Origin(self.db.dataset, self.id, query.search, self.watermark, query.report.get("final_until"))
-
-
-def _options(arguments: Json, output: str) -> Json:
-    return {key: arguments[key] for key in _OPTIONS.get(output, ()) if arguments.get(key) is not None}

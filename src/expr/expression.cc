@@ -124,6 +124,17 @@ Expression Expression::all_of(const std::vector<Expression>& cuts) {
   return parts.size() == 1 ? parts.front() : of(Op::kAnd, parts);
 }
 
+Expression Expression::any_of(const std::vector<Expression>& cuts) {
+  auto any = std::make_shared<Node>(Node{.op = Op::kOr});
+  for (const Expression& cut : cuts) {
+    if (cut.passes_everything() || cuts.size() == 1) return cut;
+    any->operands.push_back(cut.root_);
+    any->size += cut.root_->size;
+    any->depth = std::max(any->depth, cut.root_->depth + 1);
+  }
+  return Expression(any);
+}
+
 std::vector<Expression> Expression::conjuncts() const {
   std::vector<Expression> conjuncts;
   add_conjuncts(root_, conjuncts);

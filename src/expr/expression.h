@@ -119,6 +119,7 @@ class Expression {
   static Expression of(const Number& number);
   static Expression of(Op op, const std::vector<Expression>& operands, Span span = {});
   static Expression all_of(const std::vector<Expression>& cuts);
+  static Expression any_of(const std::vector<Expression>& cuts);
 
   const Node& root() const { return *root_; }
   const NodePtr& shared_root() const { return root_; }

@@ -52,8 +52,9 @@ class Widener {
       wide.window = {std::max<Nanos>(loose.low, 0), loose.high};
     }
     outline.pair_limits = outline.limits.size();
-    for (const LookSpec& veto : asked_.vetoes) {
-      Both<LookSpec> both = look(veto);
+    for (size_t veto = 0; veto < asked_.vetoes.size(); ++veto) {
+      Both<LookSpec> both = look(asked_.vetoes[veto]);
+      if (!question.wider_vetoes.empty()) both.loose = look(question.wider_vetoes[veto]).loose;
       wide.near.push_back({std::move(both.loose)});
       if (question.drops_vetoed()) wide.vetoes.push_back(std::move(both.strict));
     }

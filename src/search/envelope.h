@@ -18,7 +18,12 @@ struct Question {
     kCutFlow,  // It counts the vetoed pairs too.
     kRole,     // It is a search for the events of a veto, a near or a class.
   } use = kAnswer;
+  // Empty; or for each veto, one that sees no less. Then it is by these that a pair is in doubt.
+  std::vector<LookSpec> wider_vetoes;
 
+  const std::vector<LookSpec>& possible_vetoes() const {
+    return wider_vetoes.empty() ? search.vetoes : wider_vetoes;
+  }
   bool drops_vetoed() const { return use != kCutFlow; }
 };
 

@@ -15,7 +15,17 @@ constexpr size_t kManyEvents = 400;
 Events Events::take(std::span<const uint32_t> indices) const {
   std::vector<Place> places(indices.size());
   std::ranges::transform(indices, places.begin(), [this](uint32_t index) { return places_[index]; });
-  return {*reader_, std::move(places)};
+  Events taken(*reader_, std::move(places));
+  if (!moves_.empty())
+    taken.moves_.assign_range(indices |
+                              std::views::transform([this](uint32_t index) { return moves_[index]; }));
+  return taken;
+}
+
+Events Events::part(size_t first, size_t count) const {
+  Events taken(*reader_, {std::from_range, std::span(places_).subspan(first, count)});
+  if (!moves_.empty()) taken.moves_.assign_range(moves().subspan(first, count));
+  return taken;
 }
 
 size_t Events::first_after(uint64_t row, size_t end) const {
@@ -79,6 +89,16 @@ kernels::Positions Events::positions() const {
 }
 
 const void* Events::values(size_t column) const {
+  if (moves_.empty() || column != kTimeColumn) return stored(column);
+  auto make = [&] {
+    Buffer moved(size() * sizeof(Nanos));
+    std::ranges::transform(stored_times(), moves_, moved.as<Nanos>().begin(), std::plus());
+    return moved;
+  };
+  return remembered(Kind::kMoved, column, make).data();
+}
+
+const void* Events::stored(size_t column) const {
   auto make = [&] {
     Buffer values(size() * width(reader_->plan().schema()[column].type));
     gather(column, values.as<char>().data());
@@ -124,6 +144,15 @@ Tuples Tuples::take(std::span<const uint32_t> indices) const {
     if (parts_[part]) taken.parts_[part] = parts_[part]->take(indices);
   taken.near = near.take(indices);
   return taken;
+}
+
+Tuples Tuples::in_delayed_place() const {
+  using enum expr::Subject;
+  const Events& delayed = (*this)[kDelayed];
+  Tuples moved(kDelayed, delayed.part(0, size_).moved_by({}));
+  moved.add(kPrompt, (*this)[kPrompt].part(0, size_).moved_by(
+                         {std::from_range, delayed.moves() | std::views::transform(std::negate())}));
+  return moved;
 }
 
 std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {

@@ -43,13 +43,20 @@ class Events {
   // In a list in event order, the index of the first event after `row`, which is at most `end`.
   size_t first_after(uint64_t row, size_t end) const;
   Events take(std::span<const uint32_t> indices) const;
-  Events part(size_t first, size_t count) const {
-    return {*reader_, {std::from_range, std::span(places_).subspan(first, count)}};
+  Events part(size_t first, size_t count) const;
+  // The same events, as if each lay this much later: that is what values() and times() then say.
+  Events moved_by(std::vector<Nanos> moves) && {
+    moves_ = std::move(moves);
+    return std::move(*this);
   }
+  std::span<const Nanos> moves() const { return moves_; }
 
   // These stay valid as long as the list does.
   const void* values(size_t column) const;
   std::span<const Nanos> times() const { return {static_cast<const Nanos*>(values(kTimeColumn)), size()}; }
+  std::span<const Nanos> stored_times() const {
+    return {static_cast<const Nanos*>(stored(kTimeColumn)), size()};
+  }
 
   const uint8_t* in_class(size_t index) const;
   kernels::Positions positions() const;
@@ -61,7 +68,7 @@ class Events {
   void prefetch(size_t column) const;
 
  private:
-  enum class Kind { kColumn, kWidened, kClass };
+  enum class Kind { kColumn, kWidened, kClass, kMoved };
   struct Gathered {
     Kind kind;
     size_t index;
@@ -73,9 +80,11 @@ class Events {
   template <class Stored, class Out>
   void gather(size_t column, Out* out) const;
   void gather(size_t column, void* out) const;
+  const void* stored(size_t column) const;
 
   Reader* reader_;
   std::vector<Place> places_;
+  std::vector<Nanos> moves_;  // Empty if they are not moved.
   mutable std::list<Gathered> gathered_;
 };
 
@@ -89,6 +98,8 @@ class Tuples {
   const Events& operator[](expr::Subject subject) const { return *parts_[std::to_underlying(subject)]; }
   void add(expr::Subject subject, Events events) { parts_[std::to_underlying(subject)] = std::move(events); }
   Tuples take(std::span<const uint32_t> indices) const;
+  // Shifted pairs come in the prompt's place. These are the same in the delayed event's.
+  Tuples in_delayed_place() const;
 
   // The inputs of `program` for these rows.
   std::vector<expr::Values> bind(const expr::Program& program) const;

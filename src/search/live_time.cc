@@ -1,4 +1,4 @@
-// Live time is the recorded time in scope at which a probe pair would pass every veto.
+// Live time is the recorded time in scope at which a probe pair would be recorded whole, and pass every veto.
 //
 // Each row owns the time from its own to the next row's, and the first row also all before it. So slices tile
 // time as they tile rows, and the sums are the same however the rows are split.
@@ -7,73 +7,110 @@
 #include <ranges>
 
 #include "index/segment_rows.h"
+#include "search/live_cells.h"
 #include "search/output.h"
 #include "search/place_check.h"
 #include "search/probe_times.h"
 #include "search/probes.h"
 #include "search/reach.h"
+#include "search/shifts.h"
 
 namespace corrow {
 namespace {
 
+using expr::Subject;
 using expr::Wide;
+using Cell = LiveCells::Cell;
 
 constexpr uint64_t kRowsPerStep = 1 << 20;
-constexpr uint64_t kFewestProbes = 64;  // For a run, however short.
 constexpr size_t kProbesAtOnce = 1 << 15;
 
-// What is tallied for each run.
-enum Sum : uint8_t { kDeadTime, kProbesTried, kProbesVetoed, kSums };
+// What is tallied for each cell.
+enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 
-struct RunTime {
-  size_t index = 0;  // In the timeline.
-  uint32_t number = 0;
-  TimeSet times;  // Recorded, and in scope; not empty.
-  Nanos total = 0;
-  uint64_t probes = 0;
+uint64_t key_of(const Cell& cell, Sum sum) { return kFirstOutputKey + cell.index * kSums + sum; }
 
-  uint64_t key(Sum sum) const { return kFirstOutputKey + index * kSums + sum; }
+struct PlacedLook {
+  const Look* look;
+  Subject place;
 };
 
-bool needs_position(const Look* look) {
-  return std::ranges::any_of(look->condition.program->inputs(), [](const expr::Input& input) {
-    return input.subject != expr::Subject::kEvent && input.name != "time";
+bool needs_position(const PlacedLook& placed) {
+  return std::ranges::any_of(placed.look->condition.program->inputs(), [](const expr::Input& input) {
+    return input.subject != Subject::kEvent && input.name != "time";
   });
 }
 
+// The times of the probes whose delayed event is recorded, in that event's place.
+TimeSet delayed_is_recorded(const Plan& plan) {
+  const Nanos dt = plan.request.probes.dt;
+  if (dt == 0 && !plan.search().shifts) return {kAllTime};
+  TimeSet times;
+  for (const Timeline::Run& run : plan.timeline->runs)
+    for (const auto& [start, end] : run.recorded) extend(times, {shifted(start, -dt), shifted(end, -dt)});
+  return times;
+}
+
+// Sums the time in which probes are live in both their places, given when they are in the delayed event's.
+class BothPlaces {
+ public:
+  BothPlaces(const Shifts* shifts, TimeSet delayed) : delayed_(std::move(delayed)) {
+    if (shifts) exposure_.emplace(*shifts, delayed_);
+  }
+
+  Nanos total(const TimeSet& prompts) const {
+    return exposure_ ? exposure_->of(prompts) : total_time(common_times(prompts, delayed_));
+  }
+  bool allow(Nanos prompt, Nanos shift) const { return holds(delayed_, shifted(prompt, shift)); }
+
+ private:
+  TimeSet delayed_;
+  std::optional<Exposure> exposure_;
+};
+
 class LiveTime : public Output {
  public:
-  explicit LiveTime(const Plan& plan) : plan_(plan) {
+  explicit LiveTime(const Plan& plan)
+      : plan_(plan),
+        shifts_(plan.search().shifts.get()),
+        cells_(plan, probe_times(plan, Subject::kPrompt)),
+        delayed_times_(common_times(delayed_is_recorded(plan), probe_times(plan, Subject::kDelayed))) {
     if (plan.search().events)
       fail(Fault::kInput, "live time: picked `events` cover no time. Use `runs` or `times`.");
+    for (const Cell& cell : cells_.all())
+      if (recorded_in(cell) > std::numeric_limits<Nanos>::max())
+        fail(
+            Fault::kInput,
+            R"(live time: under all shifts, run {} comes to over 292 years. Ask for it in parts, with per = "1 d".)",
+            cell.run);
     for (const VetoPlan& veto : plan.vetoes) {
       require_probes_suffice(veto);
-      for (const Look& look : veto.looks) (depends_on_pair(look) ? probed_ : exact_).push_back(&look);
+      for (const Look& look : veto.looks)
+        (depends_on_pair(look) ? probed_ : exact_).push_back({&look, veto.place});
     }
-    list_runs();
     if (!std::ranges::any_of(probed_, needs_position)) return;
     volume_.emplace(volume_cut(plan.request));
-    place_check_.emplace(plan, *volume_, kFirstOutputKey + plan.timeline->runs.size() * kSums);
+    place_check_.emplace(plan, *volume_, kFirstOutputKey + cells_.indices() * kSums);
     sample_end_ = plan.request.probes.sample_end.value_or(end_of_sample());
   }
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
     const Interval owned = owned_by(segment);
-    return !plan.vetoes.empty() && std::ranges::any_of(runs_within(owned), [&](const RunTime& run) {
-      return !common_times({&owned, 1}, run.times).empty();
+    return !plan.vetoes.empty() && std::ranges::any_of(cells_.within(owned), [&](const Cell& cell) {
+      return !common_times({&owned, 1}, cell.times).empty();
     });
   }
 
   // Whole runs, since a probe's place depends on all of its run's time.
   std::vector<ScopePart> scope_used(const Plan& /*plan*/, const Timeline::Segment& segment) const override {
     std::vector<ScopePart> parts;
-    for (const RunTime& run : runs_within(owned_by(segment)))
-      parts.push_back({run.number, {run.times.front().start, run.times.back().end}});
+    for (const Cell& cell : cells_.within(owned_by(segment)))
+      parts.push_back({cell.run, {cell.times.front().start, cell.times.back().end}});
     return parts;
   }
 
   void complete_narrowed(Json& request) const override {
-    request["options"] = {{kScopeTimeKey, scope_time_}, {kSampleEndKey, sample_end_}};
+    request["options"] = {{kScopeTimeKey, cells_.scope_time()}, {kSampleEndKey, sample_end_}};
   }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
@@ -82,7 +119,7 @@ class LiveTime : public Output {
     for (uint64_t row = slice.from.prompt; row < slice.end && !page.resume;) {
       row = std::min(row + kRowsPerStep, slice.end);
       owned = {owned.end, first_owned(row, reader)};
-      for (const RunTime& run : runs_within(owned)) measure(run, owned, reader, page);
+      measure(owned, reader, page);
       if (row < slice.end && Clock::now() >= limits.until) page.resume = Cursor{row};
     }
     return page;
@@ -90,60 +127,50 @@ class LiveTime : public Output {
 
   void report(const Tally& total, Json& report) const override {
     if (place_check_) place_check_->conclude(total);
-    Json& rows = report["live_time"] = Json::array();
-    for (const RunTime& run : runs_) {
-      Nanos live = run.total - total.at(run.key(kDeadTime));
+    std::optional<BothPlaces> unvetoed;  // If no node had anything to do.
+    if (plan_.vetoes.empty() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, delayed_times_);
+    std::vector<LiveCells::Figures> figures;
+    for (const Cell& cell : cells_.all()) {
+      Nanos live = unvetoed ? unvetoed->total(cell.times) : total.at(key_of(cell, kExactlyLive));
       double error = 0;
       if (!probed_.empty()) {
-        int64_t tried = total.at(run.key(kProbesTried)), vetoed = total.at(run.key(kProbesVetoed));
+        int64_t tried = total.at(key_of(cell, kProbesTried)), vetoed = total.at(key_of(cell, kProbesVetoed));
         // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
         double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
         error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
         if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
       }
-      rows.push_back({{"run", run.number}, {"recorded", run.total}, {"live", live}, {"error", error}});
+      figures.push_back({recorded_in(cell), live, static_cast<long double>(error) * error});
     }
+    report["live_time"] = cells_.report(figures);
   }
 
  private:
-  void list_runs() {
-    const TimeSet allowed = probe_times(plan_);
-    for (size_t index = 0; index < plan_.timeline->runs.size(); ++index) {
-      const Timeline::Run& run = plan_.timeline->runs[index];
-      TimeSet times = common_times(run.recorded, plan_.scope.times_in(run));
-      times = common_times(times, allowed);
-      if (times.empty()) continue;
-      Nanos total = total_time(times);
-      runs_.push_back({index, run.number, std::move(times), total});
-      scope_time_ += total;
-    }
-    scope_time_ = plan_.request.probes.scope_time.value_or(scope_time_);
-    for (RunTime& run : runs_)
-      run.probes = std::max(
-          kFewestProbes, static_cast<uint64_t>(Wide{run.total} * plan_.request.probes.count / scope_time_));
+  struct Placed {
+    Nanos time;
+    uint64_t seed;
+    Nanos shift;
+    const Cell* cell;
+  };
+
+  Wide recorded_in(const Cell& cell) const {
+    return Wide{cell.total} * (shifts_ ? std::ssize(shifts_->all()) : 1);
   }
 
   // Before it the scope holds about as many events as a PlaceCheck wants, or all that it has.
   Nanos end_of_sample() const {
     double wanted = PlaceCheck::kSampleEvents;
-    for (const RunTime& run : runs_) {
-      const Timeline::Run& whole = plan_.timeline->runs[run.index];
-      const double rate = static_cast<double>(whole.rows) / static_cast<double>(total_time(whole.recorded));
-      for (const auto& [start, end] : run.times) {
+    auto run = plan_.timeline->runs.begin();
+    for (const Cell& cell : cells_.all()) {
+      while (run->number != cell.run) ++run;
+      const double rate = static_cast<double>(run->rows) / static_cast<double>(total_time(run->recorded));
+      for (const auto& [start, end] : cell.times) {
         const double events = rate * static_cast<double>(end - start);
         if (events > wanted) return start + static_cast<Nanos>(wanted / rate);
         wanted -= events;
       }
     }
     return kAllTime.end;
-  }
-
-  std::span<const RunTime> runs_within(Interval times) const {
-    auto first = std::ranges::partition_point(
-        runs_, [&](const RunTime& run) { return run.times.back().end <= times.start; });
-    return {first, std::ranges::partition_point(first, runs_.end(), [&](const RunTime& run) {
-              return run.times.front().start < times.end;
-            })};
   }
 
   Interval owned_by(const Timeline::Segment& segment) const {
@@ -162,72 +189,105 @@ class LiveTime : public Output {
     return time_of_row(reader.cache(), segment.stored, row - segment.first_row);
   }
 
-  void measure(const RunTime& run, Interval owned, Reader& reader, Page& page) const {
-    TimeSet times = common_times({&owned, 1}, run.times);
+  void measure(Interval owned, Reader& reader, Page& page) const {
+    const std::span<const Cell> cells = cells_.within(owned);
+    TimeSet times;
+    for (const Cell& cell : cells)
+      for (const Interval& each : common_times({&owned, 1}, cell.times)) extend(times, each);
+    if (times.empty()) return;
     const Interval sample{kAllTime.start, sample_end_};
     if (place_check_) place_check_->count(common_times({&sample, 1}, times), reader, page);
-    TimeSet live = times;
-    for (const Look* look : exact_)
-      if (!live.empty()) live = times_without(live, vetoed_times(reader, *look, times));
-    page.count(run.key(kDeadTime), total_time(times) - total_time(live));
-    if (probed_.empty() || live.empty()) return;
+    const TimeSet live = unvetoed(times, Subject::kPrompt, reader);
+    const BothPlaces places(
+        shifts_, unvetoed(common_times(reached_from(times), delayed_times_), Subject::kDelayed, reader));
 
-    Interval earlier{kAllTime.start, owned.start};
-    std::vector<Placed> placed = place_probes(run, total_time(common_times({&earlier, 1}, run.times)), times);
-    auto stretch = live.begin();
-    std::erase_if(placed, [&](const Placed& probe) {
-      while (stretch != live.end() && stretch->end <= probe.time) ++stretch;
-      return stretch == live.end() || probe.time < stretch->start;
-    });
-    page.count(run.key(kProbesTried), std::ssize(placed));
-    for (auto batch : placed | std::views::chunk(kProbesAtOnce))
-      page.count(run.key(kProbesVetoed), count_vetoed(batch, reader));
+    std::vector<Placed> placed;
+    for (const Cell& cell : cells) {
+      const TimeSet own = common_times(cell.times, live);
+      page.count(key_of(cell, kExactlyLive), places.total(own));
+      if (probed_.empty()) continue;
+      const size_t before = placed.size();
+      auto stretch = own.begin();
+      for (const Placed& probe : place_probes(cell, owned)) {
+        while (stretch != own.end() && stretch->end <= probe.time) ++stretch;
+        if (stretch != own.end() && probe.time >= stretch->start && places.allow(probe.time, probe.shift))
+          placed.push_back(probe);
+      }
+      page.count(key_of(cell, kProbesTried), static_cast<int64_t>(placed.size() - before));
+    }
+    for (auto batch : placed | std::views::chunk(kProbesAtOnce)) count_vetoed(batch, reader, page);
   }
 
-  struct Placed {
-    Nanos time;
-    uint64_t seed;
-  };
+  // Holds those times under every shift.
+  TimeSet reached_from(const TimeSet& times) const {
+    TimeSet reached;
+    for (Offsets stretch : shifts_ ? shifts_->stretches({}) : std::vector<Offsets>(1))
+      extend(reached, {shifted(times.front().start, stretch.low), shifted(times.back().end, stretch.high)});
+    return reached;
+  }
 
-  // The run's time is cut into equal parts, with a probe somewhere in each. These are the ones in `times`,
-  // which are the run's from `skipped` nanoseconds into it.
-  std::vector<Placed> place_probes(const RunTime& run, Nanos skipped, const TimeSet& times) const {
-    uint64_t run_seed = seeded_random(plan_.request.probes.seed, run.number);
+  TimeSet unvetoed(const TimeSet& times, Subject place, Reader& reader) const {
+    TimeSet live = times;
+    for (const PlacedLook& each : exact_)
+      if (each.place == place && !live.empty())
+        live = times_without(live, vetoed_times(reader, *each.look, times));
+    return live;
+  }
+
+  // The cell's time is cut into equal parts, with a probe somewhere in each. These are the ones in `owned`.
+  std::vector<Placed> place_probes(const Cell& cell, Interval owned) const {
+    const TimeSet times = common_times({&owned, 1}, cell.times);
+    if (times.empty()) return {};
+    const Interval earlier{kAllTime.start, owned.start};
+    const Nanos skipped = total_time(common_times({&earlier, 1}, cell.times));
     std::vector<Placed> placed;
     auto stretch = times.begin();
-    Nanos before = skipped;  // The run's time before `stretch`.
-    for (auto part = static_cast<uint64_t>(Wide{skipped} * run.probes / run.total); part < run.probes;
+    Nanos before = skipped;  // The cell's time before `stretch`.
+    for (auto part = static_cast<uint64_t>(Wide{skipped} * cell.probes / cell.total); part < cell.probes;
          ++part) {
-      uint64_t seed = seeded_random(run_seed, part);
-      auto into_run = static_cast<Nanos>((Wide{part} * run.total + seed % run.total) / run.probes);
-      if (into_run < skipped) continue;
-      for (; into_run - before >= stretch->end - stretch->start; ++stretch) {
+      uint64_t seed = seeded_random(cell.seed, part);
+      auto into_cell = static_cast<Nanos>((Wide{part} * cell.total + seed % cell.total) / cell.probes);
+      if (into_cell < skipped) continue;
+      for (; into_cell - before >= stretch->end - stretch->start; ++stretch) {
         before += stretch->end - stretch->start;
         if (stretch + 1 == times.end()) return placed;
       }
-      placed.push_back({stretch->start + (into_run - before), seed});
+      const Nanos shift = shifts_ ? shifts_->all()[seeded_random(~seed, 0) % shifts_->all().size()] : 0;
+      placed.push_back({stretch->start + (into_cell - before), seed, shift, &cell});
     }
     return placed;
   }
 
-  int64_t count_vetoed(std::span<const Placed> placed, Reader& reader) const {
-    Probes probes{{std::from_range, placed | std::views::transform(&Placed::time)}};
+  void count_vetoed(std::span<const Placed> placed, Reader& reader, Page& page) const {
+    std::vector<ProbeVolume::Point> points;
     if (volume_)
-      probes.points =
-          volume_->draw(std::vector(std::from_range, placed | std::views::transform(&Placed::seed)));
+      points = volume_->draw(std::vector(std::from_range, placed | std::views::transform(&Placed::seed)));
+    Probes at_prompt(plan_, {std::from_range, placed | std::views::transform(&Placed::time)}, points);
+    auto moved = [](const Placed& probe) { return shifted(probe.time, probe.shift); };
+    Probes at_delayed(plan_, {std::from_range, placed | std::views::transform(moved)}, points);
+    auto in = [&](Subject place) -> Probes& { return place == Subject::kPrompt ? at_prompt : at_delayed; };
+
     std::vector<uint8_t> vetoed(placed.size());
-    for (const Look* look : probed_) mark_vetoed(reader, *look, probes, vetoed);
-    return std::ranges::count(vetoed, 1);
+    for (const auto& [look, place] : probed_)
+      in(place).for_each_match(reader, *look, vetoed, [&](const Events& /*events*/, const Matches& matches) {
+        for (uint32_t probe : matches.anchors) vetoed[probe] = 1;
+      });
+    for (size_t first = 0, end = 0; first < placed.size(); first = end) {
+      while (end < placed.size() && placed[end].cell == placed[first].cell) ++end;
+      page.count(key_of(*placed[first].cell, kProbesVetoed),
+                 std::ranges::count(std::span(vetoed).subspan(first, end - first), 1));
+    }
   }
 
   const Plan& plan_;
-  std::vector<const Look*> exact_;
-  std::vector<const Look*> probed_;
+  const Shifts* shifts_;
+  const LiveCells cells_;
+  const TimeSet delayed_times_;  // At which a probe could pass in the delayed event's place, vetoes aside.
+  std::vector<PlacedLook> exact_;
+  std::vector<PlacedLook> probed_;
   std::optional<ProbeVolume> volume_;
   std::optional<PlaceCheck> place_check_;
   Nanos sample_end_ = 0;
-  std::vector<RunTime> runs_;  // In time order.
-  uint64_t scope_time_ = 0;    // Of all runs, among which the probes are shared out.
 };
 
 }  // namespace

@@ -30,7 +30,7 @@ class OwnEvents {
   OwnEvents(const Tuples& anchors, const Events& events) : events_(events), times_(events.times()) {
     using enum expr::Subject;
     for (expr::Subject subject : {kEvent, kPrompt, kDelayed})
-      if (anchors.has(subject)) members_.push_back({&anchors[subject], anchors[subject].times()});
+      if (anchors.has(subject)) members_.push_back({&anchors[subject], anchors[subject].stored_times()});
   }
 
   bool include(size_t anchor, size_t event) const {

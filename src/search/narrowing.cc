@@ -14,7 +14,8 @@ constexpr size_t kShortScope = 64;
 bool narrowing_pays(const Plan& plan) {
   const SearchSpec& search = plan.search();
   auto size = [](const auto& list) { return list ? list->size() : 0; };
-  return size(search.runs) + size(search.times) + size(search.events) > kShortScope;
+  // The cells of `per` are numbered through the whole scope.
+  return !plan.request.per && size(search.runs) + size(search.times) + size(search.events) > kShortScope;
 }
 
 Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> slices) {

@@ -187,7 +187,9 @@ Table near_columns(const Tuples& pairs, const Plan& plan) {
   std::span<Column> columns = table.columns;
   for (const NearPlan& near : plan.near) {
     const size_t count = 1 + near.outputs.size() + near.sums.size();
-    NearFinder(pairs, near, columns.first(count)).run();
+    const auto moved =
+        near.place == Subject::kDelayed ? std::optional(pairs.in_delayed_place()) : std::nullopt;
+    NearFinder(moved ? *moved : pairs, near, columns.first(count)).run();
     columns = columns.subspan(count);
   }
   return table;

@@ -15,9 +15,11 @@ class CutFlow : public Output {
     auto add_step = [&](const std::string& name, uint64_t key) {
       steps.push_back({{"step", name}, {"count", total.at(key)}});
     };
-    add_step(plan_.search().window ? "window" : "prompt", kWindowStepKey);
+    add_step(plan_.search().window ? "window" : "prompt",
+             plan_.search().shifts ? kShiftedWindowStepKey : kWindowStepKey);
     if (!plan_.search().where.passes_everything()) add_step("where", kWhereStepKey);
-    for (size_t veto = 0; veto < plan_.vetoes.size(); ++veto)
+    const size_t places = plan_.search().shifts ? 2 : 1;
+    for (size_t veto = places - 1; veto < plan_.vetoes.size(); veto += places)
       add_step(plan_.vetoes[veto].name, kFirstVetoStepKey + veto);
   }
 

@@ -10,7 +10,8 @@ inline constexpr uint64_t kCountKey = 0;
 inline constexpr uint64_t kEntriesKey = 1;
 inline constexpr uint64_t kWindowStepKey = 2;  // The steps of the cut flow; each veto's follows.
 inline constexpr uint64_t kWhereStepKey = 3;
-inline constexpr uint64_t kFirstVetoStepKey = 4;
+inline constexpr uint64_t kShiftedWindowStepKey = 4;  // With shifts, in place of kWindowStepKey.
+inline constexpr uint64_t kFirstVetoStepKey = 5;
 inline constexpr uint64_t kFirstOutputKey = uint64_t{1} << 32;  // From here on, each Output's own.
 
 // The part of a search's scope that lies in one run, between two times.

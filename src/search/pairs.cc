@@ -6,6 +6,8 @@
 #include "search/near.h"
 #include "search/prompt_rows.h"
 #include "search/rarer_side.h"
+#include "search/shifted_pairs.h"
+#include "search/shifts.h"
 #include "search/shortlists.h"
 #include "search/vetoes.h"
 #include "search/window.h"
@@ -43,6 +45,9 @@ class PairFinder {
     size_t row_bytes = 0;
     for (const Column& column : page_.rows.columns) row_bytes += width(column.field.type);
     if (row_bytes > 0) largest_batch_ = std::min(limits.bytes / row_bytes + 1, kLargestBatch);
+    if (const SearchSpec& search = plan_.search(); search.shifts)
+      largest_batch_ =
+          largest_batch_ / search.shifts->most_within(search.window->high - search.window->low) + 1;
     batch_ = std::min(kFirstBatch, largest_batch_);
   }
 
@@ -127,7 +132,9 @@ class PairFinder {
     for (size_t first = 0; first < prompts.size();) {
       size_t size = plan_.search().window ? group_ : only_tallies_singles(plan_) ? prompts.size() : batch_;
       Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
-      size_t finished = plan_.search().window ? pair_up(group) : take_singles(std::move(group));
+      size_t finished = !plan_.search().window       ? take_singles(std::move(group))
+                        : plan_.stretches.size() > 1 ? pair_up_by_stretches(group)
+                                                     : pair_up(group);
       if (finished == 0) return;
       first += finished;
       if (first == prompts.size()) break;
@@ -151,7 +158,7 @@ class PairFinder {
   size_t pair_up(const Tuples& prompts) {
     Reader::Scope scope(reader_);
     const Events& events = prompts[Subject::kPrompt];
-    Offsets window = *plan_.search().window;
+    const Offsets window = plan_.span();
     Windows windows = Windows::of(prompts, {Subject::kPrompt, window.low}, {Subject::kPrompt, window.high});
     Scan scan(reader_, Plan::kDelayedRole, windows.united(), {std::max(events.row(0) + 1, cursor_.delayed)});
     Events delayed = scan.next(kWindowChunk);
@@ -166,12 +173,46 @@ class PairFinder {
     return covered;
   }
 
+  // The same for shifts that lie far apart. Each prompt is an anchor once for each stretch, and the group is
+  // as large as lets one chunk hold all their windows.
+  size_t pair_up_by_stretches(const Tuples& prompts) {
+    const size_t stretches = plan_.stretches.size();
+    const Events& events = prompts[Subject::kPrompt];
+    for (;; group_ = (std::min(group_, events.size()) + 1) / 2) {
+      Reader::Scope scope(reader_);
+      group_ = std::min(group_, kLargestBatch / stretches + 1);
+      const size_t count = std::min(group_, events.size());
+      Indices repeated;
+      Windows windows;
+      for (uint32_t prompt = 0; const Nanos time : events.times().first(count)) {
+        repeated.insert(repeated.end(), stretches, prompt++);
+        for (const auto& [low, high] : plan_.stretches) {
+          windows.start.push_back(shifted(time, low));
+          windows.end.push_back(shifted(time, high + 1));
+        }
+      }
+      Scan scan(reader_, Plan::kDelayedRole, windows.united(),
+                {std::max(events.row(0) + 1, cursor_.delayed)});
+      const Events delayed = scan.next(kWindowChunk);
+      if (!scan.done() && count > 1) continue;
+      const Tuples anchors = prompts.take(repeated);
+      Spans spans = later_events(anchors[Subject::kPrompt], delayed, windows, repeated.size());
+      if (!match(anchors, delayed, spans)) return 0;
+      if (!scan.done()) {
+        cursor_ = {events.row(0), scan.row()};
+        return 0;
+      }
+      if (count == group_) group_ += group_ / 8 + 1;
+      return count;
+    }
+  }
+
   // False if the page filled up first.
   bool match(const Tuples& prompts, const Events& delayed, Spans& spans) {
     // Screening costs about as much as vetoing a pair for each event, so it is done once that is spent.
     const size_t screened_after = plan_.vetoes.empty() ? SIZE_MAX : prompts.size() + delayed.size();
-    const bool only_counts =
-        plan_.request.output == SearchOutput::kCount && plan_.vetoes.empty() && !plan_.near_where;
+    const bool only_counts = plan_.request.output == SearchOutput::kCount && plan_.vetoes.empty() &&
+                             !plan_.near_where && !plan_.search().shifts && !plan_.request.stands_for_several;
     std::optional<Screen> screen;
     size_t matched = 0;
     Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
@@ -206,14 +247,13 @@ class PairFinder {
                      size_t count) const {
     std::span<const Nanos> times = delayed.times();
     Indices end = locate(times, std::span(windows.end).first(count));
-    if (plan_.search().window->low > 0)
-      return {locate(times, std::span(windows.start).first(count)), std::move(end)};
+    if (plan_.span().low > 0) return {locate(times, std::span(windows.start).first(count)), std::move(end)};
 
     // Start after the prompt's time, and go back only for a tie with an event other than the prompt itself.
     std::vector<Nanos> after(std::from_range, std::span(windows.start).first(count));
-    for (Nanos& time : after) ++time;
+    for (size_t i = 0; i < count; i += plan_.stretches.size()) ++after[i];
     Indices first = locate(times, after);
-    for (size_t i = 0; i < count; ++i) {
+    for (size_t i = 0; i < count; i += plan_.stretches.size()) {
       if (first[i] == 0) continue;
       bool tied = times[first[i] - 1] == windows.start[i];
       bool other = delayed.place(first[i] - 1) != prompts.place(i);
@@ -224,6 +264,7 @@ class PairFinder {
   }
 
   void deliver(Candidates found) {
+    if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page_);
     if (found.pairs.size() == 0) return;
     if (plan_.near_where) {
       found.pairs.near = near_columns(found.pairs, plan_);

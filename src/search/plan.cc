@@ -5,9 +5,11 @@
 #include <numeric>
 
 #include "search/events.h"
+#include "search/look_sides.h"
 #include "search/name_check.h"
 #include "search/reach.h"
 #include "search/role_lists.h"
+#include "search/shifts.h"
 #include "search/shortlists.h"
 
 namespace corrow {
@@ -51,16 +53,6 @@ Question pairs_of(const SearchSpec& search, const Schema& schema) {
            search.where, search.classes}};
 }
 
-Question question_of(const SearchRequest& request, const Schema& schema) {
-  const SearchSpec& search = request.search;
-  if (request.output == SearchOutput::kCutFlow)
-    return {{search.prompt, search.delayed, search.window, {}, search.classes, search.vetoes, search.near},
-            Question::kCutFlow};
-  if (search.vetoes.empty() && search.near.empty()) return pairs_of(search, schema);
-  return {{search.prompt, search.delayed, search.window, search.where, search.classes, search.vetoes,
-           search.near}};
-}
-
 // Fills in the roles of a plan, and everything that refers to them.
 class Planner {
  public:
@@ -68,6 +60,9 @@ class Planner {
 
   void plan_search() {
     const SearchSpec& search = plan_.search();
+    const Offsets window = search.window.value_or(Offsets{});
+    plan_.stretches = search.shifts ? search.shifts->stretches(window) : std::vector{window};
+    bound_vetoes();
     add_role("prompt", search.prompt);
     if (search.window) add_role("delayed", search.delayed);
     for (const ClassSpec& spec : search.classes) add_class(spec);
@@ -78,12 +73,34 @@ class Planner {
     plan_.veto_yields = std::vector<VetoYield>(plan_.vetoes.size());
   }
 
+  // What it needs of a list, in the events' own times.
+  Question question() const {
+    const SearchSpec& asked = plan_.search();
+    Question made{{asked.prompt, asked.delayed, asked.window, asked.where, asked.classes,
+                   sure_vetoes_.empty() ? asked.vetoes : sure_vetoes_, asked.near},
+                  Question::kAnswer,
+                  plan_.wider_vetoes};
+    SearchSpec& search = made.search;
+    if (asked.shifts) {
+      search.window = plan_.span();
+      search.where = pair_where_;
+      for (NearSpec& near : search.near) near.look = widest_unshifted(near.look, *asked.window);
+    }
+    if (plan_.request.output == SearchOutput::kCutFlow) {
+      made.use = Question::kCutFlow;
+      search.where = {};
+    } else if (search.vetoes.empty() && search.near.empty()) {
+      return pairs_of(search, plan_.schema());
+    }
+    return made;
+  }
+
   void use_shortlists(Question question) {
     const SearchSpec& asked = plan_.search();
     std::vector cuts{asked.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
                      asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed)};
-    if (question.drops_vetoed()) cuts.push_back(split_by(asked.where, expr::Source::kNear).first);
-    cuts.push_back(asked.window_cut());
+    if (question.drops_vetoed()) cuts.push_back(pair_where_);
+    cuts.push_back(question.search.window_cut());
     const auto [own, by_class] = split_by(Expression::all_of(cuts), expr::Source::kClass);
     plan_.listed_cut = plan_.compile(own);
     plan_.listed_class_cut = plan_.compile_cut(by_class);
@@ -91,11 +108,9 @@ class Planner {
   }
 
  private:
-  Offsets pair_window() const { return plan_.search().window.value_or(Offsets{}); }
-
   // Where the end of a window can lie, from one of the anchor's events.
   Offsets measured_from(Subject origin, WindowEnd end) const {
-    auto [low, high] = pair_window();
+    auto [low, high] = plan_.span();
     if (end.anchor == origin) return {end.offset, end.offset};
     return end.anchor == Subject::kDelayed ? Offsets{end.offset + low, end.offset + high}
                                            : Offsets{end.offset - high, end.offset - low};
@@ -123,7 +138,22 @@ class Planner {
     auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
     note_members(where);
     plan_.near_where = plan_.compile_cut(near_where);
-    plan_.pair_condition = condition(where, Subject::kDelayed);
+    pair_where_ = plan_.search().shifts ? set_shifted_part_aside(where) : where;
+    plan_.pair_condition = condition(pair_where_, Subject::kDelayed);
+  }
+
+  // Returns what can be tested before the shift is known. A cut flow must first count the shifted windows.
+  Expression set_shifted_part_aside(const Expression& where) {
+    const auto [before, after] = plan_.request.output == SearchOutput::kCutFlow
+                                     ? std::pair(Expression(), where)
+                                     : split_by_time(where, Subject::kDelayed);
+    plan_.shifted_where = plan_.compile_cut(after);
+    if (!plan_.shifted_where || plan_.request.output == SearchOutput::kCutFlow) return before;
+    const std::optional<Condition::Sphere> sphere = condition(where, Subject::kDelayed).sphere;
+    if (!sphere) return before;
+    return Expression::all_of(
+        {before, expr::parse_cut({"where", std::format("distance <= {} mm", sphere->radius)},
+                                 {.context = expr::Context::kPair})});
   }
 
   Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
@@ -139,8 +169,8 @@ class Planner {
     if (!plan_.position_columns || !where.uses(visitor)) return whole;
     expr::Assumptions known;
     if (visitor == Subject::kDelayed)
-      known[expr::Input::dt()] =
-          expr::ValueSet::between(0, std::nextafter(static_cast<double>(pair_window().high), INFINITY));
+      known[expr::Input::dt()] = expr::ValueSet::between(
+          0, std::nextafter(static_cast<double>(plan_.search().window.value_or(Offsets{}).high), INFINITY));
     for (Subject centre : {Subject::kPrompt, Subject::kDelayed, Subject::kEvent}) {
       if (centre == visitor || !where.uses(centre)) continue;
       auto distance = visitor == Subject::kEvent ? expr::Input::distance(centre, visitor)
@@ -155,11 +185,32 @@ class Planner {
     return whole;
   }
 
+  void bound_vetoes() {
+    const SearchSpec& search = plan_.search();
+    if (!search.shifts && search.sure_vetoes.empty()) return;
+    sure_vetoes_ = search.sure_vetoes.empty() ? search.vetoes : search.sure_vetoes;
+    plan_.wider_vetoes = search.vetoes;
+    if (!search.shifts) return;
+    for (LookSpec& veto : sure_vetoes_) veto = narrowest_unshifted(veto, *search.window);
+    for (LookSpec& veto : plan_.wider_vetoes) veto = widest_unshifted(veto, *search.window);
+  }
+
   void add_veto(const LookSpec& spec) {
-    VetoPlan veto{spec.name, looks_of(spec, add_role(spec.name, spec.events))};
-    if (plan_.search().window)
+    const size_t index = plan_.vetoes.size();
+    const size_t role = add_role(spec.name, spec.events);
+    VetoPlan& veto = plan_.vetoes.emplace_back(spec.name, looks_of(spec, role), spec.place);
+    if (!plan_.search().window || plan_.request.output == SearchOutput::kLiveTime) return;
+    if (sure_vetoes_.empty()) {
       for (const Look& each : veto.looks) add_member_looks(each, veto);
-    plan_.vetoes.push_back(std::move(veto));
+      return;
+    }
+    LookSpec sure = sure_vetoes_[index];
+    if (sure.events.shared_root() != spec.events.shared_root())
+      sure.where = Expression::all_of({sure.events, sure.where});
+    VetoPlan narrower;
+    for (const Look& each : looks_of(sure, role)) add_member_looks(each, narrower);
+    for (const Look& each : looks_of(plan_.wider_vetoes[index], role)) add_member_looks(each, veto);
+    veto.surely = std::move(narrower.surely);
   }
 
   void add_member_looks(const Look& whole, VetoPlan& veto) const {
@@ -197,31 +248,10 @@ class Planner {
     plan_.classes.back().look.at_least = spec.at_least;
   }
 
-  Look around_member(const LookSpec& spec, size_t role, Subject member) const {
-    return look(role, {member, spec.from.offset}, {member, spec.to.offset},
-                spec.where.with_subject(Subject::kMember, member));
-  }
-
-  // The delayed event is the later, so the two windows overlap from its start to the prompt's end.
-  Look around_both(const LookSpec& spec, size_t role) const {
-    Expression where =
-        spec.where.passes_everything()
-            ? spec.where
-            : Expression::all_of({spec.where.with_subject(Subject::kMember, Subject::kPrompt),
-                                  spec.where.with_subject(Subject::kMember, Subject::kDelayed)});
-    return look(role, {Subject::kDelayed, spec.from.offset}, {Subject::kPrompt, spec.to.offset}, where);
-  }
-
   std::vector<Look> looks_of(const LookSpec& spec, size_t role) const {
-    switch (spec.around) {
-      case Around::kNone:
-        return {look(role, spec.from, spec.to, spec.where)};
-      case Around::kEither:
-        return {around_member(spec, role, Subject::kPrompt), around_member(spec, role, Subject::kDelayed)};
-      case Around::kBoth:
-        return {around_both(spec, role)};
-    }
-    std::unreachable();
+    std::vector<Look> looks;
+    for (const LookSpec& side : sides_of(spec)) looks.push_back(look(role, side.from, side.to, side.where));
+    return looks;
   }
 
   void add_near(const NearSpec& spec) {
@@ -233,7 +263,12 @@ class Planner {
       if (root.op == expr::Op::kInput && root.input.source == expr::Source::kDistance)
         near.nearest_to = root.input.subject;
     }
-    if (spec.look.around == Around::kEither) near.overlap = around_both(spec.look, role);
+    near.place = spec.look.place;
+    if (spec.look.around == Around::kEither) {
+      LookSpec both = spec.look;
+      both.around = Around::kBoth;
+      near.overlap = looks_of(both, role).front();
+    }
     plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
     for (const NamedValue& output : spec.outputs) {
       near.outputs.push_back(plan_.compile(output.value));
@@ -247,6 +282,8 @@ class Planner {
   }
 
   Plan& plan_;
+  std::vector<LookSpec> sure_vetoes_;  // Beside Plan::wider_vetoes, and seeing no more than the vetoes.
+  Expression pair_where_;              // Of Plan::pair_condition.
 };
 
 }  // namespace
@@ -264,8 +301,8 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
   if (!request.skims || search().events) return;
   if (request.output == SearchOutput::kLiveTime)
     role_lists = std::make_unique<RoleLists>(*this);
-  else
-    planner.use_shortlists(question_of(request, schema()));
+  else if (stretches.size() == 1)  // A list would have the pairs between them too.
+    planner.use_shortlists(planner.question());
 }
 
 Plan::Plan(const Plan& asked, SearchSpec wide)

@@ -50,6 +50,7 @@ struct ClassPlan {
 struct VetoPlan {
   std::string name;
   std::vector<Look> looks;  // A match in any drops the pair.
+  expr::Subject place = expr::Subject::kPrompt;
 
   // For crowds, where each event has many pairs, two sets of looks from one member alone.
   std::vector<Look> surely;    // With a match in any, the veto drops all that member's pairs.
@@ -70,6 +71,7 @@ struct NearPlan {
   std::optional<expr::Subject> nearest_to;  // If the closeness is just the distance from this member.
   std::vector<expr::Program> outputs;
   std::vector<expr::Program> sums;
+  expr::Subject place = expr::Subject::kPrompt;
 };
 
 class RoleLists;
@@ -95,6 +97,13 @@ struct Plan {
     return role == kPromptRole || (role == kDelayedRole && search().window);
   }
 
+  // Holds the time from any pair's prompt to its delayed event.
+  Offsets span() const { return {stretches.front().low, stretches.back().high}; }
+  // For each veto, one that sees no less, and needs no shift.
+  std::span<const LookSpec> possible_vetoes() const {
+    return wider_vetoes.empty() ? search().vetoes : wider_vetoes;
+  }
+
   const SearchSpec& search() const { return request.search; }
   const Schema& schema() const { return columns.schema; }
 
@@ -109,11 +118,14 @@ struct Plan {
   size_t sample_role = 0;  // Of every event; only for live time.
   std::vector<ClassPlan> classes;
   std::vector<VetoPlan> vetoes;
+  std::vector<LookSpec> wider_vetoes;  // Empty if the vetoes themselves serve.
   std::vector<NearPlan> near;
   Schema near_schema;  // For each near, its count, its outputs and its sums.
 
-  Condition pair_condition;                 // The part of `where` that needs no near output.
-  std::optional<expr::Program> near_where;  // The rest.
+  std::vector<Offsets> stretches;              // The window; with shifts, Shifts::stretches().
+  std::optional<expr::Program> shifted_where;  // The part of `where` that needs the shift and no near output.
+  Condition pair_condition;                    // The part that needs neither.
+  std::optional<expr::Program> near_where;     // The rest.
 
   // For a shortlist's pairs: what their own columns decide of the cuts, the window and `pair_condition`; and
   // what classes decide. For a cut flow, neither has any of `where`.

@@ -34,9 +34,8 @@ bool is_monotonic(const Node& node) {
 
 class Stretches {
  public:
-  explicit Stretches(const Plan& plan)
-      : dt_(plan.request.probes.dt),
-        cut_(plan.search().pair_cut().relaxed(std::bind_front(&Stretches::keep, this))) {
+  Stretches(const Plan& plan, const Expression& cut)
+      : dt_(plan.request.probes.dt), cut_(cut.relaxed(std::bind_front(&Stretches::keep, this))) {
     if (!reads(cut_, "run")) return;
     for (const Timeline::Run& run : plan.timeline->runs) {
       if (run.recorded.empty()) continue;
@@ -140,6 +139,18 @@ class Stretches {
 
 }  // namespace
 
-TimeSet probe_times(const Plan& plan) { return Stretches(plan).passing(); }
+TimeSet probe_times(const Plan& plan, Subject place) {
+  const SearchSpec& search = plan.search();
+  if (!search.shifts)
+    return place == Subject::kPrompt ? Stretches(plan, search.pair_cut()).passing() : TimeSet{kAllTime};
+  if (place == Subject::kDelayed)
+    return Stretches(plan, search.delayed.with_subject(Subject::kEvent, place)).passing();
+  if (std::ranges::contains(search.where.inputs(), Input::column("run", Subject::kDelayed)))
+    fail(Fault::kInput,
+         "live time: with `shifts`, `where` can't use `delayed.run`. Put the cut on `run` in `delayed`.");
+  return Stretches(plan,
+                   Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where}))
+      .passing();
+}
 
 }  // namespace corrow

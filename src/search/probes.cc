@@ -27,51 +27,6 @@ Offsets offsets_of(const Plan& plan, const Look& look) {
           look.to.offset + member_offset(plan, look.to.anchor)};
 }
 
-// A look's condition on (probe, event) combinations.
-class ProbeMatcher {
- public:
-  ProbeMatcher(const Plan& plan, const expr::Program& condition, const Probes& probes)
-      : plan_(plan), condition_(condition) {
-    for (const Input& input : condition.inputs())
-      columns_.push_back(input.subject == Subject::kEvent ? Column() : probe_column(input, probes));
-  }
-
-  void mark(const Events& events, const Matches& candidates, std::vector<uint8_t>& vetoed) const {
-    std::vector<expr::Values> inputs;
-    for (const Input& input : condition_.inputs()) {
-      if (input.subject != Subject::kEvent)
-        inputs.push_back({columns_[inputs.size()].data.data(), candidates.anchors.data()});
-      else if (input.source == expr::Source::kClass)
-        inputs.push_back({events.in_class(index_of(plan_.classes, input.name)), candidates.events.data()});
-      else
-        inputs.push_back({events.values(index_of(plan_.schema(), input.name)), candidates.events.data()});
-    }
-    Indices passed;
-    condition_.select(inputs, candidates.size(), passed);
-    for (uint32_t i : passed) vetoed[candidates.anchors[i]] = 1;
-  }
-
- private:
-  // In the type that the condition was compiled for.
-  Column probe_column(const Input& input, const Probes& probes) const {
-    const Field& field = plan_.schema()[index_of(plan_.schema(), input.name)];
-    Column column{field, Bytes(probes.times.size() * width(field.type), 0)};
-    for (size_t i = 0; i < probes.times.size(); ++i) {
-      if (field.name == "time")
-        column.values<Nanos>()[i] = shifted(probes.times[i], member_offset(plan_, input.subject));
-      else if (field.type == Type::kFloat32)
-        column.values<float>()[i] = static_cast<float>(probes.points[i][field.name[0] - 'x']);
-      else
-        column.values<double>()[i] = probes.points[i][field.name[0] - 'x'];
-    }
-    return column;
-  }
-
-  const Plan& plan_;
-  const expr::Program& condition_;
-  std::vector<Column> columns_;  // By input; empty for those of the event.
-};
-
 }  // namespace
 
 bool depends_on_pair(const Look& look) {
@@ -112,29 +67,70 @@ TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times) {
   return vetoed;
 }
 
-void mark_vetoed(Reader& reader, const Look& look, const Probes& probes, std::vector<uint8_t>& vetoed) {
-  Offsets window = offsets_of(reader.plan(), look);
+void Probes::for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
+                            const std::function<void(const Events&, const Matches&)>& visit) {
+  Offsets window = offsets_of(plan_, look);
   Windows windows;
-  for (Nanos time : probes.times) {
+  for (Nanos time : times_) {
     windows.start.push_back(shifted(time, window.low));
     windows.end.push_back(shifted(time, window.high + 1));
   }
-  ProbeMatcher matcher(reader.plan(), *look.condition.program, probes);
   for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
     Reader::Scope scope(reader);
     Events events = scan.next(kWindowChunk);
     if (events.size() == 0) continue;
     Spans spans = locate(events, windows);
     Matches candidates;
-    for (uint32_t probe = 0; probe < vetoed.size(); ++probe) {
-      for (uint32_t event = spans.first[probe]; event < spans.end[probe] && !vetoed[probe]; ++event) {
+    auto test = [&] {
+      reader.pause_point();
+      visit(events, candidates.take(select(*look.condition.program, events, candidates)));
+      candidates.anchors.clear();
+      candidates.events.clear();
+    };
+    for (uint32_t probe = 0; probe < settled.size(); ++probe) {
+      for (uint32_t event = spans.first[probe]; event < spans.end[probe] && !settled[probe]; ++event) {
         candidates.anchors.push_back(probe);
         candidates.events.push_back(event);
-        if (candidates.size() == kBatch) matcher.mark(events, std::exchange(candidates, {}), vetoed);
+        if (candidates.size() == kBatch) test();
       }
     }
-    if (candidates.size() > 0) matcher.mark(events, candidates, vetoed);
+    if (candidates.size() > 0) test();
   }
+}
+
+Indices Probes::select(const expr::Program& condition, const Events& events, const Matches& candidates) {
+  std::vector<expr::Values> inputs;
+  for (const Input& input : condition.inputs()) {
+    if (input.subject != Subject::kEvent)
+      inputs.push_back({column_for(input).data.data(), candidates.anchors.data()});
+    else if (input.source == expr::Source::kClass)
+      inputs.push_back({events.in_class(index_of(plan_.classes, input.name)), candidates.events.data()});
+    else
+      inputs.push_back({events.values(index_of(plan_.schema(), input.name)), candidates.events.data()});
+  }
+  Indices passed;
+  condition.select(inputs, candidates.size(), passed);
+  return passed;
+}
+
+// In the type that conditions are compiled for.
+const Column& Probes::column_for(const Input& input) {
+  const bool is_time = input.name == "time";
+  const Nanos offset = is_time ? member_offset(plan_, input.subject) : 0;
+  const auto [entry, added] = columns_.try_emplace({input.name, offset});
+  Column& column = entry->second;
+  if (!added) return column;
+  const Field& field = plan_.schema()[index_of(plan_.schema(), input.name)];
+  column = {field, Bytes(times_.size() * width(field.type), 0)};
+  for (size_t i = 0; i < times_.size(); ++i) {
+    if (is_time)
+      column.values<Nanos>()[i] = shifted(times_[i], offset);
+    else if (field.type == Type::kFloat32)
+      column.values<float>()[i] = static_cast<float>(points_[i][field.name[0] - 'x']);
+    else
+      column.values<double>()[i] = points_[i][field.name[0] - 'x'];
+  }
+  return column;
 }
 
 }  // namespace corrow

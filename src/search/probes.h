@@ -3,6 +3,7 @@
 #include "base/time_set.h"
 #include "search/events.h"
 #include "search/probe_volume.h"
+#include "search/window.h"
 
 // Probes are imagined pairs: a prompt at any time, and its delayed event ProbeSpec::dt later at the same
 // point.
@@ -17,12 +18,26 @@ void require_probes_suffice(const VetoPlan& veto);
 // The prompt times in `times`, and perhaps others, at which `look` matches. It doesn't depend on the pair.
 TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times);
 
-struct Probes {
-  std::vector<Nanos> times;  // Of their prompts; ascending.
-  std::vector<ProbeVolume::Point> points;
-};
+// Some probes, in one of their places.
+class Probes {
+ public:
+  // `times` are their prompts'. `points` is empty unless a look needs it, and must outlive this.
+  Probes(const Plan& plan, std::vector<Nanos> times, std::span<const ProbeVolume::Point> points)
+      : plan_(plan), times_(std::move(times)), points_(points) {}
 
-// Sets vetoed[i] for each probe that `look` matches.
-void mark_vetoed(Reader& reader, const Look& look, const Probes& probes, std::vector<uint8_t>& vetoed);
+  // Visits, in batches, the events that `look` matches for each probe until that is `settled`.
+  void for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
+                      const std::function<void(const Events&, const Matches&)>& visit);
+  // The indices of those of `candidates` that pass `condition`.
+  Indices select(const expr::Program& condition, const Events& events, const Matches& candidates);
+
+ private:
+  const Column& column_for(const expr::Input& input);
+
+  const Plan& plan_;
+  std::vector<Nanos> times_;
+  std::span<const ProbeVolume::Point> points_;
+  std::map<std::pair<std::string, Nanos>, Column> columns_;  // By name, and what is added to a time.
+};
 
 }  // namespace corrow

@@ -53,7 +53,7 @@ PromptChunk all_prompts(Reader& reader, RowRange rows) { return prompts_at(reade
 PromptChunk promising_prompts(Reader& reader, RowRange rows) {
   const Plan& plan = reader.plan();
   const Timeline::Segment& segment = reader.segment_at(rows.first);
-  Offsets window = *plan.search().window;
+  const Offsets window = plan.span();
   Scan scan(reader, Plan::kDelayedRole, {kAllTime}, {rows.first, segment.first_row + segment.rows});
   Tuples delayed(Subject::kDelayed, scan.next(kRareChunk));
   Windows windows = Windows::of(delayed, {Subject::kDelayed, -window.high}, {Subject::kDelayed, -window.low});

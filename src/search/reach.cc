@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "search/shifts.h"
+
 namespace corrow {
 namespace {
 
@@ -68,6 +70,7 @@ Offsets reach_of(const SearchRequest& request) {
     for (const NamedValue& output : near.outputs) add(output.value);
     for (const NamedValue& sum : near.sums) add(sum.value);
   }
+  if (search.shifts) reach.high = shifted(reach.high, search.shifts->all().back());
   return reach;
 }
 

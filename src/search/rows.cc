@@ -11,7 +11,7 @@ using expr::Subject;
 
 // Where a column of the result comes from.
 struct Source {
-  enum class Kind { kMember, kComputed, kNear };
+  enum class Kind { kMember, kComputed, kShift, kNear };
   Field field;
   Kind kind = Kind::kMember;
   size_t column = 0;  // In the plan's schema, or its near schema.
@@ -30,6 +30,7 @@ void add_member(const Plan& plan, Subject member, const std::string& prefix, std
   for (const auto& [name, value] : plan.search().defined)
     sources.push_back({.field = {prefix + name},
                        .kind = Source::Kind::kComputed,
+                       .member = member,
                        .defined = value.with_subject(Subject::kEvent, member)});
 }
 
@@ -41,6 +42,7 @@ std::vector<Source> all_sources(const Plan& plan) {
     add_member(plan, Subject::kDelayed, "delayed_", sources);
     sources.push_back({{"dt"}, Source::Kind::kComputed});
     if (plan.position_columns) sources.push_back({{"distance"}, Source::Kind::kComputed});
+    if (plan.search().shifts) sources.push_back({{"shift", Type::kInt64}, Source::Kind::kShift});
   }
   for (size_t column = 0; column < plan.near_schema.size(); ++column) {
     const Field& field = plan.near_schema[column];
@@ -98,6 +100,10 @@ class Rows : public Output {
   void add(const Tuples& pairs, Page& page) const override {
     for (const Source& source : sources_)
       if (source.kind == Source::Kind::kMember) pairs[source.member].prefetch(source.column);
+    // A member's own quantities are of its own time.
+    const auto unmoved = pairs.has(Subject::kDelayed) && !pairs[Subject::kDelayed].moves().empty()
+                             ? std::optional(pairs.in_delayed_place())
+                             : std::nullopt;
     Table& rows = page.rows;
     for (auto [source, out] : std::views::zip(sources_, rows.columns)) {
       Bytes valid;
@@ -105,9 +111,14 @@ class Rows : public Output {
         valid = pairs[source.member].append_to(out.data, source.column);
       } else if (source.kind == Source::Kind::kComputed) {
         const expr::Program& program = computed_[source.column];
-        Column values = program.evaluate(pairs.bind(program), pairs.size());
+        Column values = program.evaluate(
+            (source.member == Subject::kDelayed && unmoved ? *unmoved : pairs).bind(program), pairs.size());
         out.data += values.data;
         valid = std::move(values.valid);
+      } else if (source.kind == Source::Kind::kShift) {
+        out.data.resize(out.data.size() + pairs.size() * sizeof(Nanos));
+        std::ranges::transform(pairs[Subject::kDelayed].moves(), out.values<Nanos>().begin() + rows.rows,
+                               std::negate());
       } else {
         out.data += pairs.near.columns[source.column].data;
         valid = pairs.near.columns[source.column].valid;

@@ -47,10 +47,11 @@ Fit fit(const Recipe& recipe, const Plan& plan, const Question& question, const 
   };
 
   Fit found{.serves = true,
-            .suffices = envelope.is_for(outline) && std::ranges::all_of(question.search.vetoes, has_wider) &&
+            .suffices = envelope.is_for(outline) &&
+                        std::ranges::all_of(question.possible_vetoes(), has_wider) &&
                         std::ranges::all_of(question.search.near, has_wider, &NearSpec::look)};
   if (question.use == Question::kRole) return found;
-  for (const LookSpec& veto : asked.vetoes) {
+  for (const LookSpec& veto : plan.possible_vetoes()) {
     const size_t loose = first_wider(veto, envelope.loose_vetoes);
     found.doubts.push_back(loose < envelope.loose_vetoes ? doubt_of(loose) : 0);
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "expr/suggest.h"
+#include "search/shifts.h"
 #include "search/spec_bins.h"
 #include "search/spec_names.h"
 #include "search/spec_scope.h"
@@ -67,6 +68,12 @@ class SearchReader {
     else if (search["delayed"].given())
       search.refuse(
           R"(`delayed` needs a `window`, such as ["0 ns", "1 ms"]. For single events, give neither.)");
+    if (search["shifts"].given()) {
+      if (!spec_.window)
+        search["shifts"].refuse(
+            "a search for single events has no delayed event to shift. Give it a `window`.");
+      spec_.shifts = std::make_shared<Shifts>(search["shifts"]);
+    }
     spec_.prompt = search["prompt"].cut(scope(Context::kEvent));
     spec_.delayed = search["delayed"].cut(scope(Context::kEvent));
     for (const SpecEntry& veto : search["vetoes"].items(kMaxVetoes)) read_veto(veto);
@@ -116,7 +123,7 @@ class SearchReader {
  private:
   static SpecEntry checked(const SpecEntry& search) {
     search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
-                  "events", "gap_margin", "columns", "define", "tables"});
+                  "events", "gap_margin", "columns", "define", "tables", "shifts"});
     return search;
   }
 
@@ -180,6 +187,8 @@ class SearchReader {
     auto [from, to] = entry["window"].two(member ? R"(["-1 ms", "0 ns"])" : R"(["prompt - 1 ms", "prompt"])");
     look.from = read_window_end(from, member);
     look.to = read_window_end(to, member);
+    if (spec_.shifts && look.from.anchor == look.to.anchor && look.from.anchor == Subject::kDelayed)
+      look.place = Subject::kDelayed;
     look.where = entry["where"].cut(scope(Context::kVeto, member));
     if (look.from.anchor == look.to.anchor && look.from.offset > look.to.offset)
       spec_.warnings.push_back(
@@ -275,10 +284,15 @@ SearchRequest parse_search_request(const Json& json) {
   SpecEntry options = entry["options"];
   // The gateway has checked the options of a request that it narrowed.
   if (options.given() && !json.contains(kVariantsKey))
-    options.allow({"axes", "weight", "probes", "seed", "dt", "volume"});
+    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per"});
   if (request.output == SearchOutput::kHistogram) reader.read_histogram(options, request);
   request.probes = reader.read_probes(options);
+  if (options["per"].given()) {
+    if (request.output != SearchOutput::kLiveTime) options["per"].refuse("this goes only with live time.");
+    request.per = read_per(options["per"]);
+  }
   request.search = std::move(reader).spec();
+  if (request.search.shifts) request.search.vetoes = in_both_places(request.search.vetoes);
   if (request.output == SearchOutput::kLiveTime) {
     spell_out_tables(request.search);
     spell_out_vetoes(request.search);

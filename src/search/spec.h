@@ -57,6 +57,7 @@ struct LookSpec {
   WindowEnd to;
   Around around = Around::kNone;
   expr::Expression where;
+  expr::Subject place = expr::Subject::kPrompt;  // In which it looks around a shifted pair: see shifts.h.
 };
 
 struct NamedValue {
@@ -87,6 +88,8 @@ struct EventId {
   auto operator<=>(const EventId&) const = default;
 };
 
+class Shifts;
+
 struct SearchSpec {
   expr::Expression prompt;
   expr::Expression delayed;
@@ -95,6 +98,9 @@ struct SearchSpec {
   std::vector<ClassSpec> classes;  // Those with `with`, each after all that it uses.
   std::vector<LookSpec> vetoes;
   std::vector<NearSpec> near;
+  std::shared_ptr<const Shifts> shifts;  // Given these, `vetoes` has each twice: once for each place.
+  // Only in a search that stands for several: for each veto, one that sees no more than any of theirs.
+  std::vector<LookSpec> sure_vetoes;
 
   // These restrict the prompt, all at once. prompt_scope() applies all but `events`.
   std::optional<std::vector<RunRange>> runs;
@@ -130,6 +136,13 @@ struct ProbeSpec {
   std::optional<Nanos> sample_end;     // Likewise, where the whole scope's sample of events ends.
 };
 
+// The intervals for which live time is wanted, in place of runs.
+struct PerSpec {
+  static constexpr size_t kMostIntervals = 100'000;
+  Nanos step = 0;  // If it is not 0, they run from each multiple of it to the next.
+  std::vector<Interval> intervals;
+};
+
 struct SearchRequest {
   SearchSpec search;
   SearchOutput output = SearchOutput::kRows;
@@ -137,6 +150,8 @@ struct SearchRequest {
   std::vector<AxisSpec> axes;              // Of a histogram: one or two.
   std::optional<expr::Expression> weight;  // Likewise. It sees what an axis sees.
   ProbeSpec probes;
+  std::optional<PerSpec> per;
+  bool stands_for_several = false;  // Its pairs are those of a sweep's searches, and perhaps more.
 };
 
 // The key by which a narrowed request keeps the columns of the whole. It is not for users to give.

@@ -47,9 +47,9 @@ std::optional<Nanos> iso_time(const std::string& text) {
 }
 
 // A list may be long, so a place is named only where it may be needed.
-TimeSet read_times(const SpecEntry& entry) {
+std::vector<Interval> read_intervals(const SpecEntry& entry, size_t most) {
   std::vector<Interval> times;
-  for (const Json& item : entry.list(kMaxRanges)) {
+  for (const Json& item : entry.list(most)) {
     const bool is_pair = item.is_array() && item.size() == 2;
     if (auto start = is_pair ? as_time(item[0]) : std::nullopt,
         end = is_pair ? as_time(item[1]) : std::nullopt;
@@ -67,7 +67,7 @@ TimeSet read_times(const SpecEntry& entry) {
     }
     bad.refuse("this ends before it starts. Swap the two.");
   }
-  return united(std::move(times));
+  return times;
 }
 
 // Every node reads every pick, so a place is named only for a bad one.
@@ -196,13 +196,20 @@ void read_scope(const SpecEntry& search, SearchSpec& spec) {
     for (const SpecEntry& item : runs.json().is_array() ? runs.items(kMaxRanges) : std::vector{runs})
       spec.runs->push_back(read_run_range(item));
   }
-  if (search["times"].given()) spec.times = read_times(search["times"]);
+  if (search["times"].given()) spec.times = united(read_intervals(search["times"], kMaxRanges));
   if (search["events"].given()) spec.events = read_picks(search["events"]);
   if (SpecEntry margin = search["gap_margin"]; margin.given()) {
     spec.gap_margin = margin.offset();
     if (spec.gap_margin < 0)
       margin.refuse("this is negative. Give the time to leave out after each gap, such as \"1.2 s\".");
   }
+}
+
+PerSpec read_per(const SpecEntry& entry) {
+  if (entry.json().is_array()) return {.intervals = read_intervals(entry, PerSpec::kMostIntervals)};
+  const Nanos step = entry.offset();
+  if (step <= 0) entry.refuse(R"(this must be above 0, such as "1 h", or a list of [start, end].)");
+  return {step};
 }
 
 PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline) {

@@ -48,11 +48,17 @@ struct Sight {
   }
 };
 
-Sight sight_of(const ClassSpec& spec, Subject member) {
+Sight sight_of(const ClassSpec& spec, Subject member, Subject place) {
   const Input input{.source = Source::kClass, .subject = member, .name = spec.name};
   const Expression where =
       spec.where.with_subject(Subject::kEvent, member).with_subject(Subject::kOther, Subject::kEvent);
-  return {{spec.name, spec.with, {member, spec.window.low}, {member, spec.window.high}, Around::kNone, where},
+  return {{spec.name,
+           spec.with,
+           {member, spec.window.low},
+           {member, spec.window.high},
+           Around::kNone,
+           where,
+           place},
           {{input, exactly(0)}},
           {{input, exactly(1)}},
           {{input, exactly(1)}},
@@ -104,7 +110,8 @@ class CutReader {
  public:
   CutReader(SearchSpec& search, Assumptions known) : search_(search), known_(std::move(known)) {
     for (const ClassSpec& spec : search.classes)
-      for (Subject member : {Subject::kPrompt, Subject::kDelayed}) sights_.push_back(sight_of(spec, member));
+      for (Subject member : {Subject::kPrompt, Subject::kDelayed})
+        sights_.push_back(sight_of(spec, member, search.shifts ? member : Subject::kPrompt));
     for (const NearSpec& spec : search.near) sights_.push_back(sight_of(spec));
   }
 

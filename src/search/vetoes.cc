@@ -47,6 +47,7 @@ Tuples apply_vetoes(Candidates candidates, Page& page) {
   std::vector<uint8_t> dropped(pairs.size());
   const Indices doubtful = indices_where(doubts.size(), [&](uint32_t pair) { return doubts[pair] != 0; });
   size_t left = pairs.size();
+  std::optional<Tuples> moved;
   for (uint32_t veto : order_of_vetoes(plan)) {
     Indices tried;
     if (veto < bits.size() && bits[veto] != 0) {
@@ -59,7 +60,10 @@ Tuples apply_vetoes(Candidates candidates, Page& page) {
     }
     if (const size_t before = tried.size(); before > 0) {
       const auto began = Clock::now();
-      for (const Look& look : plan.vetoes[veto].looks) mark_matched(pairs, look, tried, dropped);
+      const bool moves = plan.vetoes[veto].place == Subject::kDelayed;
+      if (moves && !moved) moved = pairs.in_delayed_place();
+      for (const Look& look : plan.vetoes[veto].looks)
+        mark_matched(moves ? *moved : pairs, look, tried, dropped);
       plan.veto_yields[veto].nanoseconds += std::chrono::nanoseconds(Clock::now() - began).count();
       plan.veto_yields[veto].dropped += before - tried.size();
       left -= before - tried.size();

@@ -16,6 +16,7 @@ def test_the_analysis_recovers_the_reactor_rate_and_the_capture_time(cluster, db
     assert found.accidentals > 0.05 * found.pairs, "the subtraction matters"
     by_width_alone = db.snapshot().count(window=OFF_TIME, **SELECTION) / 2000
     # Off time a second 3 ms follows each of 3.9 muons a second; on time, only 0.5 ms more does.
-    assert found.accidentals / by_width_alone == pytest.approx(1 + 3.9 * 0.0025, abs=0.003)
+    # Off time, the last 3 s of each run are lost too.
+    assert found.accidentals / by_width_alone == pytest.approx(1 + 3.9 * 0.0025 + 3 / 1000, abs=0.003)
     assert abs(rate.value - 40_000) < 2.5 * rate.error < 4000
     assert abs(capture.value - 200) < 2.5 * capture.error < 25

@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 
-IDENTITY = ["prompt_run", "prompt_event", "delayed_run", "delayed_event"]
+IDENTITY = ["prompt_run", "prompt_event", "delayed_run", "delayed_event", "shift"]
 
 
 def _identities(table):

@@ -67,11 +67,12 @@ class Events:
 class Rows:
     """A scope whose bare names are the columns and classes of some rows, or else `extra` values."""
 
-    def __init__(self, events, rows, members=None, extra=None):
+    def __init__(self, events, rows, members=None, extra=None, moved=0):
         self.events = events
         self.rows = rows
         self.members = members or {}
         self.extra = extra or {}
+        self.moved = moved  # How much later than they are these rows are imagined.
 
     def __len__(self):
         return len(self.rows)
@@ -91,7 +92,10 @@ class Rows:
         if name in ("r", "rho") and name not in self.events.columns:
             x, y, z = self.position()
             return np.sqrt(x * x + y * y + z * z if name == "r" else x * x + y * y)
-        return exact(self.events.columns[name][self.rows])
+        return exact(self.time() if name == "time" else self.events.columns[name][self.rows])
+
+    def time(self):
+        return self.events.time[self.rows] + self.moved
 
     def position(self):
         return [real(self.events.columns[axis][self.rows]) for axis in "xyz"]
@@ -102,7 +106,7 @@ class Rows:
             return np.sqrt(dx * dx + dy * dy + dz * dz)
 
     def dt(self, member):
-        return self.events.time[member.rows] - self.events.time[self.rows]
+        return member.time() - self.time()
 
     def line_distance(self, member, x, y, z, ux, uy, uz):
         dx, dy, dz = (a - b for a, b in zip(member.position(), (x, y, z), strict=True))

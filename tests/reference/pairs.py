@@ -34,6 +34,18 @@ def edge(text):
     return (anchor[1], constant(text.replace(anchor[1], "0"))) if anchor else ("member", constant(text))
 
 
+def shifts_of(spec):
+    shifts = spec.get("shifts", [0])
+    if isinstance(shifts, dict):
+        return [constant(shifts["from"]) + n * constant(shifts["step"]) for n in range(shifts["count"])]
+    return [constant(each) for each in shifts]
+
+
+def places_of(spec):
+    """The members at whose times a veto is tried."""
+    return ["prompt", "delayed"] if "shifts" in spec else ["prompt"]
+
+
 class Pairs:
     """One search's answer. `left` holds how many were left after each step, by the step's name."""
 
@@ -41,6 +53,7 @@ class Pairs:
         self.spec = spec
         self.events = Events(table, spec, watermark)
         self.rows = self._combinations()  # The rows of "prompt" and, unless it finds singles, "delayed".
+        self.shift = self.rows.pop("shift", np.zeros(len(self), dtype=np.int64))
         self.near = {}  # Masked arrays.
         self.left = {"window": len(self)}
         for name, definition in spec.get("near", {}).items():
@@ -49,8 +62,9 @@ class Pairs:
         self.left["where"] = len(self)
         for number, veto in enumerate(spec.get("vetoes", [])):
             keep = np.ones(len(self), dtype=bool)
-            for pairs, _ in self._hits(veto):
-                keep[pairs] = False
+            for place in places_of(spec):
+                for pairs, _ in self._hits(veto, place):
+                    keep[pairs] = False
             self._keep(keep)
             self.left[veto.get("name", f"veto {number + 1}")] = len(self)
 
@@ -69,9 +83,11 @@ class Pairs:
             for member, rows in self.rows.items()
             for name, values in self.events.columns.items()
         }
-        for member, rows in self._members(slice(None)).items():
+        for member in self.rows:
+            rows = self._members(slice(None), member)[member]
             columns |= {f"{member}_{name}": rows.name(name).tolist() for name in self.events.defined}
         columns |= self._measures(self._members(slice(None)))
+        columns |= {"shift": self.shift} if "shifts" in self.spec else {}
         near = {name: pa.array(values.data.tolist(), mask=values.mask) for name, values in self.near.items()}
         return pa.table(columns | near)
 
@@ -84,14 +100,20 @@ class Pairs:
         if "window" not in spec:
             return {"prompt": prompts}
         start, end = (events.time[prompts] + constant(each) for each in spec["window"])
+        candidates = events.passing(spec.get("delayed"))
         found = [
-            np.stack([prompts[i], delayed])[:, delayed > prompts[i]]
-            for i, delayed in events.within(events.passing(spec.get("delayed")), start, end)
+            np.stack([prompts[i], delayed, np.full(len(i), shift)])[:, delayed > prompts[i]]
+            for shift in shifts_of(spec)
+            for i, delayed in events.within(candidates, start + shift, end + shift)
         ]
-        return dict(zip(["prompt", "delayed"], np.concatenate(found, axis=1), strict=True))
+        found = np.concatenate(found, axis=1)
+        found = found[:, np.lexsort(found[::-1])] if "shifts" in spec else found
+        return dict(zip(["prompt", "delayed", "shift"], found, strict=True))
 
-    def _members(self, pairs):
-        return {name: Rows(self.events, rows[pairs]) for name, rows in self.rows.items()}
+    def _members(self, pairs, place="prompt"):
+        """One member of a shifted pair stays in its place, and the other is brought to it."""
+        moves = {"prompt": self.shift[pairs], "delayed": -self.shift[pairs], place: 0}
+        return {name: Rows(self.events, rows[pairs], moved=moves[name]) for name, rows in self.rows.items()}
 
     def _measures(self, members):
         if "delayed" not in members:
@@ -103,16 +125,17 @@ class Pairs:
 
     def _keep(self, keep):
         self.rows = {name: rows[keep] for name, rows in self.rows.items()}
+        self.shift = self.shift[keep]
         self.near = {name: values[keep] for name, values in self.near.items()}
 
-    def _hits(self, veto):
+    def _hits(self, veto, place):
         """Yields (pair, row) arrays, in order: every event that hits a pair."""
         around = veto.get("around", "prompt")
         sides = [around] if around in self.rows else list(self.rows)
-        windows = [self._window(veto, side) for side in sides]
+        windows = [self._window(veto, side, place) for side in sides]
         start, end = np.min([w[0] for w in windows], axis=0), np.max([w[1] for w in windows], axis=0)
         for pairs, rows in self.events.within(self.events.passing(veto.get("events")), start, end):
-            members, time = self._members(pairs), self.events.time[rows]
+            members, time = self._members(pairs, place), self.events.time[rows]
             hits = [
                 (low[pairs] <= time)
                 & (time <= high[pairs])
@@ -124,17 +147,21 @@ class Pairs:
                 hit &= rows != member.rows
             yield pairs[hit], rows[hit]
 
-    def _window(self, veto, side):
-        edges = [edge(text) for text in veto["window"]]
-        anchors = self.rows | {"member": self.rows[side]}
-        return [self.events.time[anchors[anchor]] + offset for anchor, offset in edges]
+    def _window(self, veto, side, place):
+        members = self._members(slice(None), place)
+        anchors = members | {"member": members[side]}
+        return [anchors[anchor].time() + offset for anchor, offset in map(edge, veto["window"])]
 
     def _add_near(self, name, definition):
         count = np.zeros(len(self), dtype=np.int64)
         picked = np.zeros(len(self), dtype=np.int64)
         sums = {column: np.zeros(len(self)) for column in definition.get("sums", {})}
-        for pairs, rows in self._hits(definition):
-            seen = Rows(self.events, rows, self._members(pairs))
+        anchors = {
+            edge(text)[0].replace("member", definition.get("around", "")) for text in definition["window"]
+        }
+        place = "delayed" if anchors == {"delayed"} else "prompt"
+        for pairs, rows in self._hits(definition, place):
+            seen = Rows(self.events, rows, self._members(pairs, place))
             hit, first, sizes = np.unique(pairs, return_index=True, return_counts=True)
             count[hit] = sizes
             for column, totals in sums.items():
@@ -149,6 +176,6 @@ class Pairs:
             picked[hit] = rows[first + sizes - 1 if definition.get("pick", "last") == "last" else first]
         self.near |= {f"{name}_{column}": np.ma.array(totals, mask=False) for column, totals in sums.items()}
         self.near[f"{name}_count"] = np.ma.array(count, mask=np.zeros(len(self), dtype=bool))
-        scope = Rows(self.events, picked, self._members(slice(None)))
+        scope = Rows(self.events, picked, self._members(slice(None), place))
         for column, text in definition.get("columns", {}).items():
             self.near[f"{name}_{column}"] = np.ma.array(evaluate(text, scope), mask=count == 0)

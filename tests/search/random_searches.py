@@ -191,6 +191,15 @@ class Searches:
         columns = {"gap": f"dt({member})", "far": f"distance({member})", "id": "event", "charge": "energy"}
         return self.veto() | {"pick": self.pick("first", "last"), "columns": columns}
 
+    def shifts(self):
+        """Their windows may overlap, touch or lie apart, and they come in any order."""
+        unit = self.pick(*self.sample.spans[1:])
+        if self.chance(0.3):
+            return {"from": self.pick(0, unit, 7 * unit), "step": duration(unit), "count": self.pick(1, 3, 8)}
+        return [
+            self.pick(n * unit, duration(n * unit)) for n in self.random.sample(range(40), self.pick(1, 2, 6))
+        ]
+
     def scope(self):
         scope = {}
         if self.chance(0.15):

@@ -37,6 +37,8 @@ def register(commands: Commands) -> None:
         "--volume", metavar="CUT", help="for --live-time: where pairs occur, if no cut says so"
     )
 
+    parser.add_argument("--per", metavar="TIME", help='for --live-time: a row for each such time, as "1 h"')
+
     parser = commands.add("compare", compare)
     _add_search(parser)
     parser.add_argument(
@@ -82,13 +84,14 @@ def search(options: Options) -> None:
         _refuse_to_overwrite(options.file, options.output)
     if options.volume is not None and not options.live_time:
         raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
+    if options.per is not None and not options.live_time:
+        raise InputError("--per goes only with --live-time")
     if options.weight is not None and not options.histogram:
         raise InputError("--weight goes only with --histogram")
     if not options.output:
         import_arrow_without_numpy()
     arguments, own_snapshot = _read_search(options)
-    if options.volume is not None:
-        arguments["volume"] = options.volume
+    arguments |= {key: value for key in ("volume", "per") if (value := getattr(options, key)) is not None}
     if options.histogram:
         arguments |= {"axes": [_axis(*words) for words in options.histogram], "weight": options.weight}
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
@@ -183,6 +186,12 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--table", action="append", type=_named, metavar="NAME=FILE", help="add or replace a table"
     )
+    parser.add_argument(
+        "--shifts",
+        nargs=3,
+        metavar=("FROM", "STEP", "COUNT"),
+        help='look for the delayed event that much later, as "2 s" "2 ms" 1000',
+    )
     parser.add_argument("--good-runs", metavar="LIST", help="keep to the runs and times in this file")
     parser.add_argument(
         "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
@@ -203,6 +212,9 @@ def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
         for key in ("columns", "good_runs", "max_rows", "skims")
         if (value := getattr(options, key)) is not None
     }
+    if options.shifts:
+        first, step, count = options.shifts
+        given["shifts"] = {"from": first, "step": step, "count": int(count) if count.isdecimal() else count}
     if not is_saved_result(options.file):
         return narrowed(
             _redefined(read_search(options.file), options), options.runs, options.times
@@ -265,15 +277,12 @@ def _refuse_to_overwrite(source: str, output: str) -> None:
 
 
 def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -> str:
-    from corrow.display import text_table
-    from corrow.times import SECOND
+    from corrow.display import live_time_cells, text_table
 
     if options.cut_flow:
         return text_table(["step", "left"], snapshot.cut_flow(**arguments).items())
     if options.live_time:
-        runs = snapshot.live_time(**arguments).to_pylist()
-        rows = ([run["run"], *(run[key] / SECOND for key in ("recorded", "live", "error"))] for run in runs)
-        return text_table(["run", "recorded [s]", "live [s]", "error [s]"], rows)
+        return text_table(*live_time_cells(snapshot.live_time(**arguments)))
     if options.histogram:
         bins = snapshot.histogram_table(arguments.pop("axes"), **arguments).to_pydict()
         return text_table(list(bins), zip(*bins.values(), strict=True))

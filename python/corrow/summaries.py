@@ -1,0 +1,32 @@
+"""Cut flows, live times and histograms, from the cluster's report to a table."""
+
+import pyarrow as pa
+
+from corrow import histograms
+from corrow.wire import Json
+
+OUTPUTS = ("cut_flow", "live_time", "histogram")
+_OPTIONS = {"live_time": ("probes", "seed", "dt", "volume", "per"), "histogram": ("axes", "weight")}
+
+
+def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
+    """The keys of the search, and the options of this output."""
+    names = _OPTIONS.get(output, ())
+    return (
+        {key: value for key, value in arguments.items() if key not in names},
+        {key: arguments[key] for key in names if arguments.get(key) is not None},
+    )
+
+
+def table(report: Json, output: str, arguments: Json) -> pa.Table:
+    if output == "histogram":
+        return pa.table(histograms.to_columns(report[output]))
+    if output == "cut_flow":
+        types = {"step": pa.string(), "count": pa.int64()}
+    else:
+        by_run = arguments.get("per") is None
+        # The time under many shifts soon passes 64 bits of nanoseconds.
+        time = pa.int64() if arguments.get("shifts") is None else pa.float64()
+        types = {"run": pa.uint32()} if by_run else {"start": pa.int64(), "end": pa.int64()}
+        types |= {"recorded": time, "live": time, "error": pa.float64()}
+    return pa.Table.from_pylist(report[output], pa.schema(types))
