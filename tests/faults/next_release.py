@@ -18,8 +18,9 @@ OWN_LEVEL = "this_release().level"
 
 PATCHES = {
     "src/base/release.cc": {
-        "return kRelease;": f"""static constexpr Release kNext{{"{NAME}", kRelease.level, kRelease.level + 1}};
-                                return kNext;""",
+        "return kRelease;": f"""
+            static constexpr Release kNext{{"{NAME}", kRelease.level, kRelease.level + 1}};
+            return kNext;""",
     },
     "src/worker/slice_call.cc": {
         "message.set_level(call.query.level);": f"""message.set_level(call.query.level);
