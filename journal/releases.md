@@ -40,23 +40,25 @@ five voters, one forgotten node costs the quorum until it is upgraded or declare
 
 ## Checked by hand, against the real 0.3.0
 
-Five runs were loaded under 0.3.0. The node left behind was the catalog's leader.
+Five runs were loaded under 0.3.0. The node left behind was the catalog's leader, unless the row says otherwise.
 
 | Case | Seen |
 |---|---|
-| One of 7 never stopped | The rest were ready in 2.8 s. Its member was ordered to stop within a second |
+| One of 7, or of 12, never stopped | The rest were ready in 2.8 and 2.2 s. Of 7, its member was ordered to stop about a second later |
+| One of 9 without a vote, never stopped or paused | Ready in 2.5 and 2.7 s. Its heartbeats were refused |
 | One of 7 paused, and woken afterwards | Ready in 5.8 s. Its member ended on waking |
 | One of 7 restarted on 0.3.0 | Ready in 1.9 s |
 | One of 5 never stopped | No quorum, with the node named. Ready at once after `declare-lost` |
 | One new among 7 old | It waited and named the others, who went on loading. It rejoined on 0.3.0 |
 | All 7 back to 0.3.0 after the upgrade | None started. On 0.4.0 again, every event was there |
 
-In the first four, 10 of 10 counts were right, and the status named the node. Asked directly, it refused a load, the latest snapshot and pinned ones, each as retryable.
+With one old node, 10 of 10 counts were right, and the status named the node. Asked directly, it refused a load, the latest snapshot and pinned ones, each as retryable.
 
 ## Under load
 
 `tests/faults/test_upgrade.py` restarts seven nodes eleven times: forth, one back, forth, and after finalising one that is kept out. In its first run, on a machine with
-three times more work than cores, none of 1,351 searches, counts and fetches failed, and the longest gap between saved batches was 1.04 s.
+three times more work than cores, none of 1,351 searches, counts and fetches failed, and the longest gap between saved batches was 1.04 s. A second run had 1.02 s,
+just as a node stopped, and otherwise at most 0.53 s. With the gate taken out of the stand-in, the test failed: the old nodes refused the dataset.
 
 The stand-in for the next release compiles three patched files and links them ahead of the libraries, in 12 s. A copy of the tree, as for
 planted bugs, is as quick only while the compiler's cache holds everything.
