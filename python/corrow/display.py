@@ -39,7 +39,7 @@ def text_table(headings: Sequence[str], rows: Iterable[Sequence[Any]]) -> str:
     )
 
 
-def live_time_cells(table: pa.Table) -> tuple[list[str], list[list[Any]]]:
+def summary_cells(table: pa.Table) -> tuple[list[str], list[list[Any]]]:
     """Headings and rows, with lengths of time in seconds and moments in ISO 8601."""
     headings, columns = [], []
     for name, values in table.to_pydict().items():

@@ -27,6 +27,10 @@ class Query:
         self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
     ) -> None:
         self.search = {key: value for key, value in search.items() if value is not None}
+        if "sweep" in self.search:
+            raise InputError(
+                "this search has `sweep`, so it is many: use `corrow sweep`, or snapshot.sweep()"
+            )
         self.report: Json = {}
         self.schema = pa.schema([])
         self._db = db
@@ -44,6 +48,12 @@ class Query:
         if "tables" in self.search:
             self.search["tables"], packed = tables.prepared(self.search["tables"])
             self._request["search"] = self.search | {"tables": packed}
+
+    def vary(self, changes: list[Json]) -> None:
+        """Makes it a sweep: the report's `sweep` then has one for the search with each of these changes."""
+        self._request["sweep"] = [
+            own | {"tables": tables.prepared(own["tables"])[1]} if "tables" in own else own for own in changes
+        ]
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
@@ -80,6 +90,8 @@ class Query:
 
 
 def _nothing_in_scope(report: Json) -> bool:
+    if "live_time" in report.get("sweep", [{}])[0]:
+        return all(map(_nothing_in_scope, report["sweep"]))
     if "live_time" in report:  # It counts no entries.
         return not any(row["recorded"] for row in report["live_time"])
     return report.get("entries") == 0

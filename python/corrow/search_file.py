@@ -11,7 +11,7 @@ from corrow.errors import InputError
 from corrow.text_files import read_json, read_text, read_toml
 
 # Tables whose keys the user chose, and so keep their case.
-_NAMED = ("classes", "near", "columns", "sums", "define", "tables")
+_NAMED = ("classes", "near", "columns", "sums", "define", "tables", "sweep")
 # The search's own keys whose value is text, and so would pass for a class.
 _TEXT_KEYS = ("prompt", "delayed", "where", "runs", "gap_margin", "good_runs")
 
@@ -24,10 +24,12 @@ def read_search(path: PathLike) -> dict[str, Any]:
         _check_headings(search, path)
     if not search:
         raise InputError(f'{path} holds no search; to list every event, write prompt = "true"')
-    if isinstance(good_runs := search.get("good_runs"), str):
-        search["good_runs"] = Path(path).parent / good_runs
-    if isinstance(tables := search.get("tables"), dict):
-        search["tables"] = {name: _beside(path, table) for name, table in tables.items()}
+    changes = search["sweep"] if isinstance(search.get("sweep"), list) else []
+    for keys in (search, *(each for each in changes if isinstance(each, dict))):
+        if isinstance(good_runs := keys.get("good_runs"), str):
+            keys["good_runs"] = Path(path).parent / good_runs
+        if isinstance(tables := keys.get("tables"), dict):
+            keys["tables"] = {name: _beside(path, table) for name, table in tables.items()}
     return search
 
 

@@ -1,6 +1,6 @@
 """A fixed view of a dataset, and the questions that it answers."""
 
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
 from functools import cached_property
@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from corrow import histograms, summaries
+from corrow import histograms, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
@@ -104,10 +104,20 @@ class Snapshot:
 
         With an `output` of "cut_flow", "live_time" or "histogram" it saves that table instead.
         """
+        if search.get("sweep") is not None:
+            table = self.sweep_table(search, output)
+            keys, options = summaries.split_options(search, output)
+            kept = sweeps.with_content(keys, lambda some: self._query(some).search)
+            save_table(
+                path,
+                table,
+                Origin(self.db.dataset, self.id, kept, self.watermark, None, output, options or None),
+            )
+            return len(table)
         if output != "rows":
             query, table = self._summary(search, output)
-            options = summaries.split_options(search, output)[1] or None
-            save_table(path, table, replace(self._origin(query), output=output, options=options))
+            options = summaries.split_options(search, output)[1]
+            save_table(path, table, replace(self._origin(query), output=output, options=options or None))
             return len(table)
         query = self._query(search)
 
@@ -144,7 +154,7 @@ class Snapshot:
 
     def cut_flow(self, /, **search: Any) -> dict[str, int]:
         """What is left after each step and each veto, in order."""
-        return {row["step"]: row["count"] for row in self._query(search, "cut_flow").finish()["cut_flow"]}
+        return summaries.steps(self._query(search, "cut_flow").finish())
 
     def histogram(self, axes: Json | Sequence[Json], /, **search: Any) -> Any:
         """A `hist.Hist` over one or two axes, each `{"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}`.
@@ -152,12 +162,12 @@ class Snapshot:
         An axis may have `edges` instead of `bins` and `range`. The nodes fill it, so no pair travels.
         With `weight`, an expression, each pair adds that instead of 1.
         """
-        search["axes"] = [axes] if isinstance(axes, dict) else axes
+        search["axes"] = axes
         return histograms.to_hist(self._query_with_options(search, "histogram").finish()["histogram"])
 
     def histogram_table(self, axes: Json | Sequence[Json], /, **search: Any) -> pa.Table:
         """The same with a row for each bin: its edges, `count`, and with a weight, `sum` and `variance`."""
-        return self._summary(search | {"axes": [axes] if isinstance(axes, dict) else axes}, "histogram")[1]
+        return self._summary(search | {"axes": axes}, "histogram")[1]
 
     def live_time(self, /, **search: Any) -> pa.Table:
         """For each `run`, the time `recorded`, what is `live` after the vetoes, and its `error`; in ns.
@@ -166,6 +176,33 @@ class Snapshot:
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
         """
         return self._summary(search, "live_time")[1]
+
+    def sweep(self, searches: Iterable[Json] | Json, /, output: str = "count", **shared: Any) -> list[Any]:
+        """For each search in order, what `count`, `cut_flow`, `histogram` or `live_time` would give.
+
+        Searches that differ only in cut values and window ends share their work. Other arguments, such as
+        `axes`, hold for all. `searches` may also be one search that has the key `sweep`.
+        """
+        whole, reports = self._sweep(searches, output, shared)
+        if output == "count":
+            return [report["count"] for report in reports]
+        if output == "cut_flow":
+            return [summaries.steps(report) for report in reports]
+        if output == "histogram":
+            return [histograms.to_hist(report[output]) for report in reports]
+        return [
+            summaries.table(report, output, search) for search, report in zip(whole, reports, strict=True)
+        ]
+
+    def sweep_table(
+        self, searches: Iterable[Json] | Json, /, output: str = "count", **shared: Any
+    ) -> pa.Table:
+        """The same answers in one table. Its column `search` numbers them from 0.
+
+        Given a search whose `sweep` has names, the table has a column for each name instead.
+        """
+        whole, reports = self._sweep(searches, output, shared)
+        return sweeps.table(whole, reports, output, sweeps.labels(searches, len(whole)))
 
     def explain(self, /, **search: Any) -> Json:
         """Whether a shortlist or the bands would serve each role and why, and the rows that it would test."""
@@ -185,9 +222,16 @@ class Snapshot:
         return compare(self.search(**search), later.search(**search), runs, hidden)
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
-        if search.get("good_runs") is not None:
-            search = self._list_at(search["good_runs"]).restrict(search)
-        return Query(self.db, self.id, search, output, **options)
+        return Query(self.db, self.id, self._in_good_runs(search), output, **options)
+
+    def _in_good_runs(self, search: Json) -> Json:
+        return (
+            search if search.get("good_runs") is None else self._list_at(search["good_runs"]).restrict(search)
+        )
+
+    def _sweep(self, searches: Any, output: str, shared: Json) -> tuple[list[Json], list[Json]]:
+        whole = sweeps.listed(searches, shared)
+        return whole, sweeps.reports(whole, output, self._in_good_runs, self._query)
 
     def _query_with_options(self, arguments: Json, output: str) -> Query:
         search, options = summaries.split_options(arguments, output)

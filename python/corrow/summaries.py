@@ -12,10 +12,14 @@ _OPTIONS = {"live_time": ("probes", "seed", "dt", "volume", "per"), "histogram":
 def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
     """The keys of the search, and the options of this output."""
     names = _OPTIONS.get(output, ())
-    return (
-        {key: value for key, value in arguments.items() if key not in names},
-        {key: arguments[key] for key in names if arguments.get(key) is not None},
-    )
+    options = {key: arguments[key] for key in names if arguments.get(key) is not None}
+    if isinstance(options.get("axes"), dict):
+        options["axes"] = [options["axes"]]
+    return {key: value for key, value in arguments.items() if key not in names}, options
+
+
+def steps(report: Json) -> dict[str, int]:
+    return {row["step"]: row["count"] for row in report["cut_flow"]}
 
 
 def table(report: Json, output: str, arguments: Json) -> pa.Table:

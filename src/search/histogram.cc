@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "search/exact_sums.h"
+#include "search/ladders.h"
 #include "search/output.h"
 
 namespace corrow {
@@ -106,6 +107,24 @@ class PageFiller : public Output {
     if (saved_.size() >= kMostSaved) flush(page);
   }
 
+  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) const override {
+    Indices cells(pairs.size());
+    for (const Axis& axis : axes_) axis.refine(pairs, cells);
+    const std::vector<double> weights = weight_ ? pairs.evaluate(*weight_) : std::vector<double>();
+    for (size_t variant = 0; variant < variants; ++variant) {
+      saved_ = sets.rows(variant);
+      if (saved_.empty()) continue;
+      std::vector<double> own;
+      if (weight_)
+        own.assign_range(saved_ | std::views::transform([&](uint32_t pair) { return weights[pair]; }));
+      for (uint32_t& pair : saved_) pair = cells[pair];
+      if (weight_) sums_.add(saved_, own);
+      const size_t before = page.tally.size();
+      flush(page);
+      for (auto& [key, number] : std::span(page.tally).subspan(before)) key = key_for(variant, key);
+    }
+  }
+
   void flush(Page& page) const {
     if (saved_.size() < cells_) {
       page.tally.append_range(
@@ -136,6 +155,17 @@ class Histogram : public Output {
   explicit Histogram(const Plan& plan) {
     for (const AxisSpec& spec : plan.request.axes) cells_ *= axes_.emplace_back(spec, plan).cells();
     if (plan.request.weight) weight_ = plan.compile(*plan.request.weight);
+  }
+
+  size_t bins() const override {
+    // A bin's count, and the digits that its two exact sums usually take.
+    constexpr size_t kCountsWithWeight = 16;
+    return cells_ * (weight_ ? kCountsWithWeight : 1);
+  }
+  bool needs_near() const override { return PageFiller(axes_, cells_, weight_).needs_near(); }
+
+  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) const override {
+    PageFiller(axes_, cells_, weight_).add_sets(pairs, sets, variants, page);
   }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {

@@ -14,6 +14,7 @@
 #include "search/probes.h"
 #include "search/reach.h"
 #include "search/shifts.h"
+#include "search/varied_vetoes.h"
 
 namespace corrow {
 namespace {
@@ -33,10 +34,11 @@ uint64_t key_of(const Cell& cell, Sum sum) { return kFirstOutputKey + cell.index
 struct PlacedLook {
   const Look* look;
   Subject place;
+  const VariedLook* varied = nullptr;
 };
 
-bool needs_position(const PlacedLook& placed) {
-  return std::ranges::any_of(placed.look->condition.program->inputs(), [](const expr::Input& input) {
+bool reads_position(const expr::Program& condition) {
+  return std::ranges::any_of(condition.inputs(), [](const expr::Input& input) {
     return input.subject != Subject::kEvent && input.name != "time";
   });
 }
@@ -70,11 +72,13 @@ class BothPlaces {
 
 class LiveTime : public Output {
  public:
-  explicit LiveTime(const Plan& plan)
+  LiveTime(const Plan& plan, std::span<const SearchSpec> variants)
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
         cells_(plan, probe_times(plan, Subject::kPrompt)),
-        delayed_times_(common_times(delayed_is_recorded(plan), probe_times(plan, Subject::kDelayed))) {
+        delayed_times_(common_times(delayed_is_recorded(plan), probe_times(plan, Subject::kDelayed))),
+        variants_(variants.size()),
+        varied_(varied_vetoes(plan, variants)) {
     if (plan.search().events)
       fail(Fault::kInput, "live time: picked `events` cover no time. Use `runs` or `times`.");
     for (const Cell& cell : cells_.all())
@@ -83,16 +87,27 @@ class LiveTime : public Output {
             Fault::kInput,
             R"(live time: under all shifts, run {} comes to over 292 years. Ask for it in parts, with per = "1 d".)",
             cell.run);
-    for (const VetoPlan& veto : plan.vetoes) {
-      require_probes_suffice(veto);
-      for (const Look& look : veto.looks)
-        (depends_on_pair(look) ? probed_ : exact_).push_back({&look, veto.place});
+    bool needs_position = false;
+    for (const auto& [veto, varied] : std::views::zip(plan.vetoes, varied_)) {
+      std::vector<expr::Program> conditions;
+      for (size_t side = 0; const Look& look : veto.looks) {
+        const VariedLook* own = varied.empty() ? nullptr : &varied[side++];
+        (depends_on_pair(look) ? probed_ : exact_).push_back({&look, veto.place, own});
+        if (look.condition.program) conditions.push_back(*look.condition.program);
+        if (own) conditions.append_range(own->ladders.programs());
+        check(!own || depends_on_pair(look), "variants differ only in vetoes that are probed");
+      }
+      for (const expr::Program& condition : conditions) require_probes_suffice(veto.name, condition);
+      needs_position |= std::ranges::any_of(conditions, reads_position);
     }
-    if (!std::ranges::any_of(probed_, needs_position)) return;
+    std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
+    if (!needs_position) return;
     volume_.emplace(volume_cut(plan.request));
     place_check_.emplace(plan, *volume_, kFirstOutputKey + cells_.indices() * kSums);
     sample_end_ = plan.request.probes.sample_end.value_or(end_of_sample());
   }
+
+  size_t bins() const override { return cells_.all().size() * kSums + cells_.rows(); }
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
     const Interval owned = owned_by(segment);
@@ -268,14 +283,32 @@ class LiveTime : public Output {
     auto in = [&](Subject place) -> Probes& { return place == Subject::kPrompt ? at_prompt : at_delayed; };
 
     std::vector<uint8_t> vetoed(placed.size());
-    for (const auto& [look, place] : probed_)
-      in(place).for_each_match(reader, *look, vetoed, [&](const Events& /*events*/, const Matches& matches) {
-        for (uint32_t probe : matches.anchors) vetoed[probe] = 1;
+    RowSets sets(1 + variants_, placed.size());  // Those vetoed for all variants, and the others for each.
+    for (const auto& [look, place, varied] : probed_) {
+      Probes& probes = in(place);
+      RowSets seen(varied ? varied->ladders.programs().size() : 0, placed.size());
+      probes.for_each_match(reader, *look, vetoed, [&](const Events& events, const Matches& matches) {
+        auto select = [&](const expr::Program& test, const Indices& among) {
+          return probes.select(test, events, matches.take(among));
+        };
+        if (varied) return varied->ladders.climb(matches.anchors, select, seen);
+        for (uint32_t probe : matches.anchors) {
+          vetoed[probe] = 1;
+          sets.insert(0, probe);
+        }
       });
+      if (!varied) continue;
+      varied->ladders.finish(seen);
+      for (size_t variant = 0; variant < variants_; ++variant)
+        std::ranges::transform(sets[1 + variant], seen[varied->tests[variant]], sets[1 + variant].begin(),
+                               std::bit_or());
+    }
     for (size_t first = 0, end = 0; first < placed.size(); first = end) {
       while (end < placed.size() && placed[end].cell == placed[first].cell) ++end;
-      page.count(key_of(*placed[first].cell, kProbesVetoed),
-                 std::ranges::count(std::span(vetoed).subspan(first, end - first), 1));
+      const uint64_t key = key_of(*placed[first].cell, kProbesVetoed);
+      page.count(key, sets.count(0, first, end));
+      for (size_t variant = 0; variant < variants_; ++variant)
+        page.count(key_for(variant, key), sets.count(1 + variant, first, end));
     }
   }
 
@@ -283,6 +316,8 @@ class LiveTime : public Output {
   const Shifts* shifts_;
   const LiveCells cells_;
   const TimeSet delayed_times_;  // At which a probe could pass in the delayed event's place, vetoes aside.
+  const size_t variants_;        // That the plan stands for. They differ only in vetoes that are probed.
+  const std::vector<std::vector<VariedLook>> varied_;
   std::vector<PlacedLook> exact_;
   std::vector<PlacedLook> probed_;
   std::optional<ProbeVolume> volume_;
@@ -292,6 +327,8 @@ class LiveTime : public Output {
 
 }  // namespace
 
-std::unique_ptr<Output> live_time_output(const Plan& plan) { return std::make_unique<LiveTime>(plan); }
+std::unique_ptr<Output> live_time_output(const Plan& plan, std::span<const SearchSpec> variants) {
+  return std::make_unique<LiveTime>(plan, variants);
+}
 
 }  // namespace corrow

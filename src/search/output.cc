@@ -8,23 +8,21 @@ namespace {
 
 class CutFlow : public Output {
  public:
-  explicit CutFlow(const Plan& plan) : plan_(plan) {}
+  explicit CutFlow(const SearchSpec& search) {
+    steps_.emplace_back(search.window ? "window" : "prompt", window_step_key(search));
+    if (!search.where.passes_everything()) steps_.emplace_back("where", kWhereStepKey);
+    const size_t places = search.shifts ? 2 : 1;
+    for (size_t veto = places - 1; veto < search.vetoes.size(); veto += places)
+      steps_.emplace_back(search.vetoes[veto].name, kFirstVetoStepKey + veto);
+  }
 
   void report(const Tally& total, Json& report) const override {
-    Json& steps = report["cut_flow"];
-    auto add_step = [&](const std::string& name, uint64_t key) {
-      steps.push_back({{"step", name}, {"count", total.at(key)}});
-    };
-    add_step(plan_.search().window ? "window" : "prompt",
-             plan_.search().shifts ? kShiftedWindowStepKey : kWindowStepKey);
-    if (!plan_.search().where.passes_everything()) add_step("where", kWhereStepKey);
-    const size_t places = plan_.search().shifts ? 2 : 1;
-    for (size_t veto = places - 1; veto < plan_.vetoes.size(); veto += places)
-      add_step(plan_.vetoes[veto].name, kFirstVetoStepKey + veto);
+    for (const auto& [name, key] : steps_)
+      report["cut_flow"].push_back({{"step", name}, {"count", total.at(key)}});
   }
 
  private:
-  const Plan& plan_;
+  std::vector<std::pair<std::string, uint64_t>> steps_;
 };
 
 }  // namespace
@@ -47,6 +45,26 @@ Page Output::run(const Slice& slice, const PageLimits& limits, Reader& reader) c
   return find_pairs(slice, limits, reader, *this);
 }
 
-std::unique_ptr<Output> cut_flow_output(const Plan& plan) { return std::make_unique<CutFlow>(plan); }
+std::unique_ptr<Output> cut_flow_output(const SearchSpec& search) {
+  return std::make_unique<CutFlow>(search);
+}
+
+std::unique_ptr<Output> make_output(const Plan& plan) {
+  switch (plan.request.output) {
+    case SearchOutput::kRows:
+      return rows_output(plan);
+    case SearchOutput::kCount:
+      return std::make_unique<Output>();
+    case SearchOutput::kCutFlow:
+      return cut_flow_output(plan.search());
+    case SearchOutput::kExplain:
+      return explain_output(plan);
+    case SearchOutput::kHistogram:
+      return histogram_output(plan);
+    case SearchOutput::kLiveTime:
+      return live_time_output(plan);
+  }
+  std::unreachable();
+}
 
 }  // namespace corrow

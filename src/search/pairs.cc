@@ -266,6 +266,7 @@ class PairFinder {
   void deliver(Candidates found) {
     if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page_);
     if (found.pairs.size() == 0) return;
+    if (plan_.request.stands_for_several) return output_.add_unvetoed(found, page_);
     if (plan_.near_where) {
       found.pairs.near = near_columns(found.pairs, plan_);
       found.keep(found.pairs.select(*plan_.near_where));

@@ -289,13 +289,16 @@ class Planner {
 }  // namespace
 
 Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
-    : timeline(std::move(snapshot)), request(parse_search_request(json)), reach(reach_of(request)) {
+    : Plan(parse_search_request(json), std::move(snapshot),
+           json.contains(kVariantsKey) ? json[kVariantsKey] : Json()) {}
+
+Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants)
+    : timeline(std::move(snapshot)), request(std::move(parsed)), reach(reach_of(request)) {
   scope = prompt_scope(search(), *timeline);
-  columns = json.contains(kVariantsKey)
-                ? common_schema(*timeline, json[kVariantsKey].get<std::vector<uint32_t>>())
-                : common_schema(*timeline, scope, reach);
+  columns = variants.is_null() ? common_schema(*timeline, scope, reach)
+                               : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
   position_columns = find_position(schema());
-  if (!json.contains(kVariantsKey)) check_names(*this);
+  if (variants.is_null()) check_names(*this);
   Planner planner(*this);
   planner.plan_search();
   if (!request.skims || search().events) return;

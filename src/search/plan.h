@@ -84,6 +84,8 @@ struct Plan {
 
   // Throws kInput if the request is refused.
   Plan(const Json& json, std::shared_ptr<const Timeline> snapshot);
+  // `variants` are those of CommonSchema, if the request's scope was narrowed.
+  Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants = {});
   // For making shortlists: `wide` over all of the other plan's snapshot, with the same columns.
   Plan(const Plan& asked, SearchSpec wide);
   ~Plan();

@@ -34,18 +34,17 @@ bool depends_on_pair(const Look& look) {
                              [](const Input& input) { return input.subject != Subject::kEvent; });
 }
 
-void require_probes_suffice(const VetoPlan& veto) {
+void require_probes_suffice(std::string_view veto, const expr::Program& condition) {
   constexpr auto kKnown = std::to_array<std::string_view>({"time", "x", "y", "z"});
-  for (const Look& look : veto.looks)
-    for (const Input& input : inputs_of(look))
-      if (input.subject != Subject::kEvent && !std::ranges::contains(kKnown, input.name))
-        fail(Fault::kInput,
-             "live time: the veto `{0}` depends on `{1}` of the pair, so no one live time holds for all "
-             "pairs. "
-             "If `{1}` names a part of the detector, ask for one part at a time, with a cut such as `{1} == "
-             "1` on "
-             "each member. Otherwise leave the veto out here, and take its cost from the cut flow.",
-             veto.name, input.name);
+  for (const Input& input : condition.inputs())
+    if (input.subject != Subject::kEvent && !std::ranges::contains(kKnown, input.name))
+      fail(Fault::kInput,
+           "live time: the veto `{0}` depends on `{1}` of the pair, so no one live time holds for all "
+           "pairs. "
+           "If `{1}` names a part of the detector, ask for one part at a time, with a cut such as `{1} == "
+           "1` on "
+           "each member. Otherwise leave the veto out here, and take its cost from the cut flow.",
+           veto, input.name);
 }
 
 TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times) {

@@ -12,8 +12,9 @@ namespace corrow {
 // Whether the look's condition reads anything of the pair. If not, an event vetoes the whole detector.
 bool depends_on_pair(const Look& look);
 
-// Throws kInput if the veto reads something of a pair that a probe doesn't have, such as its energy.
-void require_probes_suffice(const VetoPlan& veto);
+// Throws kInput if a veto's condition reads something of a pair that a probe doesn't have, such as its
+// energy.
+void require_probes_suffice(std::string_view veto, const expr::Program& condition);
 
 // The prompt times in `times`, and perhaps others, at which `look` matches. It doesn't depend on the pair.
 TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times);

@@ -5,50 +5,33 @@
 #include "search/narrowing.h"
 #include "search/output.h"
 #include "search/reach.h"
+#include "search/sweep.h"
 
 namespace corrow {
-namespace {
-
-std::unique_ptr<Output> make_output(const Plan& plan) {
-  switch (plan.request.output) {
-    case SearchOutput::kRows:
-      return rows_output(plan);
-    case SearchOutput::kCount:
-      return std::make_unique<Output>();
-    case SearchOutput::kCutFlow:
-      return cut_flow_output(plan);
-    case SearchOutput::kExplain:
-      return explain_output(plan);
-    case SearchOutput::kHistogram:
-      return histogram_output(plan);
-    case SearchOutput::kLiveTime:
-      return live_time_output(plan);
-  }
-  std::unreachable();
-}
-
-}  // namespace
 
 struct Search::State {
-  Plan plan;
-  std::unique_ptr<Output> output = make_output(plan);
+  std::unique_ptr<const Plan> own_plan;  // A sweep has its own.
+  const Plan& plan;
+  std::unique_ptr<const Output> output;
 };
 
-Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline)
-    : state_(new State{{request, std::move(timeline)}}) {}
+Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline) {
+  if (request.contains("sweep") && !request["sweep"].is_null()) {
+    auto sweep = std::make_unique<const Sweep>(request, timeline);
+    const Plan& plan = sweep->first_plan();
+    state_ = std::make_unique<State>(nullptr, plan, std::move(sweep));
+    return;
+  }
+  auto own = std::make_unique<const Plan>(request, std::move(timeline));
+  const Plan& plan = *own;
+  state_ = std::make_unique<State>(std::move(own), plan, make_output(plan));
+}
 
 Search::~Search() = default;
 
 const Schema& Search::schema() const { return state_->output->schema(); }
 
-size_t Search::bins() const {
-  // A bin's count, and the digits that its two exact sums usually take.
-  constexpr size_t kCountsWithWeight = 16;
-  const SearchRequest& request = state_->plan.request;
-  size_t bins = request.weight ? kCountsWithWeight : 1;
-  for (const AxisSpec& axis : request.axes) bins *= axis.edges.bins() + 2;
-  return bins;
-}
+size_t Search::bins() const { return state_->output->bins(); }
 
 std::vector<Slice> Search::slices(Cursor from) const {
   const Plan& plan = state_->plan;
@@ -61,7 +44,7 @@ std::vector<Slice> Search::slices(Cursor from) const {
   return slices;
 }
 
-bool Search::has_long_scope() const { return narrowing_pays(state_->plan); }
+bool Search::has_long_scope() const { return state_->own_plan && narrowing_pays(state_->plan); }
 
 Json Search::scope_of(std::span<const Slice> slices) const {
   return corrow::scope_of(state_->plan, *state_->output, slices);

@@ -58,7 +58,7 @@ class Search {
   // The columns of every page's rows.
   const Schema& schema() const;
 
-  // Of a histogram, with its underflows and overflows. No other tally grows by the request's choice.
+  // The counts in its tally that grow by the request's choice: a histogram's bins, above all.
   size_t bins() const;
 
   // Disjoint and in order; together they hold every pair of the result from `from` on.

@@ -4,12 +4,14 @@
 #include <format>
 #include <set>
 
+#include "base/error.h"
 #include "expr/suggest.h"
 #include "search/shifts.h"
 #include "search/spec_bins.h"
 #include "search/spec_names.h"
 #include "search/spec_scope.h"
 #include "search/spec_table_cuts.h"
+#include "search/spec_variants.h"
 #include "search/spec_vetoes.h"
 
 namespace corrow {
@@ -60,14 +62,26 @@ void name_steps_apart(SearchSpec& search) {
   }
 }
 
+Nanos read_probe_dt(const SpecEntry& options, const SearchSpec& search) {
+  const Offsets window = search.window.value_or(Offsets{});
+  const Nanos dt = options["dt"].given() ? options["dt"].offset() : window.low;
+  if (dt < window.low || dt > window.high) options["dt"].refuse("this must lie in the search's window.");
+  return dt;
+}
+
+// Rewrites a search as it was read into the one that is planned.
+void complete(SearchSpec& search, SearchOutput output) {
+  name_steps_apart(search);
+  if (search.shifts) search.vetoes = in_both_places(search.vetoes);
+  if (output != SearchOutput::kLiveTime) return;
+  spell_out_tables(search);
+  spell_out_vetoes(search);
+}
+
 class SearchReader {
  public:
   explicit SearchReader(const SpecEntry& search) : names_(checked(search), spec_) {
-    if (search["window"].given())
-      spec_.window = read_pair_window(search["window"]);
-    else if (search["delayed"].given())
-      search.refuse(
-          R"(`delayed` needs a `window`, such as ["0 ns", "1 ms"]. For single events, give neither.)");
+    if (search["window"].given()) spec_.window = read_pair_window(search["window"]);
     if (search["shifts"].given()) {
       if (!spec_.window)
         search["shifts"].refuse(
@@ -75,13 +89,40 @@ class SearchReader {
       spec_.shifts = std::make_shared<Shifts>(search["shifts"]);
     }
     spec_.prompt = search["prompt"].cut(scope(Context::kEvent));
-    spec_.delayed = search["delayed"].cut(scope(Context::kEvent));
-    for (const SpecEntry& veto : search["vetoes"].items(kMaxVetoes)) read_veto(veto);
+    spec_.delayed = read_delayed(search["delayed"]);
+    for (const SpecEntry& veto : search["vetoes"].items(kMaxVetoes))
+      spec_.vetoes.push_back(read_veto(veto, spec_.vetoes.size()));
     for (const auto& [name, near] : search["near"].members(kMaxNear)) read_near(name, near);
     spec_.where = search["where"].cut(scope(Context::kPair));
-    name_steps_apart(spec_);
-    read_scope(search, spec_);
     if (search["columns"].given()) spec_.columns = read_columns(search["columns"]);
+  }
+
+  // The search with other values for its cuts, window and vetoes. Only those that differ are read.
+  SearchSpec varied(const SpecEntry& search, const std::function<const Json&(const std::string&)>& value_of) {
+    names_.begin_search();
+    auto changed = [&](const char* key) -> std::optional<SpecEntry> {
+      const Json& value = value_of(key);
+      return value == search[key].json() ? std::nullopt : std::optional(SpecEntry(value, key));
+    };
+    const size_t warned = spec_.warnings.size();
+    SearchSpec made = spec_;
+    if (const auto entry = changed("window")) made.window = read_pair_window(*entry);
+    if (const auto entry = changed("prompt")) made.prompt = entry->cut(scope(Context::kEvent));
+    if (const auto entry = changed("delayed")) made.delayed = read_delayed(*entry);
+    if (const auto entry = changed("vetoes")) {
+      const SpecEntry given = search["vetoes"];
+      const Json& first = given.json();
+      made.vetoes.clear();
+      for (size_t index = 0; const Json& veto : entry->list(kMaxVetoes)) {
+        const bool same = index < first.size() && veto == first[index];
+        made.vetoes.push_back(same ? spec_.vetoes[index] : read_veto(entry->item(index), index));
+        ++index;
+      }
+    }
+    if (const auto entry = changed("where")) made.where = entry->cut(scope(Context::kPair));
+    made.warnings = spec_.warnings;
+    spec_.warnings.resize(warned);
+    return made;
   }
 
   void read_histogram(const SpecEntry& options, SearchRequest& request) {
@@ -111,14 +152,12 @@ class SearchReader {
     probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
     if (SpecEntry end = options[kSampleEndKey]; end.json().is_number_integer())
       probes.sample_end = end.json().get<Nanos>();
-    Offsets window = spec_.window.value_or(Offsets{});
-    probes.dt = options["dt"].given() ? options["dt"].offset() : window.low;
-    if (probes.dt < window.low || probes.dt > window.high)
-      options["dt"].refuse("this must lie in the search's window.");
+    probes.dt = read_probe_dt(options, spec_);
     return probes;
   }
 
-  SearchSpec spec() && { return std::move(spec_); }
+  // Without its scope, and not yet completed.
+  const SearchSpec& spec() const { return spec_; }
 
  private:
   static SpecEntry checked(const SpecEntry& search) {
@@ -133,6 +172,13 @@ class SearchReader {
     scope.member = member;
     if (context == Context::kPair) scope.near_outputs = near_outputs_;
     return scope;
+  }
+
+  expr::Expression read_delayed(const SpecEntry& entry) {
+    if (entry.given() && !spec_.window)
+      fail(Fault::kInput,
+           R"(`delayed` needs a `window`, such as ["0 ns", "1 ms"]. For single events, give neither.)");
+    return entry.cut(scope(Context::kEvent));
   }
 
   // Whom `member` means.
@@ -196,11 +242,10 @@ class SearchReader {
     return look;
   }
 
-  void read_veto(const SpecEntry& entry) {
+  LookSpec read_veto(const SpecEntry& entry, size_t index) {
     entry.allow({"name", "events", "window", "around", "where"});
-    LookSpec veto = read_look(
-        entry["name"].given() ? entry["name"].text() : std::format("veto {}", spec_.vetoes.size() + 1),
-        entry);
+    LookSpec veto =
+        read_look(entry["name"].given() ? entry["name"].text() : std::format("veto {}", index + 1), entry);
     if (veto.from.anchor == Subject::kPrompt && veto.to.anchor == Subject::kDelayed &&
         spec_.window->low >= kOffTime)
       spec_.warnings.push_back(
@@ -208,7 +253,7 @@ class SearchReader {
                       "it may drop nearly every pair. "
                       "To veto around each member, use around = \"either\".",
                       quote(veto.name), static_cast<double>(spec_.window->low) / 1e9));
-    spec_.vetoes.push_back(std::move(veto));
+    return veto;
   }
 
   void read_near(const std::string& name, const SpecEntry& entry) {
@@ -257,22 +302,8 @@ class SearchReader {
   std::map<std::string, expr::Kind, std::less<>> near_outputs_;
 };
 
-}  // namespace
-
-expr::Expression SearchSpec::pair_cut() const {
-  return expr::Expression::all_of({prompt.with_subject(Subject::kEvent, Subject::kPrompt),
-                                   delayed.with_subject(Subject::kEvent, Subject::kDelayed), where});
-}
-
-expr::Expression SearchSpec::window_cut() const {
-  if (!window) return {};
-  return expr::parse_cut({"window", std::format("{} ns <= dt <= {} ns", window->low, window->high)},
-                         {.context = expr::Context::kPair});
-}
-
-SearchRequest parse_search_request(const Json& json) {
+SearchRequest read_request(const Json& json, const SpecEntry& search, SearchReader& reader) {
   SpecEntry entry(json, "");
-  SearchReader reader({entry["search"].json(), ""});
   SearchRequest request;
   if (entry["output"].given())
     request.output = static_cast<SearchOutput>(
@@ -291,12 +322,58 @@ SearchRequest parse_search_request(const Json& json) {
     if (request.output != SearchOutput::kLiveTime) options["per"].refuse("this goes only with live time.");
     request.per = read_per(options["per"]);
   }
-  request.search = std::move(reader).spec();
-  if (request.search.shifts) request.search.vetoes = in_both_places(request.search.vetoes);
-  if (request.output == SearchOutput::kLiveTime) {
-    spell_out_tables(request.search);
-    spell_out_vetoes(request.search);
-  }
+  request.search = reader.spec();
+  read_scope(search, request.search);
+  complete(request.search, request.output);
+  return request;
+}
+
+}  // namespace
+
+expr::Expression SearchSpec::pair_cut() const {
+  return expr::Expression::all_of({prompt.with_subject(Subject::kEvent, Subject::kPrompt),
+                                   delayed.with_subject(Subject::kEvent, Subject::kDelayed), where});
+}
+
+expr::Expression SearchSpec::window_cut() const {
+  if (!window) return {};
+  return expr::parse_cut({"window", std::format("{} ns <= dt <= {} ns", window->low, window->high)},
+                         {.context = expr::Context::kPair});
+}
+
+SearchRequest parse_search_request(const Json& json) {
+  const SpecEntry search(SpecEntry(json, "")["search"].json(), "");
+  SearchReader reader(search);
+  return read_request(json, search, reader);
+}
+
+struct VariantReader::State {
+  SpecEntry options;
+  SpecEntry search;
+  SearchReader reader{search};
+};
+
+VariantReader::VariantReader(const Json& request, const Json& search)
+    : state_(new State{SpecEntry(request, "")["options"], {search, ""}}),
+      first_(read_request(request, state_->search, state_->reader)) {}
+
+VariantReader::~VariantReader() = default;
+
+Variant VariantReader::vary(const std::function<const Json&(const std::string& key)>& value_of) {
+  Variant variant{state_->reader.varied(state_->search, value_of)};
+  variant.dt = read_probe_dt(state_->options, variant.search);
+  complete(variant.search, first_.output);
+  return variant;
+}
+
+SearchRequest VariantReader::request_for(const Variant& variant) const {
+  SearchRequest request = first_;
+  SearchSpec scope = std::exchange(request.search, variant.search);
+  request.search.runs = std::move(scope.runs);
+  request.search.times = std::move(scope.times);
+  request.search.events = std::move(scope.events);
+  request.search.gap_margin = scope.gap_margin;
+  request.probes.dt = variant.dt;
   return request;
 }
 

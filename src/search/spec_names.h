@@ -17,6 +17,8 @@ class SearchNames {
 
   // Must not outlive this.
   expr::Scope scope(expr::Context context);
+  // The limit on what is written out holds for each search of a sweep.
+  void begin_search() { nodes_written_out_ = 0; }
 
  private:
   enum class Sort : uint8_t { kClass, kQuantity, kTable };

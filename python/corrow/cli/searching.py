@@ -16,28 +16,18 @@ if TYPE_CHECKING:
 def register(commands: Commands) -> None:
     parser = commands.add("search", search)
     _add_search(parser)
-    parser.add_argument(
-        "--snapshot", metavar="S", help="an id or a tag (default: a saved result's own, or the latest)"
-    )
-    parser.add_argument("-o", "--output", metavar="FILE", help="a .parquet, .root, .csv or .arrow file")
-    answer = parser.add_mutually_exclusive_group()
-    answer.add_argument("--count", action="store_true", help="print just the number")
-    answer.add_argument("--cut-flow", action="store_true", help="print what is left after each step")
-    answer.add_argument("--live-time", action="store_true", help="print the live time of each run")
-    answer.add_argument("--explain", action="store_true", help="print how the search would run")
-    answer.add_argument(
-        "--histogram",
-        action="append",
-        nargs=4,
-        metavar=("OF", "BINS", "LOW", "HIGH"),
-        help='print a histogram, as of dt 50 "0 ns" "1 ms"; twice for two axes',
-    )
-    parser.add_argument("--weight", metavar="EXPRESSION", help="for --histogram: what each pair adds")
-    parser.add_argument(
-        "--volume", metavar="CUT", help="for --live-time: where pairs occur, if no cut says so"
-    )
+    _add_answers(parser).add_argument("--explain", action="store_true", help="print how the search would run")
 
-    parser.add_argument("--per", metavar="TIME", help='for --live-time: a row for each such time, as "1 h"')
+    parser = commands.add("sweep", sweep)
+    _add_search(parser)
+    _add_answers(parser)
+    parser.add_argument(
+        "--vary",
+        action="append",
+        type=_named,
+        metavar="NAME=VALUES",
+        help="what to put for {NAME} in the search, as A,B,C or FROM:STEP:COUNT; repeat it for a grid",
+    )
 
     parser = commands.add("compare", compare)
     _add_search(parser)
@@ -80,26 +70,16 @@ def search(options: Options) -> None:
         raise InputError(
             "-o saves pairs, a cut flow, live time or a histogram, so it does not go with --explain"
         )
-    if options.output and (options.cut_flow or options.live_time or options.histogram):
+    summary, given = _read_options(options)
+    if options.output and summary:
         _refuse_to_overwrite(options.file, options.output)
-    if options.volume is not None and not options.live_time:
-        raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
-    if options.per is not None and not options.live_time:
-        raise InputError("--per goes only with --live-time")
-    if options.weight is not None and not options.histogram:
-        raise InputError("--weight goes only with --histogram")
     if not options.output:
         import_arrow_without_numpy()
     arguments, own_snapshot = _read_search(options)
-    arguments |= {key: value for key in ("volume", "per") if (value := getattr(options, key)) is not None}
-    if options.histogram:
-        arguments |= {"axes": [_axis(*words) for words in options.histogram], "weight": options.weight}
+    arguments |= given
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
     if options.output:
-        output = next(
-            (kind for kind in ("cut_flow", "live_time", "histogram") if getattr(options, kind)), "rows"
-        )
-        rows = snapshot.save(options.output, output, **arguments)
+        rows = snapshot.save(options.output, summary or "rows", **arguments)
         print(f"{rows:,} rows from snapshot {snapshot.id} are in {options.output}", file=sys.stderr)
         if options.count:
             print(rows)
@@ -107,6 +87,29 @@ def search(options: Options) -> None:
         print(snapshot.count(**arguments))
     else:
         print(_answer(snapshot, arguments, options))
+
+
+def sweep(options: Options) -> None:
+    """Run a search with each of many values, and show or save all the answers in one table."""
+    summary, given = _read_options(options)
+    if options.output:
+        _refuse_to_overwrite(options.file, options.output)
+    else:
+        import_arrow_without_numpy()
+    from corrow.display import summary_cells, text_table
+
+    arguments, own_snapshot = _read_search(options)
+    arguments |= given
+    if options.vary:
+        own = arguments.get("sweep")
+        varied = {name: _values(text) for name, text in options.vary}
+        arguments["sweep"] = (own if isinstance(own, dict) else {}) | varied
+    snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
+    if options.output:
+        rows = snapshot.save(options.output, summary or "count", **arguments)
+        print(f"{rows:,} rows from snapshot {snapshot.id} are in {options.output}", file=sys.stderr)
+    else:
+        print(text_table(*summary_cells(snapshot.sweep_table(arguments, summary or "count"))))
 
 
 def compare(options: Options) -> None:
@@ -201,6 +204,46 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiveGroup":
+    parser.add_argument(
+        "--snapshot", metavar="S", help="an id or a tag (default: a saved result's own, or the latest)"
+    )
+    parser.add_argument("-o", "--output", metavar="FILE", help="a .parquet, .root, .csv or .arrow file")
+    answer = parser.add_mutually_exclusive_group()
+    answer.add_argument("--count", action="store_true", help="print just the number")
+    answer.add_argument("--cut-flow", action="store_true", help="print what is left after each step")
+    answer.add_argument("--live-time", action="store_true", help="print the live time of each run")
+    answer.add_argument(
+        "--histogram",
+        action="append",
+        nargs=4,
+        metavar=("OF", "BINS", "LOW", "HIGH"),
+        help='print a histogram, as of dt 50 "0 ns" "1 ms"; twice for two axes',
+    )
+    parser.add_argument("--weight", metavar="EXPRESSION", help="for --histogram: what each pair adds")
+    parser.add_argument(
+        "--volume", metavar="CUT", help="for --live-time: where pairs occur, if no cut says so"
+    )
+    parser.add_argument("--per", metavar="TIME", help='for --live-time: a row for each such time, as "1 h"')
+    return answer
+
+
+def _read_options(options: Options) -> tuple[str | None, dict[str, Any]]:
+    """The summary that is asked for, if any, and its options."""
+    if options.volume is not None and not options.live_time:
+        raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
+    if options.per is not None and not options.live_time:
+        raise InputError("--per goes only with --live-time")
+    if options.weight is not None and not options.histogram:
+        raise InputError("--weight goes only with --histogram")
+    given = {key: value for key in ("volume", "per") if (value := getattr(options, key)) is not None}
+    if options.histogram:
+        given |= {"axes": [_axis(*words) for words in options.histogram], "weight": options.weight}
+    return next(
+        (kind for kind in ("cut_flow", "live_time", "histogram") if getattr(options, kind)), None
+    ), given
+
+
 def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
     """The search's arguments, and a saved result's snapshot. Its dataset becomes the default."""
     from corrow.good_runs import narrowed
@@ -246,6 +289,19 @@ def _named(text: str) -> tuple[str, str]:
     return match[1], match[2]
 
 
+def _values(text: str) -> Any:
+    def read(word: str) -> Any:
+        if re.fullmatch(r"[-+]?[0-9]+", word):
+            return int(word)
+        return float(word) if re.fullmatch(r"[-+]?([0-9]+\.?|[0-9]*\.[0-9]+)(e[-+]?[0-9]+)?", word) else word
+
+    if text.count(":") == 2 and "," not in text:
+        return dict(
+            zip(("from", "step", "count"), (read(word.strip()) for word in text.split(":")), strict=True)
+        )
+    return [read(word) for word in comma_list(text)]
+
+
 def _axis(of: str, bins: str, *limits: str) -> dict[str, Any]:
     return {"of": of, "bins": int(bins) if bins.isdecimal() else bins, "range": limits}
 
@@ -277,12 +333,12 @@ def _refuse_to_overwrite(source: str, output: str) -> None:
 
 
 def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -> str:
-    from corrow.display import live_time_cells, text_table
+    from corrow.display import summary_cells, text_table
 
     if options.cut_flow:
         return text_table(["step", "left"], snapshot.cut_flow(**arguments).items())
     if options.live_time:
-        return text_table(*live_time_cells(snapshot.live_time(**arguments)))
+        return text_table(*summary_cells(snapshot.live_time(**arguments)))
     if options.histogram:
         bins = snapshot.histogram_table(arguments.pop("axes"), **arguments).to_pydict()
         return text_table(list(bins), zip(*bins.values(), strict=True))

@@ -1,0 +1,184 @@
+"""Many searches in few requests. What they share is sent once."""
+
+import re
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from decimal import Decimal
+from itertools import product
+from math import prod
+from typing import Any
+
+import pyarrow as pa
+
+from corrow import summaries
+from corrow.errors import InputError
+from corrow.query import Query
+from corrow.wire import Json
+
+OUTPUTS = ("count", *summaries.OUTPUTS)
+_MOST_AT_ONCE = 1000  # The cluster's limit.
+_MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
+_SCOPE = ("good_runs", "runs", "times")
+
+
+def listed(searches: Any, shared: Json) -> list[Json]:
+    """Each search whole. `searches` may also be one search that has `sweep`."""
+    if isinstance(searches, Mapping):
+        searches = _expanded(dict(searches))
+    if isinstance(searches, str | bytes) or not isinstance(searches, Iterable):
+        raise InputError(f"a sweep takes a list of searches, not {searches!r}")
+    whole = []
+    for search in searches:
+        if not isinstance(search, Mapping):
+            raise InputError(f"sweep[{len(whole)}]: a search is a dict of its keys, not {search!r}")
+        whole.append({**shared, **search})
+    return whole
+
+
+def _expanded(search: Json) -> list[Json]:
+    sweep = search.get("sweep")
+    rest = {key: value for key, value in search.items() if key != "sweep"}
+    if isinstance(sweep, list) and sweep and all(isinstance(changes, dict) for changes in sweep):
+        return [rest | changes for changes in sweep]
+    if not isinstance(sweep, dict) or not sweep:
+        raise InputError(
+            "a sweep needs a list of searches, or a search with `sweep`: a table of names with their values "
+            "(--vary), or a list of changes"
+        )
+    blanks = dict.fromkeys(sweep, "")
+    open_keys = {key: value for key, value in rest.items() if _filled(value, blanks) is not value}
+    for name in sweep:
+        if _filled(open_keys, {name: ""}) is open_keys:
+            raise InputError(f"sweep.{name}: the search has no {{{name}}} for these values to stand in")
+    return [rest | _filled(open_keys, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
+
+
+def _points(sweep: Json) -> Iterable[tuple[Any, ...]]:
+    steps = [_steps(name, values) for name, values in sweep.items()]
+    if prod(map(len, steps)) > _MOST_SEARCHES:
+        raise InputError(f"sweep: this is over the limit of {_MOST_SEARCHES:,} searches")
+    return product(*steps)
+
+
+def reports(
+    searches: Sequence[Json], output: str, restrict: Callable[[Json], Json], ask: Callable[..., Query]
+) -> list[Json]:
+    """Each search's own report. `restrict` applies a good-run list, and `ask` makes a search's query."""
+    if output not in OUTPUTS:
+        raise InputError(f"a sweep's output is one of {', '.join(OUTPUTS)}; not {output!r}")
+    keys = []
+    requests: list[tuple[Json, list[int]]] = []  # What must be the same within one, and its searches.
+    for place, arguments in enumerate(searches):
+        search, options = summaries.split_options(arguments, output)
+        search.pop("max_rows", None)
+        fixed = {"options": options, "skims": search.pop("skims", None)}
+        keys.append(search)
+        places = next((some for its, some in requests if len(some) < _MOST_AT_ONCE and _same(its, fixed)), [])
+        if not places:
+            requests.append((fixed, places))
+        places.append(place)
+    found: dict[int, Json] = {}
+    for fixed, places in requests:
+        shared, changes = _factored([keys[place] for place in places])
+        if any(key in own for own in changes for key in _SCOPE):
+            shared, changes = _factored([restrict(keys[place]) for place in places])
+        query = ask(shared | {"skims": fixed["skims"]}, output, **fixed["options"])
+        found |= zip(places, _finish(query, changes, places), strict=True)
+    return [found[place] for place in range(len(searches))]
+
+
+def labels(searches: Any, count: int) -> pa.Table:
+    """A row for each search: the values of the names in its `sweep`, or else its number."""
+    if not isinstance(searches, Mapping) or not isinstance(searches["sweep"], dict):
+        return pa.table({"search": pa.array(range(count), pa.int64())})
+    columns = {}
+    for name, values in zip(searches["sweep"], zip(*_points(searches["sweep"]), strict=True), strict=True):
+        columns[name] = list(
+            values if all(type(value) in (int, float) for value in values) else map(str, values)
+        )
+    return pa.table(columns)
+
+
+def table(searches: Sequence[Json], found: Sequence[Json], output: str, labelled: pa.Table) -> pa.Table:
+    """All the answers, each row after its search's labels."""
+    if output == "count":
+        answers = pa.table({"count": pa.array([report["count"] for report in found], pa.int64())})
+    else:
+        parts = [
+            summaries.table(report, output, search) for search, report in zip(searches, found, strict=True)
+        ]
+        if not parts:
+            return labelled
+        if any(part.schema != parts[0].schema for part in parts):
+            raise InputError("these searches' answers have different columns, so they make no one table")
+        answers = pa.concat_tables(parts)
+        labelled = labelled.take(
+            pa.concat_arrays([pa.repeat(at, len(part)) for at, part in enumerate(parts)])
+        )
+    if taken := set(labelled.column_names) & set(answers.column_names):
+        raise InputError(f"sweep.{min(taken)}: the answers have a column of that name, so choose another")
+    return pa.table(labelled.columns + answers.columns, labelled.column_names + answers.column_names)
+
+
+def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
+    """For a saved sweep: the search, with what `read` finds in the files that it names."""
+    rest = {key: value for key, value in search.items() if key != "sweep"}
+    if not isinstance(search["sweep"], list):
+        return read(rest) | {"sweep": search["sweep"]}
+    shared, changes = _factored([read(rest | own) for own in search["sweep"]])
+    return shared | {"sweep": changes}
+
+
+def _finish(query: Query, changes: list[Json], places: Sequence[int]) -> list[Json]:
+    query.vary(changes)
+    try:
+        return list(query.finish()["sweep"])
+    except InputError as error:
+        renumbered = re.sub(r"^sweep\[([0-9]+)\]", lambda at: f"sweep[{places[int(at[1])]}]", str(error))
+        raise InputError(renumbered) from None
+
+
+def _factored(searches: Sequence[Json]) -> tuple[Json, list[Json]]:
+    """The keys that all have alike, and each one's others."""
+    shared = {
+        key: value
+        for key, value in searches[0].items()
+        if all(_same(search.get(key), value) for search in searches)
+    }
+    return shared, [{key: search[key] for key in search if key not in shared} for search in searches]
+
+
+def _same(one: Any, other: Any) -> bool:
+    """False may only mean that they can't be compared, as for arrays."""
+    try:
+        return one is other or (one == other) is True
+    except (TypeError, ValueError):
+        return False
+
+
+def _steps(name: str, values: Any) -> list[Any]:
+    if isinstance(values, list | tuple | range) and values:
+        return list(values)
+    if isinstance(values, dict) and values.keys() == {"from", "step", "count"}:
+        first, step, count = values["from"], values["step"], values["count"]
+        if {type(first), type(step)} <= {int, float} and type(count) is int and 0 < count <= _MOST_SEARCHES:
+            kind = (
+                int if type(first) is type(step) is int else float
+            )  # In decimals, so that 0.1 + 0.2 is 0.3.
+            return [kind(Decimal(str(first)) + Decimal(str(step)) * index) for index in range(count)]
+    raise InputError(f"sweep.{name}: give a list of values, or the numbers `from`, `step` and `count`")
+
+
+def _filled(value: Any, point: Json) -> Any:
+    """`value` itself, unless some text in it has a name of `point` in braces."""
+    if isinstance(value, str):
+        if value[1:-1] in point and value[0] + value[-1] == "{}":
+            return point[value[1:-1]]
+        text = re.sub(r"\{(\w+)\}", lambda name: str(point.get(name[1], name[0])), value)
+        return value if text == value else text
+    if not isinstance(value, dict | list):
+        return value
+    items = list(value.values()) if isinstance(value, dict) else value
+    filled = [_filled(item, point) for item in items]
+    if all(new is old for new, old in zip(filled, items, strict=True)):
+        return value
+    return dict(zip(value, filled, strict=True)) if isinstance(value, dict) else filled

@@ -1,0 +1,225 @@
+"""Each answer of a sweep is that of the single call, and of the reference."""
+
+import json
+import random
+import re
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow import InputError
+
+from tests import reference
+from tests.counters import total
+
+from . import random_events
+from .harness import ingest, seeds
+from .random_events import ENERGIES, EPOCH, MS
+from .random_searches import Searches, duration
+from .test_live_time import draw_exact, load_with_gaps
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*ends before it starts")
+
+MUON = "(flags & 1) != 0"
+AXES = [{"of": "prompt.energy", "edges": [0.25, 0.7, 2, 2.5, 12]}]
+TIME = re.compile(r"(?<![\d.])\d{1,12} (?:ns|us|ms|s)\b")
+LENGTH = re.compile(r"[\d.]+ (?:mm|cm|m)\b")
+ENERGY = re.compile(r"(?<=energy [<>] )[\d.]+(?![\d.]| [kM]eV)|(?<=energy [<>]= )[\d.]+(?![\d.]| [kM]eV)")
+
+
+def variants_of(spec, sample, draw, count):
+    """Searches in which the same few limits take other values that events lie on."""
+    text = json.dumps(spec)
+    choices = [
+        (TIME, [*map(duration, sample.spans)]),
+        (LENGTH, [f"{length} mm" for length in sample.lengths]),
+        (ENERGY, [*map(str, ENERGIES)]),
+    ]
+    places = [(found.span(), values) for pattern, values in choices for found in pattern.finditer(text)]
+    places = sorted(draw.sample(places, min(len(places), draw.choice([1, 1, 2, 5]))), reverse=True)
+    variants = [spec]
+    for _ in range(count - 1):
+        changed = text
+        for (start, end), values in places:
+            changed = changed[:start] + draw.choice(values) + changed[end:]
+        variants.append(json.loads(changed))
+    return variants
+
+
+def accepted(ask, searches):
+    """Another value may reverse a window, or make a cut that is refused as a slip."""
+    answers = []
+    for search in searches:
+        try:
+            answers.append((search, ask(**search)))
+        except InputError:
+            continue
+    return [search for search, _ in answers], [answer for _, answer in answers]
+
+
+def check_sweep(snapshot, table, searches):
+    searches, flows = accepted(snapshot.cut_flow, searches)
+    counts = [len(reference.Pairs(table, search, snapshot.watermark)) for search in searches]
+    context = json.dumps(searches, indent=0)
+    for skims in [False, True, True]:
+        assert snapshot.sweep(searches, skims=skims) == counts, context
+        assert snapshot.sweep(searches, "cut_flow", skims=skims) == flows, context
+    for weight in [None, "prompt.module / 3"]:
+        expected = [snapshot.histogram(AXES, weight=weight, **search) for search in searches]
+        assert snapshot.sweep(searches, "histogram", axes=AXES, weight=weight) == expected, context
+    return len(set(counts)) > 1
+
+
+def draw_sweep(seed, sample, limit=None):
+    searches, draw = Searches(f"sweep {seed}", sample), random.Random(f"sweep {seed}")
+    sweep = []
+    for _ in range(draw.choice([1, 1, 3])):
+        spec = searches.draw()
+        if "window" in spec and draw.random() < 0.25:
+            spec["shifts"] = searches.shifts()
+        if limit:
+            spec["prompt"] = f"{limit} and ({spec.get('prompt', 'true')})"
+        sweep += variants_of(spec, sample, draw, draw.choice([1, 4, 9]))
+    return draw.sample(sweep, len(sweep))
+
+
+@pytest.mark.parametrize("segment_rows", [2, 50, 4_194_304])
+def test_dense_events(make_cluster, segment_rows):
+    cluster = make_cluster(segment_rows=segment_rows)
+    for seed in seeds(2):
+        rng = np.random.default_rng([segment_rows, seed])
+        sample = random_events.dense(rng, min(300, 75 * segment_rows))
+        snapshot = ingest(cluster.connect(f"seed-{seed}"), rng, sample.table)[-1]
+        sweeps = [draw_sweep((segment_rows, seed, number), sample) for number in range(25)]
+        assert sum(check_sweep(snapshot, sample.table, sweep) for sweep in sweeps) >= 5
+
+
+@pytest.fixture(scope="module")
+def sparse(cluster):
+    sample = random_events.sparse(np.random.default_rng(0), 40_000)
+    return sample, cluster.connect("sweeps").load(sample.table)
+
+
+def test_sparse_events_with_shortlists(sparse):
+    sample, snapshot = sparse
+    assert (
+        sum(check_sweep(snapshot, sample.table, draw_sweep(n, sample, "energy > 0.6")) for n in seeds(40))
+        >= 10
+    )
+
+
+def test_a_burst_that_takes_many_pages(db):
+    sample = random_events.burst(np.random.default_rng(0), 4000)
+    veto = {"events": MUON, "around": "either", "window": ["-40 us", "0 ns"]}
+    searches = [
+        {"window": [0, end], "where": where, "vetoes": [veto | {"where": f"distance(member) < {radius} m"}]}
+        for end, where in [(MS // 4, "distance < 5 m"), (MS // 8, "distance < 8 m"), (MS // 10, "dt > 0")]
+        for radius in [4, 12]
+    ]
+    assert check_sweep(db.load(sample.table), sample.table, searches)
+
+
+def test_scales_and_classes_may_vary(sparse):
+    sample, snapshot = sparse
+    search = {"prompt": "0.7 <= e <= 12 and not big", "delayed": "2 <= e <= 4", "window": [0, 2 * MS]}
+    searches = [
+        search | {"define": {"e": f"energy * {scale}"}, "classes": {"big": big}}
+        for scale in [0.9, 0.99, 1, 1.01, 1.1]
+        for big in [
+            "energy > 3",
+            "energy > 5",
+            *({"with": "energy > 1", "window": [-n * MS, 0]} for n in (2, 90)),
+        ]
+    ]
+    assert check_sweep(snapshot, sample.table, searches)
+
+
+def test_a_sweep_makes_no_more_shortlists_than_one_search(cluster, sparse):
+    sample, _ = sparse
+    db = cluster.connect("lists")
+    snapshot = db.load(sample.table)
+
+    def lists_for(column, radii):
+        before = total(db, "shortlists_built")
+        search = {"prompt": f"{column} > 0.7", "delayed": f"{column} > 0.7", "window": [0, MS]}
+        snapshot.sweep([search | {"where": f"distance <= {radius} mm"} for radius in radii])
+        return total(db, "shortlists_built") - before
+
+    # On a busy machine a slice may go to each of its three holders.
+    assert 0 < lists_for("energy", range(100, 10_000, 100)) <= 3 * len(snapshot.runs)
+
+
+def test_live_times_with_whole_detector_vetoes(make_cluster):
+    sample, _, snapshot = load_with_gaps(make_cluster(segment_rows=7).connect(), np.random.default_rng(0))
+    for seed in seeds(25):
+        spec, _ = draw_exact(Searches(f"live sweep {seed}", sample))
+        per = [None, 50][seed % 2]
+        searches = [each | {"per": per} for each in variants_of(spec, sample, random.Random(seed), 6)]
+        searches, expected = accepted(snapshot.live_time, searches)
+        assert snapshot.sweep(searches, "live_time") == expected, json.dumps(searches)
+
+
+@pytest.mark.parametrize("more", [{}, {"shifts": ["1 s", "3 s"]}, {"per": "1 min"}, {"dt": "500 us"}])
+def test_live_times_with_vetoes_by_distance(sparse, more):
+    _, snapshot = sparse
+    blind = {"events": MUON, "window": ["prompt - 5 ms", "delayed"]}
+    track = {"events": "flags == 6", "window": ["prompt - 2 s", "prompt"], "where": "distance(prompt) < 5 m"}
+    searches = [
+        {
+            "prompt": f"energy > {energy} and r < {volume} m",
+            "window": [0, MS],
+            "vetoes": [
+                blind,
+                {
+                    "events": MUON,
+                    "around": "either",
+                    "window": [-back * MS, 0],
+                    "where": f"distance(member) < {mm} mm",
+                },
+                track,
+            ],
+        }
+        for energy, volume in [(1, 12), (2, 12), (1, 11)]
+        for back, mm in [(500, 6000), (900, 3000), (900, 6000), (900, 9000)]
+    ]
+    searches[1]["seed"] = 3
+    tables = snapshot.sweep(searches, "live_time", probes=5000, **more)
+    assert tables == [snapshot.live_time(**search, probes=5000, **more) for search in searches]
+    assert len({str(table["live"]) for table in tables}) >= 8
+
+
+def test_a_long_sweep_keeps_its_order_and_names_its_bad_search(db):
+    snapshot = db.load(pa.table({"time": EPOCH + np.arange(2500), "run": [1] * 2500, "event": range(2500)}))
+    limits = np.random.default_rng(0).permutation(2500).tolist()
+    searches = [{"prompt": f"event < {limit}"} for limit in limits]
+    assert snapshot.sweep(iter(searches)) == limits
+    assert snapshot.sweep([]) == []
+    assert snapshot.sweep([{"runs": np.array([1, 1])}, {"runs": []}, {}]) == [2500, 0, 2500]
+    with pytest.raises(InputError, match=r"sweep\[2500\]: prompt.*`evnt`"):
+        snapshot.sweep([*searches, {"prompt": "evnt < 3"}])
+
+
+@pytest.mark.parametrize(
+    ("searches", "more", "cause"),
+    [
+        ([{}, {"window": [5, 1]}], {}, r"sweep\[1\]: window: this is reversed"),
+        ([{}, {"delayed": "true"}], {}, r"sweep\[1\]: `delayed` needs a `window`"),
+        ([{}, {"promt": "true"}], {}, r"sweep\[1\].*`prompt`"),
+        ([{}, {"runs": [9]}], {}, r"sweep\[1\]: runs: run 9"),
+        ([{}, "energy > 1"], {}, r"sweep\[1\]: a search is a dict"),
+        ([{}], {"output": "rows"}, "output is one of count"),
+        ([{}], {"output": "histogram"}, "needs one axis"),
+        (
+            [{}] * 5,
+            {"output": "histogram", "axes": {"of": "prompt.event", "bins": 10**6, "range": [0, 10**6]}},
+            "fewer bins",
+        ),
+        ({"prompt": "event < 5"}, {}, "a list of searches"),
+        ({"prompt": "event < {n}", "sweep": {"m": [1]}}, {}, r"no \{m\}"),
+        ({"prompt": "event < {n}", "sweep": {"n": []}}, {}, "a list of values"),
+    ],
+)
+def test_bad_sweeps_are_refused(db, searches, more, cause):
+    snapshot = db.load(pa.table({"time": [EPOCH], "run": [1], "event": [1]}))
+    with pytest.raises(InputError, match=cause):
+        snapshot.sweep(searches, **more)
