@@ -104,7 +104,7 @@ class Snapshot:
 
         With an `output` of "cut_flow", "live_time" or "histogram" it saves that table instead.
         """
-        if search.get("sweep") is not None:
+        if output != "rows" and search.get("sweep") is not None:
             table = self.sweep_table(search, output)
             keys, options = summaries.split_options(search, output)
             kept = sweeps.with_content(keys, lambda some: self._query(some).search)

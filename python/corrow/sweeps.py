@@ -41,8 +41,8 @@ def _expanded(search: Json) -> list[Json]:
         return [rest | changes for changes in sweep]
     if not isinstance(sweep, dict) or not sweep:
         raise InputError(
-            "a sweep needs a list of searches, or a search with `sweep`: a table of names with their values "
-            "(--vary), or a list of changes"
+            "a sweep needs a list of searches, or a search with `sweep`: a table of names with their values, "
+            "or a list of changes"
         )
     blanks = dict.fromkeys(sweep, "")
     open_keys = {key: value for key, value in rest.items() if _filled(value, blanks) is not value}

@@ -104,6 +104,8 @@ def sweep(options: Options) -> None:
         own = arguments.get("sweep")
         varied = {name: _values(text) for name, text in options.vary}
         arguments["sweep"] = (own if isinstance(own, dict) else {}) | varied
+    if not arguments.get("sweep"):
+        raise InputError(f"{options.file} has no [sweep]: add one, or give --vary")
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
     if options.output:
         rows = snapshot.save(options.output, summary or "count", **arguments)
