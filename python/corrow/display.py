@@ -1,7 +1,7 @@
 """Tables for people to read, in a terminal or a notebook."""
 
 import html
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -39,15 +39,18 @@ def text_table(headings: Sequence[str], rows: Iterable[Sequence[Any]]) -> str:
     )
 
 
-def summary_cells(table: pa.Table) -> tuple[list[str], list[list[Any]]]:
-    """Headings and rows, with lengths of time in seconds and moments in ISO 8601."""
+def summary_cells(table: pa.Table, labels: Container[str] = ()) -> tuple[list[str], list[list[Any]]]:
+    """Headings and rows, with live times in seconds and moments in ISO 8601. `labels` are shown as given."""
     headings, columns = [], []
     for name, values in table.to_pydict().items():
-        is_length = name in ("recorded", "live", "error")
-        headings.append(f"{name} [s]" if is_length else name)
-        if is_length:
-            values = [value / times.SECOND for value in values]
-        columns.append(map(times.iso, values) if name in ("start", "end") else values)
+        if name in labels:
+            values = list(map(str, values))
+        elif name in ("start", "end"):
+            values = list(map(times.iso, values))
+        elif name in ("recorded", "live", "error"):
+            name, values = f"{name} [s]", [value / times.SECOND for value in values]
+        headings.append(name)
+        columns.append(values)
     return headings, [list(row) for row in zip(*columns, strict=True)]
 
 

@@ -42,7 +42,7 @@ def test_names_in_a_file_make_a_grid(snapshot, cli, tmp_path):
     shown = words(cli("sweep", "sweep.toml", "--vary", "Last=8:1:1", "--vary", "end=0.3,0.1"))
     assert shown == [
         ["Last", "end", "count"],
-        *(["8", f"{end:.3f}", str(expected[at]["count"])] for end, at in [(0.3, 5), (0.1, 3)]),
+        *(["8", str(end), str(expected[at]["count"])] for end, at in [(0.3, 5), (0.1, 3)]),
     ]
 
 

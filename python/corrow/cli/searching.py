@@ -111,7 +111,8 @@ def sweep(options: Options) -> None:
         rows = snapshot.save(options.output, summary or "count", **arguments)
         print(f"{rows:,} rows from snapshot {snapshot.id} are in {options.output}", file=sys.stderr)
     else:
-        print(text_table(*summary_cells(snapshot.sweep_table(arguments, summary or "count"))))
+        table = snapshot.sweep_table(arguments, summary or "count")
+        print(text_table(*summary_cells(table, labels=arguments["sweep"])))
 
 
 def compare(options: Options) -> None:
