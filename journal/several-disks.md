@@ -44,7 +44,14 @@ A thread in the kernel can't be called back. Failing only new calls would leave 
 upkeep stuck one after another. So calls run on threads of the disk's own, with their own copy of the bytes, and a caller is set free when the
 disk is given up. A node with one folder skips this, since it has nothing else to serve.
 
-MEASURED
+Five local nodes on one overloaded machine, 8,000 records of 63 kB, all in the kernel's cache; two runs each, by turns. The figures are the nodes' CPU time.
+
+| | One folder | Two disks |
+|---|---|---|
+| Warm fetch, for each record | 158, 163 µs | 176, 187 µs |
+| The load | 6.7, 4.5 s | 5.8, 5.6 s |
+
+So it costs about 20 µs a record, beside a seek of 8 ms. The load's difference is within the noise. It has not been measured on real disks.
 
 The hang is judged by one small read of the label through the same threads, not by the age of any call: removing a large folder can rightly take
 a minute. It is counted in ticks, so that a paused process does not wake to find all its disks dead.
@@ -57,6 +64,14 @@ worked the removal succeeded, and the next look took it for a full disk that had
 A weighted round robin was the first idea for dealing volumes. But each writer has its own dealer and opens about twelve volumes, and a round
 robin's first round is even whatever the weights. Instead a node passes its turn with the chance `1 - size / largest`. With equal sizes that is the old
 dealer exactly. The index stays equal on all nodes: it is a thousandth of the bytes, and all of the search work.
+
+## Testing
+
+The planted bug, a node that does not report a dead disk, was at first missed. The trial replaced each dead disk, the new disk's first scrub ended at once, and a scrub ends
+with an inventory, which found the loss. The trial now leaves the disks dead.
+
+A trial with real mounts, of 60 to 300 MB in memory, ended with every record right. A lazy unmount under load showed as `absent` within a second and left the mount point empty.
+An empty file system mounted there was in service 0.4 s later.
 
 ## Not done
 

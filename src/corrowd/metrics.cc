@@ -35,9 +35,9 @@ class Families {
   static std::string help(const auto& known, const std::string& name) {
     return known.contains(name) ? std::string(known.at(name)) : "See " + name + " in Corrow's manual.";
   }
-  void add(const std::string& name, prometheus::MetricType type, std::string help,
+  void add(const std::string& name, prometheus::MetricType type, const std::string& help,
            prometheus::ClientMetric metric) {
-    families_.try_emplace(name, "corrow_" + name, std::move(help), type)
+    families_.try_emplace(name, "corrow_" + name, help, type)
         .first->second.metric.push_back(std::move(metric));
   }
 

@@ -30,7 +30,7 @@ class DiskFiles::Gate {
 
   // `call` may outlast this, so it must own all that it uses.
   template <class Call>
-  auto run(Fault fault, Call call) {
+  auto run(Fault fault, const Call& call) {
     if (!isolated()) return run_here(fault, call);
     std::packaged_task<decltype(call())()> task([this, fault, call] { return run_here(fault, call); });
     auto result = task.get_future();

@@ -95,7 +95,8 @@ uint64_t Mount::stored() const {
 void Mount::note_resize(uint64_t volume, int64_t change) {
   std::lock_guard lock(mutex_);
   if (ended()) return;
-  if ((sizes_[volume] += change) == 0) sizes_.erase(volume);
+  sizes_[volume] += change;
+  if (sizes_[volume] == 0) sizes_.erase(volume);
   stored_ += change;
   on_resize_(volume, change);
 }

@@ -46,6 +46,14 @@ def dead(machines, victim, number, db):
 
 
 @contextmanager
+def forsaken(machines, victim, number, db):
+    """It dies, and no operator comes. A machine can take this only once."""
+    victim.control("dead_disks", 1 << number)
+    await_state(victim, db, number, "failed")
+    yield
+
+
+@contextmanager
 def hanging(machines, victim, number, db):
     with controlled(victim, "hanging_disks", 1 << number):
         await_state(victim, db, number, "failed")
@@ -77,7 +85,7 @@ def swapped(machines, victim, number, db):
     victim.start()
 
 
-KINDS = {each.__name__: each for each in [dead, hanging, unmounted, swapped]}
+KINDS = {each.__name__: each for each in [dead, forsaken, hanging, unmounted, swapped]}
 
 
 def run(folder, seed, hands, nodes=7, patience=180):
@@ -99,8 +107,8 @@ def run(folder, seed, hands, nodes=7, patience=180):
                 time.sleep(rng.choice([0, 1, 3]))
             workload.note("mend")
             machines.cluster.wait_ready(machines.cluster.nodes, patience)
-            for victim, number in struck:
-                await_state(victim, db, number, "up")
+            for kind, (victim, number) in zip(kinds, struck, strict=True):
+                await_state(victim, db, number, "failed" if kind == "forsaken" else "up")
             machines.recover(patience)
 
         def strike():

@@ -234,9 +234,8 @@ BUGS = {
         "if (held) *volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);",
         "",
         DURABLE,
-        ["dead", "dead"],
+        ["forsaken", "forsaken"],
         replaces=True,
-        episodes=4,
         trial=as_disks_fail,
     ),
     "counts_a_silent_node_as_sound": Bug(

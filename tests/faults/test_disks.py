@@ -8,8 +8,8 @@ from .test_destroyed import assert_none
 
 @pytest.mark.parametrize(
     "hands",
-    [[["dead", "dead"]] * 3, [["hanging", "dead"], ["unmounted", "swapped"]]],
-    ids=["dead", "mixed"],
+    [[["forsaken", "forsaken"]] * 3, [["hanging", "dead"], ["unmounted", "swapped"]]],
+    ids=["forsaken", "mixed"],
 )
 def test_promises_hold(tmp_path, hands):
     assert_none(disks.run(tmp_path, 0, hands))

@@ -99,11 +99,12 @@ class MountedDisks : public FileSystem {
   Route route(const std::string& path, Fault fault = Fault::kRetry) {
     const std::string full = normal(path);
     std::unique_lock lock(mutex_);
-    for (auto [folder, disk] : mounts_) {
+    for (const auto& [folder, disk] : mounts_) {
       if (!disk || !full.starts_with(folder)) continue;
+      Route found{disk, *disk, full.substr(folder.size())};
       lock.unlock();
-      disk->reach(fault);
-      return {disk, *disk, full.substr(folder.size())};
+      found.disk->reach(fault);
+      return found;
     }
     return {nullptr, root_, path};
   }

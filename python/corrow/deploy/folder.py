@@ -68,7 +68,7 @@ class ClusterFolder:
             config["settings"] = {name: value for name, value in merged.items() if value is not None}
 
     def set_disks(self, disks: Mapping[str, Sequence[str]]) -> None:
-        """Gives the nodes at these addresses their folders for raw records. A running node follows at once."""
+        """Gives the nodes at these addresses their folders for raw records. A running node follows."""
         for host, config in self._edit_nodes() if disks else ():
             if host.address in disks:
                 config["disks"] = list(disks[host.address])
