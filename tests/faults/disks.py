@@ -1,7 +1,7 @@
 """Faults of single disks, on machines that have several, under load.
 
 Each episode begins when the status says that the last is repaired, and in the end two machines are destroyed.
-No scrub comes to the rescue, so a loss that a node keeps to itself costs data.
+The faults aim at an archive that no scrub or reader visits, so a loss that a node keeps to itself costs data.
 """
 
 import itertools
@@ -10,6 +10,11 @@ import time
 from contextlib import ExitStack, contextmanager
 from random import Random
 
+import corrow
+import pyarrow as pa
+
+from tests.extents import extents, volume_of
+from tests.ingest.events import assert_holds, make_run
 from tests.waiting import eventually
 
 from . import checker
@@ -86,20 +91,52 @@ def swapped(machines, victim, number, db):
 
 
 KINDS = {each.__name__: each for each in [dead, forsaken, hanging, unmounted, swapped]}
+EACH_MACHINE_LOSES_ONE = [["forsaken", "forsaken"]] * 3 + [["forsaken"]]
+
+
+class Archive:
+    """A run in a dataset and in volumes of its own."""
+
+    def __init__(self, machines, rng):
+        self.cluster = machines.cluster
+        records = pa.array([rng.randbytes(10_000) for _ in range(100)])
+        self.rows = make_run(1, len(records), raw=False).append_column("raw", records)
+        with self.cluster.connect("archive") as db:
+            db.through(0).load(self.rows)
+        machines.cut_power(machines[:1])  # Its writer then leaves those volumes.
+        machines[0].start()
+        machines.recover()
+        self.volumes = {volume_of(path) for machine in machines for path in extents(machine.node.folder)}
+
+    def disk_on(self, machine):
+        """One that has some of it, or else the first."""
+        return max(
+            range(DISKS),
+            key=lambda number: len(self.volumes & set(map(volume_of, extents(folder_of(machine, number))))),
+        )
+
+    def audit(self, patience):
+        try:
+            with self.cluster.connect("archive", timeout=patience) as db:
+                assert_holds(db.snapshot(), self.rows)
+        except corrow.RetryableError as error:
+            return [f"the archive can't be read back: {error}"]
+        return []
 
 
 def run(folder, seed, hands, nodes=7, patience=180):
-    """Each hand is one or two kinds, for the next machines in turn. Returns the violations."""
+    """Each hand is one or two kinds, for the next machines in turn. Returns the problems."""
     rng = Random(seed)
     with (
         faulty_cluster(folder / "cluster", nodes, DISKS, **SETTINGS) as machines,
         machines.cluster.connect() as db,
     ):
+        archive = Archive(machines, rng)
         workload = Workload(machines.cluster.config, folder / "record", seed, patience=patience)
         turns = itertools.cycle(rng.sample(machines, nodes))
 
         def episode(kinds):
-            struck = [(next(turns), rng.randrange(DISKS)) for _ in kinds]
+            struck = [(victim, archive.disk_on(victim)) for victim in itertools.islice(turns, len(kinds))]
             with ExitStack() as mend:
                 for kind, (victim, number) in zip(kinds, struck, strict=True):
                     workload.note("fault", kind=f"{kind}_disk", node=victim.id)
@@ -121,4 +158,5 @@ def run(folder, seed, hands, nodes=7, patience=180):
             workload.await_batches(10)
 
         workload.run(strike)
-    return checker.check(folder / "record")
+        problems = archive.audit(patience)
+    return problems + checker.check(folder / "record")

@@ -39,7 +39,7 @@ def against_the_disks(folder, bug):
 
 
 def as_disks_fail(folder, bug):
-    return breaches(disks.run(folder, 0, [bug.kinds] * bug.episodes, patience=30), bug)
+    return disks.run(folder, 0, disks.EACH_MACHINE_LOSES_ONE, patience=30)
 
 
 def with_a_full_run(folder, bug):
@@ -234,7 +234,7 @@ BUGS = {
         "if (held) *volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);",
         "",
         DURABLE,
-        ["forsaken", "forsaken"],
+        [],
         replaces=True,
         trial=as_disks_fail,
     ),

@@ -8,7 +8,7 @@ from .test_destroyed import assert_none
 
 @pytest.mark.parametrize(
     "hands",
-    [[["forsaken", "forsaken"]] * 3, [["hanging", "dead"], ["unmounted", "swapped"]]],
+    [disks.EACH_MACHINE_LOSES_ONE, [["hanging", "dead"], ["unmounted", "swapped"]]],
     ids=["forsaken", "mixed"],
 )
 def test_promises_hold(tmp_path, hands):

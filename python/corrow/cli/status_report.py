@@ -116,7 +116,11 @@ def _disk_states(nodes: list[Json]) -> list[str]:
 
 
 def _disks(nodes: list[Json], every: bool) -> str:
-    """Unless `every`, only those that need attention. A node's only disk is in the node's own row."""
+    """Unless `every`, only those that need attention which the node's own row does not call for."""
+
+    def is_news(node: Json, disk: Json) -> bool:
+        return node["state"] != "down" and disk["state"] not in ("up", node["state"])
+
     rows = [
         [
             node["id"],
@@ -128,7 +132,7 @@ def _disks(nodes: list[Json], every: bool) -> str:
         ]
         for node in nodes
         for disk in node.get("disks", ())
-        if every or (disk["state"] != "up" and node["state"] != "down" and len(node["disks"]) > 1)
+        if every or is_news(node, disk)
     ]
     headings = ["node", "disk", "takes", "state", "stored", "free", "size", "why"]
     return text_table(headings, rows) if rows else ""
