@@ -70,6 +70,8 @@ dealer exactly. The index stays equal on all nodes: it is a thousandth of the by
 The planted bug, a node that does not report a dead disk, was missed twice. The trial replaced each dead disk, the new disk's first scrub ended at once, and a scrub ends
 with an inventory, which found the loss. With the disks left dead, the workload's failed reads found it. The trial now also aims at a run that no one reads until the end.
 
+The simulation does not catch that bug, since it scrubs five times a second. Without the bug it passed 52 seeds.
+
 A trial with real mounts, of 60 to 300 MB in memory, ended with every record right. A lazy unmount under load showed as `absent` within a second and left the mount point empty.
 An empty file system mounted there was in service 0.4 s later.
 

@@ -7,8 +7,7 @@
 
 namespace corrow {
 
-// Faults of single disks, on any machine. Each round takes the status at its word that the last is repaired,
-// so a loss that goes unreported adds up with later ones until data is gone.
+// Faults of single disks, on any machine. Each round takes the status at its word that the last is repaired.
 class DiskFaults {
  public:
   DiskFaults(Machines& machines, uint64_t seed) : machines_(machines), random_(seed) {}
