@@ -1,7 +1,6 @@
 """Backups of the catalog. A backup is an etcd snapshot, which ends in its own SHA-256."""
 
 import hashlib
-import shutil
 from collections.abc import Generator
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -17,6 +16,7 @@ if TYPE_CHECKING:
 
 _DIGEST_BYTES = 32
 _PATIENCE_SECONDS = 5.0
+_NO_BACKUP = b"no backup\n"
 
 
 def backup(db: "Database", path: PathLike) -> None:
@@ -43,23 +43,24 @@ def backup(db: "Database", path: PathLike) -> None:
             raise RetryableError("the backup arrived damaged")
 
 
-def restore(cluster: LocalCluster, path: PathLike) -> None:
-    """Replaces the catalog of a stopped local cluster, and starts the cluster."""
-    if not Path(path).is_file() or not _is_whole(Path(path)):
+def restore(cluster: LocalCluster, path: PathLike | None) -> None:
+    """Replaces the catalog of a stopped local cluster, by an empty one if `path` is None, and starts it."""
+    if path is not None and not (Path(path).is_file() and _is_whole(Path(path))):
         raise InputError(f"{path} is not a whole backup of a catalog")
     if not cluster.nodes:
         raise InputError(f"{cluster.folder} holds no cluster")
+    content = _NO_BACKUP if path is None else Path(path).read_bytes()
     # The backup names its members. Under another cluster's catalog, the nodes would delete all their data.
     cluster_id = read_toml(cluster.nodes[0].folder / "node.toml")["cluster"]
-    if f'"name":"{cluster_id}-'.encode() not in Path(path).read_bytes():
+    if path is not None and f'"name":"{cluster_id}-'.encode() not in content:
         raise InputError(f"{path} is a backup of another cluster than {cluster.folder}")
     if any(node.running for node in cluster.nodes):
-        raise InputError(f"a restore drops every later commit: first run `corrow down {cluster.folder}`")
+        raise InputError(f"a restore replaces the catalog: first run `corrow down {cluster.folder}`")
     for founder in read_toml(cluster.folder / "nodes.toml")["founders"]:
         folder = cluster.nodes[founder].data / "etcd"
         folder.mkdir(parents=True, exist_ok=True)
         with replacing(folder / "restore.db", PRIVATE) as draft:
-            shutil.copyfile(path, draft)
+            draft.write_bytes(content)
     cluster.start()
 
 

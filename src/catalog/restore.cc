@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "catalog.pb.h"
-
 namespace corrow {
 namespace {
 
@@ -33,6 +31,7 @@ RestoreReview::RestoreReview(Catalog& catalog, Kv::Lineage lineage) : catalog_(c
     if (stored && stored->id() == lineage.id) return;
     Lineage record;
     record.set_id(lineage.id);
+    if (stored) record.set_epoch(stored->epoch());
     // A backup of stored format 1 or 2 may have no such record.
     noticed = stored || lineage.restored;
     if (noticed) record.mutable_restore()->set_revision(transaction.unguarded().revision());
@@ -52,13 +51,21 @@ void RestoreReview::agree(const Json& request) {
   const std::string id = request.at("id");
   const bool users = request.value("users", false);
   const auto nodes = request.value("nodes", std::set<NodeId>());
+  const auto doubts = request.value("doubts", std::vector<std::string>());
   catalog_.transact([&](Transaction& transaction) {
     const auto stored = if_restored(transaction.get<Lineage>(kKey));
     if (!stored || name_of(*stored) != id)
       fail(Fault::kConflict, "{:.40?} is not the catalog's latest restore; run `corrow catalog review`", id);
+    if (!nodes.empty()) require_recovered(transaction.unguarded());
     Lineage record = *stored;
     Lineage::Restore& restore = *record.mutable_restore();
     if (users) restore.set_users_agreed(true);
+    for (const std::string& doubt : doubts) {
+      const auto shown = std::ranges::find(restore.doubts(), doubt);
+      if (shown == restore.doubts().end()) continue;
+      restore.mutable_doubts()->erase(shown);
+      restore.add_doubts_agreed(doubt);
+    }
     for (const NodeId node : nodes) {
       if (!is_agreed(restore, node)) restore.add_nodes_agreed(node);
     }
@@ -72,8 +79,37 @@ Json RestoreReview::status(const std::vector<NodeId>& running) const {
   std::vector<NodeId> nodes = running;
   std::erase_if(nodes, [&](NodeId node) { return is_agreed(lineage->restore(), node); });
   const bool users = !lineage->restore().users_agreed();
-  if (!users && nodes.empty()) return nullptr;
-  return {{"id", name_of(*lineage)}, {"users", users}, {"nodes", nodes}};
+  const bool recovered = lineage->restore().recovered();
+  if (recovered && !users && nodes.empty()) return nullptr;
+  const Json recovery = {{"doubts", std::vector<std::string>(std::from_range, lineage->restore().doubts())}};
+  return {{"id", name_of(*lineage)},
+          {"users", users},
+          {"nodes", nodes},
+          {"recovery", recovered ? Json() : recovery}};
+}
+
+std::shared_ptr<const Lineage> pending_recovery(const CatalogView& view) {
+  auto lineage = if_restored(view.get<Lineage>(kKey));
+  return lineage && !lineage->restore().recovered() ? std::move(lineage) : nullptr;
+}
+
+void require_recovered(const CatalogView& view) {
+  if (!pending_recovery(view)) return;
+  fail(Fault::kRetry,
+       "the catalog was restored from a backup, and is recovering what the disks hold beyond it; if this "
+       "lasts, an administrator should run `corrow catalog review`");
+}
+
+Lineage get_recovery(Transaction& transaction) {
+  if (!pending_recovery(transaction.unguarded())) fail(Fault::kRetry, "the recovery has ended");
+  return *transaction.get<Lineage>(kKey);
+}
+
+void put_recovery(Transaction& transaction, Lineage lineage) { transaction.put(kKey, std::move(lineage)); }
+
+uint32_t epoch_of(const CatalogView& view) {
+  const auto lineage = view.get<Lineage>(kKey);
+  return lineage ? lineage->epoch() : 0;
 }
 
 bool disk_awaits_review(const CatalogView& view, NodeId node) {

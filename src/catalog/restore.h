@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/api.h"
+#include "catalog.pb.h"
 #include "catalog/catalog.h"
 
 // A restored catalog has forgotten the latest commits. It would take their files for garbage, and the users
@@ -22,6 +23,15 @@ class RestoreReview {
 
   Catalog& catalog_;
 };
+
+// Null unless the catalog is restored, and still lacks what the disks hold beyond the backup.
+std::shared_ptr<const proto::Lineage> pending_recovery(const CatalogView& view);
+// Throws kRetry while it is pending.
+void require_recovered(const CatalogView& view);
+// The same record. Throws kRetry unless it is pending; the transaction commits only if it still is.
+proto::Lineage get_recovery(Transaction& transaction);
+void put_recovery(Transaction& transaction, proto::Lineage lineage);
+uint32_t epoch_of(const CatalogView& view);
 
 // The node must delete no file.
 bool disk_awaits_review(const CatalogView& view, NodeId node);

@@ -5,6 +5,7 @@
 #include "repair/disk_keeper.h"
 #include "repair/inspector.h"
 #include "repair/repairer.h"
+#include "repair/salvage.h"
 #include "repair/sweeper.h"
 #include "store/erasure.h"
 #include "volumes/reader.h"
@@ -66,6 +67,7 @@ struct Storage::State {
   cluster::Holder holder{context, std::bind_front(&cluster::Inspector::suspect, &inspector)};
   cluster::Reader reader{context, holder};
   cluster::Writer writer{context};
+  cluster::Salvage salvage{context, directory};
   cluster::VolumeLocks locks;
   cluster::DiskKeeper keeper{context, locks};
   cluster::Sweeper sweeper{context, locks};
@@ -85,6 +87,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
   state_->membership.serve();
+  state_->salvage.serve();
   state_->upkeep = run_periodically("storage", kTick, [state = state_.get()](const std::stop_token& stop) {
     state->repairer.tick(stop);
     state->inspector.tick(stop);
@@ -99,6 +102,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
 Storage::~Storage() = default;
 
 ObjectWriter& Storage::writer() { return state_->writer; }
+const cluster::Salvage& Storage::salvage() const { return state_->salvage; }
 ObjectReader& Storage::reader() { return state_->reader; }
 
 void Storage::add_operations(Api& api) { cluster::add_node_operations(state_->context, api); }

@@ -13,6 +13,9 @@
 #include "volumes/storage_options.h"
 
 namespace corrow {
+namespace cluster {
+class Salvage;
+}
 
 // One node's part in the cluster's storage: it joins, checks its inventory, holds fragments for others,
 // and repairs, scrubs and sweeps. Close `peers` before destroying it.
@@ -26,6 +29,7 @@ class Storage {
 
   ObjectWriter& writer();
   ObjectReader& reader();
+  const cluster::Salvage& salvage() const;
 
   // Adds the operators' actions.
   void add_operations(Api& api);

@@ -1,28 +1,36 @@
 #include "dataset/datasets.h"
 
+#include "catalog/restore.h"
 #include "live/appends.h"
 #include "live/compaction.h"
 #include "load/loads.h"
 #include "load/publication.h"
+#include "recovery/recovery.h"
+#include "snapshots/request.h"
 #include "snapshots/snapshots.h"
+#include "writing/notes.h"
 
 namespace corrow {
 
 struct Datasets::State {
   State(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
-        Counters& counters)
-      : context{std::move(options), catalog, writer, reader, counters} {}
+        const cluster::Salvage& salvage, Counters& counters)
+      : context{std::move(options), catalog, writer, reader, counters}, recovery(context, salvage) {}
 
   dataset::Context context;
+  dataset::Recovery recovery;
   dataset::Snapshots snapshots{context};
   dataset::Stagings stagings{context};
   dataset::Loads loads{context, stagings};
   dataset::Appends appends{context};
   dataset::Compactor compactor{context};
+  dataset::NoteBacklog backlog{context};
   std::jthread upkeep =
       run_periodically("datasets", context.options.upkeep_period, [this](const std::stop_token& stop) {
+        if (!recovery.upkeep(stop)) return;
         appends.upkeep();
         loads.upkeep();
+        backlog.upkeep();
         do {
           stagings.upkeep();
         } while (compactor.step() && !stop.stop_requested());
@@ -30,32 +38,53 @@ struct Datasets::State {
 };
 
 Datasets::Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
-                   Counters& counters)
-    : state_(std::make_unique<State>(std::move(options), catalog, writer, reader, counters)) {}
+                   const cluster::Salvage& salvage, Counters& counters)
+    : state_(std::make_unique<State>(std::move(options), catalog, writer, reader, salvage, counters)) {}
 
 Datasets::~Datasets() = default;
 
 void Datasets::add_operations(Api& api) {
   State& state = *state_;
-  const auto action = [&](const char* name, Role needs, auto run, auto& part) {
-    api.actions[name] = {
-        needs, [run, &part](const Caller&, const Json& request) { return std::invoke(run, part, request); }};
+  dataset::Context& context = state.context;
+  const auto read = [&](const char* name, auto run) {
+    api.actions[name] = {Role::kRead, [run, &state](const Caller&, const Json& request) {
+                           return std::invoke(run, state.snapshots, request);
+                         }};
   };
-  action("snapshot", Role::kRead, &dataset::Snapshots::describe, state.snapshots);
-  action("runs", Role::kRead, &dataset::Snapshots::runs, state.snapshots);
-  action("losses", Role::kRead, &dataset::Snapshots::losses, state.snapshots);
-  action("tags", Role::kRead, &dataset::Snapshots::tags, state.snapshots);
-  action("tag", Role::kWrite, &dataset::Snapshots::tag, state.snapshots);
-  action("revert", Role::kWrite, &dataset::revert, state.context);
-  action("open_run", Role::kWrite, &dataset::open_run, state.context);
-  action("close_run", Role::kWrite, &dataset::close_run, state.context);
-  api.actions["trim"] = {Role::kWrite, std::bind_front(&dataset::Loads::trim, &state.loads)};
+  read("snapshot", &dataset::Snapshots::describe);
+  read("runs", &dataset::Snapshots::runs);
+  read("losses", &dataset::Snapshots::losses);
+  read("tags", &dataset::Snapshots::tags);
 
-  api.uploads["load"] = {Role::kWrite, std::bind_front(&dataset::Loads::load, &state.loads)};
-  api.uploads["reprocess"] = {Role::kWrite, std::bind_front(&dataset::Loads::reprocess, &state.loads)};
-  api.uploads["append"] = {Role::kWrite, [&state](const Caller&, const Json& request, const Upload& upload) {
-                             return state.appends.run(request, upload);
-                           }};
+  // A write before the recovery would take the place of what is to be recovered.
+  const auto write = [&](auto& operations, const char* name, auto run) {
+    operations[name] = {Role::kWrite, [run, &context](const auto&... arguments) {
+                          require_recovered(context.catalog.view());
+                          return run(arguments...);
+                        }};
+  };
+  const auto change = [&](const char* name, auto run) {
+    write(api.actions, name, [run, &context](const Caller&, const Json& request) {
+      Json answer = run(context, request);
+      dataset::if_disks_allow([&] { note_changes(context, dataset::dataset_of(request)); });
+      return answer;
+    });
+  };
+  change("revert", &dataset::revert);
+  change("open_run", &dataset::open_run);
+  change("close_run", &dataset::close_run);
+  change("tag", [&state](dataset::Context& shared, const Json& request) {
+    dataset::pb::Note note;
+    *note.add_tags() = state.snapshots.tag(request);
+    dataset::if_disks_allow([&] { keep_note(shared, note); });
+    return Json::object();
+  });
+  write(api.actions, "trim", std::bind_front(&dataset::Loads::trim, &state.loads));
+  write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads));
+  write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
+  write(api.uploads, "append", [&state](const Caller&, const Json& request, const Upload& upload) {
+    return state.appends.run(request, upload);
+  });
 }
 
 std::shared_ptr<const Timeline> Datasets::resolve(const std::string& dataset, const std::string& snapshot) {

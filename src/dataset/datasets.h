@@ -10,13 +10,16 @@
 #include "volumes/objects.h"
 
 namespace corrow {
+namespace cluster {
+class Salvage;
+}
 
-// One node's part in keeping datasets: loads, the live run, snapshots, tags and compaction.
+// One node's part in keeping datasets: loads, the live run, snapshots, tags, compaction and recovery.
 // Safe to use from many threads.
 class Datasets {
  public:
   Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
-           Counters& counters);
+           const cluster::Salvage& salvage, Counters& counters);
   ~Datasets();
 
   void add_operations(Api& api);

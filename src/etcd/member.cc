@@ -14,6 +14,8 @@
 namespace corrow::etcd {
 namespace {
 
+// In place of a backup: restore an empty catalog, and let the disks supply the rest.
+constexpr std::string_view kNoBackup = "no backup\n";
 namespace fs = std::filesystem;
 
 constexpr int kMarksVersion = 1;
@@ -47,7 +49,8 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
   const Bytes backup = read_file(backup_, Fault::kMissing);
   // etcd keeps its members' names in the database, as JSON. Under another cluster's catalog, the nodes would
   // take all their objects for garbage.
-  if (!backup.contains(std::format(R"("name":"{}-)", options.cluster_id)))
+  without_backup_ = backup == kNoBackup;
+  if (!without_backup_ && !backup.contains(std::format(R"("name":"{}-)", options.cluster_id)))
     fail(Fault::kInput, "{} is not a backup of this cluster's catalog; delete it", backup_.string());
   backup_checksum_ = checksum(backup);
 }
@@ -119,9 +122,11 @@ void Member::stop() {
 }
 
 void Member::start(const Order& order) {
-  const auto command = member_command(options_, directory_, data_, order);
+  Order to_run = order;
+  if (order.kind() == Order::RESTORE && without_backup_) to_run.set_kind(Order::FOUND);
+  const auto command = member_command(options_, directory_, data_, to_run);
   if (order.kind() != Order::RESUME) erase_disk(order);
-  if (order.kind() == Order::RESTORE) {
+  if (to_run.kind() == Order::RESTORE) {
     if (!Process(restore_command(options_, directory_, data_, order, backup_), {}).wait())
       fail(Fault::kRetry, "can't restore {}", backup_.string());
   }

@@ -53,6 +53,7 @@ class Member {
   uint32_t generation_ = 0;
   bool founded_ = false;
   std::optional<uint32_t> backup_checksum_;
+  bool without_backup_ = false;
   std::optional<Process> process_;
   api::StatusResponse status_;
   Clock::time_point led_at_;          // When it last had a leader, or started.

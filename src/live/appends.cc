@@ -9,6 +9,7 @@
 #include "snapshots/snapshots.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
+#include "writing/notes.h"
 #include "writing/task_window.h"
 #include "writing/time_unit.h"
 #include "writing/writing.h"
@@ -20,6 +21,7 @@ struct Appends::Saved {
   VersionId id;
   std::shared_ptr<const pb::Version> version;
   std::vector<SegmentInfo> segments;
+  uint64_t opened = 0;             // The revision that made it the live run.
   std::vector<Interval> recorded;  // Only if the run is resumed.
 
   std::optional<Nanos> watermark() const { return watermark_of(*version); }
@@ -28,8 +30,9 @@ struct Appends::Saved {
 // A whole batch, synced but not committed.
 struct Appends::Stored {
   Table rows;
+  pb::Note::Batch label;
   std::vector<SegmentInfo> segments;
-  std::vector<ObjectId> objects;
+  std::vector<ObjectId> objects;  // Packs, then segments; or just the note of a batch without rows.
 };
 
 namespace {
@@ -46,40 +49,46 @@ size_t live_pack_bytes(RawRecords records) {
   return std::clamp(raw_bytes(records) * 3 / 8, kLeast, kPackBytes);
 }
 
-// Stores the raw records, fills in the rows' addresses, and then stores the rows.
-std::vector<ObjectId> store_rows(Context& context, ThreadPool& pool, Table& rows, RawRecords records,
-                                 std::vector<SegmentInfo>& segments) {
-  std::vector<ObjectId> objects;
-  segments.clear();
-  if (rows.rows == 0) return objects;
+// Fills in the rows' addresses.
+std::vector<ObjectId> store_records(Context& context, ThreadPool& pool, const Origin& origin, Table& rows,
+                                    RawRecords records) {
+  std::vector<ObjectId> packs;
   TaskWindow window(pool, kParallelWrites, kMaxAppendBytes);
-  const std::span<Address> addresses = addresses_of(rows);
   for (const auto [first, end] : pack_ranges(records, live_pack_bytes(records))) {
     window.submit(
         0,
-        [=, &context] {
-          return write_pack(context, records.subspan(first, end - first), addresses.subspan(first));
+        [&, first, end] {
+          return write_pack(context, origin, rows, first, records.subspan(first, end - first));
         },
         [&](std::optional<ObjectId> pack) {
-          if (pack) objects.push_back(*pack);
+          if (pack) packs.push_back(*pack);
         });
   }
   window.drain();
+  return packs;
+}
+
+std::vector<SegmentInfo> store_rows(Context& context, ThreadPool& pool, const Table& rows,
+                                    const pb::Note& note) {
+  std::vector<SegmentInfo> segments;
+  TaskWindow window(pool, kParallelWrites, kMaxAppendBytes);
   const size_t segment_rows =
       std::max(full_segment_rows(context, rows.schema()), rows.rows / kMostSegmentsInBatch + 1);
   const size_t step = segment_rows * kSegmentsInTask;
   for (size_t first = 0; first < rows.rows; first += step) {
     window.submit(
         0,
-        [=, &context, &rows] {
+        [&, first] {
           Table part = rows.slice(first, std::min(step, rows.rows - first));
-          return write_segments(context, encode_segments(part, segment_rows));
+          std::vector<EncodedSegment> encoded = encode_segments(part, segment_rows);
+          for (auto [index, segment] : std::views::enumerate(encoded))
+            label_segment(context, segment, note, first + index * segment_rows);
+          return write_segments(context, encoded);
         },
         [&](const std::vector<SegmentInfo>& stored) { segments.append_range(stored); });
   }
   window.drain();
-  objects.append_range(objects_of(segments));
-  return objects;
+  return segments;
 }
 
 }  // namespace
@@ -94,19 +103,68 @@ Appends::Appends(Context& context)
 
 Appends::Saved Appends::read_saved(const LiveWriter& who) {
   const CatalogView view = context_.catalog.view();
-  auto [id, version] = own_live_run(view, *context_.tables.latest(view, who.dataset), who);
-  Saved saved{id, version, segments_of(view, id)};
+  const auto table = context_.tables.latest(view, who.dataset);
+  auto [id, version] = own_live_run(view, *table, who);
+  Saved saved{id, version, segments_of(view, id), table->live->changed};
   if (version->live().resumed()) saved.recorded = recorded_of(view, id, *version);
   return saved;
 }
 
-// A batch that has to wait for its turn is stored meanwhile, once the run's columns are known.
+Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::optional<Nanos> follows,
+                               Interval step, Table rows, size_t first_row) {
+  Stored stored{std::move(rows)};
+  pb::Note::Batch& label = stored.label;
+  label.set_write(saved.id.write);
+  label.set_run(saved.id.run);
+  label.set_id(random_id());
+  *label.mutable_seen() = *saved.version;
+  if (follows) label.set_follows(*follows);
+  *label.mutable_step() = to_record(step);
+  label.set_process(process_);
+  pb::Note note;
+  note.set_dataset(batch.who.dataset);
+  if (stored.rows.rows == 0) {
+    // It replaces the note of the last such batch, so it must speak for that one too.
+    *note.add_runs() = describe_run(context_.catalog.view(), saved.id);
+    *note.mutable_batch() = label;
+    stored.objects = {write_note(context_, std::move(note))};
+    return stored;
+  }
+  const RawRecords records =
+      batch.records.empty() ? RawRecords() : RawRecords(batch.records).subspan(first_row);
+  stored.objects = store_records(context_, pool_, {batch.who.dataset, saved.id.write}, stored.rows, records);
+  for (const ObjectId& pack : stored.objects) *label.add_packs() = to_record(pack);
+  pb::Version& added = *label.mutable_added();
+  added.set_rows(stored.rows.rows);
+  added.set_fields_digest(fields_digest(stored.rows));
+  added.set_raw_digest(raw_digest(stored.rows));
+  if (saved.version->rows() == 0) set_schema(added, stored.rows.schema());
+  *note.mutable_batch() = label;
+  stored.segments = store_rows(context_, pool_, stored.rows, note);
+  stored.objects.append_range(objects_of(stored.segments));
+  return stored;
+}
+
+// A batch that has to wait for its turn is stored meanwhile, once the run's columns are known. A recovery may
+// bring back whatever is stored, and checks only its numbers. So it must pass all other checks first.
 std::optional<Appends::Stored> Appends::store_ahead(const LiveBatch& batch) {
   const Saved saved = read_saved(batch.who);
-  if (saved.watermark() >= batch.after || saved.version->rows() == 0) return std::nullopt;
-  Stored stored{batch.rows_to_store(*saved.version, 0, batch.events.rows)};
-  stored.objects = store_rows(context_, pool_, stored.rows, batch.records, stored.segments);
-  return stored;
+  const Nanos after = *batch.after;
+  if (saved.watermark() >= after || saved.version->rows() == 0 || batch.events.rows == 0 ||
+      batch.rows_before(after) > 0)
+    return std::nullopt;
+  pb::Version then = *saved.version;
+  then.mutable_live()->mutable_span()->set_end(after);
+  then.mutable_live()->clear_resumed();
+  Interval step;
+  try {
+    step = step_of(batch, then, {});
+    batch.present.refuse_future_step(context_, batch.who.run, batch.until, after);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput) throw;
+    return std::nullopt;  // It is judged in its turn.
+  }
+  return store(batch, saved, after, step, batch.rows_to_store(*saved.version, 0, batch.events.rows), 0);
 }
 
 void Appends::wait_for_predecessor(const LiveBatch& batch) {
@@ -125,31 +183,26 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
                      std::optional<Stored> ahead) {
   const Interval step = step_of(batch, *saved.version, saved.recorded);
   batch.present.refuse_future_step(context_, batch.who.run, batch.until, saved.watermark());
-  Table rows = ahead ? std::move(ahead->rows)
-                     : batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row);
+  if (ahead && (ahead->label.follows() != saved.watermark() || from_record(ahead->label.step()) != step))
+    ahead.reset();
+  Stored stored =
+      ahead ? *std::move(ahead)
+            : Stored{batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row)};
+  const Table& rows = stored.rows;
   if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
-  pb::Version next = *saved.version;
-  add_step(next, step, process_);
-  if (next.rows() == 0 && rows.rows > 0) {
-    if (!batch.has_time_unit) {
-      refuse_coarse_times(std::array{RunTimes{batch.who.run, rows.rows, from_record(next.live().span())}},
-                          *context_.tables.latest(context_.catalog.view(), batch.who.dataset));
-    }
-    set_schema(next, rows.schema());
+  pb::Version stepped = *saved.version;
+  add_step(stepped, step, process_);
+  if (stepped.rows() == 0 && rows.rows > 0 && !batch.has_time_unit) {
+    refuse_coarse_times(std::array{RunTimes{batch.who.run, rows.rows, from_record(stepped.live().span())}},
+                        *context_.tables.latest(context_.catalog.view(), batch.who.dataset));
   }
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
-  next.set_rows(next.rows() + rows.rows);
-  next.set_fields_digest(next.fields_digest() + fields_digest(rows));
-
-  const RawRecords records =
-      batch.records.empty() ? RawRecords() : RawRecords(batch.records).subspan(first_new_row);
-  std::vector<SegmentInfo> segments = ahead ? ahead->segments : std::vector<SegmentInfo>();
+  note_changes(context_, batch.who.dataset, saved.opened);
+  bool is_stored = ahead.has_value();
   const auto write = [&] {
-    std::vector<ObjectId> objects =
-        ahead ? ahead->objects : store_rows(context_, pool_, rows, records, segments);
-    ahead.reset();
-    next.set_raw_digest(saved.version->raw_digest() + raw_digest(rows));
-    return objects;
+    if (!std::exchange(is_stored, false))
+      stored = store(batch, saved, saved.watermark(), step, std::move(stored.rows), first_new_row);
+    return stored.objects;
   };
   bool committed = false;
   write_and_commit(context_, write, [&](Transaction& transaction) {
@@ -160,9 +213,17 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     committed = id == saved.id && watermark_of(*version) == saved.watermark();
     if (!committed) return false;
     if (!saved.watermark()) check_is_latest(*table, batch.who.run, step);
-    put_live_version(transaction, batch.who.dataset, id, next);
+    pb::Version next = stepped;
+    add_rows(next, stored.label.added());
+    if (rows.rows == 0) {
+      if (next.live().has_note()) release_object(transaction, from_record(next.live().note()));
+      *next.mutable_live()->mutable_note() = to_record(stored.objects.front());
+    }
+    put_live_version(transaction, batch.who.dataset, id, std::move(next));
+    for (const pb::Object& pack : stored.label.packs())
+      put_use(transaction, id.write, pack.volume(), {id.run});
     uint64_t first_row = version->rows();
-    for (const SegmentInfo& segment : segments) {
+    for (const SegmentInfo& segment : stored.segments) {
       transaction.put(key::segment(id, first_row), to_record(segment, first_row));
       first_row += segment.rows;
     }
@@ -192,7 +253,6 @@ Json Appends::run(const Json& request, const Upload& upload) {
       compare_resent(context_.reader, batch, resent, *saved.version, saved.segments);
       if (batch.until <= *watermark) break;
     }
-    if (resent > 0) ahead.reset();
     if (extend(batch, saved, resent, std::exchange(ahead, std::nullopt))) break;
   }
   return written(context_, batch.who.dataset);

@@ -20,6 +20,9 @@ class Appends {
   struct Saved;
   struct Stored;
   Saved read_saved(const LiveWriter& who);
+  // Stores the batch from `first_row` on, to follow the watermark `follows`. `rows` are those rows.
+  Stored store(const LiveBatch& batch, const Saved& saved, std::optional<Nanos> follows, Interval step,
+               Table rows, size_t first_row);
   std::optional<Stored> store_ahead(const LiveBatch& batch);
   void wait_for_predecessor(const LiveBatch& batch);
   // False if the run changed meanwhile. `ahead` has the new rows, if they are on the disks already.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "snapshots/bulk_read.h"
+#include "writing/notes.h"
 #include "writing/row_buffer.h"
 #include "writing/writing.h"
 
@@ -40,8 +41,13 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
   for (const SegmentInfo& input : inputs)
     buffer.add(read_rows_in_bulk(context.reader, input, 0, input.rows), rows);
   Table all = buffer.take(rows);
-  const std::vector<EncodedSegment> encoded = encode_segments(all, rows);
+  std::vector<EncodedSegment> encoded = encode_segments(all, rows);
   std::exchange(all, {});  // Frees the rows before the write.
+  // The labels of the inputs go with them, so this one speaks for all batches so far.
+  pb::Note note;
+  note.set_dataset(job.dataset());
+  *note.add_runs() = describe_run(context.catalog.view(), version_id(job));
+  label_segment(context, encoded.front(), std::move(note), first_row);
   std::vector<SegmentInfo> merged;
   const auto write = [&] { return objects_of(merged = write_segments(context, encoded)); };
   write_and_commit(context, write, [&](Transaction& transaction) {

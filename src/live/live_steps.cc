@@ -24,8 +24,6 @@ bool is_usual(Interval silence, uint64_t rows, std::span<const Interval> recorde
          static_cast<double>(length_of(silence)) * static_cast<double>(rows) <= kLongestUsualSilence * total;
 }
 
-bool follows(Interval step, Nanos watermark) { return step.start >= watermark && step.end > watermark; }
-
 Nanos end_of_runs(const RunTable& table) {
   Nanos end = kNoWatermark;
   for (const RunTable::Entry& run : table.closed) end = std::max(end, run.span.end);
@@ -76,6 +74,13 @@ void add_step(pb::Version& version, Interval step, uint64_t process) {
   }
 }
 
+void add_rows(pb::Version& version, const pb::Version& added) {
+  if (version.rows() == 0) *version.mutable_schema() = added.schema();
+  version.set_rows(version.rows() + added.rows());
+  version.set_fields_digest(version.fields_digest() + added.fields_digest());
+  version.set_raw_digest(version.raw_digest() + added.raw_digest());
+}
+
 void put_live_version(Transaction& transaction, const std::string& dataset, VersionId id,
                       pb::Version version) {
   // The last interval stays, since the next batch may extend it.
@@ -86,7 +91,8 @@ void put_live_version(Transaction& transaction, const std::string& dataset, Vers
     version.mutable_recorded()->DeleteSubrange(0, finished);
     version.set_paged_intervals(version.paged_intervals() + finished);
     // An older release would overlook the pages.
-    if (transaction.unguarded().get<pb::Head>(key::head(dataset))->format() < kFormat) {
+    if (const auto saved = transaction.unguarded().get<pb::Head>(key::head(dataset));
+        saved && saved->format() < kFormat) {
       pb::Head head = *transaction.get<pb::Head>(key::head(dataset));
       head.set_format(kFormat);
       transaction.put(key::head(dataset), std::move(head));
@@ -94,6 +100,8 @@ void put_live_version(Transaction& transaction, const std::string& dataset, Vers
   }
   transaction.put(key::version(id), std::move(version));
 }
+
+bool follows(Interval step, Nanos watermark) { return step.start >= watermark && step.end > watermark; }
 
 void check_is_latest(const RunTable& table, uint32_t run, Interval first_step) {
   if (follows(first_step, table.watermark)) return;

@@ -15,9 +15,15 @@ Interval step_of(const LiveBatch& batch, const pb::Version& version, std::span<c
 // `process` is the gateway's. Throws kInput if the run would have too many gaps.
 void add_step(pb::Version& version, Interval step, uint64_t process);
 
+// `added` has a batch's rows and digests, and its schema if they are the first.
+void add_rows(pb::Version& version, const pb::Version& added);
+
 // Writes the live run's record, and keeps it small: its earlier intervals go to a page of their own.
 void put_live_version(Transaction& transaction, const std::string& dataset, VersionId id,
                       pb::Version version);
+
+// Whether a run may start with this step, after others that have this watermark.
+bool follows(Interval step, Nanos watermark);
 
 // Throws kConflict unless the run would follow all others.
 void check_is_latest(const RunTable& table, uint32_t run, Interval first_step);

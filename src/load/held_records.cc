@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "snapshots/events.h"
+
 namespace corrow::dataset {
 namespace {
 
@@ -46,8 +48,9 @@ HeldRecords::Offsets HeldRecords::offsets_of(std::span<const Address> addresses)
                            })};
 }
 
-std::vector<ObjectId> HeldRecords::write(Context& context, const Offsets& offsets,
-                                         std::span<Address> addresses, const Persistence& persistence) const {
+std::vector<ObjectId> HeldRecords::write(Context& context, const Origin& origin, const Offsets& offsets,
+                                         Table& events, const Persistence& persistence) const {
+  const std::span<const Address> addresses = addresses_of(events);
   std::vector<ObjectId> packs;
   std::vector<std::optional<std::string_view>> records;
   for (size_t first = 0; first < offsets.size(); first += records.size()) {
@@ -60,7 +63,7 @@ std::vector<ObjectId> HeldRecords::write(Context& context, const Offsets& offset
       record = std::string_view(bytes_).substr(offsets[row], addresses[row].length);
       bytes += record->size();
     }
-    if (const auto pack = write_pack(context, records, addresses.subspan(first), persistence))
+    if (const auto pack = write_pack(context, origin, events, first, records, persistence))
       packs.push_back(*pack);
   }
   return packs;

@@ -22,7 +22,7 @@ class HeldRecords {
   using Offsets = std::vector<uint32_t>;
   static Offsets offsets_of(std::span<const Address> addresses);
   // Stores the records as packs, and fills in their addresses. It may be repeated.
-  std::vector<ObjectId> write(Context& context, const Offsets& offsets, std::span<Address> addresses,
+  std::vector<ObjectId> write(Context& context, const Origin& origin, const Offsets& offsets, Table& events,
                               const Persistence& persistence) const;
 
   // False even if every record has no bytes.

@@ -100,7 +100,7 @@ std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawCo
     } else if (HeldRecords::suits(raw->records, runs_of(events))) {
       *held = HeldRecords(raw->records, addresses);
     } else {
-      staging_->store_pack(raw->records, runs_of(events), addresses);
+      staging_->store_pack(raw->records, events);
     }
   }
   std::vector<Part> parts;

@@ -9,6 +9,7 @@
 #include "load/trim.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
+#include "writing/notes.h"
 
 namespace corrow::dataset {
 namespace {
@@ -88,7 +89,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
 
   context_.catalog.sync();
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
-  Staging staging(stagings_, caller, load.receipt);
+  Staging staging(stagings_, caller, dataset, load.receipt);
   if (!dry_run) staging.open();
   History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
   Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced));
@@ -105,6 +106,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     answer = {{"runs", publication.rehearse()}, {"columns", intake.ranges().report()}};
   } else {
     Json runs = publication.publish(staging);
+    note_changes(context_, dataset, std::nullopt, staging.persistence());
     answer = written(context_, load.dataset);
     answer["runs"] = std::move(runs);
     for (const UploadedRun& run : uploaded.runs)

@@ -21,7 +21,7 @@ size_t bytes_to_encode(const Table& rows) { return rows.bytes() / 2 + rows.rows 
 
 std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
                                    std::shared_ptr<const HeldRecords> records, Bytes room = {}) {
-  if (!records->empty()) sink.staging->store_held(*records, runs_of(rows)[0], addresses_of(rows));
+  if (!records->empty()) sink.staging->store_held(*records, rows);
   records.reset();
   return encode_segments(rows, full_segment_rows(sink.context, rows.schema()), &sink.pool, std::move(room));
 }

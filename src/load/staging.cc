@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "snapshots/events.h"
+#include "volumes/label.h"
 
 namespace corrow::dataset {
 namespace {
@@ -39,12 +41,18 @@ bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Stagin
     if (removed++ >= kKeysInCommit) return;
     transaction.erase(key);
     if (std::ranges::any_of(staged->raw_of_runs(), is_published)) return;
-    for (const pb::Staged::Object& record : staged->objects()) {
-      const ObjectId object{record.volume(), record.number()};
+    for (const pb::Object& record : staged->objects()) {
+      const ObjectId object = from_record(record);
       if (in_use.contains(object)) continue;
       release_object(transaction, object);
       ++removed;
     }
+  });
+  view.scan<pb::Use>(key::uses(write), [&](const std::string& key, const auto& use) {
+    if (std::ranges::all_of(use->runs(), is_published) || removed++ >= kKeysInCommit) return;
+    pb::Use rest;
+    for (const uint32_t run : use->runs() | std::views::filter(is_published)) rest.add_runs(run);
+    rest.runs().empty() ? transaction.erase(key) : transaction.put(key, std::move(rest));
   });
   return removed > 0;
 }
@@ -105,11 +113,12 @@ void Stagings::reclaim(uint64_t write, uint64_t heartbeat) {
   }
 }
 
-Staging::Staging(Stagings& stagings, const Caller& caller, std::string receipt)
+Staging::Staging(Stagings& stagings, const Caller& caller, std::string dataset, std::string receipt)
     : stagings_(stagings),
       context_(stagings.context_),
       caller_(caller),
       persistence_{.most_tries = INT_MAX, .retry_for = kRetryWritesFor, .gone = caller.gone},
+      dataset_(std::move(dataset)),
       receipt_(std::move(receipt)) {
   std::lock_guard lock(stagings_.mutex_);
   stagings_.running_.insert(write_);
@@ -149,15 +158,14 @@ struct Staging::Delivery {
   std::optional<bool> whole;  // Once it is decided: none of their volumes was sealed first.
 };
 
-void Staging::commit(Transaction& transaction, Delivery& delivery) {
+void Staging::commit(Transaction& transaction, Delivery& delivery) const {
   if (!transaction.get<pb::Staged>(delivery.key)) {
     pb::Staged staged;
     staged.mutable_raw_of_runs()->Add(delivery.raw_of_runs.begin(), delivery.raw_of_runs.end());
     for (const ObjectId& object : delivery.objects) {
       if (commit_object(transaction, object) == Commit::kSealed) continue;
-      pb::Staged::Object& record = *staged.add_objects();
-      record.set_volume(object.volume);
-      record.set_number(object.number);
+      *staged.add_objects() = to_record(object);
+      if (!delivery.raw_of_runs.empty()) put_use(transaction, write_, object.volume, delivery.raw_of_runs);
     }
     transaction.put(delivery.key, std::move(staged));
   }
@@ -200,17 +208,19 @@ void Staging::store(const std::function<std::vector<ObjectId>()>& write,
   caller_.working();
 }
 
-void Staging::store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses) {
+void Staging::store_pack(RawRecords records, Table& events) {
   const auto write = [&] {
-    const std::optional<ObjectId> pack = write_pack(context_, records, addresses, persistence_);
+    const std::optional<ObjectId> pack =
+        write_pack(context_, {dataset_, write_}, events, 0, records, persistence_);
     return pack ? std::vector{*pack} : std::vector<ObjectId>();
   };
-  store(write, {runs.begin(), runs.end()});
+  store(write, {std::from_range, runs_of(events)});
 }
 
-void Staging::store_held(const HeldRecords& records, uint32_t run, std::span<Address> addresses) {
-  const HeldRecords::Offsets offsets = HeldRecords::offsets_of(addresses);
-  store([&] { return records.write(context_, offsets, addresses, persistence_); }, {run});
+void Staging::store_held(const HeldRecords& records, Table& events) {
+  const HeldRecords::Offsets offsets = HeldRecords::offsets_of(addresses_of(events));
+  store([&] { return records.write(context_, {dataset_, write_}, offsets, events, persistence_); },
+        {runs_of(events)[0]});
 }
 
 std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment> encoded) {
@@ -219,8 +229,9 @@ std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment>
   return segments;
 }
 
-ObjectId Staging::store_scratch(std::string_view bytes) {
+ObjectId Staging::store_scratch(Bytes bytes) {
   open();
+  cluster::append_label(bytes, {});  // Or a user's bytes might pass for a label.
   ObjectId object;
   store([&] { return std::vector{object = context_.writer.write_segment(bytes, 0, persistence_)}; }, {});
   return object;
@@ -254,12 +265,8 @@ void Staging::record(std::span<const Run> runs) {
   if (!segments.empty()) commit();
 }
 
-void Staging::publish(Transaction& transaction, std::span<const pb::Change::Run> published) const {
-  pb::Staging staging = require_open(transaction);
-  staging.set_state(pb::Staging::PUBLISHED);
-  for (const pb::Change::Run& run : published) staging.add_published(run.run());
-  std::ranges::sort(*staging.mutable_published());
-  transaction.put(key::staging(write_), std::move(staging));
+void Staging::publish(Transaction& transaction, std::span<const pb::Change::Run> runs) const {
+  transaction.put(key::staging(write_), published(require_open(transaction), runs));
 }
 
 }  // namespace corrow::dataset

@@ -39,22 +39,23 @@ class Stagings {
 class Staging {
  public:
   // `receipt` is a key that the publishing transaction creates.
-  Staging(Stagings& stagings, const Caller& caller, std::string receipt);
+  Staging(Stagings& stagings, const Caller& caller, std::string dataset, std::string receipt);
   Staging(const Staging&) = delete;
   Staging& operator=(const Staging&) = delete;
   ~Staging();
 
   uint64_t write() const { return write_; }
+  const Persistence& persistence() const { return persistence_; }
 
   // Stores bytes that are reclaimed when the load ends, however it ends. It opens the staging if need be.
-  ObjectId store_scratch(std::string_view bytes);
+  ObjectId store_scratch(Bytes bytes);
 
   // Comes before the steps below, and before other threads use this.
   void open();
 
-  // `runs` are those of the records' events.
-  void store_pack(RawRecords records, std::span<const uint32_t> runs, std::span<Address> addresses);
-  void store_held(const HeldRecords& records, uint32_t run, std::span<Address> addresses);
+  // These two fill in the events' addresses. The second takes the events of one run.
+  void store_pack(RawRecords records, Table& events);
+  void store_held(const HeldRecords& records, Table& events);
   std::vector<SegmentInfo> store_segments(std::span<const EncodedSegment> encoded);
 
   struct Run {
@@ -65,14 +66,14 @@ class Staging {
   // Writes the records that a change of the run table may then name.
   void record(std::span<const Run> runs);
 
-  // Keeps the runs `published`, in the transaction that puts them in the run table.
-  void publish(Transaction& transaction, std::span<const pb::Change::Run> published) const;
+  // Keeps these runs, in the transaction that puts them in the run table.
+  void publish(Transaction& transaction, std::span<const pb::Change::Run> runs) const;
 
  private:
   struct Delivery;
 
   pb::Staging require_open(Transaction& transaction) const;
-  static void commit(Transaction& transaction, Delivery& delivery);
+  void commit(Transaction& transaction, Delivery& delivery) const;
   // False if the objects must be written again.
   bool deliver(Delivery delivery);
   void store(const std::function<std::vector<ObjectId>()>& write, const std::set<uint32_t>& raw_of_runs);
@@ -81,6 +82,7 @@ class Staging {
   Context& context_;
   const Caller& caller_;
   const Persistence persistence_;
+  const std::string dataset_;
   const std::string receipt_;
   const uint64_t write_ = random_id();
   bool opened_ = false;

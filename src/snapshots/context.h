@@ -16,6 +16,7 @@ struct Context {
   ObjectReader& reader;
   Counters& counters;
   RunTables tables;
+  std::mutex noting;  // Held while changes are noted, so that those who wait share the next note.
 
   // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step
   // in at once.

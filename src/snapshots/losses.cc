@@ -8,7 +8,8 @@ namespace {
 
 constexpr uint32_t kRowsAtOnce = 1 << 18;
 
-// How many of the segment's events have their record in each pack.
+}  // namespace
+
 std::map<ObjectId, uint64_t> records_by_pack(ObjectReader& reader, const SegmentInfo& segment) {
   std::map<ObjectId, uint64_t> counts;
   for (uint32_t first = 0; first < segment.rows; first += kRowsAtOnce) {
@@ -19,8 +20,6 @@ std::map<ObjectId, uint64_t> records_by_pack(ObjectReader& reader, const Segment
   }
   return counts;
 }
-
-}  // namespace
 
 Losses losses_in(Context& context, std::span<const SegmentInfo> segments) {
   Losses losses;

@@ -16,4 +16,7 @@ struct Losses {
 // segments. Call it outside any transaction. Throws kRetry.
 Losses losses_in(Context& context, std::span<const SegmentInfo> segments);
 
+// How many of the segment's events have their record in each pack.
+std::map<ObjectId, uint64_t> records_by_pack(ObjectReader& reader, const SegmentInfo& segment);
+
 }  // namespace corrow::dataset

@@ -34,6 +34,9 @@ std::string segment(VersionId version, uint64_t first_row) {
 std::string untidy(VersionId version) { return std::format("{}{:016x}", kUntidy, version.write); }
 std::string staging(uint64_t write) { return std::format("{}{:016x}", kStagings, write); }
 std::string staged(uint64_t write) { return std::format("staged/{:016x}/", write); }
+std::string noted(std::string_view dataset) { return std::format("noted/{}", dataset); }
+std::string uses(uint64_t write) { return std::format("use/{:016x}/", write); }
+std::string use(uint64_t write, uint64_t volume) { return std::format("{}{:016x}", uses(write), volume); }
 
 }  // namespace key
 
@@ -45,6 +48,15 @@ pb::Interval to_record(Interval interval) {
 }
 
 Interval from_record(const pb::Interval& interval) { return {interval.start(), interval.end()}; }
+
+pb::Object to_record(ObjectId object) {
+  pb::Object record;
+  record.set_volume(object.volume);
+  record.set_number(object.number);
+  return record;
+}
+
+ObjectId from_record(const pb::Object& object) { return {object.volume(), object.number()}; }
 
 pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row) {
   pb::Segment record;
@@ -113,6 +125,31 @@ std::vector<SegmentInfo> segments_of(const CatalogView& view, VersionId version)
     segments.push_back(from_record(*segment));
   });
   return segments;
+}
+
+void put_use(Transaction& transaction, uint64_t write, uint64_t volume, const std::set<uint32_t>& runs) {
+  const auto saved = transaction.get<pb::Use>(key::use(write, volume));
+  if (saved && std::ranges::includes(saved->runs(), runs)) return;
+  std::set<uint32_t> all = runs;
+  if (saved) all.insert_range(saved->runs());
+  pb::Use use;
+  use.mutable_runs()->Add(all.begin(), all.end());
+  transaction.put(key::use(write, volume), std::move(use));
+}
+
+pb::Note::NamedTag named_tag(const std::string& dataset, const std::string& name, const pb::Tag& tag) {
+  pb::Note::NamedTag named;
+  named.set_dataset(dataset);
+  named.set_name(name);
+  named.set_snapshot(tag.snapshot());
+  return named;
+}
+
+pb::Staging published(pb::Staging staging, std::span<const pb::Change::Run> runs) {
+  staging.set_state(pb::Staging::PUBLISHED);
+  for (const pb::Change::Run& run : runs) staging.add_published(run.run());
+  std::ranges::sort(*staging.mutable_published());
+  return staging;
 }
 
 void put_receipt(Transaction& transaction, const std::string& key, uint64_t write) {

@@ -11,7 +11,7 @@
 // The catalog keys of datasets, and conversions to and from their records. See docs/formats/datasets.md.
 namespace corrow::dataset {
 
-inline constexpr uint32_t kFormat = 2;
+inline constexpr uint32_t kFormat = 3;
 
 // A version of a run is named by the load or the open_run that made it, before it has a number.
 struct VersionId {
@@ -43,11 +43,16 @@ std::string segment(VersionId version, uint64_t first_row);
 std::string untidy(VersionId version);
 std::string staging(uint64_t write);
 std::string staged(uint64_t write);
+std::string noted(std::string_view dataset);
+std::string uses(uint64_t write);
+std::string use(uint64_t write, uint64_t volume);
 
 }  // namespace key
 
 pb::Interval to_record(Interval interval);
 Interval from_record(const pb::Interval& interval);
+pb::Object to_record(ObjectId object);
+ObjectId from_record(const pb::Object& object);
 pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row);
 SegmentInfo from_record(const pb::Segment& segment);
 
@@ -64,6 +69,14 @@ std::vector<SegmentInfo> segments_of(const CatalogView& view, VersionId version)
 inline ObjectId object_of(const SegmentInfo& segment) {
   return {segment.footer.volume, segment.footer.object};
 }
+
+// Records that the write keeps raw records of `runs` in the volume.
+void put_use(Transaction& transaction, uint64_t write, uint64_t volume, const std::set<uint32_t>& runs);
+
+pb::Note::NamedTag named_tag(const std::string& dataset, const std::string& name, const pb::Tag& tag);
+
+// The record of a load once these runs of it are in the run table.
+pb::Staging published(pb::Staging staging, std::span<const pb::Change::Run> runs);
 
 void put_receipt(Transaction& transaction, const std::string& key, uint64_t write);
 

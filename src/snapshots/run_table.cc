@@ -146,10 +146,14 @@ void put_change(Transaction& transaction, const std::string& dataset, const RunT
   if (watermark) change.set_watermark(*watermark);
   change.set_secret(random_id());
   change.mutable_runs()->Add(runs.begin(), runs.end());
-  transaction.put(key::change(dataset, table.revision + 1), std::move(change));
+  put_change(transaction, dataset, table.revision + 1, std::move(change));
+}
+
+void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change) {
+  transaction.put(key::change(dataset, revision), std::move(change));
   pb::Head head;
   head.set_format(kFormat);
-  head.set_revision(table.revision + 1);
+  head.set_revision(revision);
   transaction.put(key::head(dataset), std::move(head));
 }
 

@@ -64,5 +64,7 @@ void check_placement(Transaction& transaction, const RunTable& table, std::span<
 // Makes the revision that follows `table`. A `watermark` takes the table's back.
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
                 std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark = std::nullopt);
+// The same for a change that has its secret. `revision` follows the latest.
+void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change);
 
 }  // namespace corrow::dataset

@@ -13,17 +13,20 @@ namespace {
 // same numbers. A change is told from its replacement by its secret. A batch is told from its replacement by
 // the newest process that had appended by then, since every process is new after a restore.
 uint64_t digest_of(const RunTable& table, const pb::Version* live, const SnapshotId& id) {
-  uint64_t process = 0;
-  if (live) {
-    for (const pb::Version::Appender& appender : live->live().appenders()) {
-      if (appender.first_until() <= id.watermark) process = appender.process();
-    }
-  }
+  const uint64_t process = live ? process_at(*live, id.watermark) : 0;
   const std::array words{id.revision, static_cast<uint64_t>(id.watermark), id.live_rows, process};
   return hash_bytes(bytes_of(std::span<const uint64_t>(words)), table.secret);
 }
 
 }  // namespace
+
+uint64_t process_at(const pb::Version& version, Nanos watermark) {
+  uint64_t process = 0;
+  for (const pb::Version::Appender& appender : version.live().appenders()) {
+    if (appender.first_until() <= watermark) process = appender.process();
+  }
+  return process;
+}
 
 std::optional<SnapshotId> SnapshotId::parse(std::string_view text) {
   std::vector<uint64_t> words;

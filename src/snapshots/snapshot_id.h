@@ -22,6 +22,10 @@ struct SnapshotId {
   auto operator<=>(const SnapshotId&) const = default;
 };
 
+// The newest process that had appended to the run by then; 0 if none had. Two histories of a run that agree
+// on it are the same up to there.
+uint64_t process_at(const pb::Version& version, Nanos watermark);
+
 // The snapshot of `table` with all that its live run holds in `view`.
 SnapshotId current_snapshot(const CatalogView& view, const RunTable& table);
 

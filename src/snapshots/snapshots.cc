@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/restore.h"
 #include "snapshots/events.h"
 #include "snapshots/losses.h"
 #include "snapshots/request.h"
@@ -101,6 +102,7 @@ Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name)
   }
   context_.catalog.sync();
   const CatalogView view = context_.catalog.view();
+  require_recovered(view);
   require_dataset(view, dataset);
   if (auto found = find(view, dataset, name)) return *std::move(found);
   if (!SnapshotId::parse(name)) {
@@ -142,7 +144,7 @@ Json Snapshots::losses(const Json& request) {
   return {{"events", lost.events}, {"records", lost.records}};
 }
 
-Json Snapshots::tag(const Json& request) {
+pb::Note::NamedTag Snapshots::tag(const Json& request) {
   const std::string dataset = dataset_of(request);
   const std::string name = text_of(request, "name");
   check_tag_name(name);
@@ -157,13 +159,14 @@ Json Snapshots::tag(const Json& request) {
            saved->snapshot());
     }
   });
-  return Json::object();
+  return named_tag(dataset, name, tag);
 }
 
 Json Snapshots::tags(const Json& request) {
   const std::string dataset = dataset_of(request);
   context_.catalog.sync();
   const CatalogView view = context_.catalog.view();
+  require_recovered(view);
   require_dataset(view, dataset);
   const std::string prefix = key::tags(dataset);
   Json tags = Json::object();

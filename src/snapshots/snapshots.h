@@ -18,7 +18,7 @@ class Snapshots {
   Json describe(const Json& request);
   Json runs(const Json& request);
   Json losses(const Json& request);
-  Json tag(const Json& request);
+  pb::Note::NamedTag tag(const Json& request);
   Json tags(const Json& request);
   Json status();
 

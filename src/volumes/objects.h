@@ -41,8 +41,9 @@ class ObjectWriter {
   // bytes, so the holders need not cache those.
   virtual ObjectId write_segment(std::string_view bytes, size_t seldom_read,
                                  const Persistence& persistence) = 0;
-  // At most kMaxPackBytes in all.
-  virtual Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) = 0;
+  // At most kMaxPackBytes in all. read_pack_contents() gives the label back, unless it is empty.
+  virtual Pack write_pack(std::span<const std::string_view> records, std::string_view label,
+                          const Persistence& persistence) = 0;
 };
 
 enum class Commit {
@@ -54,6 +55,10 @@ Commit commit_object(Transaction& transaction, ObjectId object);
 
 // The object's bytes are deleted after a grace period. Does nothing if it is not committed.
 void release_object(Transaction& transaction, ObjectId object);
+
+bool is_released(const CatalogView& view, ObjectId object);
+// The objects of a volume that are committed and not released.
+std::vector<ObjectId> live_objects_in(const CatalogView& view, uint64_t volume);
 
 // Whether an operator has declared any object lost, and this one.
 bool has_write_offs(const CatalogView& view);

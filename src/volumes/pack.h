@@ -20,6 +20,28 @@ struct PackLayout {
   std::vector<Bytes> fragments;    // Just one for copies.
   std::vector<Address> addresses;  // Without their volume and object.
 };
-PackLayout lay_out_pack(std::span<const std::string_view> records, Code code);
+
+// With a label, the pack starts with a table of its contents, so its records can be found without addresses.
+PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_view label, Code code);
+
+// The first bytes of a labelled pack. They end in their own checksum.
+struct PackHead {
+  uint32_t data_fragments = 0;  // When it was written.
+  uint32_t records = 0;
+  uint32_t contents_length = 0;
+  uint32_t contents_checksum = 0;
+  uint32_t checksum = 0;
+
+  // The checksum of any bytes that end in their own. So the head has an address that needs no index.
+  static constexpr uint32_t kResidue = 0x2144df1c;
+};
+
+struct PackContents {
+  Bytes label;
+  std::vector<Address> addresses;  // One for each record.
+};
+
+// `pack` is any address in a labelled pack. Throws as `source` does.
+PackContents read_pack_contents(ByteSource& source, Address pack);
 
 }  // namespace corrow::cluster

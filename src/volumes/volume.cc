@@ -93,4 +93,17 @@ void release_object(Transaction& transaction, ObjectId object) {
   });
 }
 
+bool is_released(const CatalogView& view, ObjectId object) {
+  const auto volume = view.get<cluster::Volume>(cluster::volume_key(object.volume));
+  return volume && contains(volume->released(), object.number);
+}
+
+std::vector<ObjectId> live_objects_in(const CatalogView& view, uint64_t volume) {
+  std::vector<ObjectId> objects;
+  if (const auto record = view.get<cluster::Volume>(cluster::volume_key(volume))) {
+    for (const uint32_t number : numbers_in(live_objects(*record))) objects.push_back({volume, number});
+  }
+  return objects;
+}
+
 }  // namespace corrow

@@ -55,11 +55,11 @@ ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const
                  [&](int tries) { return write(segments_, Code(), {&bytes, 1}, seldom_read, tries); });
 }
 
-ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
+ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records, std::string_view label,
                                       const Persistence& persistence) {
   return persist(packs_, persistence, [&](int tries) {
     const Code code = raw_code();
-    PackLayout layout = lay_out_pack(records, code);
+    PackLayout layout = lay_out_pack(records, label, code);
     const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
     const ObjectId object = write(packs_, code, fragments, 0, tries);
     for (Address& address : layout.addresses) {

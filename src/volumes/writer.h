@@ -9,7 +9,8 @@ class Writer : public ObjectWriter {
   explicit Writer(Context context) : context_(context) {}
 
   ObjectId write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) override;
-  Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) override;
+  Pack write_pack(std::span<const std::string_view> records, std::string_view label,
+                  const Persistence& persistence) override;
 
  private:
   // One try, on one volume. Throws kRetry.

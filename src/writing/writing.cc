@@ -39,14 +39,16 @@ std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records, size_t pa
   return ranges;
 }
 
-std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses,
-                                   const Persistence& persistence) {
+std::optional<ObjectId> write_pack(Context& context, const Origin& origin, Table& events, size_t first_row,
+                                   RawRecords records, const Persistence& persistence) {
   std::vector<std::string_view> present;
   for (const auto& record : records) {
     if (record) present.push_back(*record);
   }
   if (present.empty()) return std::nullopt;
-  const ObjectWriter::Pack pack = context.writer.write_pack(present, persistence);
+  const ObjectWriter::Pack pack =
+      context.writer.write_pack(present, pack_label(origin, events, first_row, records), persistence);
+  const std::span<Address> addresses = addresses_of(events).subspan(first_row);
   for (size_t row = 0, next = 0; row < records.size(); ++row) {
     if (records[row]) addresses[row] = pack.addresses.at(next++);
   }

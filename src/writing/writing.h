@@ -4,6 +4,7 @@
 
 #include "index/segment_writer.h"
 #include "snapshots/context.h"
+#include "writing/pack_label.h"
 
 // Turns events into objects, and commits them.
 namespace corrow::dataset {
@@ -18,9 +19,10 @@ size_t raw_bytes(RawRecords records);
 // Consecutive ranges of rows [first, end) that each hold at most `pack_bytes`, or have a single record.
 std::vector<std::pair<size_t, size_t>> pack_ranges(RawRecords records, size_t pack_bytes = kPackBytes);
 
-// Stores the records as one pack, and fills in their addresses. nullopt if there is no record.
-std::optional<ObjectId> write_pack(Context& context, RawRecords records, std::span<Address> addresses,
-                                   const Persistence& persistence = {});
+// Stores as one pack the records of `events` from `first_row` on, and fills in those rows' addresses. nullopt
+// if there is no record. Calls for different rows may run at once, if `events` has its column of addresses.
+std::optional<ObjectId> write_pack(Context& context, const Origin& origin, Table& events, size_t first_row,
+                                   RawRecords records, const Persistence& persistence = {});
 
 // Fills in addresses that lead nowhere, but have the records' lengths and checksums, for a digest.
 inline constexpr uint64_t kNoVolumeYet = ~uint64_t{0};

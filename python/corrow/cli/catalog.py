@@ -12,7 +12,11 @@ def register(commands: Commands) -> None:
 
     parser = group.add("restore", restore, connects=False)
     parser.add_argument("folder", metavar="DIR", type=Path)
-    parser.add_argument("file", metavar="FILE", type=Path)
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("file", metavar="FILE", type=Path, nargs="?")
+    source.add_argument(
+        "--without-backup", action="store_true", help="rebuild the catalog from the disks alone"
+    )
 
     group.add("review", review)
     group.add("agree", agree).add_argument("code", metavar="CODE", help="as `corrow catalog review` shows it")
@@ -28,7 +32,7 @@ def backup(options: Options) -> None:
 
 
 def restore(options: Options) -> None:
-    """Start a stopped cluster on this machine from a backup. Everything committed after it is lost."""
+    """Start a stopped cluster on this machine from a backup. The disks supply the later events."""
     from corrow import catalog
     from corrow.local import LocalCluster
 

@@ -23,7 +23,7 @@ class _Review:
 
     @classmethod
     def of(cls, db: Database, timeout: float | None) -> Self | None:
-        status = await_status(db, _still_counting, timeout, counters=True)
+        status = await_status(db, _still_working, timeout, counters=True)
         if not status["restore"]:
             return None
         disks = {
@@ -35,6 +35,10 @@ class _Review:
     def users_request(self) -> Json:
         return {"id": self.restore["id"], "users": True}
 
+    def doubts_request(self) -> Json:
+        recovery = self.restore["recovery"]
+        return {"id": self.restore["id"], "doubts": recovery["doubts"] if recovery else []}
+
     def disks_request(self) -> Json:
         return {"id": self.restore["id"], "nodes": sorted(self.disks)}
 
@@ -43,9 +47,14 @@ def report(db: Database, timeout: float | None) -> str:
     review = _Review.of(db, timeout)
     if review is None:
         return _NOTHING
-    sections = ["The catalog was restored from a backup, and has forgotten every later commit."]
-    if review.unreadable:
-        sections.append("Some data that the backup names is unreadable: its nodes are away, or it is gone.")
+    if review.restore["recovery"]:
+        sections = _doubts(review)
+    else:
+        sections = [
+            "The catalog was restored, and has recovered the later runs, batches and tags from the disks."
+        ]
+        if review.unreadable:
+            sections.append("Some data is unreadable: its nodes are away, or it is gone.")
     if review.restore["users"]:
         sections += _users(review, db.users())
     if review.disks:
@@ -62,6 +71,7 @@ def agree_to(db: Database, code: str, timeout: float | None) -> str:
     if review is None:
         return _NOTHING
     for request, effect in [
+        (review.doubts_request(), "The recovery goes on. Run `corrow catalog review` again."),
         (review.users_request(), "The users are let in again."),
         (review.disks_request(), "The nodes will delete the files that the review showed."),
     ]:
@@ -72,13 +82,17 @@ def agree_to(db: Database, code: str, timeout: float | None) -> str:
 
 
 def _awaiting(status: Json) -> dict[int, Json]:
-    nodes = status["restore"]["nodes"] if status["restore"] else []
+    """The nodes whose files can be reviewed. None can before the recovery has taken those that it needs."""
+    restore = status["restore"]
+    nodes = restore["nodes"] if restore and not restore["recovery"] else []
     return {
         node["id"]: node["counters"] for node in status["nodes"] if node["id"] in nodes and node["counters"]
     }
 
 
-def _still_counting(status: Json) -> str | None:
+def _still_working(status: Json) -> str | None:
+    if status["restore"] and status["restore"]["recovery"] == {"doubts": []}:
+        return "the recovery of what the disks hold"
     nodes = [node for node, counters in _awaiting(status).items() if not counters.keys() >= set(_COUNTERS)]
     return f"{len(nodes)} nodes to count their files" if nodes else None
 
@@ -86,6 +100,17 @@ def _still_counting(status: Json) -> str | None:
 def _code(request: Json) -> str:
     """It names the restore and the nodes that were shown, so an agreement covers nothing unseen."""
     return hashlib.sha256(repr(request).encode()).hexdigest()[:10]
+
+
+def _doubts(review: _Review) -> list[str]:
+    request = review.doubts_request()
+    return [
+        "The catalog was restored, and can't recover all that the disks may hold beyond the backup:",
+        "\n".join(f"  - {doubt}" for doubt in request["doubts"]),
+        "Writes and the latest snapshot wait meanwhile. The recovery goes on by itself once nothing is in doubt.\n"
+        "Two absent nodes cost nothing that was acknowledged; more may. To go on as things are:\n"
+        f"    corrow catalog agree {_code(request)}",
+    ]
 
 
 def _users(review: _Review, users: dict[str, str]) -> list[str]:
@@ -104,9 +129,9 @@ def _disks(review: _Review) -> list[str]:
         for name, (files, unknown, spare) in [*review.disks.items(), ("all", totals)]
     ]
     return [
-        "The nodes keep these files, for which the restored catalog has no use. The unknown ones hold what\n"
-        "was written since the backup. The spare ones were moved or merged, or belong to unfinished loads.",
+        "The nodes keep these files, for which the catalog has no use. The unknown ones are from after the backup:\n"
+        "segments that were merged, notes, and writes that were never acknowledged or that you have given up.\n"
+        "The spare ones were moved or merged, or belong to unfinished loads.",
         text_table(["node", "unknown files", "unknown", "spare"], rows),
-        "To delete them for good, with the events that they hold:\n"
-        f"    corrow catalog agree {_code(review.disks_request())}",
+        f"To delete them for good:\n    corrow catalog agree {_code(review.disks_request())}",
     ]

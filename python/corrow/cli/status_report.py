@@ -60,7 +60,9 @@ def _catalog(catalog: Json) -> str:
 
 
 def _restore(restore: Json) -> str:
-    effects = ["its users are suspended"] if restore["users"] else []
+    effects = ["writes wait for the recovery"] if restore["recovery"] else []
+    if restore["users"]:
+        effects.append("its users are suspended")
     if count := len(restore["nodes"]):
         effects.append(f"nothing is deleted on {count} node{'' if count == 1 else 's'}")
     return f"RESTORED FROM A BACKUP: {' and '.join(effects)}; run `corrow catalog review`"

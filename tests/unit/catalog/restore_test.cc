@@ -36,6 +36,12 @@ TEST_F(Restore, ALateAgreementDoesNotCoverTheNextOne) {
   const auto agree = std::bind_front(api.actions.at("agree_to_restore").run, Caller());
   EXPECT_EQ(fault_of([&] { agree(first); }), Fault::kConflict);
   EXPECT_TRUE(disk_awaits_review(catalog.view(), 0));
+  EXPECT_EQ(fault_of([&] { agree(second.status({0, 1})); }), Fault::kRetry);
+  catalog.transact([](Transaction& transaction) {
+    proto::Lineage lineage = get_recovery(transaction);
+    lineage.mutable_restore()->set_recovered(true);
+    put_recovery(transaction, std::move(lineage));
+  });
   agree(second.status({0, 1}));
   EXPECT_EQ(second.status({0, 1}), nullptr);
 }

@@ -110,8 +110,8 @@ class TestCluster {
   std::vector<Saved> write_pack(NodeId via, size_t count, size_t largest) {
     std::vector<Bytes> records;
     for (size_t i = 0; i < count; ++i) records.push_back(random_bytes(random_id() % (largest + 1)));
-    const auto pack =
-        (*this)[via].storage.writer().write_pack(std::vector<std::string_view>(std::from_range, records), {});
+    const auto pack = (*this)[via].storage.writer().write_pack(
+        std::vector<std::string_view>(std::from_range, records), {}, {});
     std::vector<Saved> written;
     for (size_t i = 0; i < count; ++i) written.push_back({pack.addresses[i], records[i]});
     return written;

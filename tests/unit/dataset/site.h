@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "catalog/restore.h"
 #include "cluster/storage.h"
 #include "dataset/datasets.h"
 #include "index/segment_rows.h"
@@ -128,8 +129,9 @@ class WatchedWriter : public ObjectWriter {
     note(object, after_segment_);
     return object;
   }
-  Pack write_pack(std::span<const std::string_view> records, const Persistence& persistence) override {
-    Pack pack = writer_.write_pack(records, persistence);
+  Pack write_pack(std::span<const std::string_view> records, std::string_view label,
+                  const Persistence& persistence) override {
+    Pack pack = writer_.write_pack(records, label, persistence);
     note(pack.object, after_pack_);
     return pack;
   }
@@ -152,16 +154,21 @@ class WatchedWriter : public ObjectWriter {
 
 class Gateway {
  public:
-  Gateway(NodeId id, Kv& kv, LossyNetwork& network, DatasetOptions options)
+  Gateway(NodeId id, Kv& kv, LossyNetwork& network, MemoryFileSystem& disk,
+          const std::vector<NodeAddress>& nodes, DatasetOptions options, Duration sweep_grace,
+          Kv::Lineage lineage)
       : link(kv, id),
         catalog(link),
+        review(catalog, lineage),
         options_(std::move(options)),
+        directory_(nodes),
         transport_(network.attach(id)),
         peers_(id, *transport_),
-        storage_({.cluster_id = "test", .self = {.id = id}, .directory = "objects"}, disk_, link, catalog,
-                 peers_, directory_, counters) {
+        storage_(
+            {.cluster_id = "test", .self = {.id = id}, .directory = "objects", .sweep_grace = sweep_grace},
+            disk, link, catalog, peers_, directory_, counters) {
+    review.add_operations(api_);
     options_.self = id;
-    restart();
   }
   ~Gateway() {
     datasets.reset();
@@ -169,7 +176,7 @@ class Gateway {
   }
 
   void restart() {
-    datasets.emplace(options_, catalog, writer, storage_.reader(), counters);
+    datasets.emplace(options_, catalog, writer, storage_.reader(), storage_.salvage(), counters);
     datasets->add_operations(api_);
   }
 
@@ -208,6 +215,9 @@ class Gateway {
     return events;
   }
 
+  ObjectReader& reader() { return storage_.reader(); }
+  Json redundancy() const { return storage_.status()["redundancy"]; }
+
   size_t count_keys(std::string_view prefix) {
     return std::ranges::count_if(link.list().entries,
                                  [&](const Kv::Entry& entry) { return entry.key.starts_with(prefix); });
@@ -215,6 +225,7 @@ class Gateway {
 
   KvLink link;
   Catalog catalog;
+  RestoreReview review;
   Counters counters;
 
  private:
@@ -226,7 +237,6 @@ class Gateway {
   }
 
   DatasetOptions options_;
-  MemoryFileSystem disk_;
   Directory directory_;
   std::unique_ptr<Transport> transport_;
   Peers peers_;
@@ -244,6 +254,7 @@ class RecordingKv : public MemoryKv {
   std::optional<Revision> commit(const std::vector<Guard>& guards,
                                  const std::vector<Change>& changes) override {
     std::lock_guard lock(mutex_);
+    if (commits_left-- <= 0) fail(Fault::kInternal, "the test has stopped the catalog");
     std::this_thread::sleep_for(commit_time.load());
     commits_.emplace_back(guards, changes);
     const auto revision = MemoryKv::commit(guards, changes);
@@ -269,6 +280,7 @@ class RecordingKv : public MemoryKv {
 
   std::atomic<Duration> commit_time{};  // They take it one after another.
   std::atomic<size_t> refused = 0;
+  std::atomic<int64_t> commits_left = INT64_MAX;
 
  private:
   std::mutex mutex_;
@@ -278,13 +290,40 @@ class RecordingKv : public MemoryKv {
 class Site {
  public:
   explicit Site(const DatasetOptions& options = {.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms},
-                NodeId nodes = 3) {
-    for (NodeId id = 0; id < nodes; ++id) gateways_.emplace_back(id, kv, network_, options);
+                NodeId nodes = 3, Duration sweep_grace = 10min)
+      : disks(nodes), options_(options), sweep_grace_(sweep_grace) {
+    start();
+  }
+  ~Site() { stop(); }
+
+  // Starts all nodes but those `away`, and runs `before_datasets` once their storage is up.
+  void start(const std::set<NodeId>& away = {}, const std::function<void()>& before_datasets = [] {}) {
+    std::vector<NodeAddress> nodes;
+    for (NodeId id = 0; id < disks.size(); ++id) nodes.push_back({.id = id});
+    for (NodeId id = 0; id < disks.size(); ++id) {
+      if (!away.contains(id))
+        gateways_.emplace_back(id, kv, network_, disks[id], nodes, options_, sweep_grace_, lineage_);
+    }
     for (Gateway& gateway : gateways_) gateway.catalog.sync();
+    before_datasets();
+    for (Gateway& gateway : gateways_) gateway.restart();
   }
-  ~Site() {
+
+  void stop() {
     for (Gateway& gateway : gateways_) gateway.datasets.reset();
+    gateways_.clear();
   }
+
+  // Stops the nodes, and replaces the catalog.
+  void restore(const Kv::Listing& backup) {
+    stop();
+    for (const Kv::Entry& entry : kv.list().entries) kv.MemoryKv::commit({}, {{entry.key, std::nullopt}});
+    for (const Kv::Entry& entry : backup.entries) {
+      if (!entry.key.starts_with("alive/")) kv.MemoryKv::commit({}, {{entry.key, entry.value}});
+    }
+    lineage_ = {.id = lineage_.id + 1, .restored = true};
+  }
+
   Gateway& operator[](size_t node) { return gateways_[node % gateways_.size()]; }
 
   int64_t total(const std::string& counter) {
@@ -299,8 +338,12 @@ class Site {
   }
 
   RecordingKv kv;
+  std::deque<MemoryFileSystem> disks;
 
  private:
+  const DatasetOptions options_;
+  const Duration sweep_grace_;
+  Kv::Lineage lineage_{.id = 1};
   LossyNetwork network_;
   std::deque<Gateway> gateways_;
 };

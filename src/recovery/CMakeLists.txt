@@ -1,0 +1,1 @@
+corrow_library(recovery LINKS corrow_live corrow_repair)

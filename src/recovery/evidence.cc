@@ -1,0 +1,90 @@
+#include "recovery/evidence.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace corrow::dataset {
+namespace {
+
+// What the recoveries after a note's epoch have left of it.
+struct Limits {
+  std::optional<std::map<std::string, uint64_t>> revisions;
+  std::set<VersionId> superseded;
+
+  bool allows(const std::string& dataset, uint64_t revision) const {
+    return !revisions || (revisions->contains(dataset) && revision <= revisions->at(dataset));
+  }
+
+  void add(const pb::Note& restart) {
+    std::map<std::string, uint64_t> kept;
+    for (const auto& [dataset, revision] : restart.restart().revisions()) {
+      if (allows(dataset, 0))
+        kept[dataset] = revisions ? std::min(revision, revisions->at(dataset)) : revision;
+    }
+    revisions = std::move(kept);
+    for (const pb::Note::Run& run : restart.runs()) superseded.insert({run.write(), run.run()});
+  }
+};
+
+SegmentInfo own_segment(const pb::Note& note, ObjectId object) {
+  SegmentInfo segment = from_record(note.segment());
+  segment.footer.volume = object.volume;
+  segment.footer.object = object.number;
+  return segment;
+}
+
+void add_note(Evidence& evidence, const pb::Note& note, ObjectId object, const Limits& limits) {
+  for (const pb::Note::Step& step : note.steps()) {
+    if (limits.allows(note.dataset(), step.revision()))
+      evidence.steps[note.dataset()].emplace(step.revision(), step);
+  }
+  evidence.tags.append_range(note.tags());
+  for (const pb::Note::Run& run : note.runs()) {
+    const VersionId id{run.write(), run.run()};
+    if (limits.superseded.contains(id)) continue;
+    RunEvidence& known = evidence.runs[id];
+    known.states.push_back(run.version());
+    for (const pb::Segment& segment : run.segments())
+      known.segments.try_emplace(from_record(segment).footer, segment);
+    if (!note.has_segment()) continue;
+    const SegmentInfo merged = own_segment(note, object);
+    known.segments.try_emplace(merged.footer, to_record(merged, note.segment().first_row()));
+  }
+  const VersionId id{note.batch().write(), note.batch().run()};
+  if (!note.has_batch() || limits.superseded.contains(id)) return;
+  FoundBatch& batch = evidence.runs[id].batches[note.batch().id()];
+  batch.label = note.batch();
+  if (note.has_segment()) batch.segments[note.segment().first_row()] = own_segment(note, object);
+}
+
+bool is_whole(const FoundBatch& batch, const cluster::Findings& findings) {
+  uint64_t rows = 0;
+  for (const SegmentInfo& segment : batch.segments | std::views::values) rows += segment.rows;
+  return rows == batch.label.added().rows() &&
+         std::ranges::all_of(batch.label.packs(),
+                             [&](const pb::Object& pack) { return findings.has(from_record(pack)); });
+}
+
+}  // namespace
+
+Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch) : last_epoch(epoch) {
+  std::map<uint32_t, std::map<ObjectId, pb::Note>, std::greater<>> epochs;
+  for (const auto& [object, label] : findings.labels) {
+    pb::Note note;
+    check(note.ParseFromString(label), "a label with a sound checksum is a note");
+    last_epoch = std::max(last_epoch, note.epoch());
+    if (note.epoch() >= epoch) epochs[note.epoch()][object] = std::move(note);
+  }
+  Limits limits;
+  for (const auto& notes : epochs | std::views::values) {
+    for (const auto& [object, note] : notes) add_note(*this, note, object, limits);
+    for (const pb::Note& note : notes | std::views::values) {
+      if (note.has_restart()) limits.add(note);
+    }
+  }
+  for (RunEvidence& run : runs | std::views::values) {
+    for (FoundBatch& batch : run.batches | std::views::values) batch.whole = is_whole(batch, findings);
+  }
+}
+
+}  // namespace corrow::dataset

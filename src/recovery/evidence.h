@@ -1,0 +1,34 @@
+#pragma once
+
+#include "repair/salvage.h"
+#include "snapshots/records.h"
+
+namespace corrow::dataset {
+
+// One try to append, with those of its segments that were found.
+struct FoundBatch {
+  pb::Note::Batch label;
+  std::map<uint64_t, SegmentInfo> segments;  // By their first row in the batch.
+  bool whole = false;                        // The disks have all its segments and packs.
+};
+
+// What the notes say of one version.
+struct RunEvidence {
+  std::vector<pb::Version> states;          // Each was committed once.
+  std::map<Address, pb::Segment> segments;  // Each holds committed rows. By their footers.
+  std::map<uint64_t, FoundBatch> batches;   // By their ids.
+};
+
+// The notes on the disks, sorted by what they are about. It leaves out those of histories that an earlier
+// recovery has given up.
+struct Evidence {
+  // The catalog has taken what it wanted from the notes before `epoch`.
+  Evidence(const cluster::Findings& findings, uint32_t epoch);
+
+  uint32_t last_epoch = 0;                                               // Of any note, or of the catalog.
+  std::map<std::string, std::multimap<uint64_t, pb::Note::Step>> steps;  // By dataset and revision.
+  std::map<VersionId, RunEvidence> runs;
+  std::vector<pb::Note::NamedTag> tags;  // The latest epoch first.
+};
+
+}  // namespace corrow::dataset

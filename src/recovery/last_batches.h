@@ -1,0 +1,29 @@
+#pragma once
+
+#include "recovery/evidence.h"
+
+// A batch is labelled before it is committed, so its label does not say whether it was. Later labels do,
+// since each shows the run as it then stood. Of the very last batches, any that could have been committed may
+// come back, but only if no other could have been committed in its place.
+namespace corrow::dataset {
+
+// Both are states of one history of a live run, as far as the earlier one goes.
+bool same_history(const pb::Version& a, const pb::Version& b);
+
+struct LastBatches {
+  struct Entry {
+    const FoundBatch* batch;
+    bool only_try;  // No other has the same events, at other addresses.
+  };
+  std::vector<Entry> batches;  // In order.
+  std::string doubt;           // Empty unless an acknowledged batch may follow them.
+};
+
+// The batches that follow `run`, a committed state with all its recorded intervals. The other runs have the
+// watermark `closed_until`.
+LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until);
+
+// Throws kInput if the run would have too many gaps.
+void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process);
+
+}  // namespace corrow::dataset

@@ -1,0 +1,167 @@
+#include "recovery/replay.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "live/live_steps.h"
+#include "recovery/tiling.h"
+#include "snapshots/bulk_read.h"
+#include "snapshots/events.h"
+#include "writing/event_numbers.h"
+#include "writing/notes.h"
+#include "writing/writing.h"
+
+namespace corrow::dataset {
+namespace {
+
+// It was live, and has been compacted. Nodes rely on its segments staying as they are.
+bool is_final(const CatalogView& view, VersionId id) {
+  const auto saved = view.get<pb::Version>(key::version(id));
+  return saved && watermark_of(*saved) && view.find(key::untidy(id)) == nullptr;
+}
+
+}  // namespace
+
+const RunEvidence& Replay::evidence_of(VersionId id) const {
+  static const RunEvidence kNone;
+  return evidence_.runs.contains(id) ? evidence_.runs.at(id) : kNone;
+}
+
+// Whether the notes are of another history of the run than the catalog's.
+bool Replay::has_rival(const CatalogView& view, VersionId id) const {
+  const auto saved = view.get<pb::Version>(key::version(id));
+  return saved &&
+         !std::ranges::all_of(evidence_of(id).states, std::bind_front(same_history, std::cref(*saved)));
+}
+
+// The furthest state that is known to have been committed. nullopt if there is none.
+std::optional<RunState> Replay::best_state(VersionId id) {
+  const CatalogView view = context_.catalog.view();
+  std::optional<pb::Version> best;
+  std::vector<Tile> tiles;
+  const auto add_tile = [&](const pb::Segment& segment, bool saved) {
+    const ObjectId object = object_of(from_record(segment));
+    if (!is_released(view, object)) tiles.push_back({segment, findings_.has(object), saved});
+  };
+  if (view.find(key::version(id)) != nullptr) {
+    const pb::Note::Run saved = describe_run(view, id);
+    best = saved.version();
+    for (const pb::Segment& segment : saved.segments()) {
+      if (segment.first_row() < best->rows()) add_tile(segment, true);
+    }
+  }
+  if (has_rival(view, id)) {
+    // The backup's tags must keep their answers, so it wins.
+    doubts_.insert(std::format(
+        "run {} went another way after an earlier restore; it would stay as in this backup", id.run));
+  } else {
+    for (const pb::Version& state : evidence_of(id).states) {
+      if (!best || watermark_of(state) > watermark_of(*best)) best = state;
+    }
+    for (const pb::Segment& segment : evidence_of(id).segments | std::views::values) add_tile(segment, false);
+  }
+  auto segments = best ? choose_tiles(std::move(tiles), best->rows()) : std::nullopt;
+  if (!segments) return std::nullopt;
+  return RunState{id, *std::move(best), *std::move(segments)};
+}
+
+// False if the notes do not describe all its runs.
+bool Replay::save_step(const pb::Note::Step& step) {
+  std::vector<RunState> runs;
+  for (const pb::Change::Run& run : step.change().runs()) {
+    const VersionId id{run.write(), run.run()};
+    if (run.version() == 0 || is_final(context_.catalog.view(), id)) continue;
+    if (has_rival(context_.catalog.view(), id)) return false;
+    std::optional<RunState> state = best_state(id);
+    if (!state ||
+        (run.has_span() && state->version.has_live() && watermark_of(state->version) != run.span().end()))
+      return false;
+    runs.push_back(*std::move(state));
+  }
+  for (const RunState& run : runs) catalog_.put_run(dataset_, run);
+  catalog_.put_step(dataset_, step);
+  return true;
+}
+
+void Replay::save_steps() {
+  if (!evidence_.steps.contains(dataset_)) return;
+  for (const auto& [revision, step] : evidence_.steps.at(dataset_)) {
+    const auto saved = context_.catalog.view().read<pb::Change>(key::change(dataset_, revision));
+    if (saved && saved->secret() == step.change().secret()) continue;
+    const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
+    if (revision == table->revision + 1 && step.parent() == table->secret && save_step(step)) continue;
+    doubts_.insert(
+        std::format("the disks show changes of its runs up to number {}, which do not follow from what the "
+                    "catalog has; it would "
+                    "end at change {}",
+                    evidence_.steps.at(dataset_).rbegin()->first, table->revision));
+    return;
+  }
+}
+
+std::vector<std::string> Replay::save_facts() {
+  // Runs may have been compacted without any change of the table.
+  std::vector<VersionId> untidy;
+  context_.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
+    if (job->dataset() == dataset_) untidy.push_back({job->write(), job->run()});
+  });
+  for (const VersionId id : untidy) {
+    if (const auto state = best_state(id)) catalog_.put_run(dataset_, *state);
+  }
+  save_steps();
+  const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
+  if (table->live) live_ = best_state(table->live->id);
+  if (live_) {
+    catalog_.put_run(dataset_, *live_);
+    last_ = find_last_batches(live_->version, evidence_of(live_->id), table->watermark);
+    if (!last_.doubt.empty())
+      doubts_.insert(std::format("in its live run {}, {}", live_->id.run, last_.doubt));
+  }
+  return {std::from_range, doubts_ | std::views::transform([&](const std::string& doubt) {
+                             return std::format("dataset '{}': {}", dataset_, doubt);
+                           })};
+}
+
+// A batch that is stored ahead of its turn may then have been refused for its numbers.
+bool Replay::has_new_numbers(const RunState& run, const FoundBatch& batch) const {
+  if (batch.segments.empty() || !batch.label.has_follows() ||
+      batch.label.follows() == watermark_of(batch.label.seen()))
+    return true;
+  const std::vector<SegmentInfo> segments(std::from_range, batch.segments | std::views::values);
+  catalog_.adopt({std::from_range, objects_of(segments)});
+  Table rows;
+  for (const SegmentInfo& segment : segments)
+    append_to(rows, read_rows_in_bulk(context_.reader, segment, 0, segment.rows));
+  std::vector<SegmentInfo> before;
+  for (const pb::Segment& segment : run.segments) before.push_back(from_record(segment));
+  try {
+    catalog_.adopt({std::from_range, objects_of(before)});
+    if (!EventNumbers(rows).find_any(context_.reader, before)) return true;
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput) throw;
+  }
+  catalog_.transact([&](Transaction& transaction) {
+    for (const ObjectId& object : objects_of(segments)) release_object(transaction, object);
+  });
+  return false;
+}
+
+void Replay::save_last_batches(bool all_heard) {
+  if (!live_) return;
+  RunState run = *live_;
+  // From the first batch that may not be the very try that was committed, snapshots get other ids.
+  std::optional<uint64_t> stand_in;
+  for (const auto& [batch, only_try] : last_.batches) {
+    if (!has_new_numbers(run, *batch)) break;
+    if (!stand_in && !(only_try && all_heard)) stand_in = random_id();
+    for (const auto& [first_row, segment] : batch->segments)
+      run.segments.push_back(to_record(segment, run.version.rows() + first_row));
+    add_batch(run.version, batch->label, stand_in.value_or(batch->label.process()));
+  }
+  // The writer's next batch must not vouch for the time of batches that were given up.
+  if (!all_heard || !doubts_.empty())
+    run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());
+  catalog_.put_run(dataset_, run);
+}
+
+}  // namespace corrow::dataset

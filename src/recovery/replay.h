@@ -1,0 +1,44 @@
+#pragma once
+
+#include "recovery/last_batches.h"
+#include "recovery/reinstatement.h"
+
+namespace corrow::dataset {
+
+// Brings one dataset from what the catalog has to what the disks show. The arguments outlive it.
+class Replay {
+ public:
+  Replay(Context& context, const cluster::Findings& findings, const Evidence& evidence,
+         const Reinstatement& catalog, std::string dataset)
+      : context_(context),
+        findings_(findings),
+        evidence_(evidence),
+        catalog_(catalog),
+        dataset_(std::move(dataset)) {}
+
+  // Saves all that is known to have been committed. Returns what would be given up, for a person to read.
+  std::vector<std::string> save_facts();
+
+  // Then saves the live run's last batches. `all_heard` says that every node's disk was listed.
+  void save_last_batches(bool all_heard);
+
+ private:
+  const RunEvidence& evidence_of(VersionId id) const;
+  bool has_rival(const CatalogView& view, VersionId id) const;
+  std::optional<RunState> best_state(VersionId id);
+  bool save_step(const pb::Note::Step& step);
+  void save_steps();
+  bool has_new_numbers(const RunState& run, const FoundBatch& batch) const;
+
+  Context& context_;
+  const cluster::Findings& findings_;
+  const Evidence& evidence_;
+  const Reinstatement& catalog_;
+  const std::string dataset_;
+
+  std::set<std::string> doubts_;
+  std::optional<RunState> live_;
+  LastBatches last_;
+};
+
+}  // namespace corrow::dataset

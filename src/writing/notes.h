@@ -1,0 +1,45 @@
+#pragma once
+
+#include "index/segment_writer.h"
+#include "snapshots/context.h"
+
+// Notes keep on the disks what the catalog knows of datasets, so that it can be recovered. See
+// docs/formats/notes.md.
+namespace corrow::dataset {
+
+// The version must be in the view.
+pb::Note::Run describe_run(const CatalogView& view, VersionId id);
+
+// Labels the segment with the note, and with its own place.
+void label_segment(Context& context, EncodedSegment& segment, pb::Note note, uint64_t first_row);
+
+// Stores the note as an object of its own, which is yet to be committed.
+ObjectId write_note(Context& context, pb::Note note, const Persistence& persistence = {});
+
+// Stores and commits it. Throws kRetry.
+void keep_note(Context& context, const pb::Note& note);
+
+// Returns once the disks have notes of the dataset's changes up to `revision`, by default the latest that
+// this node has seen. Cheap if they have. Throws kRetry.
+void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision = {},
+                  const Persistence& persistence = {});
+
+// For a write without events, which must work while the disks are full: logs a kRetry, and returns.
+void if_disks_allow(const std::function<void()>& write_notes);
+
+// Notes the changes that their own nodes have not: those of older formats, and those that a failure cut
+// short.
+class NoteBacklog {
+ public:
+  explicit NoteBacklog(Context& context) : context_(context) {}
+
+  // Call it regularly, from one thread.
+  void upkeep();
+
+ private:
+  Context& context_;
+  std::map<std::pair<std::string, uint64_t>, Clock::time_point>
+      behind_;  // Where each stands, and since when.
+};
+
+}  // namespace corrow::dataset

@@ -1,0 +1,336 @@
+#include <future>
+
+#include "recovery/tiling.h"
+#include "snapshots/losses.h"
+#include "writer.h"
+
+namespace corrow::dataset {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const DatasetOptions kOptions{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms};
+
+// The recovery's doubts once it has some, or none once it has ended.
+std::vector<std::string> outcome(Site& site) {
+  Json recovery;
+  EXPECT_TRUE(eventually([&] {
+    site[0].catalog.sync();
+    recovery = site[0].review.status({0})["recovery"];
+    return recovery.is_null() || !recovery["doubts"].empty();
+  }));
+  for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
+  return recovery.is_null() ? std::vector<std::string>() : recovery["doubts"].get<std::vector<std::string>>();
+}
+
+std::vector<std::string> agree(Site& site, const std::vector<std::string>& doubts) {
+  site[0].act("agree_to_restore", {{"id", site[0].review.status({0})["id"]}, {"doubts", doubts}});
+  return outcome(site);
+}
+
+void recover(Site& site, const Kv::Listing& backup) {
+  site.restore(backup);
+  site.start();
+  EXPECT_THAT(outcome(site), IsEmpty());
+}
+
+// Appends events [first, end) of `run`, two in a batch. Every third batch follows one without events.
+void append_pairs(const Writer& writer, const Events& run, size_t first, size_t end) {
+  for (size_t row = first; row < end; row += 2) {
+    if (row % 6 == 2) writer.append({}, run[row].time - 2, {{"since", run[row].time - 3}});
+    writer.append(part(run, row, row + 2), run[row].time + 1);
+  }
+}
+
+// All that users can see of some snapshots.
+struct Answers {
+  Answers(Site& site, const std::vector<std::string>& snapshots) : tags(site[1].act("tags")) {
+    for (const std::string& snapshot : snapshots) {
+      events.push_back(site[1].read(snapshot));
+      runs.push_back(
+          {site[1].act("snapshot", {{"snapshot", snapshot}}), site[1].act("runs", {{"snapshot", snapshot}})});
+    }
+  }
+  void expect_in(Site& site, const std::vector<std::string>& snapshots) const {
+    const Answers now(site, snapshots);
+    EXPECT_EQ(now.tags, tags);
+    EXPECT_EQ(now.runs, runs);
+    EXPECT_EQ(now.events, events);
+  }
+
+  Json tags;
+  std::vector<Events> events;
+  std::vector<Json> runs;
+};
+
+// A backup amid a live run and a load, and after it every kind of write.
+struct Story {
+  explicit Story(Site& site, size_t rows = 120) {
+    site[0].load(make_run(1, 70));
+    const Events live = make_run(5, rows);
+    const Writer writer{site, 5};
+    writer.open();
+    append_pairs(writer, live, 0, 10);
+    site[0].act("tag", {{"name", "before"}});
+    site[1].send("load", upload_of(make_batches(make_run(2, 300)), [&] {
+                   EXPECT_TRUE(eventually([&] { return site[2].count_keys("staged/") > 0; }));
+                   backup = site.kv.list();
+                 }));
+    append_pairs(writer, live, 10, rows);
+    snapshots.push_back(site[0].latest());
+    writer.close();
+    snapshots.push_back(id_of(site[2].reprocess(make_run(1, 70, 9), Json::object(), false)));
+    snapshots.push_back(id_of(site[0].reprocess(make_run(2, 250, 4))));
+    site[0].act("revert", {{"run", 2}, {"version", 1}});
+    site[0].act("tag", {{"name", "after"}});
+    const Writer next{site, 6, "another", 1};
+    next.open();
+    append_pairs(next, make_run(6, 8), 0, 8);
+    next.append({}, make_run(6, 8).back().time + 100);
+  }
+
+  Kv::Listing backup;
+  std::vector<std::string> snapshots{"before", "after", "latest"};
+};
+
+void expect_whole(Site& site) {
+  EXPECT_TRUE(eventually([&] { return site[0].redundancy()["degraded_volumes"] == 0; }))
+      << site[0].redundancy();
+}
+
+class RecoveryOnNodes : public testing::TestWithParam<NodeId> {};
+INSTANTIATE_TEST_SUITE_P(CopiedAndCoded, RecoveryOnNodes, testing::Values(5, 12));
+
+TEST_P(RecoveryOnNodes, BringsBackEveryWriteWithItsId) {
+  Site site(kOptions, GetParam(), 1s);
+  const Story story(site);
+  const Answers answers(site, story.snapshots);
+  ASSERT_TRUE(
+      eventually([&] { return site[0].count_keys("untidy/") == 1 && site.total("swept_bytes") > 0; }));
+  recover(site, story.backup);
+  answers.expect_in(site, story.snapshots);
+
+  // Nothing that is needed lies among the files that are then deleted, for this catalog or the next.
+  site[0].act("agree_to_restore", site[0].review.status(std::views::iota(NodeId{0}, GetParam()) |
+                                                        std::ranges::to<std::vector>()));
+  ASSERT_TRUE(site.settle());
+  ASSERT_TRUE(eventually([&] { return site.total("swept_bytes") > 0; }));
+  expect_whole(site);
+  answers.expect_in(site, story.snapshots);
+  recover(site, {});
+  answers.expect_in(site, story.snapshots);
+  expect_whole(site);
+}
+
+TEST_P(RecoveryOnNodes, WaitsForAbsentNodesAndLosesNothingWithoutTwo) {
+  Site site(kOptions, GetParam());
+  const Story story(site);
+  const Events all = site[0].read();
+  site.restore(story.backup);
+  site.start({0, 3});
+  const auto doubts = outcome(site);
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("node 0 does not"), HasSubstr("node 3 does not")));
+  EXPECT_THAT([&] { site[1].latest(); }, Fails(Fault::kRetry, "recovering"));
+  EXPECT_THAT([&] { site[1].load(make_run(3, 5)); }, Fails(Fault::kRetry, "recovering"));
+  EXPECT_EQ(site[1].read("before"), make_run(1, 70) + make_run(5, 10));
+  EXPECT_THAT(agree(site, doubts), IsEmpty());
+  EXPECT_EQ(site[1].read(), all);
+}
+
+TEST(Recovery, MayCrashAfterAnyCommit) {
+  Site site(kOptions, 5);
+  const Story story(site, 24);
+  const Answers answers(site, story.snapshots);
+  site.stop();
+  const std::vector images(std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image));
+  int64_t commits = 0;
+  for (bool ended = false; !ended && !HasFailure(); ++commits) {
+    SCOPED_TRACE(commits);
+    site.restore(story.backup);
+    for (auto [disk, image] : std::views::zip(site.disks, images)) disk.restore(image);
+    site.start({}, [&] { site.kv.commits_left = commits; });
+    ASSERT_TRUE(eventually(
+        [&] { return (ended = !pending_recovery(site[0].catalog.view())) || site.kv.commits_left < 0; }));
+    EXPECT_EQ(site[1].read("before"), answers.events[0]);
+    site.stop();
+    for (MemoryFileSystem& disk : site.disks) disk.cut_power();
+    site.kv.commits_left = INT64_MAX;
+    site.start();
+    ASSERT_THAT(outcome(site), IsEmpty());
+    ASSERT_TRUE(site.settle());
+    answers.expect_in(site, story.snapshots);
+  }
+  EXPECT_GT(commits, 20);
+}
+
+// A live run with one batch, and a backup from before it.
+class LastBatches : public testing::Test {
+ protected:
+  LastBatches() {
+    writer.open();
+    writer.append(first, 20);
+  }
+
+  // The batch is synced, but its node dies before the commit.
+  void store_only(const Writer& by, const Events& events, Nanos until, const Json& more = Json::object()) {
+    site[by.node].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+    EXPECT_THAT([&] { by.append(events, until, more); }, Fails(Fault::kRetry, "died"));
+  }
+
+  Site site;
+  const Kv::Listing backup = site.kv.list();
+  const Writer writer{site, 1};
+  const Events first{{10, 1, 0, 1, "a"}};
+  const Events one{{25, 1, 1, 1, "b"}};
+  const Events other{{25, 1, 1, 2, "c"}};
+};
+
+TEST_F(LastBatches, OneThatWasNotAcknowledgedComesBackWholeAndMayBeSentAgain) {
+  store_only(writer, one, 30);
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(), first + one);
+  writer.append(one, 30);
+  writer.append({{35, 1, 2}}, 40);
+  EXPECT_EQ(site[1].read(), (first + one + Events{{35, 1, 2}}));
+}
+
+TEST_F(LastBatches, OneWithSomeSegmentsMissingStaysAway) {
+  Events many;
+  for (uint64_t event = 1; event <= 120; ++event) many.push_back({25, 1, event});
+  store_only(writer, many, 30);
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(), first);
+}
+
+TEST_F(LastBatches, AFencedWritersBatchLosesToItsSuccessors) {
+  store_only(writer, other, 30);
+  const Writer successor{site, 1, "successor", 1};
+  successor.open();
+  const std::string id = id_of(successor.append(one, 30));
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(id), first + one);
+  EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
+}
+
+TEST_F(LastBatches, ALaterBatchShowsWhichOfTwoWasCommitted) {
+  store_only(writer, other, 30);
+  writer.append(one, 30);
+  const std::string id = id_of(writer.append({}, 40));
+  writer.append({{45, 1, 2}}, 50);
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(id), first + one);
+}
+
+TEST_F(LastBatches, TwoTriesOfOneBatchGiveItAnotherId) {
+  store_only(writer, one, 30);
+  const std::string id = id_of(writer.append(one, 30));
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(), first + one);
+  EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
+}
+
+TEST_F(LastBatches, RivalsAreLeftToTheAdministratorAndNeverComeBackLater) {
+  store_only(writer, other, 30);
+  const std::string id = id_of(writer.append(one, 30));
+  site.restore(backup);
+  site.start();
+  const auto doubts = outcome(site);
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("different batches follow 20")));
+  EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kRetry, "recovering"));
+  EXPECT_THAT(agree(site, doubts), IsEmpty());
+  EXPECT_EQ(site[1].read(), first);
+
+  const Events third{{25, 1, 1, 3, "d"}};
+  const std::string later = id_of(writer.append(third, 30));
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(later), first + third);
+  EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
+}
+
+TEST_F(LastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
+  const auto send_ahead = [&](const Events& events, Nanos after) {
+    std::promise<void> stored;
+    site[0].writer.after_next_segment([&] { stored.set_value(); });
+    auto sent =
+        std::async(std::launch::async, [=, this] { writer.append(events, after + 10, {{"after", after}}); });
+    stored.get_future().wait();
+    return sent;
+  };
+  const Events second{{35, 1, 2, 1, "d"}};
+  auto accepted = send_ahead(second, 30);
+  auto repeats_a_number = send_ahead({{45, 1, 1}}, 40);
+  writer.append(one, 30);
+  accepted.get();
+  EXPECT_THROW(repeats_a_number.get(), Error);
+  const std::string id = site[0].latest();
+  recover(site, backup);
+  EXPECT_EQ(site[1].latest(), id);
+  EXPECT_EQ(site[1].read(), first + one + second);
+}
+
+TEST(Recovery, AFirstBatchThatOverlappedASavedRunStaysAway) {
+  Site site;
+  site[0].load({{100, 1, 0}});
+  const Writer writer{site, 2};
+  writer.open();
+  EXPECT_THAT([&] { writer.append({{50, 2, 0}}, 60); }, Fails(Fault::kConflict, "overlap"));
+  recover(site, {});
+  EXPECT_EQ(site[1].read(), (Events{{100, 1, 0}}));
+}
+
+TEST(Recovery, AReprocessingThatWasNotPublishedStaysAway) {
+  Site site;
+  const Events saved = make_run(1, 200) + make_run(2, 200);
+  site[0].load(saved);
+  const Upload cut_short = upload_of(make_batches(make_run(1, 600, 5) + make_run(2, 600, 5)), [&] {
+    EXPECT_TRUE(eventually([&] { return site[1].count_keys("staged/") > 5; }));
+    fail(Fault::kRetry, "died");
+  });
+  EXPECT_THAT([&] { site[0].send("reprocess", cut_short); }, Fails(Fault::kRetry, "died"));
+  recover(site, {});
+  EXPECT_EQ(site[1].read(), saved);
+}
+
+TEST(Uses, NameTheRunsOfEachVolumeOfRecords) {
+  Site site;
+  site[0].load(make_run(1, 100));
+  site[1].load(make_run(1, 100) + make_run(2, 100));  // Run 1 is unchanged, so its new records are dropped.
+  const Writer writer{site, 3, "writer", 2};
+  writer.open();
+  append_pairs(writer, make_run(3, 10), 0, 10);
+  ASSERT_TRUE(site.settle());
+  const auto timeline = site[0].timeline();
+  std::set<std::pair<uint64_t, uint32_t>> addressed;
+  for (const Timeline::Segment& segment : timeline->segments) {
+    for (const ObjectId& pack : records_by_pack(site[0].reader(), segment.stored) | std::views::keys)
+      addressed.emplace(pack.volume, timeline->runs[segment.run].number);
+  }
+  std::set<std::pair<uint64_t, uint32_t>> recorded;
+  site[0].catalog.view().scan<pb::Use>("use/", [&](const std::string& key, const auto& use) {
+    for (const uint32_t run : use->runs())
+      recorded.emplace(std::stoull(key.substr(key.rfind('/') + 1), nullptr, 16), run);
+  });
+  EXPECT_EQ(recorded, addressed);
+}
+
+TEST(Tiling, PrefersWhatWasFoundAndThenFewSegments) {
+  const auto tile = [](uint64_t first, uint32_t rows, bool found) {
+    Tile made{.found = found};
+    made.segment.set_first_row(first);
+    made.segment.set_rows(rows);
+    return made;
+  };
+  const auto sizes = [](const std::vector<Tile>& tiles, uint64_t rows) {
+    return choose_tiles(tiles, rows).value() | std::views::transform(&pb::Segment::rows) |
+           std::ranges::to<std::vector>();
+  };
+  EXPECT_THAT(sizes({tile(2, 3, true), tile(0, 2, true), tile(0, 5, true), tile(5, 1, false)}, 6),
+              ElementsAre(5, 1));
+  EXPECT_THAT(sizes({tile(2, 3, true), tile(0, 2, true), tile(0, 5, false)}, 5), ElementsAre(2, 3));
+  EXPECT_FALSE(choose_tiles({tile(0, 2, true), tile(3, 2, true)}, 5));
+}
+
+}  // namespace
+}  // namespace corrow::dataset
