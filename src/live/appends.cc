@@ -124,8 +124,6 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   pb::Note note;
   note.set_dataset(batch.who.dataset);
   if (stored.rows.rows == 0) {
-    // It replaces the note of the last such batch, so it must speak for that one too.
-    *note.add_runs() = describe_run(context_.catalog.view(), saved.id);
     *note.mutable_batch() = label;
     stored.objects = {write_note(context_, std::move(note))};
     return stored;
@@ -215,10 +213,7 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     if (!saved.watermark()) check_is_latest(*table, batch.who.run, step);
     pb::Version next = stepped;
     add_rows(next, stored.label.added());
-    if (rows.rows == 0) {
-      if (next.live().has_note()) release_object(transaction, from_record(next.live().note()));
-      *next.mutable_live()->mutable_note() = to_record(stored.objects.front());
-    }
+    if (rows.rows == 0) put_run_note(transaction, id, stored.objects.front());
     put_live_version(transaction, batch.who.dataset, id, std::move(next));
     for (const pb::Object& pack : stored.label.packs())
       put_use(transaction, id.write, pack.volume(), {id.run});

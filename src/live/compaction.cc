@@ -13,6 +13,7 @@ namespace corrow::dataset {
 namespace {
 
 constexpr size_t kLeastInMerge = 8;
+constexpr size_t kLeastNotesInMerge = 64;
 constexpr size_t kMostInMerge = 512;
 // In a live run a row is rewritten only into a segment this many times as big, which bounds how often it is.
 constexpr size_t kLeastGrowth = 3;
@@ -21,6 +22,14 @@ VersionId version_id(const pb::Untidy& job) { return {job.write(), job.run()}; }
 
 bool is_live(const RunTable& table, const pb::Untidy& job) {
   return table.live && table.live->id == version_id(job);
+}
+
+// What is merged is deleted with its labels, so what replaces it must speak for all batches so far.
+pb::Note describe_so_far(Context& context, const pb::Untidy& job) {
+  pb::Note note;
+  note.set_dataset(job.dataset());
+  *note.add_runs() = describe_run(context.catalog.view(), version_id(job));
+  return note;
 }
 
 void count_merge(Context& context, Transaction& transaction, const pb::Untidy& job) {
@@ -43,11 +52,7 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
   Table all = buffer.take(rows);
   std::vector<EncodedSegment> encoded = encode_segments(all, rows);
   std::exchange(all, {});  // Frees the rows before the write.
-  // The labels of the inputs go with them, so this one speaks for all batches so far.
-  pb::Note note;
-  note.set_dataset(job.dataset());
-  *note.add_runs() = describe_run(context.catalog.view(), version_id(job));
-  label_segment(context, encoded.front(), std::move(note), first_row);
+  label_segment(context, encoded.front(), describe_so_far(context, job), first_row);
   std::vector<SegmentInfo> merged;
   const auto write = [&] { return objects_of(merged = write_segments(context, encoded)); };
   write_and_commit(context, write, [&](Transaction& transaction) {
@@ -70,6 +75,22 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
   context.counters["rows_compacted"] += static_cast<int64_t>(rows);
 }
 
+// Replaces the notes of batches without events, if there are enough of them. False if not.
+bool merge_notes(Context& context, const pb::Untidy& job, bool live) {
+  const std::vector<ObjectId> notes = some_run_notes(context.catalog.view(), version_id(job));
+  if (notes.size() < (live ? kLeastNotesInMerge : 2)) return false;
+  const pb::Note whole = describe_so_far(context, job);
+  ObjectId merged;
+  write_and_commit(
+      context, [&] { return std::vector{merged = write_note(context, whole)}; },
+      [&](Transaction& transaction) {
+        drop_run_notes(transaction, version_id(job), notes);
+        put_run_note(transaction, version_id(job), merged);
+        return true;
+      });
+  return true;
+}
+
 // False if nothing more is due.
 bool compact_once(Context& context, const pb::Untidy& job) {
   std::vector<SegmentInfo> segments;
@@ -88,6 +109,7 @@ bool compact_once(Context& context, const pb::Untidy& job) {
           std::accumulate(rows.begin(), rows.begin() + first, uint64_t{0}));
     return true;
   }
+  if (merge_notes(context, job, live)) return true;
   if (!live) {
     context.catalog.transact(
         [&](Transaction& transaction) { transaction.erase(key::untidy(version_id(job))); });

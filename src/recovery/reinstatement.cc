@@ -50,15 +50,12 @@ void note_moved_rows(Transaction& transaction, const std::string& dataset, Versi
   claim_compaction(transaction, dataset, id, self);
 }
 
-// The saved pages stay. The note of an empty batch may be gone from the disks, and the recovery ends in one
-// that replaces it.
+// The saved pages stay.
 void put_once_live(Transaction& transaction, const std::string& dataset, VersionId id, pb::Version version) {
   if (const auto saved = transaction.get<pb::Version>(key::version(id))) {
     version.mutable_recorded()->DeleteSubrange(0, static_cast<int>(saved->paged_intervals()));
     version.set_paged_intervals(saved->paged_intervals());
-    if (saved->live().has_note()) release_object(transaction, from_record(saved->live().note()));
   }
-  version.mutable_live()->clear_note();
   put_live_version(transaction, dataset, id, std::move(version));
 }
 
@@ -107,6 +104,14 @@ void Reinstatement::put_run(const std::string& dataset, const RunState& run) con
     for (const pb::Segment& segment : swap.in) added.push_back(from_record(segment));
   }
   adopt_contents(run.id, added);
+  // The run's notes may be gone from the disks. The recovery ends by writing one that replaces them.
+  for (bool more = watermark_of(run.version).has_value(); more;) {
+    transact([&](Transaction& transaction) {
+      const std::vector<ObjectId> notes = some_run_notes(transaction.unguarded(), run.id);
+      drop_run_notes(transaction, run.id, notes);
+      more = !notes.empty();
+    });
+  }
   for (const Swap& swap : swaps) {
     transact([&](Transaction& transaction) {
       for (const pb::Segment& segment : swap.out) {

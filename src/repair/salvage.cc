@@ -111,6 +111,7 @@ void Salvage::serve() {
 }
 
 void Salvage::list_volume(uint64_t volume, DiskListing& listing) const {
+  const VolumePtr record = context_.map.volume(volume);
   std::map<uint32_t, std::vector<FragmentId>> fragments;
   for (const FragmentStore::Entry& entry : context_.store.list(volume)) {
     if (entry.finished) fragments[entry.id.index].push_back(entry.id);
@@ -123,6 +124,10 @@ void Salvage::list_volume(uint64_t volume, DiskListing& listing) const {
     for (const FragmentId& id : ids) {
       try {
         if (tier_of(volume) == kIndex) {
+          // A power cut may have torn it. A pack is synced before anything names it.
+          if (!(record && contains(record->committed(), id.object)) &&
+              !context_.store.verify(id, [](size_t) {}))
+            continue;
           FragmentFile file = context_.store.open(id);
           if (Bytes label = read_label(file); !label.empty())
             (*holding.mutable_labels())[id.object] = std::move(label);

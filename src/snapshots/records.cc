@@ -35,6 +35,9 @@ std::string untidy(VersionId version) { return std::format("{}{:016x}", kUntidy,
 std::string staging(uint64_t write) { return std::format("{}{:016x}", kStagings, write); }
 std::string staged(uint64_t write) { return std::format("staged/{:016x}/", write); }
 std::string noted(std::string_view dataset) { return std::format("noted/{}", dataset); }
+std::string run_notes(VersionId version) {
+  return std::format("note/{:016x}/{}/", version.write, version.run);
+}
 std::string uses(uint64_t write) { return std::format("use/{:016x}/", write); }
 std::string use(uint64_t write, uint64_t volume) { return std::format("{}{:016x}", uses(write), volume); }
 

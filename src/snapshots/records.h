@@ -44,6 +44,7 @@ std::string untidy(VersionId version);
 std::string staging(uint64_t write);
 std::string staged(uint64_t write);
 std::string noted(std::string_view dataset);
+std::string run_notes(VersionId version);
 std::string uses(uint64_t write);
 std::string use(uint64_t write, uint64_t volume);
 

@@ -17,6 +17,10 @@ uint64_t noted_revision(const CatalogView& view, const std::string& dataset) {
   return noted ? noted->revision() : 0;
 }
 
+std::string run_note_key(VersionId id, ObjectId note) {
+  return std::format("{}{:016x}-{}", key::run_notes(id), note.volume, note.number);
+}
+
 Bytes serialise(Context& context, pb::Note& note) {
   note.set_epoch(epoch_of(context.catalog.view()));
   return note.SerializeAsString();
@@ -72,6 +76,25 @@ ObjectId write_note(Context& context, pb::Note note, const Persistence& persiste
   Bytes object;
   cluster::append_label(object, serialise(context, note));
   return context.writer.write_segment(object, 0, persistence);
+}
+
+void put_run_note(Transaction& transaction, VersionId id, ObjectId note) {
+  transaction.put(run_note_key(id, note), to_record(note));
+}
+
+std::vector<ObjectId> some_run_notes(const CatalogView& view, VersionId id) {
+  std::vector<ObjectId> notes;
+  view.scan<pb::Object>(key::run_notes(id), [&](const std::string&, const auto& note) {
+    if (notes.size() < Kv::kMaxOperations / 4) notes.push_back(from_record(*note));
+  });
+  return notes;
+}
+
+void drop_run_notes(Transaction& transaction, VersionId id, std::span<const ObjectId> notes) {
+  for (const ObjectId& note : notes) {
+    transaction.erase(run_note_key(id, note));
+    release_object(transaction, note);
+  }
 }
 
 void keep_note(Context& context, const pb::Note& note) {

@@ -16,6 +16,12 @@ void label_segment(Context& context, EncodedSegment& segment, pb::Note note, uin
 // Stores the note as an object of its own, which is yet to be committed.
 ObjectId write_note(Context& context, pb::Note note, const Persistence& persistence = {});
 
+// The notes of batches without events are listed by run, until one note of the whole run replaces them.
+void put_run_note(Transaction& transaction, VersionId id, ObjectId note);
+// As many as one transaction can drop.
+std::vector<ObjectId> some_run_notes(const CatalogView& view, VersionId id);
+void drop_run_notes(Transaction& transaction, VersionId id, std::span<const ObjectId> notes);
+
 // Stores and commits it. Throws kRetry.
 void keep_note(Context& context, const pb::Note& note);
 

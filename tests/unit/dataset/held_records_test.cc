@@ -11,7 +11,7 @@ TEST(HeldRecords, TinyRecordsMakeOnePackForEachSegmentRatherThanEachBatch) {
   Site site(kOptions);
   const Events events = make_run(1, 40'000);
   site[0].send("load", upload_of(make_batches(events, 5000)));
-  EXPECT_EQ(site[0].writer.written().size(), 4);
+  EXPECT_EQ(site[0].writer.written().size(), 4 + kNote);
   EXPECT_EQ(site[1].read(), events);
   // The same records in packs of their batches are the same content.
   EXPECT_EQ(id_of(site[2].load(events)), site[0].latest());

@@ -135,7 +135,7 @@ TEST(Load, SmallBatchesShareAPack) {
   Site site({.upkeep_period = 5ms});
   const Events events = make_run(1, 3000);
   site[0].load(events);
-  EXPECT_EQ(site[0].writer.written().size(), 2);
+  EXPECT_EQ(site[0].writer.written().size(), 2 + kNote);
   EXPECT_EQ(site[1].read(), events);
 }
 

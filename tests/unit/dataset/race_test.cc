@@ -47,7 +47,7 @@ TEST(Races, OnlyWhatIsPublishedIsKept) {
   site[1].load(events);
   ASSERT_TRUE(site.settle());
   EXPECT_EQ(site[0].counters["runs_merged"], 1);
-  EXPECT_EQ(kept_objects(site[2]), 10 /* packs */ + 20 /* segments */);
+  EXPECT_EQ(kept_objects(site[2]), 10 /* packs */ + 20 /* segments */ + kNote);
 }
 
 TEST(Races, ALoaderWhoseStagingWasReclaimedCannotPublish) {
@@ -77,14 +77,14 @@ TEST(Races, ObjectsInAVolumeThatWasSealedBeforeTheCommitAreWrittenAgain) {
   Site site;
   site[0].writer.after_next_segment([&] { seal_written_volumes(site[0]); });
   site[0].load(make_run(1, 10));
-  EXPECT_EQ(site[0].writer.written().size(), 3);
+  EXPECT_EQ(site[0].writer.written().size(), 3 + kNote);
   Writer writer{site, 2, "writer", 1};
   writer.open();
   site[1].writer.after_next_segment([&] { seal_written_volumes(site[1]); });
   writer.append(make_run(2, 10), make_run(3, 1)[0].time);
-  EXPECT_EQ(site[1].writer.written().size(), 4);
+  EXPECT_EQ(site[1].writer.written().size(), 4 + kNote);
   EXPECT_EQ(site[2].read(), make_run(1, 10) + make_run(2, 10));
-  EXPECT_EQ(kept_objects(site[2]), 4);
+  EXPECT_EQ(kept_objects(site[2]), 4 + 2 * kNote);
 }
 
 TEST(Races, ABatchIsStoredWhileItWaitsForItsTurnAndAgainIfItsVolumeIsSealed) {
@@ -117,7 +117,7 @@ TEST(Races, TinyRecordsInAVolumeThatWasSealedAreWrittenAgain) {
   const Events events = make_run(1, 10'000);
   site[0].writer.after_next_pack([&] { seal_written_volumes(site[0]); });
   site[0].send("load", upload_of(make_batches(events, 5000)));
-  EXPECT_EQ(site[0].writer.written().size(), 3);
+  EXPECT_EQ(site[0].writer.written().size(), 3 + kNote);
   EXPECT_EQ(site[1].read(), events);
 }
 

@@ -270,6 +270,26 @@ TEST_F(LastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
   EXPECT_EQ(site[1].read(), first + one + second);
 }
 
+TEST(Recovery, TheNotesOfBatchesWithoutEventsAreMergedAndKeepTheirTime) {
+  Site site(kOptions, 3, 1s);
+  const Writer writer{site, 1};
+  writer.open();
+  writer.append({{5, 1, 0}}, 6);
+  const Kv::Listing early = site.kv.list();
+  Kv::Listing midway;
+  for (Nanos start = 10; start < 2000; start += 10) {
+    writer.append({}, start + 5, {{"since", start}});
+    if (start == 300) midway = site.kv.list();
+  }
+  ASSERT_TRUE(eventually([&] { return site[0].count_keys("note/") < 64 && site.total("swept_bytes") > 0; }));
+  const Answers answers(site, {"latest"});
+  for (const Kv::Listing& backup : {midway, early}) {
+    recover(site, backup);
+    answers.expect_in(site, {"latest"});
+    expect_whole(site);
+  }
+}
+
 TEST(Recovery, AFirstBatchThatOverlappedASavedRunStaysAway) {
   Site site;
   site[0].load({{100, 1, 0}});

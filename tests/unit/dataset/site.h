@@ -16,6 +16,9 @@
 // A cluster in one process, with real storage on disks in memory, and what the tests send to it.
 namespace corrow::dataset {
 
+// The objects that a change of the run table adds.
+inline constexpr size_t kNote = 1;
+
 inline constexpr Nanos kEpoch = 1'700'000'000'000'000'000;
 
 struct Event {
