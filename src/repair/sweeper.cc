@@ -48,6 +48,7 @@ void Sweeper::tick(const std::stop_token& stop) {
   next_pass_ = Clock::now() + std::min(kLongestPause, context_.options.sweep_grace / 4);
   const bool was_on_hold =
       std::exchange(on_hold_, disk_awaits_review(context_.catalog.view(), context_.self));
+  const bool recovered = !pending_recovery(context_.catalog.view());
   std::set<uint64_t> ids = context_.map.holdings();
   ids.insert_range(context_.store.volumes());
   std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });
@@ -55,10 +56,10 @@ void Sweeper::tick(const std::stop_token& stop) {
     if (stop.stop_requested()) return;
     if (const auto lock = locks_.try_lock(id)) visit(id, memories_[id]);
   }
-  if (on_hold_ ? memories_.size() == ids.size() : was_on_hold) publish_tally();
+  if (on_hold_ ? recovered && memories_.size() == ids.size() : was_on_hold) publish_tally();
 }
 
-// The counters first appear once the whole disk has been seen.
+// The counters first appear once the whole disk has been seen, after the recovery took what it needed.
 void Sweeper::publish_tally() {
   const auto total = [this](int64_t Tally::* part) {
     int64_t sum = 0;

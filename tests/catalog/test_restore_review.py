@@ -8,8 +8,8 @@ import corrow
 import pytest
 
 from tests.catalog import probes
-from tests.catalog.test_backup import events
-from tests.extents import extents, fragments
+from tests.catalog.test_backup import events, is_labelled
+from tests.extents import fragments
 from tests.waiting import eventually
 
 
@@ -44,13 +44,18 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
         known = files(*cluster.nodes)
         db.load(events(2))
     assert awaited(cluster) is None
-    later = {path: content for path, content in files(*cluster.nodes).items() if path not in known}
+    # The recovery has no further use for the note of the second load.
+    later = {
+        each: content
+        for each, content in files(*cluster.nodes).items()
+        if each not in known and is_labelled(each)
+    }
 
     restore(cluster, tmp_path / "backup")
     assert "RESTORED FROM A BACKUP" in run(cluster, "status")
     assert re.search(rf"^ *all +{len(later)} ", run(cluster, "catalog", "review"), re.MULTILINE)
     with cluster.connect() as db:
-        db.load(events(2).set_column(3, "raw", [[b"another record"]]))
+        db.load(events(3))
     users, disks = codes(cluster)
     probes.command(cluster, "agree", users)
     assert "review` again" in probes.command(cluster, "agree", "0" * len(disks), status=2)
@@ -76,7 +81,7 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
     assert awaited(cluster) is None
     with cluster.connect() as db:
         records = [raw for batch in db.snapshot().search().fetch() for raw in batch["raw"].to_pylist()]
-    assert records == [b"record of 1", b"another record"]
+    assert records == [b"record of 1", b"record of 2", b"record of 3"]
 
 
 def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, tmp_path):
@@ -124,12 +129,14 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
         runs = iter(range(1, 1000))
         eventually(lambda: db.load(events(next(runs))) and files(late))
     cluster.down()
-    kept = files(late)
+    kept, before = files(late), fragments(cluster.folder)
 
     for node in cluster.nodes[:5]:
         (node.data / "etcd/restore.db").write_bytes((tmp_path / "backup").read_bytes())
     probes.start(cluster, range(5))
     cluster.wait_ready()
+    assert "node 5 does not answer" in run(cluster, "catalog", "review")
+    probes.command(cluster, "agree", codes(cluster)[0])
     for code in codes(cluster):
         probes.command(cluster, "agree", code)
     assert awaited(cluster) is None
@@ -137,7 +144,11 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
     cluster.configure(7)  # This one is empty, and needs no review.
     cluster.start()
     eventually(lambda: (awaited(cluster) or {}).get("nodes") == [5])
-    eventually(lambda: not any(extents(node.data) for node in cluster.nodes[:5]))
-    assert files(late) == kept
+    eventually(
+        lambda: not any(is_labelled(each) for each in before & fragments(cluster.folder) - kept.keys())
+    )
+    assert kept.items() <= files(late).items()
     probes.command(cluster, "agree", *codes(cluster))
-    eventually(lambda: not extents(late.data))
+    eventually(lambda: kept.keys().isdisjoint(fragments(late.data)))
+    with cluster.connect() as db:
+        assert set(db.snapshot().runs) == set(range(1, next(runs)))
