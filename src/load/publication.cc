@@ -41,6 +41,25 @@ uint64_t first_event(std::span<const SegmentInfo> segments) {
   return std::ranges::min(segments | std::views::transform(&SegmentInfo::min_event));
 }
 
+// The time around the events of `runs[index]` that is no other run's: neither of the upload, nor saved.
+Interval room_for(const CatalogView& view, const RunTable& table, std::span<const UploadedRun> runs,
+                  size_t index) {
+  const Interval events = runs[index].events;
+  Interval room{index > 0 ? runs[index - 1].events.end : INT64_MIN,
+                index + 1 < runs.size() ? runs[index + 1].events.start : INT64_MAX};
+  const auto avoid = [&](uint32_t run, Interval span) {
+    const bool before = span.end <= events.start && span.end > room.start;
+    const bool after = span.start >= events.end && span.start < room.end;
+    if ((before || after) && !std::ranges::contains(runs, run, &UploadedRun::number))
+      room = before ? Interval{span.end, room.end} : Interval{room.start, span.start};
+  };
+  for (const RunTable::Entry& saved : table.closed) avoid(saved.id.run, saved.span);
+  if (const auto live = table.live ? version_of(view, table.live->id) : nullptr;
+      live && live->live().has_span())
+    avoid(table.live->id.run, from_record(live->live().span()));
+  return room;
+}
+
 Json report_run(const UploadedRun& run, uint32_t version, bool changed) {
   return {{"run", run.number}, {"version", version}, {"rows", run.rows}, {"changed", changed}};
 }
@@ -62,10 +81,13 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
       const auto replaced = version_of(view, old->id);
       if (replaced->declared()) {
         std::vector<Interval> before = recorded_of(view, old->id, *replaced);
-        if (const auto segments = segments_of(view, old->id); !segments.empty())
+        if (const auto segments = segments_of(view, old->id); !segments.empty()) {
           before = follow_shift(std::move(before),
                                 {segments.front().first_time, segments.back().last_time + 1}, run.events);
-        declared = inherit_recorded(std::move(before), uploaded.runs, index);
+        }
+        declared = inherit_recorded(
+            std::move(before), run.events,
+            room_for(view, *context.tables.latest(view, request.dataset), uploaded.runs, index));
       }
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});

@@ -54,13 +54,9 @@ std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_
   return declared;
 }
 
-std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared,
-                                                      std::span<const UploadedRun> runs, size_t index) {
-  const Interval events = runs[index].events;
-  for (Interval& on : declared) {
-    if (index > 0) on.start = std::max(on.start, runs[index - 1].events.end);
-    if (index + 1 < runs.size()) on.end = std::min(on.end, runs[index + 1].events.start);
-  }
+std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared, Interval events,
+                                                      Interval room) {
+  for (Interval& on : declared) on = {std::max(on.start, room.start), std::min(on.end, room.end)};
   std::erase_if(declared, [](Interval on) { return on.start >= on.end; });
   if (declared.empty() || !overlap({declared.front().start, declared.back().end}, events))
     return std::nullopt;

@@ -17,9 +17,9 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
 // last have moved about alike. Each range of events is from the first to just after the last.
 std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_events, Interval new_events);
 
-// What an earlier version of `runs[index]` declared, stretched at its ends to hold the new version's events,
-// and cut back from those of its neighbours. nullopt if the events have moved away from it altogether.
-std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared,
-                                                      std::span<const UploadedRun> runs, size_t index);
+// What an earlier version declared, stretched at its ends to hold the new version's `events`, and cut back to
+// the `room` between its neighbours. nullopt if the events have moved away from it altogether.
+std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared, Interval events,
+                                                      Interval room);
 
 }  // namespace corrow::dataset

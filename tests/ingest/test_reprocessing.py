@@ -99,6 +99,13 @@ def test_declared_live_time_moves_with_a_shift_of_the_events(db, shift):
     assert db.runs()[0]["recorded"] == (live + shift).tolist()
 
 
+def test_live_time_that_moves_stops_at_a_saved_neighbour(db):
+    db.load({"run": [9], "event": [0], "time": [EPOCH - 1]})
+    db.load(events(PULSED + 50), live=[[EPOCH, int(PULSED[-1]) + 10]])
+    db.reprocess(events(PULSED + 20))
+    assert db.runs()[1]["recorded"] == [[EPOCH, PULSED[-1] + 21]]
+
+
 def test_numbers_are_free_where_no_record_depends_on_them(db):
     db.load(events(RANDOM))
     db.reprocess(events(RANDOM[::-1]))
