@@ -1,6 +1,7 @@
 // Highway compiles this file once for each instruction set, and picks one when the program runs.
 #include "expr/kernels.h"
 
+#include <bit>
 #include <cmath>
 #include <type_traits>
 
@@ -79,35 +80,78 @@ void order_exactly(const Step& step, const Frame& frame) {
            frame.read<double>(step.operands[1]));
 }
 
-// Neighbouring rows are nearly always of one run.
+// A chunk is nearly always of one run.
 void find_runs(const Step& step, const Frame& frame) {
   const std::vector<uint32_t>& runs = step.table->runs;
   const auto* wanted = frame.read<int64_t>(step.operands[0]);
   auto* out = frame.write<double>(step.out);
+  int64_t differing = 0;
+  for (size_t i = 0; i < frame.rows; ++i) differing |= wanted[i] ^ wanted[0];
   for (size_t first = 0, end = 0; first < frame.rows; first = end) {
     const int64_t run = wanted[first];
+    for (end = differing == 0 ? frame.rows : first; end < frame.rows && wanted[end] == run;) ++end;
     const auto found = std::ranges::lower_bound(runs, run);
-    const double index =
-        found != runs.end() && *found == run ? static_cast<double>(found - runs.begin()) : NAN;
-    for (; end < frame.rows && wanted[end] == run; ++end) out[end] = index;
+    const bool is_listed = found != runs.end() && *found == run;
+    std::fill(out + first, out + end, is_listed ? static_cast<double>(found - runs.begin()) : NAN);
   }
 }
 
-template <class T, std::vector<T> Edges::* kEdges>
-void find_bins(const Step& step, const Frame& frame) {
+void find_whole_bins(const Step& step, const Frame& frame) {
   const Edges& edges = step.table->axes[step.input];
-  auto bin_of = [finder = BinFinder(edges.*kEdges), bins = edges.bins()](T value) -> double {
-    const size_t bin = finder(value) - 1;
-    return bin < bins ? static_cast<double>(static_cast<int64_t>(bin)) : NAN;
+  auto bin = [finder = BinFinder(edges.whole), &edges](int64_t value) -> double {
+    const size_t index = finder(value) - 1;
+    return index < edges.bins() ? static_cast<double>(index) : NAN;
   };
-  map_rows(frame.write<double>(step.out), frame.rows, bin_of, frame.read<T>(step.operands[0]));
+  map_rows(frame.write<double>(step.out), frame.rows, bin, frame.read<int64_t>(step.operands[0]));
+}
+
+// These two work on whole vectors, for which a slot has room. What lies beyond the rows may be anything.
+namespace hn = hwy::HWY_NAMESPACE;
+using Reals = hn::CappedTag<double, 8>;
+
+HWY_INLINE hn::Vec<Reals> values_at(const std::vector<double>& values, hn::Vec<Reals> indices) {
+  return hn::GatherIndex(Reals(), values.data(), hn::ConvertTo(hn::RebindToSigned<Reals>(), indices));
+}
+
+// Guesses that the bins are even. Where the edges say otherwise, it bisects.
+void find_real_bins(const Step& step, const Frame& frame) {
+  const Reals reals;
+  const std::vector<double>& edges = step.table->axes[step.input].real;
+  const auto low = hn::Set(reals, edges.front()), high = hn::Set(reals, edges.back());
+  const auto bins = static_cast<double>(edges.size() - 1);
+  const auto one = hn::Set(reals, 1), last = hn::Set(reals, bins - 1);
+  const auto bins_per_unit = hn::Set(reals, bins / (edges.back() - edges.front()));
+  const auto* in = frame.read<double>(step.operands[0]);
+  auto* out = frame.write<double>(step.out);
+  for (size_t i = 0; i < frame.rows; i += hn::Lanes(reals)) {
+    const auto value = hn::Load(reals, in + i);
+    const auto inside = hn::And(hn::Ge(value, low), hn::Lt(value, high));
+    const auto guess = hn::Floor(hn::Mul(hn::Sub(value, low), bins_per_unit));
+    auto bin = hn::IfThenElseZero(hn::And(inside, hn::Le(guess, last)), guess);
+    const auto right =
+        hn::And(hn::Le(values_at(edges, bin), value), hn::Lt(value, values_at(edges, hn::Add(bin, one))));
+    if (!hn::AllFalse(reals, hn::AndNot(right, inside))) {
+      bin = hn::Zero(reals);
+      for (size_t stride = std::bit_floor(edges.size() - 2); stride > 0; stride /= 2) {
+        const auto further = hn::Min(hn::Add(bin, hn::Set(reals, static_cast<double>(stride))), last);
+        bin = hn::IfThenElse(hn::Le(values_at(edges, further), value), further, bin);
+      }
+    }
+    hn::Store(hn::IfThenElse(inside, bin, hn::NaN(reals)), reals, out + i);
+  }
 }
 
 void read_table(const Step& step, const Frame& frame) {
-  auto value_at = [values = step.table->values.data()](double index) {
-    return std::isnan(index) ? index : values[static_cast<int32_t>(index)];
-  };
-  map_rows(frame.write<double>(step.out), frame.rows, value_at, frame.read<double>(step.operands[0]));
+  const Reals reals;
+  const std::vector<double>& values = step.table->values;
+  const auto* in = frame.read<double>(step.operands[0]);
+  auto* out = frame.write<double>(step.out);
+  for (size_t i = 0; i < frame.rows; i += hn::Lanes(reals)) {
+    const auto cell = hn::Load(reals, in + i);
+    const auto found = hn::AndNot(hn::IsNaN(cell), hn::FirstN(reals, frame.rows - i));
+    hn::Store(hn::IfThenElse(found, values_at(values, hn::IfThenElseZero(found, cell)), hn::NaN(reals)),
+              reals, out + i);
+  }
 }
 
 double real_modulo(double a, double b) {
@@ -238,14 +282,11 @@ class TargetKernels final : public Kernels {
 
   Kernel find_run() const override { return find_runs; }
 
-  Kernel find_bin(Rep rep) const override {
-    return rep == Rep::kInt ? find_bins<int64_t, &Edges::whole> : find_bins<double, &Edges::real>;
-  }
+  Kernel find_bin(Rep rep) const override { return rep == Rep::kInt ? find_whole_bins : find_real_bins; }
 
   Kernel table_value() const override { return read_table; }
 
   size_t list_rows(Slot passed, const Frame& frame, uint32_t* out) const override {
-    namespace hn = hwy::HWY_NAMESPACE;
     const hn::CappedTag<uint32_t, 16> numbers;
     const hn::Rebind<uint8_t, decltype(numbers)> bytes;
     const uint8_t* flags = frame.read<uint8_t>(passed);

@@ -7,7 +7,8 @@ namespace corrow::expr {
 
 // A table of numbers, by run or by bins. Outside it, the value is NaN.
 struct Lookup {
-  // Either `its_runs`, which ascend, or `its_axes`. The last axis varies fastest in `its_values`.
+  // Either `its_runs`, which ascend, or `its_axes`. The last axis varies fastest in `its_values`,
+  // which are one or more.
   Lookup(std::string its_name, std::vector<uint32_t> its_runs, std::vector<Edges> its_axes,
          std::vector<double> its_values);
 

@@ -131,6 +131,7 @@ expr::Lookup read_by_run(const std::string& name, const SpecEntry& table) {
       values.push_back(read_value(value));
     }
   }
+  if (runs.empty()) table.refuse("this lists no run.");
   if (!std::ranges::is_sorted(runs))
     std::ranges::sort(std::views::zip(runs, values), {},
                       [](const auto& entry) { return std::get<0>(entry); });
