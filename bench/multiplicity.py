@@ -16,7 +16,7 @@ from bench.harness.answers import require
 from bench.harness.command import search_by_command
 from bench.harness.selection import Search
 
-_WINDOWS = {"1 ms": 10**6, "1 s": 10**9}
+_WINDOWS = {"1 ms": 10**6, "1 s": 10**9, "20 s": 20 * 10**9}
 _EVENTS = "energy > 0.7"
 _SAMPLE = 100
 
@@ -29,7 +29,7 @@ def add_arguments(parser: ArgumentParser) -> None:
 
 def forms(window: int) -> dict[str, Search]:
     """Each search's answer is its count."""
-    many = {"with": _EVENTS, "window": [-window, 0], "at_least": window // 20_000}
+    many = {"with": _EVENTS, "window": [-window, 0], "at_least": min(window // 20_000, 100_000)}
     near = {"events": _EVENTS, "window": [-window, 0]}
     return {
         "at_least": {"classes": {"many": many}, "prompt": f"{_EVENTS} and many"},

@@ -22,6 +22,10 @@ bool reads_only_the_event(const expr::Program& program) {
                              [](const expr::Input& input) { return input.subject == Subject::kEvent; });
 }
 
+void note_shared(const Events& events, Clock::time_point began) {
+  if (events.size() >= kBlockRows) events.reader().shared_work += Clock::now() - began;
+}
+
 // Works out one near for some pairs. Where a look has no condition its spans are its matches, so in a crowd
 // the count, the sums and the pick all come without a visit to each match.
 class NearFinder {
@@ -59,10 +63,12 @@ class NearFinder {
   };
 
   void take(const Look& look, int sign) {
+    auto scan_began = Clock::now();
     for_each_chunk(pairs_, look, [&](const Events& events, const Spans& spans) {
       Chunk chunk{events, spans, sign, {pairs_, events}};
       if (sign > 0 && !outputs_.empty()) chunk.best.resize(pairs_.size());
       const uint64_t depth = look.condition.program ? 0 : spans.total(pairs_.size()) / events.size();
+      if (depth >= kSpansForRunningSums) note_shared(events, scan_began);
       chunk.to_count = look.condition.program.has_value();
       if (!chunk.to_count) count_spans(chunk);
       for (size_t sum = 0; sum < sums_.size(); ++sum)
@@ -79,6 +85,7 @@ class NearFinder {
                        [&](const Matches& matches) { take(chunk, matches); });
       for (ExactSums& sums : sums_) sums.carry();
       write_outputs(chunk);
+      scan_began = Clock::now();
       return true;
     });
   }
@@ -98,11 +105,13 @@ class NearFinder {
   }
 
   void sum_spans(const Chunk& chunk, size_t sum) {
+    const auto began = Clock::now();
     const std::vector<double> terms =
         Tuples(Subject::kEvent, chunk.events.part(0, chunk.events.size())).evaluate(near_.sums[sum]);
     ExactSums running(terms.size());
     for (size_t event = 0; event < terms.size(); ++event) running.add(event, terms[event]);
     running.accumulate();
+    note_shared(chunk.events, began);
     for (size_t pair = 0; pair < pairs_.size(); ++pair) {
       const uint32_t first = chunk.spans.first[pair], end = chunk.spans.end[pair];
       sums_[sum].add_stretch(pair, running, first, end, chunk.sign);
@@ -112,8 +121,10 @@ class NearFinder {
   }
 
   void pick_by_tree(Chunk& chunk) const {
+    const auto began = Clock::now();
     const NearestTree tree(chunk.events.positions(), chunk.events.size(),
                            chunk.spans.total(pairs_.size()) / pairs_.size());
+    note_shared(chunk.events, began);
     const auto [xs, ys, zs] = pairs_[*near_.nearest_to].positions();
     for (size_t pair = 0; pair < pairs_.size(); ++pair) {
       if (pair % kBlockRows == 0) chunk.events.reader().pause_point();

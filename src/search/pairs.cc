@@ -84,7 +84,9 @@ class PairFinder {
   // After a batch that left more to do.
   void pace(Clock::time_point began) {
     auto now = Clock::now();
-    size_t affordable = batch_ * kLongestBatch / std::max(now - began, Duration(1));
+    const Duration shared = reader_.shared_work - std::exchange(shared_before_, reader_.shared_work);
+    const size_t affordable =
+        batch_ * std::max(kLongestBatch, 2 * shared) / std::max(now - began - shared, Duration(1));
     batch_ = std::clamp<size_t>(affordable, 1, largest_batch_);
     if (std::exchange(got_going_, true) || started_ >= limits_.until) return;
     limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
@@ -167,7 +169,8 @@ class PairFinder {
     size_t covered = scan.done() ? prompts.size()
                                  : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
     Spans spans = later_events(events, delayed, windows, std::max<size_t>(covered, 1));
-    group_ = std::max(kSmallestGroup, kGroupPerWindow * spans.length(0));
+    group_ = std::max(reader_.shared_work > Duration() ? kLargestBatch : kSmallestGroup,
+                      kGroupPerWindow * spans.length(0));
     if (!match(prompts, delayed, spans)) return 0;
     if (covered == 0) cursor_ = {events.row(0), scan.row()};
     return covered;
@@ -264,6 +267,7 @@ class PairFinder {
   }
 
   void deliver(Candidates found) {
+    shared_before_ = reader_.shared_work;
     if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page_);
     if (found.pairs.size() == 0) return;
     if (plan_.request.stands_for_several) return output_.add_unvetoed(found, page_);
@@ -287,6 +291,7 @@ class PairFinder {
   size_t largest_batch_ = kLargestBatch;
   size_t batch_;
   const Clock::time_point started_ = Clock::now();
+  Duration shared_before_{};  // The reader's shared work before the last batch.
   bool got_going_ = false;
   size_t group_ = kSmallestGroup;
   Cursor cursor_;

@@ -75,6 +75,8 @@ class Reader {
   SegmentCache& cache() { return pieces_.cache(); }
   // Any loop that may be long calls this. Throws kRetry if the search was abandoned.
   void pause_point() const;
+  // Spent so far on crowded windows that a whole batch of pairs shared. A larger batch would take no more.
+  Duration shared_work{};
 
   // The segment that holds `row`.
   const Timeline::Segment& segment_at(uint64_t row);
