@@ -1,16 +1,18 @@
-"""Lookup tables in CSV and Parquet files, with a row for each run or each cell."""
+"""Lookup tables in CSV and Parquet files, with a row for each run or each cell.
 
+The command line starts without NumPy, so none is used here.
+"""
+
+import math
+from collections import Counter
+from itertools import product
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from corrow.errors import InputError
 from corrow.wire import Json
-
-_MOST_CELLS = 1 << 20
 
 
 def read_table(name: str, table: Json) -> Json:
@@ -58,7 +60,7 @@ def _content(rows: pa.Table, name: str, by: Any, column: str | None) -> Json:
     column = column or next((each for each in (name, "value") if each in others), None)
     if column is None and len(others) != 1:
         raise InputError(f"name the column of values with `column`. It has {', '.join(names)}")
-    values = _numbers(rows, column or others[0], complete=False).astype(np.float64)
+    values = _numbers(rows, column or others[0], complete=False)
     if by_run:
         if not pa.types.is_integer(rows["run"].type):
             raise InputError(f"`run` holds {rows['run'].type}, and not whole numbers")
@@ -66,40 +68,43 @@ def _content(rows: pa.Table, name: str, by: Any, column: str | None) -> Json:
     return {"by": by, **_cells(rows, axes, values)}
 
 
-def _cells(rows: pa.Table, axes: list[str], values: NDArray[np.float64]) -> Json:
-    all_edges, bins = [], []
+def _cells(rows: pa.Table, axes: list[str], values: list[Any]) -> Json:
+    all_edges, cells = [], [0] * len(values)
     for axis in axes:
-        low, high = _numbers(rows, f"{axis}_low"), _numbers(rows, f"{axis}_high")
-        edges = np.unique(np.concatenate([low, high]))
-        bins.append(np.searchsorted(edges, low))
-        if (bad := np.flatnonzero(np.searchsorted(edges, high) != bins[-1] + 1)).size:
-            raise InputError(
-                f"the bin of {axis} from {low[bad[0]]} to {high[bad[0]]} is reversed, or overlaps another"
-            )
+        lows, highs = _numbers(rows, f"{axis}_low"), _numbers(rows, f"{axis}_high")
+        edges = sorted({*lows, *highs})
+        index = {edge: number for number, edge in enumerate(edges)}
+        for low, high in sorted(set(zip(lows, highs, strict=True))):
+            if index[high] != index[low] + 1:
+                raise InputError(f"the bin of {axis} from {low} to {high} is reversed, or overlaps another")
+        cells = [cell * (len(edges) - 1) + index[low] for cell, low in zip(cells, lows, strict=True)]
         all_edges.append(edges)
     shape = [len(edges) - 1 for edges in all_edges]
-    if np.prod(shape, dtype=float) > _MOST_CELLS:
-        raise InputError(f"its edges make over {_MOST_CELLS:,} cells")
-    cells = np.ravel_multi_index(bins, shape)
-    counts = np.bincount(cells, minlength=int(np.prod(shape)))
-    if (bad := np.flatnonzero(counts != 1)).size:
-        place = zip(axes, all_edges, np.unravel_index(bad[0], shape), strict=True)
-        corner = ", ".join(f"{axis} = {edges[index]}" for axis, edges, index in place)
-        raise InputError(
-            f"it has {counts[bad[0]]} rows for the cell from {corner}. Give it one, with NaN for no value"
+    by_cell = dict(zip(cells, values, strict=True))
+    if not len(values) == len(by_cell) == math.prod(shape):
+        counts = Counter(cells)
+        cell, corner = next(
+            each for each in enumerate(product(*(edges[:-1] for edges in all_edges))) if counts[each[0]] != 1
         )
-    ordered = np.empty(len(values))
-    ordered[cells] = values
-    return {"edges": [edges.tolist() for edges in all_edges], "values": ordered.reshape(shape)}
+        place = ", ".join(f"{axis} = {edge}" for axis, edge in zip(axes, corner, strict=True))
+        raise InputError(f"it has {counts[cell]} rows for the cell from {place}. Give it one, with NaN for no value")
+    return {"edges": all_edges, "values": nested([by_cell[cell] for cell in range(len(values))], shape)}
 
 
-def _numbers(rows: pa.Table, name: str, *, complete: bool = True) -> NDArray[Any]:
+def nested(values: list[Any], shape: list[int]) -> list[Any]:
+    """Lists of lists, of which the innermost hold `values` in order."""
+    for length in reversed(shape[1:]):
+        values = [values[start : start + length] for start in range(0, len(values), max(length, 1))]
+    return values
+
+
+def _numbers(rows: pa.Table, name: str, *, complete: bool = True) -> list[Any]:
     """Dates and times become nanoseconds since 1970."""
     column = rows[name]
-    if complete and column.null_count:
-        raise InputError(f"`{name}` has no value in row {column.is_null().index(True)}, counting from 0")
     if pa.types.is_timestamp(column.type) or pa.types.is_date(column.type):
         column = column.cast(pa.timestamp("ns", "UTC")).cast(pa.int64())
     if not (pa.types.is_integer(column.type) or pa.types.is_floating(column.type)):
         raise InputError(f"`{name}` holds {column.type}, and not numbers")
-    return np.asarray(column.to_numpy())
+    if complete and (row := column.is_null(nan_is_null=True).index(True)) >= 0:
+        raise InputError(f"`{name}` has no value in row {row}, counting from 0")
+    return list(column.to_pylist())

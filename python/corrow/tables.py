@@ -9,6 +9,7 @@ from itertools import chain
 from typing import Any
 
 from corrow.errors import InputError
+from corrow.table_files import nested, read_table
 from corrow.wire import Json
 
 _SEQUENCES = (list, tuple)
@@ -43,8 +44,6 @@ def _prepared(name: str, table: Any) -> tuple[Any, Any]:
     if isinstance(table.get("values"), str | os.PathLike):
         table["file"] = table.pop("values")
     if "file" in table:
-        from corrow.table_files import read_table
-
         table = read_table(name, table)
     values = table.get("values")
     if "edges" in table:
@@ -82,12 +81,8 @@ def _by_edges(table: Json) -> tuple[Json, Json]:
         floats = _floats(flat)
     except TypeError:
         return table, table
-    nested: list[Any] = _with_nulls(floats)
-    for axis in reversed(axes[1:]):
-        bins = max(len(axis) - 1, 1)
-        nested = [nested[start : start + bins] for start in range(0, len(nested), bins)]
-    table["edges"] = [*map(list, axes)] if len(axes) > 1 else list(axes[0])
-    return table | {"values": nested}, table | {"values": _packed(floats)}
+    table["edges"] = list(edges) if axes[0] is edges else [*map(list, axes)]
+    return table | {"values": nested(_with_nulls(floats), [len(axis) - 1 for axis in axes])}, table | {"values": _packed(floats)}
 
 
 def _listed(values: Any) -> Any:

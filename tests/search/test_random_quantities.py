@@ -42,6 +42,17 @@ def test_dense_events(make_cluster, segment_rows):
         assert sum(check_drawn(snapshot, sample, f"{segment_rows} {seed} {n}") for n in range(40)) >= 10
 
 
+@pytest.mark.parametrize("segment_rows", [5, 4_194_304])
+def test_with_shifts(make_cluster, segment_rows):
+    sample = random_events.dense(np.random.default_rng(segment_rows), 300)
+    snapshot = make_cluster(segment_rows=segment_rows).connect().load(sample.table)
+
+    def shifted(searches, spec):
+        return spec | {"shifts": searches.shifts()} if "window" in spec else spec
+
+    assert sum(check_drawn(snapshot, sample, f"shifts {segment_rows} {n}", shifted) for n in seeds(80)) >= 20
+
+
 @pytest.mark.parametrize("segment_rows", [6_000, 4_194_304])
 def test_each_calibration_meets_the_shortlists_of_the_last(make_cluster, segment_rows):
     """The same cuts and the same names, with other content."""

@@ -52,6 +52,28 @@ TEST(Implication, ClassesGoByDefinitionAndNotByName) {
   EXPECT_FALSE(proved(search("a + b > 0", "-2 ms"), search("a + b > 0", "-1 ms")));
 }
 
+TEST(Implication, MoreEventsImplyFewer) {
+  auto search = [](const char* cut, int count) -> Json {
+    return {{"prompt", cut}, {"classes", {{"a", {{"with", "true"}, {"window", {-9, 0}}, {"at_least", count}}}}}};
+  };
+  EXPECT_TRUE(proved(search("a", 3), search("a", 2)));
+  EXPECT_FALSE(proved(search("a", 2), search("a", 3)));
+  EXPECT_TRUE(proved(search("not a", 2), search("not a", 3)));
+  EXPECT_FALSE(proved(search("not a", 3), search("not a", 2)));
+}
+
+TEST(Implication, TablesGoByTheirBoundsAndNotByName) {
+  auto search = [](const char* cut, double first, double second) -> Json {
+    return {{"prompt", cut}, {"tables", {{"k", {{"by", "z"}, {"edges", {0, 1, 2}}, {"values", {first, second}}}}}}};
+  };
+  for (const char* cut : {"energy * k > 2", "k > 1.5", "k == 2", "not energy * k < 2"})
+    EXPECT_FALSE(proved(search(cut, 1, 2), search(cut, 2, 1))) << cut;
+  EXPECT_TRUE(proved(search("energy * k > 2", 1, 2), {{"prompt", "energy > 0.99"}}));
+  EXPECT_FALSE(proved(search("energy * k > 2", 1, 2), {{"prompt", "energy > 1.01"}}));
+  EXPECT_TRUE(proved({{"prompt", "energy > 2.01 and 0 <= z < 2 mm"}}, search("energy * k > 2", 1, 2)));
+  EXPECT_FALSE(proved({{"prompt", "energy > 2.01"}}, search("energy * k > 2", 1, 2)));  // NaN beyond the edges.
+}
+
 TEST(Implication, WhatIsProvedHoldsForEveryRow) {
   const Schema schema = {{"a", Type::kFloat64}, {"b", Type::kFloat64}};
   const std::array<double, 8> values = {NAN, -1, 0, 0.5, 1, 1.5, 2, 3};
