@@ -87,7 +87,9 @@ def _cells(rows: pa.Table, axes: list[str], values: list[Any]) -> Json:
             each for each in enumerate(product(*(edges[:-1] for edges in all_edges))) if counts[each[0]] != 1
         )
         place = ", ".join(f"{axis} = {edge}" for axis, edge in zip(axes, corner, strict=True))
-        raise InputError(f"it has {counts[cell]} rows for the cell from {place}. Give it one, with NaN for no value")
+        raise InputError(
+            f"it has {counts[cell]} rows for the cell from {place}. Give it one, with NaN for no value"
+        )
     return {"edges": all_edges, "values": nested([by_cell[cell] for cell in range(len(values))], shape)}
 
 
@@ -105,6 +107,6 @@ def _numbers(rows: pa.Table, name: str, *, complete: bool = True) -> list[Any]:
         column = column.cast(pa.timestamp("ns", "UTC")).cast(pa.int64())
     if not (pa.types.is_integer(column.type) or pa.types.is_floating(column.type)):
         raise InputError(f"`{name}` holds {column.type}, and not numbers")
-    if complete and (row := column.is_null(nan_is_null=True).index(True)) >= 0:
+    if complete and (row := column.is_null(nan_is_null=True).index(True).as_py()) >= 0:
         raise InputError(f"`{name}` has no value in row {row}, counting from 0")
     return list(column.to_pylist())

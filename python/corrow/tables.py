@@ -82,7 +82,9 @@ def _by_edges(table: Json) -> tuple[Json, Json]:
     except TypeError:
         return table, table
     table["edges"] = list(edges) if axes[0] is edges else [*map(list, axes)]
-    return table | {"values": nested(_with_nulls(floats), [len(axis) - 1 for axis in axes])}, table | {"values": _packed(floats)}
+    return table | {"values": nested(_with_nulls(floats), [len(axis) - 1 for axis in axes])}, table | {
+        "values": _packed(floats)
+    }
 
 
 def _listed(values: Any) -> Any:

@@ -46,6 +46,13 @@ NodePtr replace_input(const Node& node, const Input& input, const Number& value)
   return copy;
 }
 
+NodePtr with_unshifted_times(const Node& node) {
+  auto copy = std::make_shared<Node>(node);
+  for (NodePtr& operand : copy->operands) operand = with_unshifted_times(*operand);
+  copy->input.unshifted = node.input.source == Source::kColumn && node.input.name == "time";
+  return copy;
+}
+
 NodePtr relax(const NodePtr& node, bool wanted, const std::function<bool(const Expression&)>& keep) {
   if (node->op != Op::kAnd && node->op != Op::kOr && node->op != Op::kNot)
     return keep(Expression(node)) ? node : std::make_shared<Node>(Node{.op = wanted ? Op::kAnd : Op::kOr});
@@ -156,6 +163,8 @@ bool Expression::uses(Subject subject) const {
 Expression Expression::with_subject(Subject from, Subject to) const {
   return Expression(replace_subject(*root_, from, to));
 }
+
+Expression Expression::unshifted() const { return Expression(with_unshifted_times(*root_)); }
 
 Expression Expression::with_value(const Input& input, const Number& value) const {
   return Expression(replace_input(*root_, input, value));

@@ -39,6 +39,7 @@ struct Input {
   Subject subject = Subject::kEvent;
   Subject from = Subject::kEvent;
   std::string name;
+  bool unshifted = false;  // Of the column `time`: the event's own, even where a shift has moved the event.
 
   static Input column(std::string name, Subject subject = Subject::kEvent) {
     return {.subject = subject, .name = std::move(name)};
@@ -133,6 +134,8 @@ class Expression {
   bool uses(Subject subject) const;
   // The same expression about `to` wherever it was about `from`.
   Expression with_subject(Subject from, Subject to) const;
+  // The same expression, with each `time` in it unshifted.
+  Expression unshifted() const;
   // The same expression with a constant for `input`.
   Expression with_value(const Input& input, const Number& value) const;
   // Passes what this cut fails.

@@ -172,6 +172,10 @@ std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {
       continue;
     }
     const Events& events = (*this)[input.subject];
+    if (input.unshifted) {
+      bound.push_back({events.stored_times().data()});
+      continue;
+    }
     const Plan& plan = events.reader().plan();
     bound.push_back({input.source == expr::Source::kClass
                          ? events.in_class(index_of(plan.classes, input.name))

@@ -64,7 +64,13 @@ class Stretches {
                  (input.name == "event" || std::ranges::contains(kWhen, input.name, &Field::name));
         }))
       return false;
-    auto of_both = [&](const char* column) { return std::ranges::count(inputs, column, &Input::name) == 2; };
+    auto of_both = [&](const char* column) {
+      auto of = [&](Subject member) {
+        return std::ranges::any_of(
+            inputs, [&](const Input& input) { return input.name == column && input.subject == member; });
+      };
+      return of(Subject::kPrompt) && of(Subject::kDelayed);
+    };
     if (of_both("time") || of_both("event")) return false;  // It is about how far apart they are.
     if (reads(test, "event"))
       test.root().span.refuse(

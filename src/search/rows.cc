@@ -30,7 +30,6 @@ void add_member(const Plan& plan, Subject member, const std::string& prefix, std
   for (const auto& [name, value] : plan.search().defined)
     sources.push_back({.field = {prefix + name},
                        .kind = Source::Kind::kComputed,
-                       .member = member,
                        .defined = value.with_subject(Subject::kEvent, member)});
 }
 
@@ -100,10 +99,6 @@ class Rows : public Output {
   void add(const Tuples& pairs, Page& page) const override {
     for (const Source& source : sources_)
       if (source.kind == Source::Kind::kMember) pairs[source.member].prefetch(source.column);
-    // A member's own quantities are of its own time.
-    const auto unmoved = pairs.has(Subject::kDelayed) && !pairs[Subject::kDelayed].moves().empty()
-                             ? std::optional(pairs.in_delayed_place())
-                             : std::nullopt;
     Table& rows = page.rows;
     for (auto [source, out] : std::views::zip(sources_, rows.columns)) {
       Bytes valid;
@@ -111,8 +106,7 @@ class Rows : public Output {
         valid = pairs[source.member].append_to(out.data, source.column);
       } else if (source.kind == Source::Kind::kComputed) {
         const expr::Program& program = computed_[source.column];
-        Column values = program.evaluate(
-            (source.member == Subject::kDelayed && unmoved ? *unmoved : pairs).bind(program), pairs.size());
+        Column values = program.evaluate(pairs.bind(program), pairs.size());
         out.data += values.data;
         valid = std::move(values.valid);
       } else if (source.kind == Source::Kind::kShift) {

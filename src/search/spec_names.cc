@@ -27,7 +27,7 @@ expr::Text quantity_of(const SpecEntry& entry) {
 
 }  // namespace
 
-SearchNames::SearchNames(const SpecEntry& entry, SearchSpec& search) {
+SearchNames::SearchNames(const SpecEntry& entry, SearchSpec& search) : has_shifts_(entry["shifts"].given()) {
   declare(entry["classes"], Sort::kClass, "class");
   declare(entry["define"], Sort::kQuantity, "quantity");
   declare(entry["tables"], Sort::kTable, "table");
@@ -95,6 +95,8 @@ void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {
   self.meaning = self.sort == Sort::kClass   ? read_class(path.back(), self.entry, search)
                  : self.sort == Sort::kTable ? read_table(path.back(), self.entry, of_event, search)
                                              : expr::parse_value(quantity_of(self.entry), of_event);
+  // A name is about one event, so a shift of the pair must not change it.
+  if (has_shifts_) self.meaning = self.meaning->unshifted();
   if (self.meaning->root().size > expr::kMaxNodes || self.meaning->root().depth > expr::kMaxDepth)
     self.entry.refuse("with its names written out, this is over the limit of one expression.");
 }

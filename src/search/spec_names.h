@@ -35,6 +35,7 @@ class SearchNames {
   std::vector<std::string> names_used(const Name& name) const;
   expr::Expression read_class(const std::string& name, const SpecEntry& entry, SearchSpec& search);
 
+  const bool has_shifts_;
   std::map<std::string, Name> known_;
   std::shared_ptr<std::vector<std::string>> names_ = std::make_shared<std::vector<std::string>>();
   size_t nodes_written_out_ = 0;

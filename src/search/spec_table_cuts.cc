@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "base/error.h"
 #include "expr/lookup.h"
 #include "expr/suggest.h"
 
@@ -28,6 +29,12 @@ void add_needs(const NodePtr& node, std::vector<Expression>& needs) {
         "number in each cell, and cut those places or times out instead.",
         expr::quote(node->table->name)));
   needs.push_back(Expression::of(Op::kIsNan, {Expression(node)}, node->span).negated());
+}
+
+bool reads_unshifted(const Expression& cut, std::initializer_list<expr::Subject> subjects) {
+  return std::ranges::any_of(cut.inputs(), [&](const expr::Input& input) {
+    return input.unshifted && std::ranges::contains(subjects, input.subject);
+  });
 }
 
 Expression unwritten(const Expression& test) {
@@ -56,6 +63,15 @@ Expression spelled_out(const Expression& cut) {
 }  // namespace
 
 void spell_out_tables(SearchSpec& search) {
+  if (reads_unshifted(search.where, {expr::Subject::kDelayed}) ||
+      std::ranges::any_of(search.vetoes, [](const LookSpec& veto) {
+        using enum expr::Subject;
+        return reads_unshifted(veto.where, {kPrompt, kDelayed, kMember});
+      }))
+    fail(Fault::kInput,
+         "live time: with `shifts`, no `where` can use a member's class, quantity or table that depends on "
+         "`time`. "
+         "Put that cut in `prompt` or `delayed`.");
   if (search.tables.empty()) return;
   for (Expression* cut : {&search.prompt, &search.delayed, &search.where}) *cut = spelled_out(*cut);
 }

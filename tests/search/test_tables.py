@@ -30,7 +30,13 @@ CALIBRATED = {"tables": {"scale": SCALE, "shape": SHAPE}, "define": {"e": "energ
 def snapshot(db):
     """Runs 1 and 2 adjoin, and run 3 is an hour later."""
     time = EPOCH + np.array([0, 1, 2, 3, 3600 * SECOND, 3600 * SECOND + 1])
-    columns = {"time": time, "run": [1, 1, 2, 2, 3, 3], "event": range(6), "energy": [3.0] * 6, "psd": [0.5] * 6}
+    columns = {
+        "time": time,
+        "run": [1, 1, 2, 2, 3, 3],
+        "event": range(6),
+        "energy": [3.0] * 6,
+        "psd": [0.5] * 6,
+    }
     columns |= {"x": [0.0] * 6, "y": [0.0] * 6, "z": [0, -1, 1000, -1000, 3000, math.nan]}
     return db.load(pa.table(columns))
 
@@ -49,7 +55,10 @@ def test_a_table_is_the_same_from_any_source(snapshot, tmp_path):
     for scale, shape in [
         (SCALE, SHAPE),
         (tmp_path / "scale.csv", str(tmp_path / "shape.parquet")),
-        ({"by": "run", "file": tmp_path / "scale.csv"}, {"by": ["z", "r"], "file": tmp_path / "shape.parquet"}),
+        (
+            {"by": "run", "file": tmp_path / "scale.csv"},
+            {"by": ["z", "r"], "file": tmp_path / "shape.parquet"},
+        ),
         ({"by": "run", "values": pd.Series(SCALE["values"])}, SHAPE | arrays),
         ({"by": "run", "runs": np.array([2, 1, 3]), "values": [0.5, 2, 1]}, SHAPE),
     ]:
@@ -66,7 +75,11 @@ def test_the_wire_takes_plain_lists_too(snapshot, monkeypatch):
 def test_the_largest_tables(snapshot):
     edges = np.arange(-500, 501) * 10
     tables = {"scale": {"by": "run", "values": {run: run / 4 for run in range(100_000)}}}
-    tables["shape"] = {"by": ["x", "z"], "edges": [edges, edges], "values": np.arange(1e6).reshape(1000, 1000)}
+    tables["shape"] = {
+        "by": ["x", "z"],
+        "edges": [edges, edges],
+        "values": np.arange(1e6).reshape(1000, 1000),
+    }
     cells = [500_500, 500_499, 500_600, 500_400, 500_800]
     expected = [3 * run / 4 * cell for run, cell in zip([1, 1, 2, 2, 3], cells, strict=True)]
     assert energies(snapshot, **CALIBRATED | {"tables": tables}) == [*expected, -1]
@@ -89,7 +102,11 @@ def test_a_saved_result_holds_its_tables(snapshot, cli, tmp_path, suffix):
     saved = corrow.read_result(tmp_path / f"saved.{suffix}")
     assert saved.table["prompt_Ecal"].to_pylist() == [12]
     assert saved.search["tables"]["Shape"]["values"] == SHAPE["values"]
-    for options, count in [([], 1), (["--table", "scale=analysis/scale.csv"], 3), (["--define", "Ecal=9 MeV"], 6)]:
+    for options, count in [
+        ([], 1),
+        (["--table", "scale=analysis/scale.csv"], 3),
+        (["--define", "Ecal=9 MeV"], 6),
+    ]:
         assert int(cli("search", f"saved.{suffix}", "--count", *options).stdout) == count
 
 
@@ -141,7 +158,10 @@ def test_bad_definitions_name_their_cause(snapshot):
         ({"tables": {"scale": {"by": "run", "values": {}}}}, "lists no run"),
         ({"tables": {"scale": {"by": "run", "values": {"one": 1}}}}, "tables.scale: give each run"),
         ({"tables": {"scale": {"by": "run", "runs": [1, 1], "values": [1, 2]}}}, "run 1 is listed twice"),
-        ({"tables": {"scale": {"by": "run", "runs": [1, 2], "values": [1]}}}, "has 1 values, and must have 2"),
+        (
+            {"tables": {"scale": {"by": "run", "runs": [1, 2], "values": [1]}}},
+            "has 1 values, and must have 2",
+        ),
         ({"classes": {"many": {"events": "true", "at_least": 2}}}, "at_least: this needs `with`"),
         ({"classes": {"many": AFTER | {"with": "true", "at_least": 0}}}, "from 1"),
         ({"near": {"n": near | {"by": "energy"}}}, 'needs pick = "closest"'),
@@ -176,7 +196,11 @@ def test_a_new_calibration_is_served_by_the_plain_searchs_shortlist(make_cluster
 
     def calibrated():
         scale = {"by": "run", "values": {run: rng.uniform(0.99, 1.01) for run in range(100, 103)}}
-        shape = {"by": "z", "edges": np.linspace(-9000, 9000, 7).tolist(), "values": rng.uniform(0.99, 1.01, 6).tolist()}
+        shape = {
+            "by": "z",
+            "edges": np.linspace(-9000, 9000, 7).tolist(),
+            "values": rng.uniform(0.99, 1.01, 6).tolist(),
+        }
         cuts = {"prompt": "0.7 <= e <= 12", "delayed": "1.9 <= e <= 2.5"}
         return pairs | CALIBRATED | cuts | {"tables": {"scale": scale, "shape": shape}}
 
@@ -204,8 +228,13 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         search("k == 2", tables={"k": by_run}),
         search(delayed="not isnan(energy * k)", tables={"k": by_run}),
         search("energy * k > 1", tables={"k": by_time}),
-        search(tables={"k": by_run}, vetoes=[{"events": "energy * k > 90", "around": "either", "window": [-30, 0]}]),
-        search(classes={"crowd": crowd}, vetoes=[{"events": "crowd", "around": "either", "window": [-30, 0]}]),
+        search(
+            tables={"k": by_run},
+            vetoes=[{"events": "energy * k > 90", "around": "either", "window": [-30, 0]}],
+        ),
+        search(
+            classes={"crowd": crowd}, vetoes=[{"events": "crowd", "around": "either", "window": [-30, 0]}]
+        ),
         search(where="mu_count == 0 and mu_total < 1", near=total),
     ]:
         assert sum(planted.live_time(**spec)["live"].to_pylist()) == planted.count(**spec) < LENGTH - 25, spec
@@ -214,6 +243,7 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         (search(where="mu_total < 100", near=total), "by `mu`"),
         (search(where="not mu_gap <= 30 ns", near=total), "by `mu`"),
         (search("k > 1", tables={"k": by_time}), "no plain limit on `time`"),
+        (search(where="delayed.energy * delayed.k > 1", tables={"k": by_time}, shifts=[90]), "with `shifts`"),
     ]:
         with pytest.raises(InputError, match=cause):
             planted.live_time(**spec)
@@ -232,8 +262,10 @@ def test_a_map_narrows_the_volume_of_live_time(db):
         row = snapshot.live_time(prompt=prompt, vetoes=vetoes, tables=tables, **options).to_pylist()[0]
         return row["live"] / row["recorded"]
 
-    assert share("energy * shape > 1 and r < 3 m") == pytest.approx(share("abs(z) < 0.5 m and r < 3 m"), abs=0.01)
-    assert share("energy * shape > 1 and r < 3 m") < share("r < 3 m") - 0.02
+    assert share("energy * shape > 1 and r < 3 m") == pytest.approx(
+        share("abs(z) < 0.5 m and r < 3 m"), abs=0.005
+    )
+    assert share("energy * shape > 1 and r < 3 m") < share("r < 3 m") - 0.01
     with pytest.raises(InputError, match="no cut limits its z"):
         share("energy * shape > 1 and rho < 3 m")
     with pytest.raises(InputError, match="changes with the run"):

@@ -17,7 +17,9 @@ Expression cut_with(const std::string& text, std::vector<double> values) {
   const Edges edges = Edges::of({Number::of(0.0), Number::of(1.0), Number::of(2.0)});
   const Expression k = look_up(std::make_shared<Lookup>(Lookup("k", {}, {edges}, std::move(values))),
                                {parse_value({"by", "b"}, {})}, {});
-  auto find_name = [&](const std::string& name, const Span&) { return name == "k" ? std::optional(k) : std::nullopt; };
+  auto find_name = [&](const std::string& name, const Span&) {
+    return name == "k" ? std::optional(k) : std::nullopt;
+  };
   return bracketed(parse_cut({"cut", text}, {.find_name = find_name}));
 }
 
@@ -36,7 +38,8 @@ TEST(Bracket, EveryRowLiesBetweenTheTwoCuts) {
   std::vector<int64_t> cs;
   for (double a : numbers)
     for (double b : numbers)
-      for (int64_t c : {INT64_MIN, -1L, 0L, 1L, 2L, INT64_MAX}) as.push_back(a), bs.push_back(b), cs.push_back(c);
+      for (int64_t c : {INT64_MIN, -1L, 0L, 1L, 2L, INT64_MAX})
+        as.push_back(a), bs.push_back(b), cs.push_back(c);
   auto passing = [&](const NodePtr& cut) {
     const Program program(Expression(cut), Layout::of(schema));
     std::vector<Values> inputs;
@@ -48,13 +51,16 @@ TEST(Bracket, EveryRowLiesBetweenTheTwoCuts) {
   };
   std::mt19937 random(1);
   auto draw = [&](this const auto& self, int depth) -> std::string {
-    if (depth == 0 || random() % 5 == 0) return std::array{"a", "a", "k", "k", "c", "(a * 0.5)", "(c + 3)"}[random() % 7];
-    if (random() % 5 == 0) return std::format("{}({})", std::array{"abs", "sqrt", "isnan", "-"}[random() % 4], self(depth - 1));
+    if (depth == 0 || random() % 5 == 0)
+      return std::array{"a", "a", "k", "k", "c", "(a * 0.5)", "(c + 3)"}[random() % 7];
+    if (random() % 5 == 0)
+      return std::format("{}({})", std::array{"abs", "sqrt", "isnan", "-"}[random() % 4], self(depth - 1));
     return std::format("({} {} {})", self(depth - 1), "**+-/"[random() % 5], self(depth - 1));
   };
   size_t brackets = 0;
   for (int trial = 0; trial < 3000; ++trial) {
-    const std::string text = std::format("{} {} {}", draw(3), std::array{"<", "<=", ">", ">="}[random() % 4], numbers[random() % 8]);
+    const std::string text = std::format("{} {} {}", draw(3), std::array{"<", "<=", ">", ">="}[random() % 4],
+                                         numbers[random() % 8]);
     const Expression cut = cut_with(text, {numbers[random() % 10], numbers[random() % 8]});
     if (cut.root().op != Op::kBracketed) continue;
     ++brackets;

@@ -54,7 +54,8 @@ TEST(Implication, ClassesGoByDefinitionAndNotByName) {
 
 TEST(Implication, MoreEventsImplyFewer) {
   auto search = [](const char* cut, int count) -> Json {
-    return {{"prompt", cut}, {"classes", {{"a", {{"with", "true"}, {"window", {-9, 0}}, {"at_least", count}}}}}};
+    return {{"prompt", cut},
+            {"classes", {{"a", {{"with", "true"}, {"window", {-9, 0}}, {"at_least", count}}}}}};
   };
   EXPECT_TRUE(proved(search("a", 3), search("a", 2)));
   EXPECT_FALSE(proved(search("a", 2), search("a", 3)));
@@ -64,14 +65,16 @@ TEST(Implication, MoreEventsImplyFewer) {
 
 TEST(Implication, TablesGoByTheirBoundsAndNotByName) {
   auto search = [](const char* cut, double first, double second) -> Json {
-    return {{"prompt", cut}, {"tables", {{"k", {{"by", "z"}, {"edges", {0, 1, 2}}, {"values", {first, second}}}}}}};
+    return {{"prompt", cut},
+            {"tables", {{"k", {{"by", "z"}, {"edges", {0, 1, 2}}, {"values", {first, second}}}}}}};
   };
   for (const char* cut : {"energy * k > 2", "k > 1.5", "k == 2", "not energy * k < 2"})
     EXPECT_FALSE(proved(search(cut, 1, 2), search(cut, 2, 1))) << cut;
   EXPECT_TRUE(proved(search("energy * k > 2", 1, 2), {{"prompt", "energy > 0.99"}}));
   EXPECT_FALSE(proved(search("energy * k > 2", 1, 2), {{"prompt", "energy > 1.01"}}));
   EXPECT_TRUE(proved({{"prompt", "energy > 2.01 and 0 <= z < 2 mm"}}, search("energy * k > 2", 1, 2)));
-  EXPECT_FALSE(proved({{"prompt", "energy > 2.01"}}, search("energy * k > 2", 1, 2)));  // NaN beyond the edges.
+  EXPECT_FALSE(
+      proved({{"prompt", "energy > 2.01"}}, search("energy * k > 2", 1, 2)));  // NaN beyond the edges.
 }
 
 TEST(Implication, WhatIsProvedHoldsForEveryRow) {
