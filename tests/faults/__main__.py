@@ -12,20 +12,27 @@ from random import Random
 
 from . import checker, planted, report, schedule, statuses, write_off
 from .full_runs import FullRuns
+from .harsh import HarshWorkload
 from .workload import Workload
+
+HARSH = "a harsh detector's events, and analysts who sweep their cuts, instead of the usual clients"
 
 
 def local(arguments):
     """Run seeded faults on a new local cluster, and check the record."""
     plan = [arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes]
     aimed = arguments.episodes // 4 if arguments.large else 0
-    return judge(arguments, schedule.run(arguments.folder, *plan, large=arguments.large, aimed=aimed))
+    options = {"large": arguments.large, "aimed": aimed, "harsh": arguments.harsh}
+    if arguments.cache_bytes is not None:
+        options["cache_bytes"] = arguments.cache_bytes
+    return judge(arguments, schedule.run(arguments.folder, *plan, **options))
 
 
 def workload(arguments):
     """Keep any cluster busy while faults come from outside, and check the record."""
     record = arguments.folder / "record"
-    clients = Workload(arguments.config, record, arguments.seed, arguments.raw_bytes, large=True)
+    kind = HarshWorkload if arguments.harsh else Workload
+    clients = kind(arguments.config, record, arguments.seed, arguments.raw_bytes, large=True)
 
     def wait():
         deadline = time.monotonic() + arguments.seconds
@@ -103,10 +110,14 @@ def parse():
         option("--nodes", type=int, default=7)
         option("--kinds", nargs="+", choices=kinds, default=kinds)
         option(flag, action="store_true", help=meaning)
+        if run is local:
+            option("--harsh", action="store_true", help=HARSH)
+            option("--cache-bytes", type=int, help="each node's; a few million make it evict shortlists")
     for option in [command(full), command(workload)]:
         option("--config", type=Path, required=True, help="the cluster's client.toml")
         option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")
         option("--seed", type=int, default=1)
+    option("--harsh", action="store_true", help=HARSH)
     option("--raw-bytes", type=int, default=300, help="the mean size of a raw record")
     command(lose)("--config", type=Path, required=True, help="the cluster's client.toml")
     command(check)

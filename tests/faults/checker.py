@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import accumulate
 
@@ -10,15 +11,16 @@ import pyarrow as pa
 
 from tests import reference
 
-from .model import Model, UnknownVersion
+from .model import SWAPS, Model, UnknownVersion
 from .record import Record
 
 DURABLE, EXACT, RAW, ATOMIC, HONEST = range(1, 6)
 ACCESS = "about users"
 MUST_CONFLICT = {"fenced_append", "altered_resend", "spoiled_append"}
-QUESTIONS = ["search", "count", "histogram", "fetch_around"]
+QUESTIONS = ["search", "count", "cut_flow", "histogram", "fetch_around"]
+LIVE_TIMES = ["live_time", "live_time_both_ways"]
 EVENT_ORDER = [(name, "ascending") for name in ["time", "run", "event"]]
-MAY_BE_REFUSED = {*QUESTIONS, "live_time", "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
+MAY_BE_REFUSED = {*QUESTIONS, *LIVE_TIMES, "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
 
 
 @dataclass
@@ -90,7 +92,7 @@ class Checker:
 
     def violations(self):
         writes = [self.watermarks, self.resumptions, self.answers, self.versions]
-        reads = [self.names, self.searches, self.lacked_columns, self.live_times, self.fetches]
+        reads = [self.names, self.searches, self.lacked_columns, self.live_times, self.listed_vetoes, self.fetches]
         for part in [self.errors, *writes, *reads, self.tokens]:
             yield from part()
 
@@ -140,19 +142,35 @@ class Checker:
         )
 
     def watermarks(self):
-        """A watermark covers every one seen before the call began, and lies where a batch sent ended."""
-        calls = [*self.latest, *self.record.answered("append", "load", "reprocess", "revert")]
-        seen = [(call["end"], call["answer"]["watermark"]) for call in calls]
-        seen += [(call["end"], call["request"]["watermark"]) for call in self.record.sent("progress")]
-        seen.sort()
-        highest = [0, *accumulate((watermark for _, watermark in seen), max)]
-        sent = {call["request"]["until"]: call["start"] for call in self.model.batches}
+        """A watermark covers every one seen before the call began, and lies where a batch sent ended.
+
+        Only the first batch after a trim takes it back, and from then on only later watermarks count.
+        """
+        calls = [*self.latest, *self.record.answered("append", *SWAPS)]
+        rewinds = [call for call in self.model.batches if call["request"].get("rewinds")]
+        starts = [call["start"] for call in rewinds]
+        eras = [self.seen_since(calls, rewind) for rewind in [None, *rewinds]]
         for call in calls:
+            seen, highest = eras[bisect_left(starts, call["end"])]
             watermark, floor = call["answer"]["watermark"], highest[bisect_left(seen, (call["start"],))]
             if watermark < max(floor, call["request"].get("until", 0)):
                 yield Violation(DURABLE, call, f"the watermark went back from {floor} to {watermark}")
-            if sent.get(watermark, float("inf")) > call["end"]:
+            batch = self.model.ended.get(watermark)
+            if not batch or batch["start"] > call["end"]:
                 yield Violation(DURABLE, call, f"no batch sent so far ends at the watermark {watermark}")
+            elif any(batch["start"] < each["start"] and each["end"] < call["start"] for each in rewinds):
+                yield Violation(DURABLE, call, f"the watermark {watermark} had been taken back")
+
+    def seen_since(self, calls, rewind):
+        """When each watermark was seen, and the highest before each."""
+        seen = [(call, call["answer"]["watermark"]) for call in calls]
+        seen += [(call, call["request"]["watermark"]) for call in self.record.sent("progress")]
+        seen = sorted(
+            (call["end"], watermark)
+            for call, watermark in seen
+            if not rewind or call is rewind or call["start"] > rewind["end"]
+        )
+        return seen, [0, *accumulate((watermark for _, watermark in seen), max)]
 
     def resumptions(self):
         """A writer resumes at its last acknowledged batch, or at a later one that failed on its way."""
@@ -168,7 +186,7 @@ class Checker:
 
     def answers(self):
         """A write's snapshot reaches past its batch, and has the watermark that readers see in it."""
-        for call in self.record.answered("append", "resend", "load", "reprocess", "revert"):
+        for call in self.record.answered("append", "resend", *SWAPS):
             answer = call["answer"]
             described = self.model.snapshots.get(answer["id"], answer)["watermark"]
             if not call["request"].get("until", 0) <= answer["watermark"] == described:
@@ -197,7 +215,7 @@ class Checker:
         for call in self.record.answered("snapshot"):
             runs, watermark = dict(call["answer"]["runs"]), call["answer"]["watermark"]
             for run in self.model.live_runs - runs.keys():
-                if self.model.spans[run, 1]["min"] < watermark:
+                if self.model.spans[run, 1]["min"] < watermark and not self.model.came_after(run, watermark):
                     yield Violation(DURABLE, call, f"run {run} lies below the watermark, but is missing")
 
     def names(self):
@@ -211,39 +229,48 @@ class Checker:
                 yield Violation(EXACT, call, f"the snapshot {answer['id']} has changed")
 
     def searches(self):
-        for call in self.record.answered(*QUESTIONS):
-            snapshot, spec = call["request"]["snapshot"], call["request"]["search"]
-            times = call["request"].get("span") or spec.get("times", [0, 2**62])
-            start, end = int(np.min(times)), int(np.max(times))
-            reach = call["request"]["reach"]
-            try:
-                events = self.model.events(snapshot, start - reach, end + reach)
-            except UnknownVersion as error:
-                yield Violation(ATOMIC, call, str(error))
-                continue
-            expected = reference.Pairs(without_nulls(events), spec)
-            if call["op"] == "count":
-                if call["answer"]["count"] != len(expected):
-                    yield Violation(EXACT, call, f"counted {call['answer']['count']}, not {len(expected)}")
-                continue
-            if call["op"] == "histogram":
-                if call["answer"]["counts"] != (counts := histogram(expected, call["request"]["axis"])):
-                    yield Violation(EXACT, call, f"counted {call['answer']['counts']}, not {counts}")
-                continue
-            if call["op"] == "fetch_around":
-                yield from self.records_around(call, expected, events)
-                continue
-            table = self.record.table(call["answer"]["table"])
-            expected = expected_rows(expected, events, table)
-            if "columns" in spec:
-                if (got := (table.column_names, len(table))) != (spec["columns"], len(expected)):
-                    yield Violation(EXACT, call, f"got {got}, not {spec['columns'], len(expected)}")
-                    continue
-                table = completed(table, expected)
-            if problem := reference.difference(table, expected):
-                yield Violation(ATOMIC if self.is_torn(table, events) else EXACT, call, problem)
-            else:
-                yield from self.learn_addresses(call, table, events, self.model.snapshots[snapshot]["runs"])
+        with ThreadPoolExecutor(6) as pool:
+            for found in pool.map(lambda call: list(self.search(call)), self.record.answered(*QUESTIONS)):
+                yield from found
+
+    def search(self, call):
+        snapshot, spec = call["request"]["snapshot"], call["request"]["search"]
+        times = call["request"].get("span") or spec.get("times", [0, 2**62])
+        start, end = int(np.min(times)), int(np.max(times))
+        reach = call["request"]["reach"]
+        try:
+            events = self.model.events(snapshot, start - reach, end + reach)
+        except UnknownVersion as error:
+            yield Violation(ATOMIC, call, str(error))
+            return
+        expected = reference.Pairs(without_nulls(events), spec)
+        if call["op"] == "count":
+            if call["answer"]["count"] != len(expected):
+                yield Violation(EXACT, call, f"counted {call['answer']['count']}, not {len(expected)}")
+            return
+        if call["op"] == "cut_flow":
+            left = [count for step, count in expected.left.items() if step != "where" or step in spec]
+            if call["answer"]["left"] != left:
+                yield Violation(EXACT, call, f"{call['answer']['left']} were left, not {left}")
+            return
+        if call["op"] == "histogram":
+            if call["answer"]["counts"] != (counts := histogram(expected, call["request"]["axis"])):
+                yield Violation(EXACT, call, f"counted {call['answer']['counts']}, not {counts}")
+            return
+        if call["op"] == "fetch_around":
+            yield from self.records_around(call, expected, events)
+            return
+        table = self.record.table(call["answer"]["table"])
+        expected = expected_rows(expected, events, table)
+        if "columns" in spec:
+            if (got := (table.column_names, len(table))) != (spec["columns"], len(expected)):
+                yield Violation(EXACT, call, f"got {got}, not {spec['columns'], len(expected)}")
+                return
+            table = completed(table, expected)
+        if problem := reference.difference(table, expected):
+            yield Violation(ATOMIC if self.is_torn(table, events) else EXACT, call, problem)
+        else:
+            yield from self.learn_addresses(call, table, events, self.model.snapshots[snapshot]["runs"])
 
     def lacked_columns(self):
         """A search is refused just if a run in its reach lacks a column that it needs."""
@@ -295,6 +322,12 @@ class Checker:
             if wrong := [run for run in got.keys() | expected.keys() if got.get(run) != expected.get(run)]:
                 run = wrong[0]
                 yield Violation(EXACT, call, f"run {run} has {got.get(run)}, not {expected.get(run)}")
+
+    def listed_vetoes(self):
+        """Live time is the same with shortlists as without."""
+        for call in self.record.answered("live_time_both_ways"):
+            if call["answer"]["listed"] != call["answer"]["plain"]:
+                yield Violation(EXACT, call, f"shortlists change the live time: {call['answer']}")
 
     def records_around(self, call, pairs, events):
         """Every event that is near enough to a member comes once, in event order, with its own record."""

@@ -9,7 +9,7 @@ from functools import partial
 
 import numpy as np
 
-from tests.extents import fragments_in
+from tests.extents import extents, fragments_in
 
 from .network import ETCD_PORTS, PORTS, processes
 
@@ -270,6 +270,45 @@ FIREWALL_FAULTS = {
     each.__name__: each
     for each in [accept_none, accept_none_for_etcd, dial_none, block_inbound, block_outbound]
 }
+
+
+@contextmanager
+def slow_reads(machines, victim, rng):
+    with controlled(victim, "read_delay_ms", rng.choice([50, 500, 6000])):
+        yield
+
+
+@contextmanager
+def short_extents(machines, victim, rng):
+    """It comes back with half of its extents cut short, synced bytes and all, and their tables as they were."""
+    machines.cut_power([victim])
+    for path in extents(victim.node.data):
+        if (size := path.stat().st_size) and rng.random() < 0.5:
+            os.truncate(path, rng.choice([rng.randrange(size), max(0, size - rng.randrange(1, 8192))]))
+    yield
+    victim.start()
+
+
+DISK_FAULTS = {each.__name__: each for each in [slow_reads, short_extents]}
+
+
+@contextmanager
+def two_slow_disks(machines, rng):
+    """A third disk lags and recovers first, so the others hold something against three."""
+
+    def slowed(mend, victim):
+        for control in ["sync_delay_ms", "read_delay_ms"]:
+            mend.enter_context(controlled(victim, control, delay))
+
+    (third, *two), delay = rng.sample(machines, 3), rng.choice([500, 2000, 12_000])
+    with ExitStack() as mend:
+        slowed(mend, third)
+        time.sleep(3)
+    with ExitStack() as mend:
+        for victim in two:
+            slowed(mend, victim)
+        time.sleep(6)
+        yield
 
 
 @contextmanager

@@ -5,6 +5,8 @@ from collections import defaultdict
 import pyarrow as pa
 import pyarrow.compute as pc
 
+SWAPS = ["load", "reprocess", "revert", "trim"]
+
 
 class UnknownVersion(Exception):
     pass
@@ -30,7 +32,8 @@ class Model:
         for run, tables in batches.items():
             self.versions[run, 1] = pa.concat_tables(tables).combine_chunks()
         self.live_runs = set(batches)
-        for call in record.sent("load", "reprocess", "revert"):
+        self.ended = {call["request"]["until"]: call for call in self.batches}  # By the watermark they set.
+        for call in record.sent(*SWAPS):
             self._add_swap(record, call)
         self.spans = {key: pc.min_max(table["time"]).as_py() for key, table in self.versions.items()}
 
@@ -51,6 +54,8 @@ class Model:
         request, run = call["request"], call["request"]["run"]
         if call["op"] == "revert":
             table = self.versions[run, request["version"]]
+        elif call["op"] == "trim":
+            table = self.versions[run, 1].filter(pc.field("time") < request["at"])
         else:
             table = record.table(request["table"])
         if "raw" not in table.column_names:
@@ -73,6 +78,11 @@ class Model:
             return pa.nulls(len(events), pa.string())
         return old["raw"].take(pc.index_in(events, old["event"]))
 
+    def came_after(self, run, watermark):
+        """The live run began after the batch that set the watermark. After a trim it may lie below it."""
+        batch = self.ended.get(watermark)
+        return run in self.live_runs and batch is not None and run > batch["request"]["run"]
+
     def events(self, snapshot, start, end):
         """The snapshot's events with start <= time < end."""
         description = self.snapshots[snapshot]
@@ -83,6 +93,8 @@ class Model:
                 if key[0] not in self.live_runs and key[0] not in self.swaps and key[1] == 1:
                     continue  # Opened, with no batch sent yet.
                 raise UnknownVersion(f"nobody wrote version {key[1]} of run {key[0]}")
+            if key[1] == 1 and self.came_after(key[0], description["watermark"]):
+                continue
             if self.spans[key]["max"] >= start and self.spans[key]["min"] < end:
                 tables.append(self.versions[key])
         table = pa.concat_tables(tables, promote_options="permissive")

@@ -10,11 +10,15 @@ import time
 from contextlib import ExitStack
 
 from . import checker, large_runs
-from .faults import CLUSTER_FAULTS, FAULTS, FIREWALL_FAULTS
+from .faults import CLUSTER_FAULTS, DISK_FAULTS, FAULTS, FIREWALL_FAULTS, two_slow_disks
+from .harsh import HarshWorkload
 from .machines import NoRecovery, faulty_cluster
 from .workload import Workload
 
-KINDS = [*FAULTS, *CLUSTER_FAULTS, *FIREWALL_FAULTS]
+OF_ONE = FAULTS | FIREWALL_FAULTS | DISK_FAULTS
+OF_SEVERAL = CLUSTER_FAULTS | {"two_slow_disks": two_slow_disks}
+LAST_KINDS = [*DISK_FAULTS, "two_slow_disks"]
+KINDS = [*FAULTS, *CLUSTER_FAULTS, *FIREWALL_FAULTS, *LAST_KINDS]
 AGAINST_LANES = ["kill", "crash", "pause", "isolate", "unplug", "mute", "wipe", "full_disk", "block_inbound"]
 
 
@@ -31,7 +35,7 @@ def episodes(rng, kinds):
 def plan(seed, kinds, count):
     """Each episode's kinds and seed. Firewalls follow the `count` others, so that no seed's draws depend on
     them: one for every four, each beside any fault of one machine."""
-    rng = random.Random(seed)
+    rng, kinds = random.Random(seed), [kind for kind in kinds if kind not in LAST_KINDS]
     walls = [kind for kind in kinds if kind in FIREWALL_FAULTS]
     if rest := [kind for kind in kinds if kind not in walls]:
         for hand in itertools.islice(episodes(rng, rest), count):
@@ -46,6 +50,14 @@ def aimed_plan(seed, kinds, count):
     rng, kinds = random.Random(f"lanes {seed}"), [kind for kind in kinds if kind in AGAINST_LANES]
     for kind in itertools.islice(itertools.cycle(rng.sample(kinds, len(kinds))), count):
         yield [kind, rng.choice(kinds)], rng.random()
+
+
+def last_plan(seed, kinds, count):
+    """Episodes of slow disks and short extents: one for every four others, if there are others."""
+    rng, last = random.Random(f"disks {seed}"), [kind for kind in kinds if kind in LAST_KINDS]
+    count = count if len(last) == len(kinds) else count // 4
+    for kind in itertools.islice(itertools.cycle(rng.sample(last, len(last))), count):
+        yield [kind] * (1 if kind in OF_SEVERAL else 2), rng.random()
 
 
 def victims(machines, rng):
@@ -68,12 +80,12 @@ def run_episode(machines, workload, kinds, seed, hold, at_lanes=False):
         for kind, victim in zip(kinds, drawn, strict=False):
             choices = random.Random(rng.random())  # Its own, since what it draws depends on the disk.
             time.sleep(rng.choice([0, 0, 0.3]))
-            if kind in CLUSTER_FAULTS:
+            if kind in OF_SEVERAL:
                 workload.note("fault", kind=kind, seconds=seconds)
-                mend.enter_context(CLUSTER_FAULTS[kind](machines, choices))
+                mend.enter_context(OF_SEVERAL[kind](machines, choices))
             else:
                 workload.note("fault", kind=kind, seconds=seconds, node=victim.id)
-                mend.enter_context((FAULTS | FIREWALL_FAULTS)[kind](machines, victim, choices))
+                mend.enter_context(OF_ONE[kind](machines, victim, choices))
         time.sleep(seconds)
     workload.note("mend")
     machines.recover(workload.patience)
@@ -92,6 +104,7 @@ def run(
     patience=180,
     large=False,
     aimed=0,
+    harsh=False,
     **settings,
 ):
     """Runs `count` episodes on a new cluster, and returns the problems. Records in folder/record.
@@ -99,10 +112,11 @@ def run(
     With `large`, `aimed` more follow, against lanes.
     """
     problems = []
-    if large:
+    if large or harsh:
         settings["segment_rows"] = large_runs.SEGMENT_ROWS
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
-        workload = Workload(machines.cluster.config, folder / "record", seed, patience=patience, large=large)
+        clients = HarshWorkload if harsh else Workload
+        workload = clients(machines.cluster.config, folder / "record", seed, patience=patience, large=large)
 
         def strike():
             workload.note("calm")
@@ -115,6 +129,8 @@ def run(
                     run_episode(machines, workload, hand, draw, hold)
                 for hand, draw in aimed_plan(seed, kinds, aimed):
                     run_episode(machines, workload, hand, draw, hold, at_lanes=True)
+                for hand, draw in last_plan(seed, kinds, count):
+                    run_episode(machines, workload, hand, draw, hold)
             except NoRecovery as error:
                 problems.append(f"no recovery from {hand}: {error}")
 

@@ -28,6 +28,8 @@ from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
 
+COUNTERS = ["shortlists_built", "derived_evicted", "skim_rows_searched", "segments_compacted"]
+
 
 class Workload:
     def __init__(self, config, directory, seed, raw_bytes=300, readers=3, patience=300, large=False):
@@ -230,6 +232,8 @@ class Workload:
             with suppress(corrow.Error), self.record.call("status") as answer:
                 status = db.status()
                 answer |= {key: status.get(key) for key in ["redundancy", "catalog"]}
+                counters = [node["counters"] or {} for node in status["nodes"]]
+                answer["totals"] = {name: sum(each.get(name, 0) for each in counters) for name in COUNTERS}
 
     def audit(self, rng):
         """Reads every event and raw record of the latest snapshot, and of a few old ones."""
