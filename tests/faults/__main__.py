@@ -10,12 +10,12 @@ from collections import Counter
 from pathlib import Path
 from random import Random
 
-from . import checker, planted, report, schedule, statuses, write_off
+from . import checker, planted, report, schedule, statuses, transitions, write_off
 from .full_runs import FullRuns
 from .harsh import HarshWorkload
 from .workload import Workload
 
-HARSH = "a harsh detector's events, and analysts who sweep their cuts, instead of the usual clients"
+HARSH = "a harsh detector's events, and analysts who sweep their cuts"
 
 
 def local(arguments):
@@ -45,7 +45,8 @@ def workload(arguments):
 
 def full(arguments):
     """Load runs of full size into any cluster while faults come from outside, and read them back."""
-    problems = FullRuns(arguments.config, arguments.folder, arguments.seed).run(arguments.seconds)
+    runs = FullRuns(arguments.config, arguments.folder, arguments.seed, arguments.harsh)
+    problems = runs.run(arguments.seconds)
     print(*problems, f"{len(problems)} violations", sep="\n")
     return bool(problems)
 
@@ -54,6 +55,12 @@ def lose(arguments):
     """Write off three machines of any cluster under load, undo that, and check the record."""
     site = write_off.OtherSite(arguments.config, arguments.folder)
     return judge(arguments, write_off.run(site, arguments.folder, patience=300))
+
+
+def convert(arguments):
+    """Upgrade a local cluster from an earlier release, with power cuts while it converts its disks."""
+    trial = [arguments.folder, arguments.seed, arguments.old_program, arguments.nodes]
+    return judge(arguments, transitions.convert(*trial))
 
 
 def status(arguments):
@@ -117,9 +124,13 @@ def parse():
         option("--config", type=Path, required=True, help="the cluster's client.toml")
         option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")
         option("--seed", type=int, default=1)
-    option("--harsh", action="store_true", help=HARSH)
+        option("--harsh", action="store_true", help=HARSH)
     option("--raw-bytes", type=int, default=300, help="the mean size of a raw record")
     command(lose)("--config", type=Path, required=True, help="the cluster's client.toml")
+    option = command(convert)
+    option("old_program", help="corrowd of 0.3.0")
+    option("--seed", type=int, default=1)
+    option("--nodes", type=int, default=7)
     command(check)
     usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]
     command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=usual)

@@ -23,24 +23,28 @@ from bench.harness.detector import SECOND, Detector
 from tests import reference
 from tests.extents import fragments
 
+from .full_readers import Readers
 from .machines import faulty_cluster
 from .traffic import PAIRS, READER_TIMEOUT
 
 TRY_AGAIN = 75  # The generator's exit status.
 PATIENCE, REST_SECONDS, FLOODERS, RECORDS_FETCHED = 300, 8, 24, 100_000
 SCAN = "energy < 0.5"
+HARSH = {"detector": "harsh", "shower": 2000, "burst_hz": 5000}  # A burst that the reference can afford.
 CLOSE = PAIRS | {"where": "distance <= 3 m"}
 
 
 class FullRuns:
-    def __init__(self, config, folder, seed):
+    def __init__(self, config, folder, seed, harsh=False):
         self.config, self.folder, self.seed, self.patience = config, folder, seed, PATIENCE
         self.dataset = f"full-{uuid.uuid4().hex[:8]}"
         self.versions = {}  # By run: the last that was acknowledged. Version N has calibration N.
         self.scans = Counter()  # By run, version and count.
+        self.harsh, self.readers = harsh, Readers(self)
 
     def detector(self, version):
-        return Detector(seed=self.seed, run_seconds=5000, raw_bytes=16, calibration=version)
+        kind = HARSH if self.harsh else {}
+        return Detector(seed=self.seed, run_seconds=5000, raw_bytes=16, calibration=version, **kind)
 
     def connect(self, config=None, timeout=None):
         return corrow.connect(config or self.config, dataset=self.dataset, timeout=timeout or self.patience)
@@ -67,13 +71,18 @@ class FullRuns:
                     answers.append((run, snapshot.runs[run], count))
             return answers
 
-        with ThreadPoolExecutor(FLOODERS) as pool:
+        with ThreadPoolExecutor(FLOODERS + 2) as pool:
             floods = pool.map(flood, range(FLOODERS))
-            rng = Random(self.seed)
+            rng, reading = Random(self.seed), []
             while before(1):
                 swap = self.versions and rng.random() < 0.25
                 self.write(rng.choice(list(self.versions)) if swap else len(self.versions) + 1)
+                if self.harsh and not reading:
+                    readers = [self.readers.sweep, self.readers.stream]
+                    reading = [pool.submit(each, lambda: before(1)) for each in readers]
                 time.sleep(REST_SECONDS)
+            for reader in reading:
+                reader.result()
             for answers in floods:
                 self.scans.update(answers)
         return self.audit()
@@ -111,7 +120,7 @@ class FullRuns:
             if count != scanned(run, version):
                 problems.append(f"run {run} version {version}: a scan counted {count}")
         print(f"{self.scans.total()} scans of the flood were answered")
-        return problems
+        return problems + list(self.readers.problems())
 
     def audit_run(self, snapshot, run):
         """Compares every row, a search with skims on and off, and a sample of the records."""

@@ -176,7 +176,7 @@ BUGS = {
     ),
     "trusts_a_token_until_told": Bug(
         "src/accounts/users.cc",
-        "auto user = catalog_.view().get<proto::User>(key);",
+        "auto admission = admit(catalog_.view(), key);",
         """static std::mutex guard;
            static std::map<std::string, std::pair<Clock::time_point, Caller>> seen;
            if (std::lock_guard lock(guard); auto known = catalog_.view().get<proto::User>(key)) {

@@ -1,0 +1,73 @@
+"""Faults while a cluster changes how its data is stored. Each trial ends with the loss of two machines."""
+
+import itertools
+import time
+from random import Random
+from unittest import mock
+
+from . import checker, large_runs, schedule
+from .machines import faulty_cluster
+from .workload import Workload
+
+PATIENCE = 180
+CLIENTS = [Workload.write_whole_runs, Workload.watch, Workload.read, large_runs.write, large_runs.read]
+
+
+def destroy_two(machines, workload, rng):
+    for victim in rng.sample(machines, 2):
+        workload.note("fault", kind="destroy", node=victim.id)
+        victim.node.wipe()
+    workload.await_batches(10)
+
+
+def convert(folder, seed, old_program, nodes=7, cuts=6):
+    """An earlier release takes writes and is stopped. The power then fails while this one converts the disks."""
+    rng = Random(seed)
+    old = mock.patch("corrow.local.node.shutil", which=lambda _: old_program)
+    old.start()
+    with faulty_cluster(folder / "cluster", nodes, segment_rows=large_runs.SEGMENT_ROWS) as machines:
+        old.stop()
+        workload = Workload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
+
+        def strike():
+            workload.await_batches(300)
+            workload.note("fault", kind="power_cut")
+            for machine in machines:
+                machine.node.stop()
+                machine.control("sync_delay_ms", 50)
+            for _ in range(cuts):
+                print(f"{sum(map(old_files, machines))} files are still to convert", flush=True)
+                for machine in machines:
+                    machine.start()
+                time.sleep(rng.uniform(0.3, 2))
+                machines.cut_power(machines)
+            for machine in machines:
+                machine.control("sync_delay_ms", 0)
+                machine.start()
+            machines.recover(PATIENCE)
+            assert not any(map(old_files, machines))
+            workload.note("calm")
+            destroy_two(machines, workload, rng)
+
+        workload.run(strike, CLIENTS)
+    return checker.check(folder / "record")
+
+
+def old_files(machine):
+    return sum(path.stem.isdigit() and path.suffix[1:].isdigit() for path in machine.fragments())
+
+
+def shorten(folder, seed, episodes=7):
+    """Machines come back with shorter extents, and no scrub finds what their start did not."""
+    rng, settings = Random(seed), {"scrub_pause_seconds": 3600, "scrub_bytes_per_second": 1}
+    with faulty_cluster(folder / "cluster", **settings) as machines:
+        workload = Workload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
+
+        def strike():
+            workload.await_batches(100)
+            for hand in itertools.repeat(["short_extents"] * 2, episodes):
+                schedule.run_episode(machines, workload, hand, rng.random(), hold=(0.3,))
+            destroy_two(machines, workload, rng)
+
+        workload.run(strike, [Workload.write_whole_runs])
+    return checker.check(folder / "record")
