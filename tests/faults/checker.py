@@ -147,7 +147,7 @@ class Checker:
         Only the first batch after a trim takes it back, and from then on only later watermarks count.
         """
         calls = [*self.latest, *self.record.answered("append", *SWAPS)]
-        rewinds = [call for call in self.model.batches if call["request"].get("rewinds")]
+        rewinds = self.model.rewinds
         starts = [call["start"] for call in rewinds]
         eras = [self.seen_since(calls, rewind) for rewind in [None, *rewinds]]
         for call in calls:

@@ -65,7 +65,7 @@ class HarshWorkload(Workload):
         return table.append_column("raw", pc.if_else(has_record, records, None))
 
     def write_live(self, rng):
-        db, start, rewinds = self.connect(self.patience), self.detector.start(LOADED_RUNS.stop), False
+        db, start = self.connect(self.patience), self.detector.start(LOADED_RUNS.stop)
         for count, run in enumerate(itertools.count(FIRST_LIVE_RUN)):
             table = self.events(rng, LOADED_RUNS.stop + count, run, start)
             with self.record.call("open_run", run=run) as answer:
@@ -75,12 +75,12 @@ class HarshWorkload(Workload):
             for since, until in itertools.pairwise(ends):
                 batch = before(table, until).filter(pc.field("time") >= since)
                 send = partial(writer.append, batch, until=until)
-                self.write("append", send, batch, run=run, until=until, rewinds=rewinds and since == start)
+                self.write("append", send, batch, run=run, until=until)
                 self.batches_saved += 1
                 self.started.set()
                 if self.stopping.wait(0.1):
                     return
-            if rewinds := bool(rng.random() < 0.4):
+            if rng.random() < 0.4:
                 start = ends[-1] - int(rng.integers(2 * BATCH_SPAN, 20 * BATCH_SPAN))
                 trimmed = self.write("trim", partial(db.trim, run, start), run=run, at=start)
                 self.describe(db, trimmed.id)

@@ -33,6 +33,10 @@ class Model:
             self.versions[run, 1] = pa.concat_tables(tables).combine_chunks()
         self.live_runs = set(batches)
         self.ended = {call["request"]["until"]: call for call in self.batches}  # By the watermark they set.
+        self.rewinds = []  # The first batch after each trim. Before it lands, the watermark is at its start.
+        for trim in record.sent("trim"):
+            if batch := next((call for call in self.batches if call["start"] > trim["start"]), None):
+                self.rewinds.append(self.ended.setdefault(trim["request"]["at"], batch))
         for call in record.sent(*SWAPS):
             self._add_swap(record, call)
         self.spans = {key: pc.min_max(table["time"]).as_py() for key, table in self.versions.items()}

@@ -61,6 +61,10 @@ def off_time(k):
     return pairs(k) | {"window": [us(start), us(start + 1000 * k["window"])], "vetoes": [after_muons(k)]}
 
 
+def shifted(k):
+    return reactor(k) | {"shifts": {"from": us(2_000_000 * k["apart"]), "step": "3 ms", "count": 4}}
+
+
 def low_threshold(k):
     return reactor(k) | {"prompt": f"energy > {0.45 * k['low']:.3f}"}
 
@@ -98,7 +102,7 @@ def calibrated(k):
 
 
 KINDS = [reactor, reactor, isolated, off_time, low_threshold, singles, neutrons, since_muon]
-KINDS += [multiplicity, calibrated]
+KINDS += [multiplicity, calibrated, shifted]
 
 
 def sweep(rng, kind):
