@@ -5,6 +5,8 @@ import time
 from random import Random
 from unittest import mock
 
+from tests.waiting import eventually
+
 from . import checker, large_runs, schedule
 from .machines import faulty_cluster
 from .workload import Workload
@@ -20,7 +22,7 @@ def destroy_two(machines, workload, rng):
     workload.await_batches(10)
 
 
-def convert(folder, seed, old_program, nodes=7, cuts=6):
+def convert(folder, seed, old_program, nodes=7, cuts=8):
     """An earlier release takes writes and is stopped. The power then fails while this one converts the disks."""
     rng = Random(seed)
     old = mock.patch("corrow.local.node.shutil", which=lambda _: old_program)
@@ -36,16 +38,19 @@ def convert(folder, seed, old_program, nodes=7, cuts=6):
                 machine.node.stop()
                 machine.control("sync_delay_ms", 50)
             for _ in range(cuts):
-                print(f"{sum(map(old_files, machines))} files are still to convert", flush=True)
+                if not (left := old_files(machines)):
+                    break
+                print(f"{left} files are still to convert", flush=True)
                 for machine in machines:
                     machine.start()
-                time.sleep(rng.uniform(0.3, 2))
+                eventually(lambda left=left: old_files(machines) < left)
+                time.sleep(rng.uniform(0, 0.3))
                 machines.cut_power(machines)
             for machine in machines:
                 machine.control("sync_delay_ms", 0)
                 machine.start()
             machines.recover(PATIENCE)
-            assert not any(map(old_files, machines))
+            assert not old_files(machines)
             workload.note("calm")
             destroy_two(machines, workload, rng)
 
@@ -53,8 +58,9 @@ def convert(folder, seed, old_program, nodes=7, cuts=6):
     return checker.check(folder / "record")
 
 
-def old_files(machine):
-    return sum(path.stem.isdigit() and path.suffix[1:].isdigit() for path in machine.fragments())
+def old_files(machines):
+    paths = [path for machine in machines for path in machine.fragments()]
+    return sum(path.stem.isdigit() and path.suffix[1:].isdigit() for path in paths)
 
 
 def shorten(folder, seed, episodes=7):

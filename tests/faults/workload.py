@@ -232,7 +232,7 @@ class Workload:
             with suppress(corrow.Error), self.record.call("status") as answer:
                 status = db.status()
                 answer |= {key: status.get(key) for key in ["redundancy", "catalog"]}
-                counters = [node["counters"] or {} for node in status["nodes"]]
+                counters = [node["counters"] or {} for node in status.get("nodes", [])]
                 answer["totals"] = {name: sum(each.get(name, 0) for each in counters) for name in COUNTERS}
 
     def audit(self, rng):
