@@ -15,7 +15,7 @@ from .full_runs import FullRuns
 from .harsh import HarshWorkload
 from .workload import Workload
 
-HARSH = "a harsh detector's events, and analysts who sweep their cuts"
+HARSH = "a harsh detector's events, and analysts who tune their cuts"
 
 
 def local(arguments):

@@ -92,7 +92,14 @@ class Checker:
 
     def violations(self):
         writes = [self.watermarks, self.resumptions, self.answers, self.versions]
-        reads = [self.names, self.searches, self.lacked_columns, self.live_times, self.listed_vetoes, self.fetches]
+        reads = [
+            self.names,
+            self.searches,
+            self.lacked_columns,
+            self.live_times,
+            self.listed_vetoes,
+            self.fetches,
+        ]
         for part in [self.errors, *writes, *reads, self.tokens]:
             yield from part()
 

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from tests import reference
 
-from . import sweeps
+from . import analysts
 from .record import digest
 
 ASKED_AGAIN, BY_REFERENCE = 100, 6
@@ -34,22 +34,22 @@ class Answer:
 class Readers:
     def __init__(self, runs):
         self.runs = runs
-        self.swept, self.streamed = [], []
-        self.waits = []  # Each sweep's seconds and Unix time, refused or not.
+        self.tuned, self.streamed = [], []
+        self.waits = []  # Each tuned search's seconds and Unix time, refused or not.
 
-    def sweep(self, going):
+    def tune(self, going):
         db, rng = self.runs.connect(), np.random.default_rng(self.runs.seed)
         while going():
             run = int(rng.choice(list(self.runs.versions)[:3]))
             start, end = (self.runs.detector(1).start(each) for each in [run, run + 1])
-            for spec in itertools.islice(sweeps.sweep(rng, rng.choice(sweeps.KINDS)), 15):
-                search = spec | {"times": [[start + sweeps.REACH, end - sweeps.REACH]]}
+            for spec in itertools.islice(analysts.tunings(rng, rng.choice(analysts.KINDS)), 15):
+                search = spec | {"times": [[start + analysts.REACH, end - analysts.REACH]]}
                 search["columns"] = ["prompt_event", "delayed_event"][: 1 + ("window" in spec)]
                 began = time.time()
                 with suppress(corrow.RetryableError):
                     snapshot = db.snapshot()
                     found = snapshot.search(**search).table
-                    self.swept.append(Answer(snapshot, run, search, digest_of(found.columns)))
+                    self.tuned.append(Answer(snapshot, run, search, digest_of(found.columns)))
                 self.waits.append((round(time.time() - began, 1), int(began)))
                 time.sleep(0.5)
 
@@ -72,7 +72,7 @@ class Readers:
         for each in self.streamed:
             if each.digest != written(each.run, each.snapshot.runs[each.run]):
                 yield f"run {each.run} of {each.snapshot.id}: the streamed rows differ"
-        sample = np.random.default_rng(self.runs.seed).permutation(self.swept)[:ASKED_AGAIN]
+        sample = np.random.default_rng(self.runs.seed).permutation(self.tuned)[:ASKED_AGAIN]
         for each in sample:
             if each.digest != digest_of(each.snapshot.search(**each.search, skims=False).table.columns):
                 yield f"{each.snapshot.id}: without shortlists the answer differs: {each.search}"
@@ -80,5 +80,7 @@ class Readers:
             expected = reference.search(self.events(each.run, each.snapshot.runs[each.run]), each.search)
             if each.digest != digest_of(expected.select(each.search["columns"]).columns):
                 yield f"{each.snapshot.id}: the reference's answer differs: {each.search}"
-        print(f"{len(self.streamed)} runs were streamed, and {len(self.swept)} of {len(self.waits)} sweeps answered")
-        print(f"the slowest sweeps, with their Unix times: {sorted(self.waits, reverse=True)[:5]}")
+        print(
+            f"{len(self.streamed)} runs were streamed, and {len(self.tuned)} of {len(self.waits)} tuned searches answered"
+        )
+        print(f"the slowest of those, with their Unix times: {sorted(self.waits, reverse=True)[:5]}")

@@ -78,7 +78,7 @@ class FullRuns:
                 swap = self.versions and rng.random() < 0.25
                 self.write(rng.choice(list(self.versions)) if swap else len(self.versions) + 1)
                 if self.harsh and not reading:
-                    readers = [self.readers.sweep, self.readers.stream]
+                    readers = [self.readers.tune, self.readers.stream]
                     reading = [pool.submit(each, lambda: before(1)) for each in readers]
                 time.sleep(REST_SECONDS)
             for reader in reading:

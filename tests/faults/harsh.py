@@ -15,7 +15,7 @@ from corrow import parts
 
 from bench.harness.detector import SECOND, START, Detector
 
-from . import sweeps, traffic
+from . import analysts, traffic
 from .traffic import FIRST_LIVE_RUN
 from .workload import Workload
 
@@ -45,7 +45,12 @@ class HarshWorkload(Workload):
         self.closed = {}  # By run: its first events, without their records.
 
     def all_clients(self):
-        return [self.write_live, self.write_whole_runs, self.watch, *[partial(sweeps.read, self)] * ANALYSTS]
+        return [
+            self.write_live,
+            self.write_whole_runs,
+            self.watch,
+            *[partial(analysts.read, self)] * ANALYSTS,
+        ]
 
     def run(self, during, only=None):
         def in_small_parts():

@@ -89,6 +89,16 @@ BUGS = {
         EXACT,
         ["clock_jump"],
     ),
+    "trusts_a_stale_shortlist": Bug(
+        "src/search/shortlists.cc",
+        " || around->segments != list.surroundings",
+        "",
+        EXACT,
+        ["pause"],
+        replaces=True,
+        episodes=6,
+        options={"harsh": True},
+    ),
     "counts_a_retried_page_twice": Bug(
         "src/gateway/ledger.cc",
         "auto table = std::make_shared<const Table>(std::move(reply.rows));",

@@ -42,7 +42,9 @@ def longest(record, waits):
     known, offset = episodes(record), record.calls[0]["clock"] - record.calls[0]["start"]
     few, whole = [], []
     for start, end in sorted(waits, key=lambda wait: wait[0] - wait[1]):
-        kinds = [kind for each in known if each["start"] < end and start < each["end"] for kind in each["kinds"]]
+        kinds = [
+            kind for each in known if each["start"] < end and start < each["end"] for kind in each["kinds"]
+        ]
         group = whole if CLUSTER_FAULTS.keys() & kinds else few
         group.append(f"{end - start:.1f} s at {start + offset:.0f} ({'+'.join(kinds) or 'no fault noted'})")
     return ", ".join(few[:5]) + (f"\n  in faults of the whole cluster: {whole[0]}" if whole else "")
@@ -84,6 +86,10 @@ def resumed_fetches(record):
     return sum(call["request"]["kept"] > 0 for call in record.sent("records_saved"))
 
 
+def is_retryable(call):
+    return call.get("error", {}).get("kind") == "RetryableError"
+
+
 def summary(directory):
     record = Record(directory)
     calls = [call for call in record.calls if call["op"] not in NOTES]
@@ -94,6 +100,7 @@ def summary(directory):
         [
             f"answered: {dict(Counter(call['op'] for call in calls if 'answer' in call))}",
             f"refused: {dict(Counter(call['op'] for call in calls if 'error' in call))}",
+            f"  of those, as retryable: {dict(Counter(call['op'] for call in calls if is_retryable(call)))}",
             f"faults injected here: {faults.total()} {dict(faults)}",
             f"uploads through lanes: {dict(lane_outcomes(record))}",
             f"fetches to a file that resumed: {resumed_fetches(record)}",

@@ -1,6 +1,7 @@
 """Analysts who repeat a search of a harsh detector with moving cut values, so that shortlists serve most."""
 
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from itertools import islice
 
 import corrow
 import numpy as np
@@ -105,7 +106,7 @@ KINDS = [reactor, reactor, isolated, off_time, low_threshold, singles, neutrons,
 KINDS += [multiplicity, calibrated, shifted]
 
 
-def sweep(rng, kind):
+def tunings(rng, kind):
     """Most steps stay within a list's margins. Some leave them, or drop a veto or a cut on flags."""
     knobs = dict.fromkeys(KNOBS, 1.0)
     while True:
@@ -146,17 +147,32 @@ def ask(workload, rng, snapshot, spec):
             long_scopes.ask(workload, rng, snapshot, spec, request, ["count", "histogram"], AXIS)
 
 
+def ask_at_once(workload, rng, snapshot, specs):
+    """One sweep, recorded as the single calls whose answers it must give."""
+    op, request = (
+        str(rng.choice(["count", "cut_flow"])),
+        {"snapshot": snapshot.id, "reach": REACH, "swept": True},
+    )
+    with ExitStack() as calls:
+        answers = [calls.enter_context(workload.record.call(op, search=spec, **request)) for spec in specs]
+        for answer, found in zip(answers, snapshot.sweep(specs, output=op), strict=True):
+            answer |= {"count": found} if op == "count" else {"left": list(found.values())}
+
+
 def read(workload, rng):
-    """Each sweep stays on one stretch of history, or follows the watermark."""
+    """Each series of searches stays on one stretch of history, or follows the watermark."""
     db = workload.connect(traffic.READER_TIMEOUT)
     while not workload.stopping.is_set():
         place, follows, end = rng.random(), rng.random() < 0.4, None
-        for spec in sweep(rng, KINDS[rng.integers(len(KINDS))]):
-            if workload.stopping.wait(0.3) or rng.random() < 0.05:
-                break
+        specs = tunings(rng, KINDS[rng.integers(len(KINDS))])
+        while not workload.stopping.wait(0.3) and rng.random() > 0.05:
             with suppress(corrow.Error):
                 snapshot = workload.some_snapshot(rng, db)
                 if follows:
                     end = snapshot.watermark
                 end = end or workload.start + int(place**2 * (snapshot.watermark - workload.start))
-                ask(workload, rng, snapshot, spec | {"times": [[end - 60 * SECOND, end + SECOND]]})
+                scope = {"times": [[end - 60 * SECOND, end + SECOND]]}
+                if rng.random() < 0.1:
+                    ask_at_once(workload, rng, snapshot, [spec | scope for spec in islice(specs, 6)])
+                else:
+                    ask(workload, rng, snapshot, next(specs) | scope)
