@@ -280,7 +280,7 @@ def slow_reads(machines, victim, rng):
 
 @contextmanager
 def short_extents(machines, victim, rng):
-    """It comes back with half of its extents cut short, synced bytes and all, and their tables as they were."""
+    """It comes back with half of its extents cut short, synced bytes too. Their tables stay whole."""
     machines.cut_power([victim])
     for path in extents(victim.node.data):
         if (size := path.stat().st_size) and rng.random() < 0.5:

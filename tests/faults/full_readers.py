@@ -80,7 +80,5 @@ class Readers:
             expected = reference.search(self.events(each.run, each.snapshot.runs[each.run]), each.search)
             if each.digest != digest_of(expected.select(each.search["columns"]).columns):
                 yield f"{each.snapshot.id}: the reference's answer differs: {each.search}"
-        print(
-            f"{len(self.streamed)} runs were streamed, and {len(self.tuned)} of {len(self.waits)} tuned searches answered"
-        )
+        print(f"{len(self.streamed)} streams and {len(self.tuned)} of {len(self.waits)} tuned searches ended")
         print(f"the slowest of those, with their Unix times: {sorted(self.waits, reverse=True)[:5]}")

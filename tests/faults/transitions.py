@@ -23,7 +23,7 @@ def destroy_two(machines, workload, rng):
 
 
 def convert(folder, seed, old_program, nodes=7, cuts=8):
-    """An earlier release takes writes and is stopped. The power then fails while this one converts the disks."""
+    """An earlier release takes writes and stops. The power then fails while this one converts the disks."""
     rng = Random(seed)
     old = mock.patch("corrow.local.node.shutil", which=lambda _: old_program)
     old.start()
