@@ -63,6 +63,18 @@ def convert(arguments):
     return judge(arguments, transitions.convert(*trial))
 
 
+def restore(arguments):
+    """Lose all of a local cluster's catalog under load, recover it from the disks, and check the record."""
+    return judge(arguments, transitions.restore(arguments.folder, arguments.seed))
+
+
+def grow(arguments):
+    """Grow a local cluster from 7 to 12 under load, with faults while it recodes, and check the record."""
+    problems, recoded = transitions.grow(arguments.folder, arguments.seed)
+    print(f"at least {recoded} bytes were recoded")
+    return judge(arguments, problems) or not recoded
+
+
 def status(arguments):
     """Hold each node's status, and `corrow wait`, against the truth while local machines fail."""
     hands = list(itertools.product(arguments.kinds, repeat=2))
@@ -131,6 +143,8 @@ def parse():
     option("old_program", help="corrowd of 0.3.0")
     option("--seed", type=int, default=1)
     option("--nodes", type=int, default=7)
+    for option in [command(restore), command(grow)]:
+        option("--seed", type=int, default=1)
     command(check)
     usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]
     command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=usual)

@@ -112,13 +112,20 @@ class Machine:
 
 
 class Machines(list):
-    def __init__(self, cluster):
+    def __init__(self, cluster, late=0):
         self.cluster = cluster
         shim = build_shim(cluster.folder)
         super().__init__(Machine(node, shim) for node in cluster.nodes)
         nodes = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"]
         self.folders = [node.folder for node in cluster.nodes]
         self.network = Network(cluster.folder / "links", nodes, self.folders)
+        self.late = [self.pop() for _ in range(late)][::-1]
+
+    def add_late_ones(self):
+        self.extend(self.late)
+        for machine in self.late:
+            machine.start()
+        self.recover()
 
     def cut_power(self, machines):
         end_all([machine.node for machine in machines], signal.SIGKILL)
@@ -132,7 +139,7 @@ class Machines(list):
             if not machine.node.running:
                 raise NoRecovery(f"node {machine.id} stopped by itself; see {machine.node.log}")
         try:
-            self.cluster.wait_ready(self.cluster.nodes, seconds)
+            self.cluster.wait_ready([machine.node for machine in self], seconds)
         except corrow.Error as error:
             raise NoRecovery(str(error)) from None
         wait_for_redundancy(self.cluster, [machine.id for machine in self], seconds)
@@ -160,11 +167,14 @@ def wait_for_redundancy(cluster, survivors, seconds=RECOVERY_SECONDS):
 
 
 @contextmanager
-def faulty_cluster(folder, nodes=7, disks=None, **settings):
-    """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""
+def faulty_cluster(folder, nodes=7, disks=None, late=0, **settings):
+    """Ends the nodes whatever happens. Their data is deleted, and their logs stay.
+
+    The last `late` of them wait for `add_late_ones`.
+    """
     cluster = LocalCluster(folder)
     cluster.configure(nodes, SETTINGS | settings, disks)
-    machines = Machines(cluster)
+    machines = Machines(cluster, late)
     try:
         for machine in machines:
             machine.start()

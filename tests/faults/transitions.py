@@ -1,13 +1,16 @@
 """Faults while a cluster changes how its data is stored. Each trial ends with the loss of two machines."""
 
 import itertools
+import shutil
 import time
 from random import Random
 from unittest import mock
 
+from tests.catalog import probes
 from tests.waiting import eventually
 
 from . import checker, large_runs, schedule
+from .faults import power_cut
 from .machines import faulty_cluster
 from .workload import Workload
 
@@ -77,3 +80,76 @@ def shorten(folder, seed, episodes=7):
 
         workload.run(strike, [Workload.write_whole_runs])
     return checker.check(folder / "record")
+
+
+def restore(folder, seed, rounds=2):
+    """All of the catalog is lost in a power cut under load, with two whole disks. The power fails again
+    during the recovery. Odd rounds have no backup."""
+    rng = Random(seed)
+    with faulty_cluster(folder / "cluster", segment_rows=large_runs.SEGMENT_ROWS) as machines:
+        workload = Workload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
+        backup = folder / "backup.db"
+
+        def lose_the_catalog():
+            workload.note("fault", kind="power_cut_and_disks")
+            with power_cut(machines, rng):
+                for victim in rng.sample(machines, 2):
+                    victim.node.wipe()
+                for machine in machines:
+                    shutil.rmtree(machine.node.data / "etcd", ignore_errors=True)
+                    (machine.node.data / "etcd").mkdir(parents=True)
+                    shutil.copy(backup, machine.node.data / "etcd/restore.db")
+
+        def strike():
+            for number in range(rounds):
+                workload.await_batches(30)
+                if number % 2:
+                    backup.write_text("no backup\n")
+                else:
+                    probes.command(machines.cluster, "backup", backup)
+                workload.await_batches(100)
+                lose_the_catalog()
+                with machines.cluster.connect(timeout=PATIENCE) as db:
+                    eventually(lambda: db.status(counters=False).get("restore"), PATIENCE)
+                    with power_cut(machines, rng):
+                        pass
+                    workload.await_batches(1)
+                    machines.recover(PATIENCE)
+                    db.action("agree_to_restore", **db.status(counters=False)["restore"])
+                workload.note("calm")
+            workload.await_batches(100)  # Long enough for the nodes to delete what they take to be spare.
+            destroy_two(machines, workload, rng)
+
+        workload.run(strike, CLIENTS)
+    return checker.check(folder / "record")
+
+
+def grow(folder, seed, episodes=6):
+    """Five machines join seven, and others fail while the copied records are recoded. Also returns the
+    most bytes that the nodes had recoded, as seen after an episode."""
+    rng, settings = (
+        Random(seed),
+        {"segment_rows": large_runs.SEGMENT_ROWS, "repair_bytes_per_second": 4 << 20},
+    )
+    with faulty_cluster(folder / "cluster", 12, late=5, **settings) as machines:
+        workload = Workload(machines.cluster.config, folder / "record", seed, 3000, patience=PATIENCE)
+        recoded = []
+
+        def strike():
+            workload.await_batches(300)
+            machines.add_late_ones()
+            for _ in range(episodes):
+                hand = (
+                    ["power_cut"]
+                    if rng.random() < 0.3
+                    else rng.sample(["kill", "pause", "wipe", "isolate"], 2)
+                )
+                schedule.run_episode(machines, workload, hand, rng.random(), hold=(2, 6))
+                time.sleep(rng.uniform(3, 6))  # Recoding starts once a volume has been left alone.
+                with machines.cluster.connect() as db:
+                    nodes = db.status()["nodes"]
+                recoded.append(sum((node["counters"] or {}).get("recoded_bytes", 0) for node in nodes))
+            destroy_two(machines, workload, rng)
+
+        workload.run(strike, CLIENTS)
+    return checker.check(folder / "record"), max(recoded)
