@@ -65,7 +65,8 @@ def convert(arguments):
 
 def restore(arguments):
     """Lose all of a local cluster's catalog under load, recover it from the disks, and check the record."""
-    return judge(arguments, transitions.restore(arguments.folder, arguments.seed))
+    trial = [arguments.folder, arguments.seed, arguments.nodes, arguments.harsh]
+    return judge(arguments, transitions.restore(*trial))
 
 
 def grow(arguments):
@@ -143,8 +144,10 @@ def parse():
     option("old_program", help="corrowd of 0.3.0")
     option("--seed", type=int, default=1)
     option("--nodes", type=int, default=7)
-    for option in [command(restore), command(grow)]:
+    for option in [command(grow), command(restore)]:
         option("--seed", type=int, default=1)
+    option("--nodes", type=int, default=7)
+    option("--harsh", action="store_true", help=HARSH)
     command(check)
     usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]
     command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=usual)
