@@ -72,11 +72,11 @@ def _ways(snapshot: Snapshot, config: Path) -> dict[str, Callable[[Search], obje
 
 
 def _tables(random: Random, runs: int, bins: int) -> Search:
-    draw = partial(np.random.default_rng(random.getrandbits(32)).uniform, 1 - _SPREAD, 1 + _SPREAD)
+    factors = np.random.default_rng(random.getrandbits(32)).uniform(1 - _SPREAD, 1 + _SPREAD, runs + bins**2)
     edges = [np.linspace(low, _REACH, bins + 1).tolist() for low in (0, -_REACH)]
     return {
-        "scale": {"by": "run", "values": dict(enumerate(draw(runs).tolist(), 1))},
-        "shape": {"by": ["r", "z"], "edges": edges, "values": draw((bins, bins)).tolist()},
+        "scale": {"by": "run", "values": dict(enumerate(factors[:runs].tolist(), 1))},
+        "shape": {"by": ["r", "z"], "edges": edges, "values": factors[runs:].reshape(bins, bins).tolist()},
     }
 
 

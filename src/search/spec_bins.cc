@@ -98,9 +98,10 @@ void add_values(const SpecEntry& list, std::span<const size_t> shape, std::strin
 std::vector<double> read_values(const SpecEntry& entry, const std::vector<size_t>& shape,
                                 std::string_view each) {
   size_t cells = 1;
-  for (size_t length : shape)
-    if ((cells *= length) > kMaxBins)
-      entry.refuse(std::format("this is over the limit of {} cells.", kMaxBins));
+  for (size_t length : shape) {
+    cells *= length;
+    if (cells > kMaxBins) entry.refuse(std::format("this is over the limit of {} cells.", kMaxBins));
+  }
   std::vector<double> values;
   if (entry.json().is_string())
     values = unpacked<double>(entry);
@@ -195,7 +196,7 @@ expr::Expression read_table(const std::string& name, const SpecEntry& table, con
   const bool by_run = place.size() == 1 && place[0].text() == "run" && !table["edges"].given();
   search.tables.push_back(
       std::make_shared<expr::Lookup>(by_run ? read_by_run(name, table) : read_by_edges(name, table, place)));
-  const expr::Expression value = look_up(search.tables.back(), place, place[0].root().span);
+  expr::Expression value = look_up(search.tables.back(), place, place[0].root().span);
   const SpecEntry unit = table["unit"];
   if (!unit.given()) return value;
   if (!expr::find_unit(unit.text()))

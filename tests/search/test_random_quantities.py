@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tests import reference
 from tests.reference.expression import evaluate, exact_sum, real
 from tests.reference.tables import edges_passed
 
@@ -11,16 +12,15 @@ from .harness import check_search, ingest, seeds
 from .random_quantities import QuantitySearches
 
 
-def check_weights(snapshot, spec, expected, axes, weight):
+def check_weights(found, expected, axes, weight):
     scope, shape = expected.scope(), [len(axis["edges"]) + 1 for axis in axes]
     cells = np.ravel_multi_index(
         [edges_passed(axis["edges"], evaluate(axis["of"], scope)) for axis in axes], shape
     )
     weights = real(evaluate(weight, scope))
-    found = snapshot.histogram(axes, weight=weight, **spec)
     for got, terms in [(found.values(flow=True), weights), (found.variances(flow=True), weights * weights)]:
         sums = [exact_sum(terms[cells == cell]) for cell in range(got.size)]
-        np.testing.assert_array_equal(got.ravel(), sums, f"{axes} {weight} {spec}")
+        np.testing.assert_array_equal(got.ravel(), sums, f"{axes} {weight} {expected.spec}")
 
 
 def check_drawn(snapshot, sample, seed, change=lambda _searches, spec: spec):
@@ -28,7 +28,8 @@ def check_drawn(snapshot, sample, seed, change=lambda _searches, spec: spec):
     searches = QuantitySearches(seed, sample)
     spec = change(searches, searches.draw())
     expected = check_search(snapshot, sample.table, spec, f"seed {seed}")
-    check_weights(snapshot, spec, expected, *searches.histogram())
+    axes, weight = searches.histogram()
+    check_weights(snapshot.histogram(axes, weight=weight, **spec), expected, axes, weight)
     return bool(expected)
 
 
@@ -68,6 +69,36 @@ def test_each_calibration_meets_the_shortlists_of_the_last(make_cluster, segment
 
             found += check_drawn(snapshot, sample, seed, recalibrated)
     assert found >= 20
+
+
+def test_a_sweep_over_calibrations_gives_the_single_answers(make_cluster):
+    sample = random_events.dense(np.random.default_rng(0), 400)
+    snapshot = make_cluster(segment_rows=50).connect().load(sample.table)
+    found = 0
+    for seed in seeds(30):
+        searches = QuantitySearches(f"sweep {seed}", sample)
+        spec = searches.draw()
+        changes = [
+            {"tables": searches.tables()},
+            {"define": spec["define"] | {"twice": "3 * e", "low": "e < 4"}},
+        ]
+        changes += [
+            {"prompt": cut} for cut in ["e > 1", "e > 2", "energy * 1.5 > 2", "energy * 2 > 2", "not e < 2"]
+        ]
+        classes = spec.get("classes", {}).items()
+        changes.append(
+            {"classes": {name: each | {"at_least": 4} if "with" in each else each for name, each in classes}}
+        )
+        variants = [spec | change for change in changes]
+        counts = snapshot.sweep(variants)
+        assert counts == [len(reference.Pairs(sample.table, variant)) for variant in variants], spec
+        found += len(set(counts)) > 1
+        axes, weight = searches.histogram()
+        for variant, swept in zip(
+            variants, snapshot.sweep(variants, output="histogram", axes=axes, weight=weight), strict=True
+        ):
+            check_weights(swept, reference.Pairs(sample.table, variant), axes, weight)
+    assert found >= 10
 
 
 @pytest.mark.parametrize("segment_rows", [700, 4_194_304])
