@@ -25,6 +25,7 @@ from bench.harness.selection import Search
 
 _SPECTRUM = {"of": "prompt.energy", "bins": 50, "range": [0, 12]}
 _SHIFTS = [f"{milliseconds / 1000} s" for milliseconds in range(2000, 4000, 2)]
+_LOW = Cuts(prompt=(0.1, 12), delayed=(0.1, 12))  # Millions of pairs.
 _FLAGS = {"count": ["--count"], "cut_flow": ["--cut-flow"], "live_time": ["--live-time"]}
 _FLAGS["histogram"] = ["--histogram", "prompt.energy", "50", "0", "12"]
 
@@ -97,6 +98,7 @@ def _cases(loaded: history.History) -> list[Case]:
         _sweep("thresholds, vetoed", VETOED, "count", _threshold, 0.7, 0.01, 100),
         _sweep("energy scales, vetoed", VETOED, "count", _scale, 0.98, 0.0004, 100),
         _sweep("distances, off-time", OFF_TIME, "count", _distance, 1000, 10, 100),
+        _sweep("distances, low threshold", _LOW, "count", _distance, 3000, 40, 100),
         _sweep("veto radii", VETOED, "count", _radius, 2000, 40, 50),
         _sweep("veto radii, live_time", VETOED, "live_time", _radius, 2000, 40, 50),
         _shifted("no vetoes", STANDARD, "count"),

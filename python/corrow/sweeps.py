@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
+from functools import partial
 from itertools import product
 from math import prod
 from typing import Any
@@ -17,6 +18,7 @@ from corrow.wire import Json
 OUTPUTS = ("count", *summaries.OUTPUTS)
 _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
+_TOO_MUCH = "Split the sweep."
 _SCOPE = ("good_runs", "runs", "times")
 
 
@@ -78,11 +80,9 @@ def reports(
         places.append(place)
     found: dict[int, Json] = {}
     for fixed, places in requests:
-        shared, changes = _factored([keys[place] for place in places])
-        if any(key in own for own in changes for key in _SCOPE):
-            shared, changes = _factored([restrict(keys[place]) for place in places])
-        query = ask(shared | {"skims": fixed["skims"]}, output, **fixed["options"])
-        found |= zip(places, _finish(query, changes, places), strict=True)
+        found |= _ask_for(
+            {place: keys[place] for place in places}, restrict, partial(_query, ask, output, fixed)
+        )
     return [found[place] for place in range(len(searches))]
 
 
@@ -128,13 +128,29 @@ def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
     return shared | {"sweep": changes}
 
 
-def _finish(query: Query, changes: list[Json], places: Sequence[int]) -> list[Json]:
+def _query(ask: Callable[..., Query], output: str, fixed: Json, shared: Json) -> Query:
+    return ask(shared | {"skims": fixed["skims"]}, output, **fixed["options"])
+
+
+def _ask_for(
+    searches: dict[int, Json], restrict: Callable[[Json], Json], query_for: Callable[[Json], Query]
+) -> dict[int, Json]:
+    """By their places in the sweep. What is too much for one request is asked for in halves."""
+    places = list(searches)
+    shared, changes = _factored(list(searches.values()))
+    if any(key in own for own in changes for key in _SCOPE):
+        shared, changes = _factored(list(map(restrict, searches.values())))
+    query = query_for(shared)
     query.vary(changes)
     try:
-        return list(query.finish()["sweep"])
+        return dict(zip(places, query.finish()["sweep"], strict=True))
     except InputError as error:
-        renumbered = re.sub(r"^sweep\[([0-9]+)\]", lambda at: f"sweep[{places[int(at[1])]}]", str(error))
-        raise InputError(renumbered) from None
+        if len(places) == 1 or not str(error).endswith(_TOO_MUCH):
+            named = re.sub(r"^sweep\[([0-9]+)\]", lambda at: f"sweep[{places[int(at[1])]}]", str(error))
+            raise InputError(named) from None
+    halves = places[: len(places) // 2], places[len(places) // 2 :]
+    first, second = (_ask_for({at: searches[at] for at in half}, restrict, query_for) for half in halves)
+    return first | second
 
 
 def _factored(searches: Sequence[Json]) -> tuple[Json, list[Json]]:

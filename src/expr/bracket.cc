@@ -3,6 +3,7 @@
 #include "expr/bracket.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numeric>
@@ -25,6 +26,12 @@ constexpr Rank kLastRank = static_cast<Rank>(std::bit_cast<uint64_t>(kExactInFlo
 double limit_at(Rank rank) {
   const auto size = std::bit_cast<double>(static_cast<uint64_t>(std::abs(rank)) << 32);
   return rank < 0 ? -size : size;
+}
+
+Rank rank_near(double limit) {
+  const auto size =
+      static_cast<Rank>(std::bit_cast<uint64_t>(std::fmin(std::abs(limit), kExactInFloat)) >> 32);
+  return limit < 0 ? -size : size;
 }
 
 bool can_take_limits(const Input& input) {
@@ -106,11 +113,27 @@ class Bracket {
     // A distance is never negative, and nothing is proved of a value that can't be.
     Rank settled = side < 0 && input.source != Source::kColumn ? 0 : kLastRank;
     if (!is_settled(settled)) return std::nullopt;
-    for (Rank open = side > 0 && input.source != Source::kColumn ? -1 : -kLastRank; open + 1 < settled;) {
-      const Rank middle = std::midpoint(open, settled);
-      (is_settled(middle) ? settled : open) = middle;
-    }
+    Rank open = side > 0 && input.source != Source::kColumn ? -1 : -kLastRank;
+    auto try_rank = [&](Rank rank) {
+      if (open < rank && rank < settled) (is_settled(rank) ? settled : open) = rank;
+    };
+    for (double guess : crossings(input, known))
+      for (Rank beside : {-1, 0, 1}) try_rank(rank_near(side * guess) + beside);
+    while (open + 1 < settled) try_rank(std::midpoint(open, settled));
     return side * limit_at(settled) + 0.0;
+  }
+
+  // Where the two sides would meet, at the ends of the tables' ranges, if they were linear in `input`. These
+  // only shorten the bisection.
+  std::array<double, 2> crossings(const Input& input, Assumptions known) const {
+    auto difference_at = [&](double value) {
+      known[input] = ValueSet::between(value, value);
+      const Range left = estimate(*plain_->operands[0], known).range;
+      const Range right = estimate(*plain_->operands[1], known).range;
+      return Range{left.low - right.high, left.high - right.low};
+    };
+    const Range one = difference_at(1), two = difference_at(2);
+    return {1 - one.low / (two.low - one.low), 1 - one.high / (two.high - one.high)};
   }
 
   // That `input` lies to `side` of `limit`. The test's own operator serves, since the limit itself is

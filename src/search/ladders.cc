@@ -75,8 +75,10 @@ size_t Ladders::add_new(const expr::Expression& test) {
     return tests_.size() - 1;
   };
   for (Ladder& ladder : ladders_ | std::views::reverse | std::views::take(kMostLaddersTried)) {
-    // Whatever the bisection finds, it has proved that the rung before implies the test.
-    const auto place = std::ranges::partition_point(ladder, implies_test);
+    // Most tests belong at an end, or on another ladder. Wherever it is, the rung before implies the test.
+    const auto place = !implies_test(ladder.front()) ? ladder.begin()
+                       : implies_test(ladder.back()) ? ladder.end()
+                                                     : std::ranges::partition_point(ladder, implies_test);
     if (place != ladder.begin() && follows(place[-1])) return place[-1];
     if (place == ladder.end() || follows(*place)) return *ladder.insert(place, keep());
   }

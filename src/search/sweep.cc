@@ -40,9 +40,8 @@ Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timelin
     searches_ += planned.places.size();
     bins_ += planned.places.size() * (planned.output->bins() + kBinsPerSlot);
     if (bins_ > kMostBins)
-      fail(Fault::kInput,
-           "sweep: its answers are over the limit of {} numbers in all. Split it, or use fewer {}.",
-           kMostBins, planned.plan.request.axes.empty() ? "runs or intervals" : "bins");
+      fail(Fault::kInput, "sweep: its answers are over the limit of {} numbers in all. Split the sweep.",
+           kMostBins);
   }
 }
 

@@ -195,6 +195,8 @@ def test_a_long_sweep_keeps_its_order_and_names_its_bad_search(db):
     assert snapshot.sweep(iter(searches)) == limits
     assert snapshot.sweep([]) == []
     assert snapshot.sweep([{"runs": np.array([1, 1])}, {"runs": []}, {}]) == [2500, 0, 2500]
+    million = {"of": "prompt.event", "bins": 10**6, "range": [0, 10**6]}
+    assert [each.sum() for each in snapshot.sweep(searches[:5], "histogram", axes=million)] == limits[:5]
     with pytest.raises(InputError, match=r"sweep\[2500\]: prompt.*`evnt`"):
         snapshot.sweep([*searches, {"prompt": "evnt < 3"}])
 
@@ -209,11 +211,6 @@ def test_a_long_sweep_keeps_its_order_and_names_its_bad_search(db):
         ([{}, "energy > 1"], {}, r"sweep\[1\]: a search is a dict"),
         ([{}], {"output": "rows"}, "output is one of count"),
         ([{}], {"output": "histogram"}, "needs one axis"),
-        (
-            [{}] * 5,
-            {"output": "histogram", "axes": {"of": "prompt.event", "bins": 10**6, "range": [0, 10**6]}},
-            "fewer bins",
-        ),
         ({"prompt": "event < 5"}, {}, "a list of searches"),
         ({"prompt": "event < {n}", "sweep": {"m": [1]}}, {}, r"no \{m\}"),
         ({"prompt": "event < {n}", "sweep": {"n": []}}, {}, "a list of values"),
