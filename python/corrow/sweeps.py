@@ -28,7 +28,7 @@ def listed(searches: Any, shared: Json) -> list[Json]:
         searches = _expanded(dict(searches))
     if isinstance(searches, str | bytes) or not isinstance(searches, Iterable):
         raise InputError(f"a sweep takes a list of searches, not {searches!r}")
-    whole = []
+    whole: list[Json] = []
     for search in searches:
         if not isinstance(search, Mapping):
             raise InputError(f"sweep[{len(whole)}]: a search is a dict of its keys, not {search!r}")

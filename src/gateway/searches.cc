@@ -5,6 +5,7 @@
 
 #include "gateway/scatter.h"
 #include "membership/upgrade.h"
+#include "search/shifts.h"
 
 namespace corrow {
 namespace {
@@ -168,6 +169,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   auto timeline = datasets_.resolve(dataset, snapshot);
   const Stretch stretch = parse_stretch(request, timeline->rows());
   request.erase(kVariantsKey);
+  condense_shifts(request);
   Query query{.user = caller.user,
               .dataset = dataset,
               .snapshot = timeline->snapshot,

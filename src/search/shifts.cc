@@ -93,6 +93,19 @@ std::vector<Offsets> Shifts::stretches(Offsets window) const {
   return stretches;
 }
 
+Json Shifts::to_json() const {
+  const Nanos step = all_.size() > 1 ? all_[1] - all_[0] : 1;
+  auto is_uneven = [&](Nanos shift, Nanos next) { return next - shift != step; };
+  if (std::ranges::adjacent_find(all_, is_uneven) != all_.end()) return all_;
+  return {{"from", all_.front()}, {"step", step}, {"count", all_.size()}};
+}
+
+void condense_shifts(Json& request) {
+  const auto search = request.find("search");
+  if (search == request.end() || !search->contains("shifts")) return;
+  if (Json& shifts = (*search)["shifts"]; !shifts.is_null()) shifts = Shifts({shifts, "shifts"}).to_json();
+}
+
 Exposure::Exposure(const Shifts& shifts, const TimeSet& later) : shifts_(shifts) {
   uint64_t total = 0;
   for (const auto& [start, end] : later) {

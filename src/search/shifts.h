@@ -23,12 +23,17 @@ class Shifts {
   std::vector<Offsets> stretches(Offsets window) const;
   // The sum of those from index `first` to before `end`, which may wrap.
   uint64_t sum(size_t first, size_t end) const { return sums_[end] - sums_[first]; }
+  // The form of them that is quickest to read.
+  Json to_json() const;
 
  private:
   std::vector<Nanos> all_;
   std::vector<uint64_t> sums_;
   double per_nanosecond_ = 0;
 };
+
+// Puts a request's shifts in that form, for the many nodes that will read it. Throws kInput.
+void condense_shifts(Json& request);
 
 // How much of some times lies in `later` once it is shifted, summed over the shifts.
 class Exposure {

@@ -11,6 +11,7 @@ from corrow import InputError, read_search
 from . import random_events
 from .harness import check_search, ingest, seeds
 from .random_events import EPOCH, MS, SECOND, US
+from .random_quantities import QuantitySearches
 from .random_searches import Searches
 
 
@@ -49,6 +50,13 @@ def test_sparse_events_with_shortlists(make_cluster):
     assert listed >= 5
 
 
+def test_searches_with_tables_and_sums(make_cluster):
+    sample = random_events.dense(np.random.default_rng(0), 300)
+    snapshot = make_cluster(segment_rows=20).connect().load(sample.table)
+    specs = [draw_shifted(QuantitySearches(f"shifts {seed}", sample)) for seed in seeds(60)]
+    assert sum(bool(check_search(snapshot, sample.table, spec)) for spec in specs) >= 10
+
+
 def test_pages_end_anywhere_among_overlapping_windows(db):
     sample = random_events.dense(np.random.default_rng(0), 1500, step=1)
     spec = {"window": [0, 60], "shifts": {"from": 0, "step": 2, "count": 40}, "where": "dt != 7 ns"}
@@ -75,8 +83,8 @@ def test_count_over_exposure_is_the_rate_of_the_true_accidentals(db):
         muons_and_singles(np.random.default_rng(0), seconds), live=[[EPOCH, EPOCH + seconds * SECOND]]
     )
     search = read_search(Path(__file__).parents[2] / "examples/daya-bay-h.toml")
-    # The prompt too is then clear of the neutrons, and every pair on time is an accidental.
-    search["vetoes"].append({"events": "muon", "window": ["prompt - 400 us", "delayed"]})
+    # Its vetoes are measured from the delayed event, but on time they remove the prompt neutrons too.
+    # Those are over half of all prompts, so a shifted search that kept them would give twice the rate.
     shifts = {"from": "2 s", "step": 2 * MS, "count": 1000}
 
     def rate(**more):

@@ -15,6 +15,7 @@ from tests.counters import total
 from . import random_events
 from .harness import ingest, seeds
 from .random_events import ENERGIES, EPOCH, MS
+from .random_quantities import QuantitySearches
 from .random_searches import Searches, duration
 from .test_live_time import draw_exact, load_with_gaps
 
@@ -70,8 +71,8 @@ def check_sweep(snapshot, table, searches):
     return len(set(counts)) > 1
 
 
-def draw_sweep(seed, sample, limit=None):
-    searches, draw = Searches(f"sweep {seed}", sample), random.Random(f"sweep {seed}")
+def draw_sweep(seed, sample, limit=None, kind=Searches):
+    searches, draw = kind(f"sweep {seed}", sample), random.Random(f"sweep {seed}")
     sweep = []
     for _ in range(draw.choice([1, 1, 3])):
         spec = searches.draw()
@@ -106,6 +107,13 @@ def test_sparse_events_with_shortlists(sparse):
         sum(check_sweep(snapshot, sample.table, draw_sweep(n, sample, "energy > 0.6")) for n in seeds(40))
         >= 10
     )
+
+
+def test_searches_with_tables_and_sums(make_cluster):
+    sample = random_events.dense(np.random.default_rng(0), 300)
+    snapshot = make_cluster(segment_rows=20).connect().load(sample.table)
+    sweeps = [draw_sweep(seed, sample, kind=QuantitySearches) for seed in seeds(30)]
+    assert sum(check_sweep(snapshot, sample.table, sweep) for sweep in sweeps) >= 5
 
 
 def test_a_burst_that_takes_many_pages(db):
