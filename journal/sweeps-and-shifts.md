@@ -60,6 +60,10 @@ share a pass, and a page ends where the slowest of them stops.
 Tests that imply each other form a ladder, and a pair finds its rung by bisection. With millions of pairs, 100 distances cost 2.9 times
 one. A veto that varies is run once in its widest form, and its matches climb a ladder of their own. So do the matches of probes.
 
+A sweep that followed a single search was first taken for its next step, and got twice their distance as a margin. With millions of
+pairs that list was too large to keep, and every warm sweep read the bands: 83 times one. Sweeps and single searches still use each
+other's lists, but no longer widen by each other.
+
 | 100 variants against one, CPU | First | Warm |
 |---|---|---|
 | Distances, with vetoes | 0.8 | 2.4 |

@@ -47,6 +47,8 @@ struct Envelope {
   // stricter.
   SearchSpec search;
   size_t loose_vetoes = 0;
+  // A whole sweep has come with all its values. Its distance from a single search is no sign of more to come.
+  bool of_sweep = false;
   Outline founder;                   // Of the first search of its kind.
   std::vector<expr::Range> asked;    // For each limit, the values that it was made for.
   std::vector<expr::Range> covered;  // The same with the margins.

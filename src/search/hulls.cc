@@ -27,11 +27,16 @@ bool all_same(std::span<const Expression> cuts) {
                              [&](const Expression& cut) { return &cut.root() == &cuts.front().root(); });
 }
 
-template <class Join>
-LookSpec with_cuts_joined(std::span<const LookSpec* const> looks, Classes classes, Join join) {
+// `earlier` orders the starts of windows so that the one to take comes first.
+template <class Join, class Order>
+LookSpec joined_look(std::span<const LookSpec* const> looks, Classes classes, Join join, Order earlier) {
   LookSpec made = *looks.front();
   for (auto cut : {&LookSpec::events, &LookSpec::where})
     made.*cut = join(Cuts(std::from_range, looks | std::views::transform(cut)), classes);
+  for (const LookSpec* look : looks) {
+    made.from.offset = std::min(made.from.offset, look->from.offset, earlier);
+    made.to.offset = std::max(made.to.offset, look->to.offset, earlier);
+  }
   return made;
 }
 
@@ -87,21 +92,11 @@ Cuts beyond(const Expression& hull, const Expression& cut, Classes classes) {
 }
 
 LookSpec widest(std::span<const LookSpec* const> looks, Classes classes) {
-  LookSpec made = with_cuts_joined(looks, classes, loosest);
-  for (const LookSpec* look : looks) {
-    made.from.offset = std::min(made.from.offset, look->from.offset);
-    made.to.offset = std::max(made.to.offset, look->to.offset);
-  }
-  return made;
+  return joined_look(looks, classes, loosest, std::less());
 }
 
 LookSpec narrowest(std::span<const LookSpec* const> looks, Classes classes) {
-  LookSpec made = with_cuts_joined(looks, classes, strictest);
-  for (const LookSpec* look : looks) {
-    made.from.offset = std::max(made.from.offset, look->from.offset);
-    made.to.offset = std::min(made.to.offset, look->to.offset);
-  }
-  return made;
+  return joined_look(looks, classes, strictest, std::greater());
 }
 
 }  // namespace corrow

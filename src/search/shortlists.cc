@@ -131,11 +131,15 @@ const ListMaker* Shortlists::maker_for(RowRange rows, Reader& reader) {
   std::unique_lock lock(mutex_);
   if (!begun_.insert(rows.first).second) return nullptr;
   if (!maker_) {
+    const bool of_sweep = plan_.request.stands_for_several;
     std::vector<const Envelope*> relatives;
     for (const auto& recipe : fits_ | std::views::keys)
-      if (recipe->envelope.is_for(outline_)) relatives.push_back(&recipe->envelope);
+      if (recipe->envelope.is_for(outline_) && recipe->envelope.of_sweep == of_sweep)
+        relatives.push_back(&recipe->envelope);
     lock.unlock();
-    auto made = std::make_unique<ListMaker>(plan_, role_, envelope_for(question_, relatives, rows, reader));
+    Envelope envelope = envelope_for(question_, relatives, rows, reader);
+    envelope.of_sweep = of_sweep;
+    auto made = std::make_unique<ListMaker>(plan_, role_, std::move(envelope));
     lock.lock();
     if (!maker_) maker_ = std::move(made);
   }
