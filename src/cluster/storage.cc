@@ -4,6 +4,7 @@
 #include "cluster/operations.h"
 #include "repair/disk_keeper.h"
 #include "repair/inspector.h"
+#include "repair/recoder.h"
 #include "repair/repairer.h"
 #include "repair/salvage.h"
 #include "repair/sweeper.h"
@@ -72,6 +73,7 @@ struct Storage::State {
   cluster::DiskKeeper keeper{context, locks};
   cluster::Sweeper sweeper{context, locks};
   cluster::Repairer repairer{context, reader, locks};
+  cluster::Recoder recoder{context, reader};
   std::jthread upkeep;  // Stopping it stops all the work that it started.
   std::jthread losses;  // Apart from the upkeep, which may be waiting for the very disk.
 };
@@ -93,6 +95,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
     state->inspector.tick(stop);
     state->sweeper.tick(stop);
     state->keeper.tidy();
+    state->recoder.tick(stop);
   });
   state_->losses =
       run_periodically("lost disks", disk_options(state_->options).period / 2,

@@ -71,7 +71,8 @@ void Sweeper::publish_tally() {
   context_.counters["restore_spare_bytes"] = total(&Tally::spare_bytes);
 }
 
-Sweeper::Tally Sweeper::tally_foreign(uint64_t id, const Volume* volume) {
+Sweeper::Tally Sweeper::tally_foreign(uint64_t id) {
+  const VolumePtr volume = find_volume(context_.catalog.view(), id);
   Tally tally;
   for (const FragmentStore::Entry& entry : context_.store.list(id))
     tally.add(entry, volume && contains(volume->committed(), entry.id.object));
@@ -92,7 +93,7 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
     if (!on_hold_) {
       sweep_foreign(id, memory);
     } else if (changed) {
-      memory.tally = tally_foreign(id, volume.get());
+      memory.tally = tally_foreign(id);
     }
   } else if (changed || (!on_hold_ && !memory.leftovers.empty())) {
     memory.foreign_since.reset();

@@ -41,7 +41,7 @@ class Sweeper {
 
   void visit(uint64_t id, Memory& memory);
   void offer_stranded(uint64_t id, const Volume& volume);
-  Tally tally_foreign(uint64_t id, const Volume* volume);
+  Tally tally_foreign(uint64_t id);
   void publish_tally();
   void sweep_foreign(uint64_t id, Memory& memory);
   void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);

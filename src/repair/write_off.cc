@@ -65,6 +65,15 @@ void write_off(Context context, const Order& order) { (order.undoes() ? undo : d
 bool corrow::has_write_offs(const CatalogView& view) { return view.find(cluster::kLastWriteOff) != nullptr; }
 
 bool corrow::is_written_off(const CatalogView& view, ObjectId object) {
-  const auto volume = view.read<cluster::Volume>(cluster::volume_key(object.volume));
-  return volume && contains(volume->written_off(), object.number);
+  using namespace cluster;
+  const auto lost_in = [&](uint64_t id) {
+    const auto volume = view.read<Volume>(volume_key(id));
+    return volume ? volume->written_off() : NumberSet();
+  };
+  // Only its map says which stripes hold the object, so any of them counts.
+  if (const auto recoded = view.read<Volume>(recoded_key(object.volume))) {
+    return std::ranges::any_of(recoded->recoding().objects(),
+                               [&](const auto& each) { return !is_empty(lost_in(each.first) & each.second); });
+  }
+  return contains(lost_in(object.volume), object.number);
 }

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "snapshots/recently_used.h"
+#include "base/recently_used.h"
 #include "snapshots/snapshot_id.h"
 
 namespace corrow::dataset {

@@ -2,11 +2,19 @@
 
 #include <algorithm>
 
+#include "base/plain.h"
+
 namespace corrow::cluster {
 namespace {
 
 constexpr int kTries = 3;
 constexpr Duration kLatestRetry = 5s;
+
+bool is_in_stripes(const Want& want) { return want.outcome == kUnreadable && is_recoded(*want.volume); }
+
+[[noreturn]] void fail_as_gone(FragmentId id) {
+  fail(Fault::kRetry, "object {} of volume {:016x} is no longer stored", id.object, id.volume);
+}
 
 // Keeps this node's copy of the last object open. Any copy will do, since the caller has the checksum.
 class Session : public ByteSource {
@@ -45,7 +53,7 @@ const Want* Reader::find_volumes(std::span<Want> wants) {
   for (Want& want : wants) {
     const FragmentId& id = want.range.id;
     const auto [at, fresh] = found.try_emplace(id.volume);
-    if (fresh) at->second = view.get<Volume>(volume_key(id.volume));
+    if (fresh) at->second = find_volume(view, id.volume);
     if (!at->second || !contains(at->second->committed(), id.object)) return &want;
     want.volume = at->second;
   }
@@ -60,8 +68,60 @@ bool Reader::gather(std::span<Want> wants) {
     if (result == Gather::Result::kCutOff || tries == kTries || Clock::now() - start > kLatestRetry)
       return false;
     state_.context.catalog.sync();
-    if (find_volumes(wants)) return false;
+    if (find_volumes(wants) || std::ranges::any_of(wants, is_in_stripes)) return false;
   }
+}
+
+void Reader::require_volumes(std::span<Want> wants) {
+  const Want* unknown = find_volumes(wants);
+  if (unknown) {
+    state_.context.catalog.sync();
+    unknown = find_volumes(wants);
+  }
+  if (unknown || std::ranges::any_of(wants, [](const Want& want) {
+        return want.range.id.index >= want.volume->data_fragments();
+      })) {
+    fail(Fault::kInput,
+         "an address names nothing that this cluster stores; take addresses from its searches");
+  }
+}
+
+std::shared_ptr<const StripeMap> Reader::map_of(const Volume& recoded) {
+  const Address address = from_record(recoded.recoding().map());
+  if (std::lock_guard lock(maps_mutex_); const auto known = maps_.find(address)) return *known;
+  Bytes bytes(address.length, 0);
+  read(address, bytes);
+  Stripes stripes;
+  check(stripes.ParseFromString(bytes), "a map with a sound checksum can be parsed");
+  const auto map = std::make_shared<const StripeMap>(stripes);
+  std::lock_guard lock(maps_mutex_);
+  maps_.insert(address, map, map->bytes());
+  return map;
+}
+
+std::vector<Want> Reader::follow_recodings(std::vector<Want>& wants) {
+  const auto moved = std::ranges::stable_partition(wants, std::not_fn(is_in_stripes));
+  std::map<uint64_t, std::shared_ptr<const StripeMap>> maps;
+  std::vector<Want> cut, pieces;
+  for (const Want& want : moved) {
+    const auto& [id, offset, length, sum, purpose] = want.range;
+    auto& map = maps[id.volume];
+    if (!map) map = map_of(*want.volume);
+    const auto found = map->translate({id.volume, id.object, 0, offset, length});
+    if (!found) fail_as_gone(id);
+    if (found->size() != 1) cut.push_back(want);
+    std::span<char> room = want.out;
+    for (const Address& piece : *found) {
+      const Range range{{piece.volume, piece.object, piece.fragment}, piece.offset, piece.length, sum,
+                        found->size() == 1 ? Range::kRecord : Range::kRebuild};
+      pieces.push_back({.range = range, .out = room.first(piece.length)});
+      room = room.subspan(piece.length);
+    }
+  }
+  if (find_volumes(pieces)) fail_as_gone(moved.front().range.id);
+  wants.erase(moved.begin(), moved.end());
+  wants.append_range(pieces);
+  return cut;
 }
 
 void Reader::read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) {
@@ -74,18 +134,20 @@ void Reader::read_many(std::span<const Address> addresses, std::span<const std::
     wants.push_back(
         {.range = {id, address.offset, address.length, address.checksum}, .out = room.first(address.length)});
   }
-  const Want* unknown = find_volumes(wants);
-  if (unknown) {
-    state_.context.catalog.sync();
-    unknown = find_volumes(wants);
+  require_volumes(wants);
+  std::vector<Want> cut;
+  bool filled = false;
+  // A volume may be recoded while it is read.
+  do {
+    if (std::ranges::any_of(wants, is_in_stripes)) cut.append_range(follow_recodings(wants));
+    filled = gather(wants);
+  } while (!filled && std::ranges::any_of(wants, is_in_stripes));
+  if (filled) {
+    for (const Want& want : cut) {
+      if (checksum(bytes_of(want.out)) != want.range.checksum) fail_as_gone(want.range.id);
+    }
+    return;
   }
-  if (unknown || std::ranges::any_of(wants, [](const Want& want) {
-        return want.range.id.index >= want.volume->data_fragments();
-      })) {
-    fail(Fault::kInput,
-         "an address names nothing that this cluster stores; take addresses from its searches");
-  }
-  if (gather(wants)) return;
   const Want& unread = *std::ranges::find(wants, kUnreadable, &Want::outcome);
   const FragmentId& lost = unread.range.id;
   if (contains(unread.volume->written_off(), lost.object)) {
@@ -107,7 +169,7 @@ void Reader::read(const Address& address, std::span<char> out) {
     read_many({&address, 1}, {&out, 1});
   } catch (const Error& error) {
     if (error.fault() != Fault::kInput) throw;
-    fail(Fault::kRetry, "object {} of volume {:016x} is no longer stored", address.object, address.volume);
+    fail_as_gone({address.volume, address.object});
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "base/recently_used.h"
 #include "volumes/gather.h"
+#include "volumes/stripe_map.h"
 
 namespace corrow::cluster {
 
@@ -21,8 +23,17 @@ class Reader : public ObjectReader {
  private:
   // Returns the first want, if any, that names nothing committed.
   const Want* find_volumes(std::span<Want> wants);
+  // Throws kInput.
+  void require_volumes(std::span<Want> wants);
+  std::shared_ptr<const StripeMap> map_of(const Volume& recoded);
+  // Turns those in recoded volumes into wants of their stripes. Returns the ones that it cut into pieces.
+  std::vector<Want> follow_recodings(std::vector<Want>& wants);
+
+  static constexpr size_t kMapBytes = 256 << 20;
 
   ReadState state_;
+  std::mutex maps_mutex_;
+  RecentlyUsed<Address, std::shared_ptr<const StripeMap>> maps_{kMapBytes};
 };
 
 }  // namespace corrow::cluster

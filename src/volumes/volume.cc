@@ -16,6 +16,31 @@ void visit_volumes(const CatalogView& view, std::string_view prefix, const Volum
 
 std::string volume_key(uint64_t volume) { return std::format("{}{:016x}", kVolumePrefix, volume); }
 
+std::string recoded_key(uint64_t volume) { return std::format("recoded/{:016x}", volume); }
+
+VolumePtr find_volume(const CatalogView& view, uint64_t id) {
+  VolumePtr recoded = tier_of(id) == kRaw ? view.get<Volume>(recoded_key(id)) : nullptr;
+  return recoded ? recoded : view.get<Volume>(volume_key(id));
+}
+
+void put_recoded(Transaction& transaction, uint64_t id, Volume volume) {
+  volume.clear_slots();
+  volume.clear_slot_bytes();
+  transaction.erase(volume_key(id));
+  transaction.put(recoded_key(id), std::move(volume));
+}
+
+void release_stripes(Transaction& transaction, Volume& volume) {
+  if (!volume.has_recoding()) return;
+  for (const auto& [id, objects] : volume.recoding().objects()) {
+    edit_volume(transaction, id, [&objects](Volume& target) {
+      *target.mutable_released() = target.released() | (objects & target.committed());
+      return true;
+    });
+  }
+  volume.mutable_recoding()->clear_objects();
+}
+
 uint64_t volume_id(std::string_view key) {
   return leading_number<uint64_t>(key.substr(kVolumePrefix.size()), 16);
 }
@@ -72,6 +97,9 @@ std::optional<int> slot_inherited_by(const Volume& volume, NodeId node) {
 namespace corrow {
 
 Commit commit_object(Transaction& transaction, ObjectId object) {
+  // Nothing more is ever committed in a recoded volume, and its first record is erased as that one is put.
+  const auto recoded = transaction.unguarded().get<cluster::Volume>(cluster::recoded_key(object.volume));
+  if (recoded) return contains(recoded->committed(), object.number) ? Commit::kAlready : Commit::kSealed;
   Commit outcome = Commit::kSealed;  // Also for a volume that was sealed, emptied and erased.
   cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
     if (contains(volume.committed(), object.number)) {
@@ -86,11 +114,15 @@ Commit commit_object(Transaction& transaction, ObjectId object) {
 }
 
 void release_object(Transaction& transaction, ObjectId object) {
-  cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
-    if (!contains(live_objects(volume), object.number)) return false;
-    *volume.mutable_released() = volume.released() | cluster::set_of({object.number});
-    return true;
-  });
+  using namespace cluster;
+  const bool recoded = transaction.unguarded().find(recoded_key(object.volume)) != nullptr;
+  const std::string key = recoded ? recoded_key(object.volume) : volume_key(object.volume);
+  const VolumePtr stored = transaction.get<Volume>(key);
+  if (!stored || !contains(live_objects(*stored), object.number)) return;
+  Volume volume = *stored;
+  *volume.mutable_released() = volume.released() | set_of({object.number});
+  if (!has_live_objects(volume)) release_stripes(transaction, volume);
+  transaction.put(key, std::move(volume));
 }
 
 bool is_released(const CatalogView& view, ObjectId object) {

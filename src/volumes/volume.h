@@ -19,6 +19,16 @@ inline constexpr std::string_view kVolumePrefix = "volume/";
 std::string volume_key(uint64_t volume);
 uint64_t volume_id(std::string_view key);
 
+// A recoded volume has its record here instead. So to repair, sweeping and the status it is simply gone.
+std::string recoded_key(uint64_t volume);
+inline bool is_recoded(const Volume& volume) { return volume.recoding().has_map(); }
+// The record under either key, or null.
+VolumePtr find_volume(const CatalogView& view, uint64_t id);
+// `volume` names its map.
+void put_recoded(Transaction& transaction, uint64_t id, Volume volume);
+// Releases what the latest attempt to recode the volume has written. The caller writes `volume`.
+void release_stripes(Transaction& transaction, Volume& volume);
+
 // Calls its argument for every volume. That runs under a view of the catalog, so it must take no other. There
 // can be hundreds of thousands, and only those whose pointer it copies stay in memory.
 using VolumeVisit = std::function<void(uint64_t id, const VolumePtr& volume)>;

@@ -11,12 +11,13 @@ class Writer : public ObjectWriter {
   ObjectId write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) override;
   Pack write_pack(std::span<const std::string_view> records, std::string_view label,
                   const Persistence& persistence) override;
+  // How packs would be written now.
+  Code raw_code() const;
 
  private:
   // One try, on one volume. Throws kRetry.
   ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
                  size_t uncached, int tries);
-  Code raw_code() const;
 
   Context context_;
   OpenVolumes segments_{context_, kIndex};

@@ -107,6 +107,10 @@ class KvLink : public Kv {
   // This share of commits time out: half of them before they land, and half after.
   void lose_commits(double share) { loss_ = share; }
 
+  // Severs the link once this many more commits have landed, before the reply to the last.
+  void sever_after(int commits) { commits_left_ = commits; }
+  bool is_severed() const { return severed_; }
+
   // How many linearizable reads were asked for.
   size_t reads() const { return reads_; }
 
@@ -121,6 +125,10 @@ class KvLink : public Kv {
     const double draw = this->draw();
     if (draw < loss_ / 2) fail(Fault::kRetry, "the commit was lost");
     auto revision = reach().commit(guards, changes);
+    if (revision && commits_left_ > 0 && --commits_left_ == 0) {
+      sever();
+      reach();
+    }
     if (draw < loss_) fail(Fault::kRetry, "the commit's reply was lost");
     return revision;
   }
@@ -152,6 +160,7 @@ class KvLink : public Kv {
   Kv& store_;
   std::atomic<bool> cut_ = false;
   std::atomic<bool> severed_ = false;
+  std::atomic<int> commits_left_ = 0;
   std::atomic<double> loss_ = 0;
   std::atomic<size_t> reads_ = 0;
   std::mutex mutex_;

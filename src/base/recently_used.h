@@ -5,7 +5,7 @@
 #include <optional>
 #include <ranges>
 
-namespace corrow::dataset {
+namespace corrow {
 
 // The few most recently used values, up to a total weight, and always the last. Not thread-safe.
 template <class Key, class Value>
@@ -41,4 +41,4 @@ class RecentlyUsed {
   std::list<Entry> entries_;
 };
 
-}  // namespace corrow::dataset
+}  // namespace corrow

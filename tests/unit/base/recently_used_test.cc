@@ -1,8 +1,8 @@
-#include "snapshots/recently_used.h"
+#include "base/recently_used.h"
 
 #include <gmock/gmock.h>
 
-namespace corrow::dataset {
+namespace corrow {
 namespace {
 
 TEST(RecentlyUsed, KeepsTheLatestUsedThatFitAndAlwaysTheLast) {
@@ -21,4 +21,4 @@ TEST(RecentlyUsed, KeepsTheLatestUsedThatFitAndAlwaysTheLast) {
 }
 
 }  // namespace
-}  // namespace corrow::dataset
+}  // namespace corrow
