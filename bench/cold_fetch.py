@@ -1,0 +1,141 @@
+"""Fetching scattered 63 kB records that are in no cache: many at once, and 40 at a time beside other work.
+
+Without --config it starts a cluster, loads it, and takes its files out of the kernel's cache. With --config,
+use the step `load` once, and empty every machine's cache before each other step. No record is fetched twice.
+"""
+
+import multiprocessing
+import os
+import time
+from argparse import ArgumentParser, Namespace
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import corrow
+import numpy as np
+import pyarrow as pa
+
+from bench.harness import report, setup
+from bench.harness.answers import check_records
+from bench.harness.daq import Daq
+from bench.harness.detector import FULL_RECORD_BYTES, Detector
+
+
+def _detector(options: Namespace) -> Detector:
+    return setup.detector(options, run_seconds=5, raw_bytes=FULL_RECORD_BYTES)
+
+
+def _shuffled(config: Path) -> pa.Table:
+    with corrow.connect(config) as db:
+        stored = db.snapshot().search().table.select(["prompt_address", "prompt_run", "prompt_event"])
+    return stored.take(np.random.default_rng().permutation(len(stored)))
+
+
+def _fetch(config: Path, events: pa.Table, detector: Detector) -> int:
+    with corrow.connect(config, timeout=600) as db:
+        records = db.fetch(events["prompt_address"])
+        return check_records(records, events["prompt_run"], events["prompt_event"], detector)
+
+
+def _clients(count: int) -> ProcessPoolExecutor:
+    pool = ProcessPoolExecutor(count, multiprocessing.get_context("spawn"))
+    list(pool.map(time.sleep, [1] * count))
+    return pool
+
+
+def _small_fetches(config: Path, events: pa.Table, seconds: float) -> list[float]:
+    """Four a second, or one after another if they take longer."""
+    taken: list[float] = []
+    with corrow.connect(config) as db:
+        for first in range(0, min(len(events), int(seconds * 4 * 40)), 40):
+            start = time.perf_counter()
+            list(db.fetch(events["prompt_address"][first : first + 40]))
+            taken.append(time.perf_counter() - start)
+            time.sleep(max(0, 0.25 - taken[-1]))
+    return taken
+
+
+def load(config: Path, options: Namespace) -> None:
+    detector = _detector(options)
+    detector.load(config, detector.runs_for(options.stored))
+
+
+def bulk(config: Path, options: Namespace) -> None:
+    events, db = _shuffled(config)[: options.records], corrow.connect(config)
+    share = -(-len(events) // options.clients)
+    shares = [events.take(range(first, min(first + share, len(events)))) for first in range(0, len(events), share)]
+    before = setup.counter(db, "raw_disk_reads")
+    with _clients(len(shares)) as pool:
+        start = time.perf_counter()
+        for fetched in [pool.submit(_fetch, config, each, _detector(options)) for each in shares]:
+            fetched.result()
+        seconds = time.perf_counter() - start
+    report.note(f"{len(events):,} records, {len(shares)} at once", f"{len(events) / seconds:,.0f} a second")
+    reads = setup.counter(db, "raw_disk_reads") - before
+    report.at_most("reads that the nodes asked of their disks", [reads / len(events)], 1.2, "for each record")
+
+
+def small(config: Path, options: Namespace) -> None:
+    report.latencies("40 records", _small_fetches(config, _shuffled(config), options.seconds))
+
+
+def ingest(config: Path, options: Namespace) -> None:
+    delays = _daq(config, options).record()
+    report.latencies(f"{options.megabytes:g} MB/s", delays)
+    report.at_most("acknowledgement p99", [report.p99(delays)], 0.5, "s")
+    bursting = setup.detector(options, shower=2, raw_bytes=1000)
+    delays = Daq(config, f"burst-{time.time_ns()}", bursting, 1, 14, options.batch_seconds).record()
+    report.latencies("100 kHz for 10 s, none refused", delays)
+
+
+def _daq(config: Path, options: Namespace) -> Daq:
+    hz = max(0, options.megabytes * 1e6 / FULL_RECORD_BYTES - 65)
+    steady = setup.detector(options, low_energy_hz=hz, raw_bytes=FULL_RECORD_BYTES)
+    return Daq(config, f"live-{time.time_ns()}", steady, 1, options.seconds, options.batch_seconds)
+
+
+def mixed(config: Path, options: Namespace) -> None:
+    events = _shuffled(config)
+    with _clients(1) as pool, _daq(config, options).in_background() as recorded:
+        large = pool.submit(_fetch, config, events.take(range(options.records)), _detector(options))
+        taken = _small_fetches(config, events[options.records :], options.seconds)
+        report.note("the bulk fetch", "ended early: ask for more --records" if large.done() else "ran throughout")
+        large.result()
+    report.latencies(f"ingest at {options.megabytes:g} MB/s", recorded.result())
+    report.latencies("40 records beside both", taken)
+    report.at_most("their p99", [report.p99(taken)], 0.25, "s")
+
+
+_STEPS: dict[str, Callable[[Path, Namespace], None]] = {
+    step.__name__: step for step in (load, bulk, small, mixed, ingest)
+}
+
+
+def add_arguments(parser: ArgumentParser) -> None:
+    setup.add_arguments(parser, cores=32)
+    parser.set_defaults(nodes=12)
+    parser.add_argument("--config", type=Path, help="of a running cluster; give --seed as for its load")
+    parser.add_argument("--steps", nargs="+", choices=_STEPS, default=["load", "bulk", "small", "mixed"])
+    parser.add_argument("--stored", type=float, default=100_000, help="records to load")
+    parser.add_argument("--records", type=int, default=10_000, help="in a bulk fetch")
+    parser.add_argument("--clients", type=int, default=1, help="processes that share the step `bulk`")
+    parser.add_argument("--seconds", type=int, default=20, help="of ingest, and of fetches of 40")
+    parser.add_argument("--megabytes", type=float, default=90, help="of ingest a second")
+    parser.add_argument("--batch-seconds", type=float, default=0.1, help="of detector time in a batch")
+
+
+def _evict(folder: Path) -> None:
+    for path in folder.glob("*/data/objects/*/extents/*.extent"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def run(options: Namespace) -> None:
+    with ExitStack() as stack:
+        cluster = None if options.config else stack.enter_context(setup.cluster(options))
+        for step in options.steps:
+            if cluster:
+                _evict(cluster.folder)
+            _STEPS[step](cluster.config if cluster else options.config, options)
