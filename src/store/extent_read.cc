@@ -1,6 +1,7 @@
 #include "store/extent_read.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 
@@ -33,9 +34,12 @@ class Window : public File {
     if (offset >= held_.begin && offset + out.size() <= held_.end) {
       std::copy_n(bytes_.get() + (offset - held_.begin), out.size(), out.data());
     } else if (!out.empty()) {
+      ++disk_reads;
       turn_.read(out.size(), [&] { file_->read(offset, out); });
     }
   }
+
+  int disk_reads = 0;
 
   void write(uint64_t, std::string_view) override { refuse(); }
   void sync() override { refuse(); }
@@ -96,7 +100,9 @@ void read_extent(Extent& extent, std::span<FragmentRead> reads, DiskQueue::Turn&
       span.end = std::max(span.end, last->span.end);
     }
     if (last - first > 1 || !first->read->checksum) window->hold(span);
-    for (; first != last; ++first) first->make();
+    for (const Placed& each : std::span(first, last)) each.make();
+    first->read->disk_reads = std::exchange(window->disk_reads, 0);
+    first = last;
   }
 }
 

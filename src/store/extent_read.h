@@ -13,6 +13,7 @@ struct FragmentRead {
   // With it the read is as FragmentFile::read(), and without as read_blocks().
   std::optional<uint32_t> checksum;
   std::optional<uint32_t> length;  // That of the whole fragment. It is set once `out` is filled and sound.
+  int disk_reads = 0;              // Those made for it. Of neighbours, the first counts them all.
 };
 
 // Makes the reads in the order of the file, and neighbours as one. It leaves off once `stop` is set. Throws

@@ -33,6 +33,7 @@ Holder::Holder(Context context, std::function<void(FragmentId)> suspect)
       suspect_(std::move(suspect)),
       bytes_read_{&context.counters["index_bytes_read"], &context.counters["raw_bytes_read"]},
       records_read_(context.counters["raw_records_read"]),
+      disk_reads_(context.counters["raw_disk_reads"]),
       repair_bytes_read_(context.counters["repair_bytes_read"]) {}
 
 void Holder::serve() {
@@ -111,6 +112,7 @@ std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const
     for (const auto& [i, done] : std::views::zip(some, reads)) {
       if (done.length) outcomes[i] = done.checksum ? 0 : *done.length;
       count(ranges[i], done.length.has_value());
+      if (tier_of(done.id.volume) == kRaw && ranges[i].purpose != Range::kRepair) disk_reads_ += done.disk_reads;
     }
   }
   return outcomes;

@@ -71,6 +71,7 @@ class Holder {
   std::function<void(FragmentId)> suspect_;
   std::array<Counter*, 2> bytes_read_;  // By tier.
   Counter& records_read_;
+  Counter& disk_reads_;
   Counter& repair_bytes_read_;
 };
 

@@ -64,5 +64,37 @@ TEST(Holder, AMalformedReplyNeverBecomesAnAnswer) {
   EXPECT_TRUE(cluster.read_back(reader));
 }
 
+TEST(Holder, ALateCallIsHedgedUnlessItsDiskIsMerelyBusy) {
+  TestCluster cluster(12);
+  cluster.saved = cluster.write_pack(0, 14, 5000);
+  cluster.commit(cluster.saved[0].object());
+  const auto holders = cluster.nodes_of(cluster.saved[0].address.volume);
+  const Saved record = cluster.saved[0];
+  const NodeId reader = holders.back();
+  Peers& holder = cluster[holders[record.address.fragment]].peers;
+  const auto questions = std::make_shared<std::atomic<int>>();
+  const auto busy = std::make_shared<std::atomic<bool>>(true);
+  holder.serve(std::string(kIsBusyMethod), [=](const Bytes&, const std::stop_token&) {
+    ++*questions;
+    return Bytes(*busy ? "busy" : "");
+  });
+  // It answers later than any budget would wait, and only if it is busy.
+  holder.serve(std::string(kReadMethod), [=](const Bytes&, const std::stop_token& abandoned) {
+    sleep_for(600ms, abandoned);
+    while (!*busy && sleep_for(10ms, abandoned)) continue;
+    return record.bytes + Bytes(sizeof(Outcome), 0);
+  });
+  const auto rebuilds = [&] {
+    const int64_t before = cluster.total("rebuilt_bytes");
+    EXPECT_TRUE(cluster.read_back(reader, {record}));
+    return cluster.total("rebuilt_bytes") > before;
+  };
+  // On a busy machine the answer to a question may itself be late.
+  EXPECT_TRUE(eventually([&] { return !rebuilds(); }));
+  EXPECT_GT(*questions, 1);
+  *busy = false;
+  EXPECT_TRUE(rebuilds());
+}
+
 }  // namespace
 }  // namespace corrow::cluster
