@@ -65,7 +65,9 @@ def load(config: Path, options: Namespace) -> None:
 def bulk(config: Path, options: Namespace) -> None:
     events, db = _shuffled(config)[: options.records], corrow.connect(config)
     share = -(-len(events) // options.clients)
-    shares = [events.take(range(first, min(first + share, len(events)))) for first in range(0, len(events), share)]
+    shares = [
+        events.take(range(first, min(first + share, len(events)))) for first in range(0, len(events), share)
+    ]
     before = setup.counter(db, "raw_disk_reads")
     with _clients(len(shares)) as pool:
         start = time.perf_counter()
@@ -101,7 +103,9 @@ def mixed(config: Path, options: Namespace) -> None:
     with _clients(1) as pool, _daq(config, options).in_background() as recorded:
         large = pool.submit(_fetch, config, events.take(range(options.records)), _detector(options))
         taken = _small_fetches(config, events[options.records :], options.seconds)
-        report.note("the bulk fetch", "ended early: ask for more --records" if large.done() else "ran throughout")
+        report.note(
+            "the bulk fetch", "ended early: ask for more --records" if large.done() else "ran throughout"
+        )
         large.result()
     report.latencies(f"ingest at {options.megabytes:g} MB/s", recorded.result())
     report.latencies("40 records beside both", taken)

@@ -30,7 +30,9 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.set_defaults(nodes=12)
     parser.add_argument("--seconds", type=int, default=20, help="of live ingest at 90 MB/s")
     parser.add_argument("--extents", type=int, default=25_000, help="on the node that starts")
-    parser.add_argument("--plant", type=Path, metavar="DATA", help="only add them to this stopped node's folder")
+    parser.add_argument(
+        "--plant", type=Path, metavar="DATA", help="only add them to this stopped node's folder"
+    )
 
 
 def projected_files(pack_bytes: float) -> float:
@@ -58,7 +60,9 @@ def plant(data: Path, count: int) -> None:
 
 
 def measure_files(cluster: LocalCluster, options: Namespace) -> None:
-    detector = setup.detector(options, low_energy_hz=90e6 / FULL_RECORD_BYTES - 65, raw_bytes=FULL_RECORD_BYTES)
+    detector = setup.detector(
+        options, low_energy_hz=90e6 / FULL_RECORD_BYTES - 65, raw_bytes=FULL_RECORD_BYTES
+    )
     delays = Daq(cluster.config, "main", detector, 1, options.seconds).record()
     addresses = cluster.connect().snapshot().search().table["prompt_address"].to_pylist()
     places = [struct.unpack("<QIIII8x", address) for address in addresses]

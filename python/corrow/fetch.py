@@ -17,7 +17,7 @@ from corrow.connection import Connection
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import LANES, Pace, Patience, Work
 from corrow.progress import Progress
-from corrow.wire import Call, Node, encode
+from corrow.wire import Call, Json, Node, encode
 
 ADDRESS = pa.binary(32)
 SCHEMA = pa.schema({"address": ADDRESS, "raw": pa.binary()})
@@ -121,7 +121,9 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
 
 
 def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatch]:
-    memory.expect_download(int(lengths(addresses).sum()))
+    size = int(lengths(addresses).sum())
+    memory.expect_download(size)
+    request = {"op": "fetch", "dataset": db.dataset, "bulk": size > _CHUNK_BYTES}
     abandoned, started = Event(), time.monotonic()
     patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
 
@@ -130,7 +132,7 @@ def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatc
         for lane, chunk in enumerate(chunks(addresses)):
             wanted, rest = rest.split(len(chunk) - chunk.null_count)
             gateway = partial(db.gateways.responsive, lane, since=started)
-            yield partial(_fetch_chunk, db, chunk, wanted, gateway, patience, abandoned)
+            yield partial(_fetch_chunk, db, request, chunk, wanted, gateway, patience, abandoned)
 
     try:
         with Progress("fetching", " records", len(addresses)) as progress:
@@ -144,6 +146,7 @@ def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatc
 
 def _fetch_chunk(
     db: Connection,
+    request: Json,
     addresses: pa.Array,
     wanted: Wanted,
     gateway: Callable[[], Node],
@@ -154,26 +157,31 @@ def _fetch_chunk(
     if len(wanted):
 
         def resume() -> Work[pa.RecordBatch]:
-            return partial(_download, db.dataset, wanted.split(sum(batch.num_rows for batch in batches))[1])
+            return partial(_download, request, wanted.split(sum(batch.num_rows for batch in batches))[1])
 
-        with closing(db.gateways.stream(resume, patience, first=gateway())) as stream:
+        with closing(db.gateways.stream(resume, patience, _has_rows, gateway())) as stream:
             for batch in stream:
                 if abandoned.is_set():
                     return []
-                batches.append(batch)
+                if _has_rows(batch):
+                    batches.append(batch)
     if addresses.null_count:
         return [spread(addresses, pa.Table.from_batches(batches, SCHEMA)["raw"].combine_chunks())]
     return batches
 
 
-def _download(dataset: str, wanted: Wanted, call: Call) -> Generator[pa.RecordBatch, None, None]:
+def _has_rows(batch: pa.RecordBatch) -> bool:
+    return bool(batch.num_rows)
+
+
+def _download(request: Json, wanted: Wanted, call: Call) -> Generator[pa.RecordBatch, None, None]:
     if not len(wanted):
         return
-    request = encode(
-        {"op": "fetch", "dataset": dataset, "addresses": fields(wanted.addresses).tobytes().hex()}
-    )
-    for batch, _ in call.download(request):
+    addresses = fields(wanted.addresses).tobytes().hex()
+    for batch, note in call.download(encode(request | {"addresses": addresses})):
         if not batch.num_rows:
+            if note.get("queued"):  # The disks are busy, so another gateway would be no quicker.
+                yield batch
             continue
         asked, wanted = wanted.split(batch.num_rows)
         if not asked.met_by(batch["raw"]):

@@ -1,5 +1,6 @@
 #include "gateway/fetches.h"
 
+#include <atomic>
 #include <cstring>
 
 #include "base/hex.h"
@@ -10,6 +11,9 @@ namespace {
 constexpr size_t kMaxAddresses = 65536;
 constexpr size_t kBatchBytes = 4 << 20;
 constexpr size_t kBatchesAhead = 4;
+// Sooner than a client would ask a second gateway, which would read every record again.
+constexpr Duration kQueuedNotice = 50ms;
+constexpr Duration kQueuedFor = 300ms;
 
 std::vector<Address> parse_addresses(const Json& request, const Seal& seal) {
   const std::optional<Bytes> bytes = from_hex(request.at("addresses").get_ref<const std::string&>());
@@ -38,7 +42,8 @@ size_t even_batch_bytes(std::span<const Address> addresses) {
 
 Batch empty_batch() { return {.table = Table::zeros({{"address", Type::kAddress}}), .raw = RawColumn()}; }
 
-Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes) {
+Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes,
+                 const ReadManner& manner) {
   Batch batch = empty_batch();
   batch.table.rows = addresses.size();
   batch.table.columns[0].data.assign(reinterpret_cast<const char*>(addresses.data()),
@@ -52,16 +57,18 @@ Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t by
     batch.raw->records.emplace_back(std::string_view(next, address.length));
     next += address.length;
   }
-  reader.read_many(addresses, places);
+  reader.read_many(addresses, places, manner);
   batch.raw->owner = std::move(buffer);
   return batch;
 }
 
 class Fetch : public Download {
  public:
-  Fetch(std::vector<Address> addresses, ObjectReader& reader, ThreadPool& threads, Admission::Ticket ticket)
+  Fetch(std::vector<Address> addresses, bool bulk, ObjectReader& reader, ThreadPool& threads,
+        Admission::Ticket ticket)
       : addresses_(std::move(addresses)),
         batch_bytes_(even_batch_bytes(addresses_)),
+        manner_{bulk, [queued = queued_] { *queued = Clock::now(); }},
         reader_(reader),
         threads_(threads),
         ticket_(std::move(ticket)) {}
@@ -71,7 +78,12 @@ class Fetch : public Download {
     if (!std::exchange(started_, true)) return empty_batch();
     while (ahead_.size() < kBatchesAhead && asked_ < addresses_.size()) read_ahead();
     if (ahead_.empty()) return std::nullopt;
-    if (ahead_.front().wait_for(kHeartbeat) != std::future_status::ready) return empty_batch();
+    for (const auto start = Clock::now();
+         ahead_.front().wait_for(kQueuedNotice) != std::future_status::ready;) {
+      Batch sign = empty_batch();
+      if (Clock::now() - queued_->load() < kQueuedFor) sign.note = {{"queued", true}};
+      if (!sign.note.is_null() || Clock::now() - start >= kHeartbeat) return sign;
+    }
     Batch batch = ahead_.front().get();
     ahead_.pop_front();
     return batch;
@@ -84,13 +96,18 @@ class Fetch : public Download {
     while (asked_ < addresses_.size() && bytes < batch_bytes_) {
       bytes += addresses.emplace_back(addresses_[asked_++]).length;
     }
-    ahead_.push_back(threads_.submit([&reader = reader_, addresses = std::move(addresses), bytes]() mutable {
-      return read_batch(reader, std::move(addresses), bytes);
-    }));
+    ahead_.push_back(threads_.submit(
+        [&reader = reader_, addresses = std::move(addresses), bytes, manner = manner_]() mutable {
+          return read_batch(reader, std::move(addresses), bytes, manner);
+        }));
   }
 
   const std::vector<Address> addresses_;
   const size_t batch_bytes_;
+  // When a read last waited for a busy disk.
+  const std::shared_ptr<std::atomic<Clock::time_point>> queued_ =
+      std::make_shared<std::atomic<Clock::time_point>>();
+  const ReadManner manner_;
   ObjectReader& reader_;
   ThreadPool& threads_;
   Admission::Ticket ticket_;
@@ -103,8 +120,10 @@ class Fetch : public Download {
 
 void Fetches::add_operations(Api& api) {
   api.downloads["fetch"] = {Role::kRead, [this](const Caller& caller, const Json& request) {
-                              return std::make_unique<Fetch>(parse_addresses(request, seal_), reader_,
-                                                             threads_, admission_.admit(caller.user));
+                              const bool bulk = request.value("bulk", false);
+                              return std::make_unique<Fetch>(
+                                  parse_addresses(request, seal_), bulk, reader_, threads_,
+                                  (bulk ? bulk_admission_ : admission_).admit(caller.user));
                             }};
 }
 

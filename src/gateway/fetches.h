@@ -19,7 +19,9 @@ class Fetches {
   ObjectReader& reader_;
   const Seal seal_;
   Admission admission_{"fetches", {.each_user = 16, .all = 64}};
-  ThreadPool threads_{256};
+  // Apart, so that a user's large fetch leaves room for small ones.
+  Admission bulk_admission_{"parts of large fetches", {.each_user = 16, .all = 64}};
+  ThreadPool threads_{512};
 };
 
 }  // namespace corrow

@@ -25,7 +25,8 @@ class RecodeJob {
     stripes_.set_volume(id_);
     stripes_.set_data_fragments(count);
     while (left > 0) {
-      const size_t size = std::min({kCellBytes, ObjectWriter::kMaxPackBytes / count, (left + count - 1) / count});
+      const size_t size =
+          std::min({kCellBytes, ObjectWriter::kMaxPackBytes / count, (left + count - 1) / count});
       std::vector<Bytes> cells;
       while (cells.size() < count && left > 0) left -= cells.emplace_back(read(std::min(size, left))).size();
       store_stripe(cells);
@@ -48,7 +49,8 @@ class RecodeJob {
   void claim() {
     context_.catalog.transact([&](Transaction& transaction) {
       const VolumePtr before = transaction.get<Volume>(volume_key(id_));
-      if (!may_go_on(transaction, before)) fail(Fault::kRetry, "volume {:016x} is not to be recoded now", id_);
+      if (!may_go_on(transaction, before))
+        fail(Fault::kRetry, "volume {:016x} is not to be recoded now", id_);
       *stripes_.mutable_objects() = live_objects(*before);
       if (before->recoding().attempt() == attempt_) return;
       Volume volume = *before;
@@ -96,8 +98,10 @@ class RecodeJob {
     Bytes cell(size, 0);
     std::vector<Want> wants;
     for (std::span<char> room = cell; !room.empty();) {
-      const auto length = static_cast<uint32_t>(std::min<size_t>(stripes_.lengths(next_) - offset_, room.size()));
-      wants.push_back({.range = {{id_, objects_[next_]}, offset_, length, 0, Range::kRepair}, .out = room.first(length)});
+      const auto length =
+          static_cast<uint32_t>(std::min<size_t>(stripes_.lengths(next_) - offset_, room.size()));
+      wants.push_back(
+          {.range = {{id_, objects_[next_]}, offset_, length, 0, Range::kRepair}, .out = room.first(length)});
       room = room.subspan(length);
       if ((offset_ += length) < stripes_.lengths(next_)) continue;
       ++next_;

@@ -42,7 +42,8 @@ void Recoder::tick(const std::stop_token& stop) {
   const std::optional<uint64_t> due = find_due();
   if (!due || writer_.raw_code().data == 1 || context_.counters["repair_jobs_left"] > 0) return;
   sightings_.erase(*due);
-  work_ = std::async(std::launch::async, [this, id = *due, stop] { recode(context_, reader_, writer_, id, stop); });
+  work_ = std::async(std::launch::async,
+                     [this, id = *due, stop] { recode(context_, reader_, writer_, id, stop); });
 }
 
 }  // namespace corrow::cluster

@@ -72,8 +72,9 @@ bool corrow::is_written_off(const CatalogView& view, ObjectId object) {
   };
   // Only its map says which stripes hold the object, so any of them counts.
   if (const auto recoded = view.read<Volume>(recoded_key(object.volume))) {
-    return std::ranges::any_of(recoded->recoding().objects(),
-                               [&](const auto& each) { return !is_empty(lost_in(each.first) & each.second); });
+    return std::ranges::any_of(recoded->recoding().objects(), [&](const auto& each) {
+      return !is_empty(lost_in(each.first) & each.second);
+    });
   }
   return contains(lost_in(object.volume), object.number);
 }

@@ -18,7 +18,7 @@ class Prefetched : public ByteSource {
     std::vector<std::span<char>> rooms;
     for (const Address& address : addresses) rooms.emplace_back(held_[address] = Bytes(address.length, '\0'));
     try {
-      reader_.read_many(addresses, rooms);
+      reader_.read_many(addresses, rooms, {});
     } catch (const Error& error) {
       if (error.fault() != Fault::kInput) throw;
       fail(Fault::kRetry, "a segment was replaced while it was read");

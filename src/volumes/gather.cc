@@ -13,8 +13,10 @@ namespace {
 constexpr Duration kCallTimeout = 4s;
 // For a call that waits for a busy disk all the while.
 constexpr Duration kQueuedCallTimeout = 60s;
-constexpr Duration kLongestExcuse = 250ms;
-constexpr Duration kLeastQueryPatience = 20ms;
+constexpr Duration kLongestExcuse = 100ms;
+constexpr Duration kRefutedFor = 20ms;
+// Pings find a paused holder sooner.
+constexpr Duration kQueryPatience = 250ms;
 constexpr size_t kQueryTag = size_t{1} << 63;
 constexpr Duration kTick = 2ms;
 constexpr size_t kBulkBytes = 4 << 20;
@@ -34,13 +36,14 @@ bool is_bulk(std::span<const Want> wants) {
 
 }  // namespace
 
-Gather::Gather(ReadState& state, std::span<Want> wants)
+Gather::Gather(ReadState& state, std::span<Want> wants, const ReadManner& manner)
     : state_(state),
       wants_(wants),
+      manner_(manner),
       health_(state.context.peers.health()),
-      work_(is_bulk(wants) ? Work::kBulkRead : Work::kRead),
+      work_(manner.bulk || is_bulk(wants) ? Work::kBulkRead : Work::kRead),
       budget_(work_ == Work::kBulkRead ? state.bulk_reads : state.small_reads),
-      least_silence_(work_ == Work::kBulkRead && wants.front().volume->data_fragments() > 1
+      least_silence_(work_ == Work::kBulkRead && !wants.empty() && wants.front().volume->data_fragments() > 1
                          ? kSilenceWorthRebuilding
                          : Duration()),
       roster_(state.context.map.roster()),
@@ -149,7 +152,9 @@ void Gather::enqueue(const Ask& ask) {
   progress_[ask.want].asked |= bit(ask.slot);
   progress_[ask.want].awaited |= bit(ask.slot);
   const NodeId node = source_of(wants_[ask.want].volume->slots(ask.slot), wants_[ask.want].range.id.object);
-  (node == state_.context.self ? local_ : unsent_[node]).push_back(ask);
+  // A bulk read may wait long for its turn at the disk. This thread must watch the others meanwhile.
+  const bool waits = work_ == Work::kBulkRead && waits_for_disk(wants_[ask.want].range);
+  (node == state_.context.self && !waits ? local_ : unsent_[node]).push_back(ask);
 }
 
 void Gather::send() {
@@ -195,10 +200,13 @@ void Gather::receive(Calls::Answer answer) {
   Call& call = sent_[answer.tag & ~kQueryTag];
   if (!call.under_way) return;
   if (!(answer.tag & kQueryTag)) return conclude(call, std::move(answer.reply), answer.arrived);
-  call.refuted = !answer.reply || answer.reply->empty();
-  if (call.refuted) return;
   call.queried.reset();
+  if (!answer.reply || answer.reply->empty()) {
+    call.refuted_until = Clock::now() + kRefutedFor;
+    return;
+  }
   call.excused_until = answer.arrived + std::min((answer.arrived - call.sent) / 2, kLongestExcuse);
+  manner_.queued();
 }
 
 void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
@@ -229,9 +237,10 @@ void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
 
 // Asks the holder of a late call whether its disk is merely busy. Then the others most likely are too, and
 // asking them would only add seeks. False once it has said no, or has been slow to say.
-bool Gather::may_be_queued(size_t index, Duration limit) {
+bool Gather::may_be_queued(size_t index) {
   Call& call = sent_[index];
-  if (call.refuted || !waits_for_disk(wants_[call.asks.front().want].range)) return false;
+  if (Clock::now() < call.refuted_until || !waits_for_disk(wants_[call.asks.front().want].range))
+    return false;
   if (!call.queried) {
     std::set<uint64_t> ids;
     for (const Ask& ask : call.asks) ids.insert(wants_[ask.want].range.id.volume);
@@ -240,7 +249,7 @@ bool Gather::may_be_queued(size_t index, Duration limit) {
                   kCallTimeout);
     call.queried = Clock::now();
   }
-  return Clock::now() - *call.queried < std::max(limit, kLeastQueryPatience);
+  return Clock::now() - *call.queried < kQueryPatience;
 }
 
 void Gather::hedge() {
@@ -252,7 +261,7 @@ void Gather::hedge() {
     if (!call.under_way || call.hedged) continue;
     if (!health_.standing(call.node, work_, least_silence_).silent) {
       const Duration limit = Health::late_after(work_, call.usual);
-      if (waited < limit || may_be_queued(index, limit)) continue;
+      if (waited < limit || may_be_queued(index)) continue;
       size_t cost = 0;
       for (const Ask& ask : call.asks) {
         const Want& want = wants_[ask.want];

@@ -30,7 +30,7 @@ struct ReadState {
 // as those fail or run late, until it has the range itself or the same range of k other fragments.
 class Gather {
  public:
-  Gather(ReadState& state, std::span<Want> wants);
+  Gather(ReadState& state, std::span<Want> wants, const ReadManner& manner);
   enum class Result {
     kFilled,
     kLacking,  // Some want is not.
@@ -66,8 +66,8 @@ class Gather {
     Clock::time_point sent;
     // Its lateness counts from here: from `sent`, or from when its disk was last found merely busy.
     Clock::time_point excused_until;
-    std::optional<Clock::time_point> queried;  // When its holder was asked that, unless it has said yes.
-    bool refuted = false;                      // It has said no.
+    std::optional<Clock::time_point> queried;  // When its holder was asked that, until it answers.
+    Clock::time_point refuted_until;           // How long its no counts.
     Duration usual{};
     bool under_way = true;
     bool hedged = false;
@@ -86,7 +86,7 @@ class Gather {
   void read_locally();
   void receive(Calls::Answer answer);
   void conclude(Call& call, Reply answer, Clock::time_point arrived);
-  bool may_be_queued(size_t index, Duration limit);
+  bool may_be_queued(size_t index);
   void hedge();
   bool is_cut_off() const;
   void settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner);
@@ -94,6 +94,7 @@ class Gather {
 
   ReadState& state_;
   const std::span<Want> wants_;
+  const ReadManner& manner_;
   Health& health_;
   const Work work_;
   HedgeBudget& budget_;

@@ -112,7 +112,8 @@ std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const
     for (const auto& [i, done] : std::views::zip(some, reads)) {
       if (done.length) outcomes[i] = done.checksum ? 0 : *done.length;
       count(ranges[i], done.length.has_value());
-      if (tier_of(done.id.volume) == kRaw && ranges[i].purpose != Range::kRepair) disk_reads_ += done.disk_reads;
+      if (tier_of(done.id.volume) == kRaw && ranges[i].purpose != Range::kRepair)
+        disk_reads_ += done.disk_reads;
     }
   }
   return outcomes;

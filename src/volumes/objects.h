@@ -66,13 +66,21 @@ bool is_written_off(const CatalogView& view, ObjectId object);
 
 using Holders = absl::InlinedVector<NodeId, 3>;
 
+// What the caller of a read knows, and wants to know.
+struct ReadManner {
+  bool bulk = false;  // It is a part of a large fetch, however small it is itself.
+  // Called again and again while the read waits for a disk that is merely busy.
+  std::function<void()> queued = [] {};
+};
+
 // Reads committed objects from wherever they can be had: this node's disk, another holder, or rebuilt from
 // other fragments. It works around dead, paused and rotten holders. Safe to use from many threads.
 class ObjectReader : public ByteSource {
  public:
   // Reads all at once, with one call to each holder; `out[i]` has room for `addresses[i]`. Throws kInput
   // for an address that the catalog does not know, and kRetry if some bytes are out of reach.
-  virtual void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) = 0;
+  virtual void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out,
+                         const ReadManner& manner) = 0;
 
   // For each volume of copies, the nodes that hold it and that the catalog takes to be up, in the order of
   // its slots.

@@ -60,10 +60,10 @@ const Want* Reader::find_volumes(std::span<Want> wants) {
   return nullptr;
 }
 
-bool Reader::gather(std::span<Want> wants) {
+bool Reader::gather(std::span<Want> wants, const ReadManner& manner) {
   const auto start = Clock::now();
   for (int tries = 1;; ++tries) {
-    const Gather::Result result = Gather(state_, wants).run();
+    const Gather::Result result = Gather(state_, wants, manner).run();
     if (result == Gather::Result::kFilled) return true;
     if (result == Gather::Result::kCutOff || tries == kTries || Clock::now() - start > kLatestRetry)
       return false;
@@ -112,7 +112,10 @@ std::vector<Want> Reader::follow_recodings(std::vector<Want>& wants) {
     if (found->size() != 1) cut.push_back(want);
     std::span<char> room = want.out;
     for (const Address& piece : *found) {
-      const Range range{{piece.volume, piece.object, piece.fragment}, piece.offset, piece.length, sum,
+      const Range range{{piece.volume, piece.object, piece.fragment},
+                        piece.offset,
+                        piece.length,
+                        sum,
                         found->size() == 1 ? Range::kRecord : Range::kRebuild};
       pieces.push_back({.range = range, .out = room.first(piece.length)});
       room = room.subspan(piece.length);
@@ -124,7 +127,8 @@ std::vector<Want> Reader::follow_recodings(std::vector<Want>& wants) {
   return cut;
 }
 
-void Reader::read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) {
+void Reader::read_many(std::span<const Address> addresses, std::span<const std::span<char>> out,
+                       const ReadManner& manner) {
   check(addresses.size() == out.size(), "each address has its room");
   std::vector<Want> wants;
   wants.reserve(addresses.size());
@@ -140,7 +144,7 @@ void Reader::read_many(std::span<const Address> addresses, std::span<const std::
   // A volume may be recoded while it is read.
   do {
     if (std::ranges::any_of(wants, is_in_stripes)) cut.append_range(follow_recodings(wants));
-    filled = gather(wants);
+    filled = gather(wants, manner);
   } while (!filled && std::ranges::any_of(wants, is_in_stripes));
   if (filled) {
     for (const Want& want : cut) {
@@ -166,7 +170,7 @@ std::unique_ptr<ByteSource> Reader::session() { return std::make_unique<Session>
 
 void Reader::read(const Address& address, std::span<char> out) {
   try {
-    read_many({&address, 1}, {&out, 1});
+    read_many({&address, 1}, {&out, 1}, {});
   } catch (const Error& error) {
     if (error.fault() != Fault::kInput) throw;
     fail_as_gone({address.volume, address.object});

@@ -12,13 +12,14 @@ class Reader : public ObjectReader {
 
   void read(const Address& address, std::span<char> out) override;
   std::unique_ptr<ByteSource> session() override;
-  void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out) override;
+  void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out,
+                 const ReadManner& manner) override;
   std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
     return state_.context.map.holders(volumes);
   }
 
   // Fills all that are within reach, following their volumes if those have moved. False if some are not.
-  bool gather(std::span<Want> wants);
+  bool gather(std::span<Want> wants, const ReadManner& manner = {});
 
  private:
   // Returns the first want, if any, that names nothing committed.

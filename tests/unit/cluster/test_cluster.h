@@ -143,7 +143,8 @@ class TestCluster {
       addresses.push_back(one.address);
       got.emplace_back(one.bytes.size(), '?');
     }
-    (*this)[via].storage.reader().read_many(addresses, std::vector<std::span<char>>(std::from_range, got));
+    (*this)[via].storage.reader().read_many(addresses, std::vector<std::span<char>>(std::from_range, got),
+                                            {});
     return std::ranges::equal(got, wanted, {}, {}, &Saved::bytes);
   }
 

@@ -16,7 +16,9 @@ const Schema kSchema = {{"row", Type::kUInt64}};
 // Volume N lies on three nodes in a row, from node N on.
 struct Ring : ObjectReader {
   void read(const Address&, std::span<char>) override { FAIL(); }
-  void read_many(std::span<const Address>, std::span<const std::span<char>>) override { FAIL(); }
+  void read_many(std::span<const Address>, std::span<const std::span<char>>, const ReadManner&) override {
+    FAIL();
+  }
   std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
     std::vector<Holders> all;
     for (const NodeId first : volumes) {
