@@ -245,9 +245,9 @@ def test_parts_ask_for_no_record_twice(db, stored, monkeypatch):
     snapshot, asked, download = db.load(stored), [], fetch._download
     pairs = snapshot.search(**CROWDED).table
 
-    def counted(dataset, wanted, call):
+    def counted(request, wanted, call):
         asked.extend(wanted.addresses.to_pylist())
-        return download(dataset, wanted, call)
+        return download(request, wanted, call)
 
     monkeypatch.setattr(fetch, "_download", counted)
     for index in range(9):

@@ -111,9 +111,9 @@ def test_a_fetch_through_many_gateways_asks_for_each_record_once(db, monkeypatch
     addresses = db.load(events(pairs=100)).search().table["prompt_address"]
     asked, download = [], fetch._download
 
-    def counted(dataset, wanted, call):
+    def counted(request, wanted, call):
         asked.extend(wanted.addresses.to_pylist())
-        return download(dataset, wanted, call)
+        return download(request, wanted, call)
 
     monkeypatch.setattr(fetch, "_download", counted)
     assert sum(batch.num_rows for batch in db.fetch(addresses)) == 300

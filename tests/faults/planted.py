@@ -51,6 +51,13 @@ def with_a_full_run(folder, bug):
             return [f"the run can't be read back: {error}"]
 
 
+def in_a_test(folder, bug):
+    """A test in C++ that stops a disk or a node at each step."""
+    command = [bug.program, f"--gtest_filter={bug.options['tests']}", "--gtest_fail_fast"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    return [line for line in output.splitlines() if line.startswith("[  FAILED  ]") and " ms)" in line]
+
+
 def breaches(problems, bug):
     return [each for each in problems if isinstance(each, Violation) and each.promise == bug.promise]
 
@@ -67,6 +74,7 @@ class Bug:
     episodes: int = 3
     options: dict = field(default_factory=dict)  # For the trial.
     trial: Callable = under_faults
+    program: str = "corrowd"
 
 
 BUGS = {
@@ -266,6 +274,57 @@ def by_schedule(name, kinds, episodes=3, **options):
     return {f"{name}_by_schedule": bug}
 
 
+def by_test(program, tests, file, before, code, promise=DURABLE):
+    return Bug(
+        file, before, code, promise, [], True, options={"tests": tests}, trial=in_a_test, program=program
+    )
+
+
+BUGS |= {
+    "takes_a_torn_frame_for_finished": by_test(
+        "store_test",
+        "Extents.*",
+        "src/store/extent.cc",
+        "found->verify([](size_t) {}) ? rows : unfinished",
+        "rows",
+    ),
+    "appends_within_a_committed_block": by_test(
+        "store_test",
+        "Extents.*",
+        "src/store/extent.cc",
+        "end_ += frame.blocks();",
+        "end_ += frame.size() / kBlock;",
+    ),
+    "trusts_the_summary_of_a_shorter_extent": by_test(
+        "store_test", "Extents.*", "src/store/fragment_store.cc", "known.size == found.size &&", ""
+    ),
+    "deletes_old_files_before_the_table_is_synced": by_test(
+        "store_test", "Migration.*", "src/store/old_files.cc", "extent.sync_table();", ""
+    ),
+    "follows_no_volume_that_is_recoded_during_a_read": by_test(
+        "cluster_test",
+        "Recodes.*",
+        "src/volumes/reader.cc",
+        "!filled && std::ranges::any_of(wants, is_in_stripes)",
+        "false",
+        RAW,
+    ),
+    "forgets_the_stripes_of_a_crashed_recoding": by_test(
+        "cluster_test",
+        "*RecodingCrash*",
+        "src/repair/recode_job.cc",
+        "release_stripes(transaction, volume);",
+        "volume.clear_recoding();",
+        "about the space",
+    ),
+    "swaps_in_stripes_that_are_not_committed": by_test(
+        "cluster_test",
+        "*RecodingCrash*",
+        "src/repair/recode_job.cc",
+        "commit_object(transaction, object) == Commit::kSealed",
+        "false",
+    ),
+}
 BUGS |= by_schedule("counts_a_retried_page_twice", ["kill", "isolate"])
 BUGS |= by_schedule("resumes_a_damaged_file", ["pause"], 6, large=True)
 # These are caught only if a fault falls well, so they run only when they are named.
@@ -286,7 +345,7 @@ def with_bug(bug):
 
 
 def build(scratch, bug):
-    """Copies the sources with the bug, builds corrowd, and returns the folder that holds it."""
+    """Copies the sources with the bug, builds its program, and returns the folder that holds it."""
     scratch.mkdir(parents=True, exist_ok=True)
     sources = [path for path in ROOT.iterdir() if path.name != "build" and not path.name.startswith(".")]
     subprocess.run(["cp", "-a", *sources, scratch], check=True)
@@ -294,7 +353,7 @@ def build(scratch, bug):
         (scratch / each.file).touch()
     (scratch / bug.file).write_text(with_bug(bug))
     environment = os.environ | {"CCACHE_BASEDIR": str(scratch)}
-    for command in [["cmake", "--preset", "release"], ["ninja", "-C", "build/release", "corrowd"]]:
+    for command in [["cmake", "--preset", "release"], ["ninja", "-C", "build/release", bug.program]]:
         done = subprocess.run(command, cwd=scratch, env=environment, capture_output=True, text=True)
         assert done.returncode == 0, done.stdout + done.stderr
     return scratch / "build/release/bin"

@@ -17,7 +17,7 @@ Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded, bool severa
   storage.cluster_id = "simulated";
   storage.directory = "/data";
   if (several_disks) storage.disks = [] { return kBays; };
-  storage.raw_data_fragments = coded ? 2 : 1;
+  set_coded(coded);
   storage.raw_parity_fragments = 2;
   // So short that repair, sweeping and scrubbing race with the clients.
   storage.down_after = 200ms;

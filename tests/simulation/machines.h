@@ -48,12 +48,15 @@ class Machines {
   MemoryFileSystem::Image& disk(NodeId id) { return disks_.at(id); }
   // The same for one of its further disks.
   MemoryFileSystem::Image& disk(NodeId id, size_t bay) { return bays_.at(id)[bay]; }
+  // For the nodes that start from now on.
+  void set_coded(bool coded) { options_.storage.raw_data_fragments = coded ? 2 : 1; }
   void isolate(NodeId id, bool isolated);
   // Loses and delays messages and catalog commits, or stops doing so.
   void set_noisy(bool noisy);
 
   // Null if the node is down.
   std::shared_ptr<Life> life(NodeId id) const;
+  Kv& catalog() { return store_; }
 
  private:
   void keep_disks(NodeId id, const Life& life);

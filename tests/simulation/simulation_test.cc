@@ -7,6 +7,7 @@
 
 #include <future>
 
+#include "cluster.pb.h"
 #include "simulation/client.h"
 #include "simulation/disk_faults.h"
 #include "simulation/model.h"
@@ -195,6 +196,32 @@ void Simulation::keep_the_promises(const std::function<void()>& fault) {
 
 TEST_P(Simulation, KeepsThePromises) {
   keep_the_promises([this] { inject_fault(); });
+}
+
+// It writes copies at first. Later faults strike while those are recoded, and read by their old addresses.
+TEST_P(Simulation, KeepsThePromisesWhileCopiesAreRecoded) {
+  const auto restart = [this](bool coded) {
+    machines_.set_coded(coded);
+    for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);
+    for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
+  };
+  Catalog catalog(machines_.catalog());
+  const auto has_begun = [&] {
+    for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
+    bool begun = false;
+    for (const char* prefix : {"volume/", "recoded/"})
+      catalog.view().scan<cluster::Volume>(prefix,
+                                           [&](auto&, auto volume) { begun |= volume->has_recoding(); });
+    return begun;
+  };
+  restart(false);
+  keep_the_promises([&, faults = 0]() mutable {
+    if (++faults == 5) restart(true);
+    EXPECT_TRUE(faults < 5 || eventually(has_begun));
+    // Long enough for a record to have stood for the grace period.
+    if (faults > 5) std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 600));
+    inject_fault();
+  });
 }
 
 class SimulationOnSeveralDisks : public Simulation {
