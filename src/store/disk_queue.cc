@@ -72,11 +72,13 @@ void DiskQueue::Turn::read(size_t bytes, const std::function<void()>& call) {
   call();
 }
 
-bool DiskQueue::is_merely_busy() const {
+DiskLoad DiskQueue::load() const {
   std::lock_guard lock(mutex_);
   const bool has_work = std::ranges::any_of(classes_ | std::views::drop(1),
                                             [](const Class& each) { return each.going + each.waiting > 0; });
-  return has_work && seek_ < kSlowSeek && Clock::now() - last_progress_ < kStall;
+  const bool moves = Clock::now() - last_progress_ < kStall;
+  if (reading_ > 0 && (!moves || seek_ > kSlowSeek)) return DiskLoad::kSlow;
+  return has_work && moves ? DiskLoad::kBusy : DiskLoad::kIdle;
 }
 
 }  // namespace corrow

@@ -16,6 +16,9 @@ enum class Urgency {
   kBackground,  // Repair and scrub. One goes at a time, for half of the time while others use the disk.
 };
 
+// A busy disk has reads or repairs to make, and gets through them at the pace of a sound one.
+enum class DiskLoad { kIdle, kBusy, kSlow };
+
 // Decides who uses a disk next, and tells a busy disk from a slow one. Safe to use from many threads.
 class DiskQueue {
  public:
@@ -36,8 +39,7 @@ class DiskQueue {
     Clock::time_point began_;
   };
 
-  // Whether there is work, and the disk gets through it at the pace of a sound one.
-  bool is_merely_busy() const;
+  DiskLoad load() const;
 
  private:
   struct Class {

@@ -55,10 +55,6 @@ class Disks {
     require(reads.front().id.volume)->read(reads, urgency, stop);
   }
   FragmentFile open(FragmentId id) const { return require(id.volume)->open(id); }
-  bool is_merely_busy(uint64_t volume) const {
-    const Store store = find(volume);
-    return store && store->is_merely_busy();
-  }
   std::map<uint32_t, ExtentSummary> extents(uint64_t volume) const {
     const Store store = find(volume);
     return store ? store->extents(volume) : std::map<uint32_t, ExtentSummary>();

@@ -39,7 +39,7 @@ class FragmentStore {
   // Whether the fragment is there and whole. Calls `pace` with the size of each read. Throws kRetry if it
   // can't tell.
   bool verify(FragmentId id, const std::function<void(size_t)>& pace);
-  bool is_merely_busy() const { return queue_.is_merely_busy(); }
+  DiskLoad load() const { return queue_.load(); }
 
   // These three never touch the disk.
   std::vector<uint64_t> volumes() const;

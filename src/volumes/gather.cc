@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <set>
 
 #include "base/plain.h"
 #include "store/erasure.h"
@@ -13,16 +12,14 @@ namespace {
 constexpr Duration kCallTimeout = 4s;
 // For a call that waits for a busy disk all the while.
 constexpr Duration kQueuedCallTimeout = 60s;
-constexpr Duration kLongestExcuse = 100ms;
-constexpr Duration kRefutedFor = 20ms;
-// Pings find a paused holder sooner.
-constexpr Duration kQueryPatience = 250ms;
-constexpr size_t kQueryTag = size_t{1} << 63;
+// A call that has waited this long is worth a question about the holder's disks, late or not.
+constexpr Duration kWorthAsking = 50ms;
 constexpr Duration kTick = 2ms;
 constexpr size_t kBulkBytes = 4 << 20;
 // A node that is short of processor time seems stalled for moments, and rebuilding reads k times the bytes.
 constexpr Duration kSilenceWorthRebuilding = 100ms;
 constexpr Duration kLagWorthRebuilding = 500ms;
+constexpr Duration kLongestSilence = 1s;
 constexpr Duration kSilenceWorthGivingUp = 500ms;
 constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
@@ -197,16 +194,8 @@ void Gather::read_locally() {
 }
 
 void Gather::receive(Calls::Answer answer) {
-  Call& call = sent_[answer.tag & ~kQueryTag];
-  if (!call.under_way) return;
-  if (!(answer.tag & kQueryTag)) return conclude(call, std::move(answer.reply), answer.arrived);
-  call.queried.reset();
-  if (!answer.reply || answer.reply->empty()) {
-    call.refuted_until = Clock::now() + kRefutedFor;
-    return;
-  }
-  call.excused_until = answer.arrived + std::min((answer.arrived - call.sent) / 2, kLongestExcuse);
-  manner_.queued();
+  Call& call = sent_[answer.tag];
+  if (call.under_way) conclude(call, std::move(answer.reply), answer.arrived);
 }
 
 void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
@@ -235,33 +224,33 @@ void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
   }
 }
 
-// Asks the holder of a late call whether its disk is merely busy. Then the others most likely are too, and
-// asking them would only add seeks. False once it has said no, or has been slow to say.
-bool Gather::may_be_queued(size_t index) {
-  Call& call = sent_[index];
-  if (Clock::now() < call.refuted_until || !waits_for_disk(wants_[call.asks.front().want].range))
-    return false;
-  if (!call.queried) {
-    std::set<uint64_t> ids;
-    for (const Ask& ask : call.asks) ids.insert(wants_[ask.want].range.id.volume);
-    const std::vector volumes(std::from_range, ids);
-    calls_->start(index | kQueryTag, call.node, kIsBusyMethod, Bytes(bytes_of(std::span(volumes))),
-                  kCallTimeout);
-    call.queried = Clock::now();
+// If the holder's disks are merely busy, the others' most likely are too, and asking them would only add
+// seeks.
+bool Gather::may_be_queued(Call& call) {
+  if (!waits_for_disk(wants_[call.asks.front().want].range)) return false;
+  const std::optional<bool> busy = state_.busy_nodes.is_busy(call.node);
+  if (busy == true) {
+    call.excused_until = Clock::now();
+    manner_.queued();
   }
-  return Clock::now() - *call.queried < kQueryPatience;
+  return busy != false;
 }
 
 void Gather::hedge() {
-  for (size_t index = 0; index < sent_.size(); ++index) {
-    Call& call = sent_[index];
+  for (Call& call : sent_) {
+    if (!call.under_way) continue;
     const Duration waited = Clock::now() - call.excused_until;
-    if (call.under_way && call.hedged && waited > kCallTimeout)
+    const Duration limit = Health::late_after(work_, call.usual);
+    const bool queued = waited >= std::min(limit, kWorthAsking) && may_be_queued(call);
+    if (call.hedged && waited > kCallTimeout)
       conclude(call, std::unexpected(Error(Fault::kRetry, "no answer")), Clock::now());
-    if (!call.under_way || call.hedged) continue;
-    if (!health_.standing(call.node, work_, least_silence_).silent) {
-      const Duration limit = Health::late_after(work_, call.usual);
-      if (waited < limit || may_be_queued(index)) continue;
+    if (call.hedged) continue;
+    // Another holder would have it queue as long again, so the longer it has queued, the more silence it
+    // bears.
+    const Duration least_silence =
+        std::max(least_silence_, std::min((call.excused_until - call.sent) / 2, kLongestSilence));
+    if (!health_.standing(call.node, work_, least_silence).silent) {
+      if (queued || waited < limit) continue;
       size_t cost = 0;
       for (const Ask& ask : call.asks) {
         const Want& want = wants_[ask.want];

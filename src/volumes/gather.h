@@ -22,6 +22,7 @@ struct ReadState {
   // Apart, since bulk reads queue behind each other and would use up the budget of those that someone awaits.
   HedgeBudget small_reads;
   HedgeBudget bulk_reads;
+  BusyNodes busy_nodes{context.peers};
   Counter& hedged_bytes = context.counters["hedged_bytes"];
   Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
 };
@@ -66,8 +67,6 @@ class Gather {
     Clock::time_point sent;
     // Its lateness counts from here: from `sent`, or from when its disk was last found merely busy.
     Clock::time_point excused_until;
-    std::optional<Clock::time_point> queried;  // When its holder was asked that, until it answers.
-    Clock::time_point refuted_until;           // How long its no counts.
     Duration usual{};
     bool under_way = true;
     bool hedged = false;
@@ -86,7 +85,7 @@ class Gather {
   void read_locally();
   void receive(Calls::Answer answer);
   void conclude(Call& call, Reply answer, Clock::time_point arrived);
-  bool may_be_queued(size_t index);
+  bool may_be_queued(Call& call);
   void hedge();
   bool is_cut_off() const;
   void settle(const Ask& ask, Outcome outcome, std::string_view bytes, const Owner& owner);

@@ -50,11 +50,10 @@ void Holder::serve() {
                        [this](const Bytes& request, const std::stop_token& stop) {
                          return answer_read(request, Work::kBulkRead, stop);
                        });
-  context_.peers.serve(std::string(kIsBusyMethod), [this](const Bytes& request, const std::stop_token&) {
-    const bool busy = std::ranges::any_of(array_in<uint64_t>(request), [this](uint64_t volume) {
-      return context_.store.is_merely_busy(volume);
-    });
-    return Bytes(busy ? "busy" : "");
+  context_.peers.serve(std::string(kIsBusyMethod), [this](const Bytes&, const std::stop_token&) {
+    DiskLoad worst = DiskLoad::kIdle;
+    for (const Disks::Store& store : context_.store.stores()) worst = std::max(worst, store->load());
+    return Bytes(worst == DiskLoad::kBusy ? "busy" : "");
   });
 }
 

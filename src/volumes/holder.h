@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "volumes/busy_nodes.h"
 #include "volumes/context.h"
 
 namespace corrow::cluster {
@@ -36,9 +37,6 @@ struct Range {
 // The whole fragment's length (0 for a kRecord), or kUnreadable.
 using Outcome = int64_t;
 inline constexpr Outcome kUnreadable = -1;
-
-// The request is an array of volumes' ids. The reply is empty unless one of their disks is merely busy.
-inline constexpr std::string_view kIsBusyMethod = "storage.is_busy";
 
 // Whether a read of it takes its turn at the disk, behind others. Searches don't.
 inline bool waits_for_disk(const Range& range) {

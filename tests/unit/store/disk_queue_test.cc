@@ -47,15 +47,15 @@ TEST(DiskQueue, BackgroundWorkRestsForAsLongAsItWorkedWhileOthersUseTheDisk) {
 
 TEST(DiskQueue, ADiskIsMerelyBusyOnlyWhileItHasWorkAndGetsThroughIt) {
   DiskQueue queue;
-  EXPECT_FALSE(queue.is_merely_busy());
+  EXPECT_EQ(queue.load(), DiskLoad::kIdle);
   Turn turn(queue, Urgency::kBulk);
   EXPECT_TRUE(eventually([&] {
     turn.read(1, [] {});
-    return queue.is_merely_busy();
+    return queue.load() == DiskLoad::kBusy;
   }));
-  turn.read(1, [&] { EXPECT_TRUE(eventually([&] { return !queue.is_merely_busy(); })); });
+  turn.read(1, [&] { EXPECT_TRUE(eventually([&] { return queue.load() == DiskLoad::kSlow; })); });
   for (int i = 0; i < 4; ++i) turn.read(1, [] { std::this_thread::sleep_for(100ms); });
-  EXPECT_FALSE(queue.is_merely_busy());
+  turn.read(1, [&] { EXPECT_EQ(queue.load(), DiskLoad::kSlow); });
 }
 
 }  // namespace
