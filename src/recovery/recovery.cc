@@ -8,6 +8,7 @@
 
 #include "catalog/restore.h"
 #include "recovery/replay.h"
+#include "repair/relink.h"
 #include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
 
@@ -59,7 +60,7 @@ void Recovery::attempt(const std::stop_token& stop) {
     put_recovery(transaction, std::move(lineage));
   });
   const auto start = Clock::now();
-  const cluster::Findings findings = salvage_.survey(stop);
+  cluster::Findings findings = salvage_.survey(stop);
   next_attempt_ = Clock::now() + std::min<Duration>(kRest * (Clock::now() - start), 1min);
   const Reinstatement catalog(context_, salvage_, findings, recoverer_);
   std::vector<std::string> doubts;
@@ -67,6 +68,8 @@ void Recovery::attempt(const std::stop_token& stop) {
     doubts.push_back(std::format("node {} does not answer, so its disk has not been read", node));
   if (!doubts.empty() && !may_go_on(catalog, doubts)) return;
 
+  relink_recodings(context_.catalog, salvage_, findings,
+                   std::bind_front(&Reinstatement::check_turn, &catalog));
   const Evidence evidence(findings, epoch_of(context_.catalog.view()));
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
   datasets.insert_range(evidence.steps | std::views::keys);

@@ -21,6 +21,7 @@ class Reinstatement {
                 uint64_t recoverer)
       : context_(context), salvage_(salvage), findings_(findings), recoverer_(recoverer) {}
 
+  void check_turn(Transaction& transaction) const;
   void transact(const std::function<void(Transaction&)>& body) const;
 
   // Makes the segments readable.
@@ -33,7 +34,6 @@ class Reinstatement {
   void put_step(const std::string& dataset, const pb::Note::Step& step) const;
 
  private:
-  void check_turn(Transaction& transaction) const;
   void adopt_contents(VersionId id, std::span<const SegmentInfo> segments) const;
 
   Context& context_;

@@ -4,6 +4,7 @@
 
 #include "catalog/restore.h"
 #include "repair/throttle.h"
+#include "volumes/label.h"
 #include "volumes/stripe_map.h"
 
 namespace corrow::cluster {
@@ -42,7 +43,9 @@ class RecodeJob {
  private:
   // After a restore the volume may have objects that the catalog has yet to hear of.
   bool may_go_on(Transaction& transaction, const VolumePtr& volume) const {
-    return volume && can_recode(id_, *volume) && !disk_awaits_review(transaction.unguarded(), context_.self);
+    const CatalogView& view = transaction.unguarded();
+    return volume && can_recode(id_, *volume) && !pending_recovery(view) &&
+           !disk_awaits_review(view, context_.self);
   }
 
   // The seal fixes the objects to recode, and the new attempt fences every earlier one.
@@ -121,8 +124,7 @@ class RecodeJob {
       edit([&](Transaction& transaction, Volume& volume) {
         sealed = commit_object(transaction, object) == Commit::kSealed;
         if (sealed) return;
-        NumberSet& numbers = (*volume.mutable_recoding()->mutable_objects())[object.volume];
-        numbers = numbers | set_of({object.number});
+        note_in(*volume.mutable_recoding(), object);
         transaction.put(volume_key(id_), std::move(volume));
       });
       if (!sealed) return;
@@ -133,7 +135,7 @@ class RecodeJob {
   void store_stripe(const std::vector<Bytes>& cells) {
     ObjectWriter::Pack pack;
     store([&] {
-      pack = writer_.write_pack(std::vector<std::string_view>(std::from_range, cells), {});
+      pack = writer_.write_pack(std::vector<std::string_view>(std::from_range, cells), "", {});
       const VolumePtr target = context_.map.volume(pack.object.volume);
       if (target && target->data_fragments() == 1) fail(Fault::kRetry, "too few nodes are well for the code");
       return pack.object;
@@ -143,9 +145,11 @@ class RecodeJob {
 
   Address store_map() {
     const Bytes bytes = stripes_.SerializeAsString();
+    Bytes labelled;
+    append_label(labelled, Bytes(kMapMark) + bytes);
     ObjectId object;
-    store([&] { return object = writer_.write_segment(bytes, 0, {}); });
-    return {object.volume, object.number, 0, 0, static_cast<uint32_t>(bytes.size()), checksum(bytes)};
+    store([&] { return object = writer_.write_segment(labelled, 0, {}); });
+    return address_of_map(object, bytes);
   }
 
   Context context_;

@@ -8,6 +8,7 @@
 #include "membership/calls.h"
 #include "volumes/label.h"
 #include "volumes/pack.h"
+#include "volumes/stripe_map.h"
 
 namespace corrow::cluster {
 namespace {
@@ -95,6 +96,7 @@ void add_objects(Volume& volume, const Findings::Volume& found, const NumberSet&
 }  // namespace
 
 bool Findings::has(ObjectId object) const {
+  if (recoded.contains(object.volume)) return contains(recoded.at(object.volume), object.number);
   const auto volume = volumes.find(object.volume);
   if (volume == volumes.end()) return false;
   std::set<uint32_t> fragments;
@@ -191,8 +193,13 @@ Findings Salvage::survey(const std::stop_token& stop) const {
         volume.holdings.push_back({node, holding.fragment(), holding.objects()});
         if (holding.fragment() > 0) volume.data_fragments = context_.options.raw_data_fragments;
         if (holding.data_fragments() > 0) stated[holding.volume()] = holding.data_fragments();
-        for (const auto& [number, label] : holding.labels())
-          findings.labels.try_emplace({holding.volume(), number}, label);
+        for (const auto& [number, label] : holding.labels()) {
+          if (label.starts_with(kMapMark)) {
+            findings.maps.try_emplace({holding.volume(), number}, label.substr(kMapMark.size()));
+          } else {
+            findings.labels.try_emplace({holding.volume(), number}, label);
+          }
+        }
       }
       if (listing.has_next()) {
         ask(node, listing.next());
@@ -222,6 +229,7 @@ void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
     context_.catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
       for (const auto& [id, of_volume] : some) {
+        if (findings.recoded.contains(id)) continue;
         const auto record = transaction.get<Volume>(volume_key(id));
         const NumberSet added = set_of(of_volume) - (record ? record->committed() : NumberSet());
         if (is_empty(added)) continue;

@@ -24,6 +24,8 @@ struct Findings {
   std::vector<NodeId> absent;  // They did not answer.
   std::map<uint64_t, Volume> volumes;
   std::map<ObjectId, Bytes> labels;
+  std::map<ObjectId, Bytes> maps;         // Each the Stripes of a recoding.
+  std::map<uint64_t, NumberSet> recoded;  // The objects that lie in stripes, by volume.
 };
 
 // Finds the objects that a restored catalog has forgotten, and enters them again. Safe to use from many

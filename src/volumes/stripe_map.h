@@ -22,6 +22,18 @@ class StripeMap {
   std::vector<uint64_t> cell_starts_ = {0};
 };
 
+// A map is stored as an object that is only a label: this mark, and then its Stripes.
+inline constexpr std::string_view kMapMark = "CRWM";
+inline Address address_of_map(ObjectId object, std::string_view stripes) {
+  return {object.volume,    object.number, 0, kMapMark.size(), static_cast<uint32_t>(stripes.size()),
+          checksum(stripes)};
+}
+
+inline void note_in(Recoding& recoding, ObjectId object) {
+  NumberSet& numbers = (*recoding.mutable_objects())[object.volume];
+  numbers = numbers | set_of({object.number});
+}
+
 Address from_record(const Stripes::Cell& cell);
 Stripes::Cell to_record(const Address& address);
 

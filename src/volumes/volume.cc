@@ -16,7 +16,7 @@ void visit_volumes(const CatalogView& view, std::string_view prefix, const Volum
 
 std::string volume_key(uint64_t volume) { return std::format("{}{:016x}", kVolumePrefix, volume); }
 
-std::string recoded_key(uint64_t volume) { return std::format("recoded/{:016x}", volume); }
+std::string recoded_key(uint64_t volume) { return std::format("{}{:016x}", kRecodedPrefix, volume); }
 
 VolumePtr find_volume(const CatalogView& view, uint64_t id) {
   VolumePtr recoded = tier_of(id) == kRaw ? view.get<Volume>(recoded_key(id)) : nullptr;
@@ -126,13 +126,13 @@ void release_object(Transaction& transaction, ObjectId object) {
 }
 
 bool is_released(const CatalogView& view, ObjectId object) {
-  const auto volume = view.get<cluster::Volume>(cluster::volume_key(object.volume));
+  const auto volume = cluster::find_volume(view, object.volume);
   return volume && contains(volume->released(), object.number);
 }
 
 std::vector<ObjectId> live_objects_in(const CatalogView& view, uint64_t volume) {
   std::vector<ObjectId> objects;
-  if (const auto record = view.get<cluster::Volume>(cluster::volume_key(volume))) {
+  if (const auto record = cluster::find_volume(view, volume)) {
     for (const uint32_t number : numbers_in(live_objects(*record))) objects.push_back({volume, number});
   }
   return objects;

@@ -20,6 +20,7 @@ std::string volume_key(uint64_t volume);
 uint64_t volume_id(std::string_view key);
 
 // A recoded volume has its record here instead. So to repair, sweeping and the status it is simply gone.
+inline constexpr std::string_view kRecodedPrefix = "recoded/";
 std::string recoded_key(uint64_t volume);
 inline bool is_recoded(const Volume& volume) { return volume.recoding().has_map(); }
 // The record under either key, or null.

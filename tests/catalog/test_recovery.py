@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tests.catalog import probes
+from tests.extents import extents, volume_of
 from tests.waiting import eventually
 
 START = 1_600_000_000 * 10**9
@@ -55,3 +56,33 @@ def test_a_catalog_whose_disks_are_gone_loses_no_event(make_cluster, tmp_path, n
         assert run.watermark == START + 10**9
         run.append(batch(200), until=START + 2 * 10**9)
         assert db.snapshot().count() == 15
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster, tmp_path, has_backup):
+    settings = {"sweep_grace_seconds": 1, "raw_data_fragments": 2, "raw_parity_fragments": 2}
+    cluster = make_cluster(5, **settings)
+    with cluster.connect() as db:
+        run = db.open_run(1)
+        for number in range(8):
+            run.append(batch(number), until=START + (number + 1) * 5 * 10**6)
+            if number == 3:
+                probes.command(cluster, "backup", tmp_path / "backup")
+        expected = answers(db, "latest")
+        copies = {path for path in extents(cluster.folder) if volume_of(path) % 2}
+        cluster.configure(6, settings)
+        cluster.start()
+        eventually(lambda: copies.isdisjoint(extents(cluster.folder)))
+        assert answers(db, "latest") == expected
+    probes.kill(cluster)
+    for node in cluster.nodes:
+        shutil.rmtree(node.data / "etcd")
+
+    probes.command(
+        cluster, "restore", cluster.folder, tmp_path / "backup" if has_backup else "--without-backup"
+    )
+    with cluster.connect() as db:
+        db.action("agree_to_restore", **db.status()["restore"])
+        eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
+        assert answers(db, "latest") == expected
+        assert not list(db.snapshot().losses())
