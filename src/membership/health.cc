@@ -216,7 +216,9 @@ std::vector<NodeId> Health::next_pings(const std::stop_token& stop) {
   };
   std::unique_lock lock(mutex_);
   asleep_ = true;
-  wake_.wait_for(lock, stop, contacts_.empty() ? 1h : kSilentGap, calling);
+  // A call may have failed before this thread sees it, and its node must still be pinged.
+  wake_.wait(lock, stop, [this] { return !contacts_.empty(); });
+  wake_.wait_for(lock, stop, kSilentGap, calling);
   asleep_ = false;
   wake_.wait_for(lock, stop, kTick, [] { return false; });
   return review();
