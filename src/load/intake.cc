@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "load/lost_index.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
 
@@ -28,6 +29,7 @@ Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& 
     : context_(context),
       pool_(pool),
       memory_(memory),
+      scratch_(staging),
       staging_(dry_run ? nullptr : &staging),
       numbers_(context, staging),
       replaced_(std::move(replaced)),
@@ -119,16 +121,15 @@ std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawCo
 std::vector<Sequence> Intake::inherited_by(uint32_t run) const {
   const auto history = replaced_.find(run);
   if (uploaded_.has_raw || history == replaced_.end()) return {};
-  const CatalogView view = context_.catalog.view();
-  std::vector<Sequence> versions;
-  std::set<uint64_t> seen;
+  std::vector<VersionId> versions;
   bool any_record = false;
   for (const pb::Change::Run& change : history->second | std::views::reverse) {
-    if (!seen.insert(change.write()).second) continue;
-    any_record |= version_of(view, {change.write(), run})->raw_digest() != 0;
-    versions.push_back(segments_of(view, {change.write(), run}));
+    const VersionId id{change.write(), run};
+    if (std::ranges::contains(versions, id)) continue;
+    any_record |= version_of(context_.catalog.view(), id)->raw_digest() != 0;
+    versions.push_back(id);
   }
-  return any_record ? versions : std::vector<Sequence>();
+  return any_record ? segments_to_inherit_from(context_, scratch_, versions) : std::vector<Sequence>();
 }
 
 Intake::Run& Intake::run_for(uint32_t number) {

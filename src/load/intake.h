@@ -64,6 +64,7 @@ class Intake {
   Context& context_;
   ThreadPool& pool_;
   LoadMemory& memory_;
+  Staging& scratch_;
   Staging* staging_;  // Null for a dry run.
   UniqueNumbers numbers_;
   History replaced_;

@@ -48,11 +48,13 @@ Code Writer::raw_code() const {
   return fits ? code : Code();
 }
 
+// It survives as many losses as the packs that it points to.
 ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) {
   check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
   if (bytes.size() < kLeastUncachedSegment) seldom_read = 0;
-  return persist(segments_, persistence,
-                 [&](int tries) { return write(segments_, Code(), {&bytes, 1}, seldom_read, tries); });
+  return persist(segments_, persistence, [&](int tries) {
+    return write(segments_, {.parity = raw_code().parity}, {&bytes, 1}, seldom_read, tries);
+  });
 }
 
 ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records, std::string_view label,

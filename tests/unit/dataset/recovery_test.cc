@@ -2,6 +2,7 @@
 
 #include "recovery/tiling.h"
 #include "snapshots/losses.h"
+#include "volumes/volume.h"
 #include "writer.h"
 
 namespace corrow::dataset {
@@ -311,6 +312,64 @@ TEST(Recovery, AReprocessingThatWasNotPublishedStaysAway) {
   EXPECT_THAT([&] { site[0].send("reprocess", cut_short); }, Fails(Fault::kRetry, "died"));
   recover(site, {});
   EXPECT_EQ(site[1].read(), saved);
+}
+
+// As if all disks that hold the latest snapshot's segments had lost them.
+void write_index_off(Site& site) {
+  const auto timeline = site[0].timeline();
+  for (const Timeline::Segment& segment : timeline->segments) {
+    site[0].catalog.transact([&](Transaction& transaction) {
+      transaction.put("write_off/last", cluster::Mark());
+      cluster::edit_volume(transaction, segment.stored.footer.volume, [&](cluster::Volume& volume) {
+        *volume.mutable_written_off() =
+            volume.written_off() | cluster::set_of({segment.stored.footer.object});
+        return true;
+      });
+    });
+  }
+}
+
+Events with_records(Events events, const std::string& text) {
+  for (Event& event : events) event.raw = std::format("{} {} {}", text, event.run, event.event);
+  return events;
+}
+
+TEST_P(RecoveryOnNodes, RecordsAreFoundByRunAndEventWithoutTheirIndex) {
+  Site site(kOptions, GetParam());
+  site[0].load(make_run(1, 130) + make_run(2, 20));
+  site[0].reprocess(with_records(make_run(2, 20), "second"));
+  const Writer writer{site, 3};
+  writer.open();
+  append_pairs(writer, make_run(3, 20), 0, 20);
+  writer.close();
+  ASSERT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
+  // The second time, the lost versions have only inherited their records.
+  for (const float energy : {7.F, 8.F}) {
+    write_index_off(site);
+    const Events next =
+        make_run(1, 130, energy) + with_records(make_run(2, 20, energy), "second") + make_run(3, 20, energy);
+    site[1].reprocess(next, Json::object(), false);
+    EXPECT_EQ(site[2].read(), next);
+  }
+}
+
+TEST(LostIndex, AnEventWithoutARecordDoesNotTakeAnOlderOne) {
+  Site site;
+  site[0].load(with_records(make_run(1, 20), "first"));
+  site[0].reprocess(make_run(1, 20));
+  write_index_off(site);
+  EXPECT_THAT([&] { site[1].reprocess(make_run(1, 20, 7), Json::object(), false); },
+              Fails(Fault::kConflict, "include 'raw'"));
+}
+
+TEST_P(RecoveryOnNodes, TheIndexSurvivesAsManyLossesAsItsRecords) {
+  Site site(kOptions, GetParam());
+  site[0].load(make_run(1, 100));
+  std::set<uint32_t> spare_slots;
+  cluster::all_volumes(site[0].catalog.view())([&](uint64_t, const cluster::VolumePtr& volume) {
+    spare_slots.insert(volume->slots_size() - volume->data_fragments());
+  });
+  EXPECT_THAT(spare_slots, ElementsAre(GetParam() < 12 ? 2 : 3));
 }
 
 TEST(Uses, NameTheRunsOfEachVolumeOfRecords) {
