@@ -64,7 +64,7 @@ std::vector<ObjectId> live_objects_in(const CatalogView& view, uint64_t volume);
 bool has_write_offs(const CatalogView& view);
 bool is_written_off(const CatalogView& view, ObjectId object);
 
-using Holders = absl::InlinedVector<NodeId, 3>;
+using Holders = absl::InlinedVector<NodeId, 4>;
 
 // What the caller of a read knows, and wants to know.
 struct ReadManner {

@@ -1,0 +1,41 @@
+# Recovering a catalog from the disks
+
+## The problem
+
+A backup was taken 50 batches into a live run of 150, and restored with every disk sound. The last 100 batches were gone. The backup's own tag
+failed too, because compaction had merged its segments and the sweep had deleted them. No object said what it held.
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| Option | For | Against |
+|---|---|---|
+| Every node logs the catalog's changes to a data disk | Exact, and knows nothing of datasets | One more replica of the catalog, and no help for a lost segment. Without a sync before each answer it loses the last commits |
+| A note after each commit, before the answer | Every note is a fact | A second sync in a row for each batch |
+| A label before each commit | No further sync | Two loads that race for one revision both have labels, and nothing says who won |
+| Labels for batches, notes for all else | Batches pay bytes only; rare changes pay one write | The last batches need reasoning |
+
+A batch can be judged from its label because a run has one writer at a time, and each label shows the run as last committed. So a later label confirms
+the batches before it. Only two tries of one writer, with different content, at the very end, can't be told apart. That goes to the administrator.
+
+## What had to change, or was wrong at first
+
+- Compaction deletes the batches' labels. A merged segment's note therefore holds the whole run. Notes can name segments that are gone, so
+  the rows are tiled anew from whatever the disks have.
+- A batch that waits for its turn was stored before it was checked. A refused one, say with a time in the future, would have come back. Now it is checked
+  first, but for its event numbers, which depend on the batch before. The recovery checks those.
+- A batch without events stored nothing, yet the next one starts from its watermark. It now stores a note, and so costs a sync that it did not.
+  At first each such note replaced the last. That broke up the volume's set of released numbers, and the test of a batch's commit failed at 1,564 bytes,
+  for a limit of 1,500. Compaction now merges them, 64 at a time.
+- A load that was under way at the backup would have been aborted by upkeep, and the objects of its recovered runs released.
+- A second restore finds the notes of two histories. Epochs and a note of each restart settle which counts.
+- Which packs to commit is read from the recovered segments' addresses. Taking all packs of a volume would have kept those of failed writes for ever.
+  The price is that one node reads the index of all recovered events. That has not been timed at size.
+
+## A pack's contents
+
+Packs list their events at their start, for about 14 bytes a record. The head ends in its own checksum, so the checksum of the whole head is a constant.
+It can thus be read by an ordinary address, with hedging and rebuilding, by a reader who holds no index.
+
+Segments got a fourth copy beside coded packs, which survive three losses. That is 27 bytes more for a record of 63 kB.
