@@ -24,6 +24,11 @@ class Fragment:
     def is_raw(self):
         return self.volume % 2 == 1
 
+    @property
+    def has_note(self):
+        """Of what a load stores, only the note of its change does."""
+        return b"CRWL" in self.read()
+
     def read(self):
         with self.path.open("rb") as file:
             return os.pread(file.fileno(), self.size, self.start)

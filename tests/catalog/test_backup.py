@@ -13,11 +13,6 @@ def events(run):
     return pa.table({"run": [run], "event": [1], "time": [run * 1000], "raw": [b"record of %d" % run]})
 
 
-def is_labelled(fragment):
-    """Of what a load stores, only the note of its change is."""
-    return b"CRWL" in fragment.read()
-
-
 def test_a_lost_catalog_is_never_founded_again_but_can_be_restored(make_cluster, tmp_path):
     cluster = make_cluster(5)
     backup = tmp_path / "catalog.db"
@@ -83,7 +78,9 @@ def test_data_that_moved_after_the_backup_is_fetched_back(make_cluster, tmp_path
     cluster = make_cluster(8, sweep_grace_seconds=2)
     with cluster.connect() as db:
         db.load(events(1).drop_columns("raw"))
-        holders = [node.id for node in cluster.nodes if not all(map(is_labelled, fragments(node.data)))]
+        holders = [
+            node.id for node in cluster.nodes if not all(each.has_note for each in fragments(node.data))
+        ]
         assert len(holders) == 3
         probes.command(cluster, "backup", tmp_path / "catalog.db")
         for node in holders:

@@ -8,7 +8,7 @@ import corrow
 import pytest
 
 from tests.catalog import probes
-from tests.catalog.test_backup import events, is_labelled
+from tests.catalog.test_backup import events
 from tests.extents import fragments
 from tests.waiting import eventually
 
@@ -48,7 +48,7 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
     later = {
         each: content
         for each, content in files(*cluster.nodes).items()
-        if each not in known and is_labelled(each)
+        if each not in known and each.has_note
     }
 
     restore(cluster, tmp_path / "backup")
@@ -144,9 +144,7 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
     cluster.configure(7)  # This one is empty, and needs no review.
     cluster.start()
     eventually(lambda: (awaited(cluster) or {}).get("nodes") == [5])
-    eventually(
-        lambda: not any(is_labelled(each) for each in before & fragments(cluster.folder) - kept.keys())
-    )
+    eventually(lambda: not any(each.has_note for each in before & fragments(cluster.folder) - kept.keys()))
     assert kept.items() <= files(late).items()
     probes.command(cluster, "agree", *codes(cluster))
     eventually(lambda: kept.keys().isdisjoint(fragments(late.data)))

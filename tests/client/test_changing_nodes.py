@@ -154,7 +154,7 @@ def test_lost_runs_are_written_off_and_loaded_again(make_cluster, capsys):
         cluster.down()
         for run, tier in (1, 0), (4, 1):  # The index of one run, and the raw records of another.
             for fragment in files[run]:
-                if fragment.volume % 2 == tier:
+                if fragment.volume % 2 == tier and not fragment.has_note:
                     fragment.erase()
         cluster.start()
         assert db.status()["redundancy"]["tolerates"] < 0
@@ -225,8 +225,7 @@ def test_the_status_gives_no_size_for_a_repair_until_it_knows_it(make_cluster):
     cluster = make_cluster(5, down_after_seconds=3, repair_delay_seconds=600)
     with cluster.connect() as db:
         db.load(events(1, 0, LOADED))
-        holder = next(node["id"] for node in db.status(counters=False)["nodes"] if node["volumes"])
-        cluster.nodes[holder].kill()
+        next(node for node in cluster.nodes if any(each.is_raw for each in fragments(node.data))).kill()
         text = report(db.status())
         assert "still to repair" in text and "(0 B)" not in text
         eventually(lambda: "kB) are still to repair" in report(db.status()))

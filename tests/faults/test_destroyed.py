@@ -10,7 +10,7 @@ import corrow
 import pytest
 from corrow.local.node import end_all
 
-from tests.extents import extents, volume_of
+from tests.extents import extents, fragments, volume_of
 from tests.ingest.events import make_run
 
 from . import checker, write_off
@@ -92,7 +92,7 @@ def test_a_write_off_gives_no_partial_answer_and_deletes_nothing(tmp_path):
 def test_a_search_of_lost_data_names_its_runs(make_cluster):
     cluster = make_cluster(7)
     snapshot = cluster.connect().load(make_run(4100, 1000, raw=False))
-    holders = {node.id for node in cluster.nodes if extents(node.data)}
+    holders = {node.id for node in cluster.nodes if not all(each.has_note for each in fragments(node.data))}
     assert len(holders) == 3
     cluster.down()
     for each in holders:

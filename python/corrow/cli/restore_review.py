@@ -107,7 +107,7 @@ def _doubts(review: _Review) -> list[str]:
     return [
         "The catalog was restored, and can't recover all that the disks may hold beyond the backup:",
         "\n".join(f"  - {doubt}" for doubt in request["doubts"]),
-        "Writes and the latest snapshot wait meanwhile. The recovery goes on by itself once nothing is in doubt.\n"
+        "Writes and the latest snapshot wait. The recovery goes on by itself once nothing is in doubt.\n"
         "Two absent nodes cost nothing that was acknowledged; more may. To go on as things are:\n"
         f"    corrow catalog agree {_code(request)}",
     ]
@@ -129,8 +129,8 @@ def _disks(review: _Review) -> list[str]:
         for name, (files, unknown, spare) in [*review.disks.items(), ("all", totals)]
     ]
     return [
-        "The nodes keep these files, for which the catalog has no use. The unknown ones are from after the backup:\n"
-        "segments that were merged, notes, and writes that were never acknowledged or that you have given up.\n"
+        "The nodes keep these files, for which the catalog has no use. The unknown ones are from after the\n"
+        "backup: merged segments, notes, and writes that were never acknowledged or that you have given up.\n"
         "The spare ones were moved or merged, or belong to unfinished loads.",
         text_table(["node", "unknown files", "unknown", "spare"], rows),
         f"To delete them for good:\n    corrow catalog agree {_code(review.disks_request())}",
