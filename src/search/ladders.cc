@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "search/implication.h"
 
@@ -34,6 +35,14 @@ void bisect(std::span<const size_t> rungs, std::optional<size_t> above, const In
   for (uint32_t& row : passed) row = among[row];
   bisect(rungs.first(middle), rungs[middle], passed, select, settle);
   bisect(rungs.subspan(middle + 1), above, failed, select, settle);
+}
+
+// Their number if there is none, as for NaN. It has no branch that depends on the value.
+size_t first_not_below(std::span<const double> limits, double value) {
+  size_t first = 0;
+  for (size_t left = limits.size(); left > 1; left -= left / 2)
+    first += static_cast<size_t>(!(value <= limits[first + left / 2 - 1])) * (left / 2);
+  return first + static_cast<size_t>(!(value <= limits[first]));
 }
 
 }  // namespace
@@ -69,31 +78,49 @@ size_t Ladders::add_new(const expr::Expression& test) {
   const Classes classes = plan_->search().classes;
   auto implies_test = [&](size_t rung) { return implies(tests_[rung], classes, test, classes); };
   auto follows = [&](size_t rung) { return implies(test, classes, tests_[rung], classes); };
-  auto keep = [&] {
-    programs_.push_back(plan_->compile(test));
-    tests_.push_back(test);
-    return tests_.size() - 1;
-  };
   for (Ladder& ladder : ladders_ | std::views::reverse | std::views::take(kMostLaddersTried)) {
     // Most tests belong at an end, or on another ladder. Wherever it is, the rung before implies the test.
-    const auto place = !implies_test(ladder.front()) ? ladder.begin()
-                       : implies_test(ladder.back()) ? ladder.end()
-                                                     : std::ranges::partition_point(ladder, implies_test);
-    if (place != ladder.begin() && follows(place[-1])) return place[-1];
-    if (place == ladder.end() || follows(*place)) return *ladder.insert(place, keep());
+    const std::vector<size_t>& rungs = ladder.rungs;
+    const auto place = !implies_test(rungs.front()) ? rungs.begin()
+                       : implies_test(rungs.back()) ? rungs.end()
+                                                    : std::ranges::partition_point(rungs, implies_test);
+    if (place != rungs.begin() && follows(place[-1])) return place[-1];
+    if (place == rungs.end() || follows(*place)) return insert(test, ladder, place - rungs.begin());
   }
-  return ladders_.emplace_back(1, keep()).front();
+  return insert(test, ladders_.emplace_back(), 0);
+}
+
+// One plain limit implies another only if they hold the same term from the same side.
+size_t Ladders::insert(const expr::Expression& test, Ladder& ladder, size_t place) {
+  programs_.push_back(plan_->compile(test));
+  tests_.push_back(test);
+  const std::optional<Bound> bound = Bound::of(test.root());
+  if (bound && ladder.rungs.empty()) {
+    ladder.term = plan_->compile(expr::Expression(test.root().operands[bound->term]));
+    ladder.sign = bound->term == 0 ? 1 : -1;
+  }
+  if (bound && ladder.term && ladder.term->type() == Type::kFloat64) {
+    const double limit = ladder.sign * bound->constant;
+    ladder.limits.insert(ladder.limits.begin() + place,
+                         test.root().op == expr::Op::kLess ? std::nextafter(limit, -INFINITY) : limit);
+  } else {
+    ladder.term.reset();
+  }
+  return *ladder.rungs.insert(ladder.rungs.begin() + place, tests_.size() - 1);
+}
+
+void Ladders::climb(const Ladder& ladder, const Indices& owners, const Select& select,
+                    RowSets& passed) const {
+  bisect(
+      ladder.rungs, std::nullopt, all_below(owners.size()),
+      [&](size_t test, const Indices& among) { return select(programs_[test], among); },
+      [&](size_t test, const Indices& rows) {
+        for (uint32_t row : rows) passed.insert(test, owners[row]);
+      });
 }
 
 void Ladders::climb(const Indices& owners, const Select& select, RowSets& passed) const {
-  const Indices all = all_below(owners.size());
-  for (const Ladder& ladder : ladders_)
-    bisect(
-        ladder, std::nullopt, all,
-        [&](size_t test, const Indices& among) { return select(programs_[test], among); },
-        [&](size_t test, const Indices& rows) {
-          for (uint32_t row : rows) passed.insert(test, owners[row]);
-        });
+  for (const Ladder& ladder : ladders_) climb(ladder, owners, select, passed);
 }
 
 void Ladders::climb(const Indices& owners, const Tuples& rows, RowSets& passed) const {
@@ -106,12 +133,20 @@ void Ladders::climb(const Indices& owners, const Tuples& rows, RowSets& passed) 
     test.select(inputs, among.size(), found);
     return found;
   };
-  climb(owners, select, passed);
+  for (const Ladder& ladder : ladders_) {
+    if (!ladder.term) {
+      climb(ladder, owners, select, passed);
+      continue;
+    }
+    for (auto [owner, value] : std::views::zip(owners, rows.evaluate(*ladder.term)))
+      if (const size_t rung = first_not_below(ladder.limits, ladder.sign * value); rung < ladder.rungs.size())
+        passed.insert(ladder.rungs[rung], owner);
+  }
 }
 
 void Ladders::finish(RowSets& passed) const {
   for (const Ladder& ladder : ladders_)
-    for (const auto [stricter, looser] : ladder | std::views::pairwise)
+    for (const auto [stricter, looser] : ladder.rungs | std::views::pairwise)
       std::ranges::transform(passed[stricter], passed[looser], passed[looser].begin(), std::bit_or());
 }
 

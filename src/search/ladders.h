@@ -48,9 +48,18 @@ class Ladders {
   void finish(RowSets& passed) const;
 
  private:
-  using Ladder = std::vector<size_t>;  // The strictest first.
+  struct Ladder {
+    std::vector<size_t> rungs;  // The strictest first.
+    // If all are limits on this one float, it is worked out once. A rung passes if it times `sign` is at most
+    // the rung's limit.
+    std::optional<expr::Program> term;
+    double sign = 1;
+    std::vector<double> limits;
+  };
 
   size_t add_new(const expr::Expression& test);
+  size_t insert(const expr::Expression& test, Ladder& ladder, size_t place);
+  void climb(const Ladder& ladder, const Indices& owners, const Select& select, RowSets& passed) const;
 
   const Plan* plan_;
   std::vector<expr::Expression> tests_;
