@@ -57,8 +57,10 @@ that before any pair was tested.
 Searches of another form, or with windows that lie apart, make another family: their hull could cost more than all of them. Families
 share a pass, and a page ends where the slowest of them stops.
 
-Tests that imply each other form a ladder, and a pair finds its rung by bisection. With millions of pairs, 100 distances cost 2.9 times
-one. A veto that varies is run once in its widest form, and its matches climb a ladder of their own. So do the matches of probes.
+Tests that imply each other form a ladder, and a pair finds its rung by bisection. A veto that varies is run once in its widest form,
+and its matches climb a ladder of their own. So do the matches of probes. With millions of pairs, running seven tests on each took
+601 ms for 100 distances; working out the distance once, and bisecting the limits, takes 343 ms. That is 7.6 times the search with the
+middle value, which has 0.4 of the pairs.
 
 A sweep that followed a single search was first taken for its next step, and got twice their distance as a margin. With millions of
 pairs that list was too large to keep, and every warm sweep read the bands: 83 times one. Sweeps and single searches still use each
