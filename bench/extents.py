@@ -1,4 +1,4 @@
-"""Files and stored bytes after a live run of 63 kB records, and the start of a node with three years of extents.
+"""Files and stored bytes after a live run, and the start of a node with three years of extents.
 
 The files of three years are projected from the size of the run's packs and the rule by which volumes end.
 For the start, a stopped node gets sparse extents and a summary that lists them. Its kernel still has their
