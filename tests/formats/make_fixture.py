@@ -27,10 +27,10 @@ import pyarrow.parquet as pq
 from corrow import catalog
 from corrow.config import Config
 from corrow.local import LocalCluster, ports
-from corrow.text_files import read_toml
+from corrow.text_files import read_toml, write_toml
 from corrow.wire import Call, Node, encode
 
-from tests.extents import fragments
+from tests.extents import extents, fragments, volume_of
 from tests.formats.events import RUN_LENGTH, detector_run, every_type, recalibrated, start_of
 from tests.waiting import eventually
 
@@ -90,6 +90,20 @@ def total(db, counter):
     return sum((node["counters"] or {}).get(counter, 0) for node in db.status()["nodes"])
 
 
+def recode_the_copies(cluster):
+    """Starts the cluster, with a short grace period until the copies of its packs are gone."""
+    copies = {path for path in extents(cluster.folder) if volume_of(path) % 2}
+    usual = {node.folder / "node.toml": read_toml(node.folder / "node.toml") for node in cluster.nodes}
+    for changes in {"sweep_grace_seconds": 1}, {}:
+        cluster.down()
+        for path, config in usual.items():
+            write_toml(path, config | {"settings": config["settings"] | changes})
+        cluster.start()
+        eventually(lambda: copies.isdisjoint(extents(cluster.folder)))
+    with cluster.connect() as db:
+        eventually(lambda: [node["state"] for node in db.status()["nodes"]] == ["up"] * 12)
+
+
 def write_datasets(cluster, folder):
     main, types = (History(cluster.connect(name), folder) for name in ("main", "types"))
     # Two segments, each with a pack of its tiny records. The first's low band has two blocks.
@@ -98,8 +112,7 @@ def write_datasets(cluster, folder):
     main.load(detector_run(2, 600), live=[[start, start + 10**8], [start + 10**9, start + RUN_LENGTH]])
 
     cluster.configure(12)  # From here on, packs are Reed-Solomon coded.
-    cluster.start()
-    eventually(lambda: [node["state"] for node in main.db.status()["nodes"]] == ["up"] * 12)
+    recode_the_copies(cluster)
     types.load(every_type(), "first")
     main.reprocess(recalibrated(detector_run(2, 600), 1.01), 2, send_raw=False)
     main.reprocess(recalibrated(detector_run(2, 700), 1.02), 3, send_raw=True)

@@ -18,6 +18,7 @@ from corrow.local import LocalCluster
 from corrow.text_files import read_toml, write_toml
 
 from tests import reference
+from tests.extents import volume_of
 from tests.formats.make_fixture import total
 from tests.waiting import eventually
 
@@ -104,7 +105,7 @@ def stored(request, tmp_path_factory):
 
 
 def test_there_is_a_fixture_for_each_format():
-    assert [archive.name for archive in ARCHIVES] == ["format-1.tar.xz", "format-2.tar.xz"]
+    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in (1, 2, 3)]
 
 
 def test_every_snapshot_has_its_runs_rows_and_records(stored):
@@ -175,8 +176,11 @@ def test_scrubbing_finds_every_fragment_sound(stored):
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
 def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
     stored = Stored(archive, tmp_path)
+    # Formats 1 and 2 have a folder for each volume, and later ones an extent for each slot.
     coded = {path.parent.name for path in tmp_path.glob("node-*/data/objects/*/*/*.9")}
     lost = [path for volume in coded for path in tmp_path.glob(f"node-*/data/objects/*/{volume}/*.[012]")]
+    for last in tmp_path.glob("node-*/data/objects/*/extents/*.9.extent"):
+        lost += tmp_path.glob(f"node-*/data/objects/*/extents/{volume_of(last):016x}.[012].*")
     assert lost
     for path in lost:
         path.unlink()
