@@ -1,5 +1,7 @@
 # The core skim, and scans that miss the cache
 
+Shortlists replaced all this in 0.4.0: see [shortlists](shortlists.md).
+
 At full size an off-time search took 4.4 to 6.5 s. A node read 630 MB of high band for it, and the search that no skim
 serves suggests that those disks give about 170 MB/s. So it was bytes, and no faster decoder would do.
 

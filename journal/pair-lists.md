@@ -1,5 +1,7 @@
 # Pair lists, and skims that stay
 
+Shortlists replaced all this in 0.4.0: see [shortlists](shortlists.md).
+
 At full size a one-core node searches 48 segments for each whole-history search, 50 times a second, and was 60% busy.
 Figures are CPU milliseconds for 48 segments (192 million entries) in a timeline of 23,000, with the processor's caches
 emptied before each search, from `experiments/engine`. Each is the middle of three alternating runs, on a

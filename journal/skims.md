@@ -1,5 +1,7 @@
 # Skims, and what else made the search fast
 
+Shortlists replaced all this in 0.4.0: see [shortlists](shortlists.md).
+
 The baseline read both bands for every search. Figures are CPU milliseconds for 100 million entries, warm, from
 `experiments/engine`. The machine's load average was 50 to 240 on 32 cores, and the same run varied by up to two
 times, so only the large ratios mean anything. Every pair count is the same in both columns.
