@@ -7,7 +7,7 @@ namespace {
 
 // What any call costs beside its work, so that the shares of small calls can be compared.
 constexpr Duration kOverhead = 2ms;
-// About what it costs other holders to do a call's work cold.
+// About what it costs other holders to do a small call's work cold.
 constexpr Duration kWorthAMove = 40ms;
 constexpr double kPoorPart = 0.25;
 constexpr size_t kMostInTrouble = 2;
@@ -21,10 +21,15 @@ double Attention::share() const {
 }
 
 bool Attention::is_poor(const Norm& norm) const {
-  return took > norm.patience && share() < kPoorPart * norm.share;
+  return !busy && took > norm.patience && share() < kPoorPart * norm.share;
 }
 
 bool Attention::may_be_poor() const { return is_poor({1, kWorthAMove}); }
+
+Duration price_of_moving(uint64_t rows) {
+  constexpr Duration kEachRow = 3ns;  // Several spares share it.
+  return std::min<Duration>(rows * kEachRow, 500ms);
+}
 
 Norm norm_of(std::vector<double> shares, size_t nodes) {
   if (nodes <= kMostInTrouble) return kPresumed;

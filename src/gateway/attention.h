@@ -19,10 +19,12 @@ Norm norm_of(std::vector<double> shares, size_t nodes);
 
 // How much of a core a node gave to a call. A search judges its nodes by this and not by their times, since a
 // call that is long for its dense rows would be as long anywhere, and longer on a node that has nothing of
-// them in memory. One that mostly waits, for a disk or for its turn, may do better elsewhere.
+// them in memory. One that mostly waits for a disk may do better elsewhere. One that waits for its turn on a
+// busy node would not: elsewhere it has no shortlists, and so would only add to the load.
 struct Attention {
   Duration took{};
   Duration work{};  // Processor time.
+  bool busy = false;
 
   // From 0 to 1.
   double share() const;
@@ -30,5 +32,9 @@ struct Attention {
   // By some norm.
   bool may_be_poor() const;
 };
+
+// How long to bear with a node that has `rows` of a search. Others have no shortlists for them, so a move
+// costs as much as a first search. Made too soon, it slows the others until their work is moved too.
+Duration price_of_moving(uint64_t rows);
 
 }  // namespace corrow

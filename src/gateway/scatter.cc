@@ -23,6 +23,8 @@ constexpr Duration kOutOfReach = 400ms;
 // A slice that is dense with pairs goes out in pieces of about this many bytes, so that several nodes and
 // cores work on the rows that are wanted next.
 constexpr size_t kPieceBytes = 1 << 20;
+// With more bytes of results than this for each row, no shortlist holds them, and any holder does as well.
+constexpr double kCrowdDensity = 16;
 constexpr size_t kLeastCallBytes = 64 << 10;
 // Rows far ahead may fill the window. Those wanted sooner may then take this many windows in all.
 constexpr size_t kMostWindows = 3;
@@ -44,6 +46,13 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
     volumes.push_back(segment->stored.footer.volume);
   }
   holders_ = reader.holders(volumes);
+  std::set<NodeId> homes;
+  uint64_t rows = 0;
+  for (const Ledger::Entry& entry : ledger_) {
+    if (!holders_[entry.origin].empty()) homes.insert(holders_[entry.origin].front());
+    rows += entry.slice.end - entry.slice.from.prompt;
+  }
+  price_ = price_of_moving(rows / std::max<size_t>(homes.size(), 1));
 }
 
 Scatter::~Scatter() {
@@ -87,7 +96,7 @@ void Scatter::dispatch(size_t window_bytes) {
     const bool whole = !idle || density * (slice.end - slice.from.prompt - 1) < 2 * kPieceBytes;
     if (!whole) wait_again(ledger_.split(part, std::max(1.0, kPieceBytes / density)));
 
-    const std::optional<NodeId> node = choose(part, whole);
+    const std::optional<NodeId> node = choose(part, /*by_rank=*/whole || density < kCrowdDensity);
     if (!node) continue;
     Worker& chosen = worker(*node);
     if (!chosen.forming) chosen.forming = &calls_[chosen.forming_id = next_call_++];
@@ -114,26 +123,21 @@ Scatter::Worker& Scatter::worker(NodeId node) {
 }
 
 void Scatter::look_up_health(NodeId node, Worker& worker) const {
-  const Standing standing = peers_.health().standing(node, Work::kSearch);
+  const Standing standing = peers_.health().standing(node, Work::kSearch, price_);
   worker.stalled = standing.silent;
-  worker.lagging = standing.lag > 0s;
+  worker.lagging = standing.lag > price_;
 }
 
 // Of the sound holders that have not failed the part and are not at work on it, the first. That is the
-// segment's home on every gateway, so just one node need keep its shortlists. Pieces go to the least busy. A
-// part that was handed back stays with its node unless another has run out of work, which keeps the number of
-// calls near the number of nodes.
-std::optional<NodeId> Scatter::choose(Part part, bool whole) {
+// segment's home on every gateway, so just one node need keep its shortlists. Otherwise the least busy.
+std::optional<NodeId> Scatter::choose(Part part, bool by_rank) {
   std::optional<NodeId> best;
-  std::tuple<bool, bool, bool, bool, uint64_t> least;
-  const bool by_rank = whole && (!part->last || worker(*part->last).slow());
+  std::tuple<bool, bool, uint64_t> least;
   for (NodeId node : holders_[part->origin]) {
     auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
     if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
-    const uint64_t load = by_rank ? 0 : holder.rows;
-    const bool moves = whole && part->last && node != part->last;
-    const std::tuple cost(holder.stalled, holder.slow(), load > 0, moves, load);
+    const std::tuple cost(holder.stalled, holder.slow(), by_rank ? 0 : holder.rows);
     if (!best || cost < least) std::tie(best, least) = std::tie(node, cost);
   }
   if (!part->calls.empty()) return best;
@@ -177,7 +181,7 @@ void Scatter::receive(Clock::time_point until) {
   lock.unlock();
   for (auto& [id, reply, arrived] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
-    if (reply) judge(calls_.at(id).node, {arrived - calls_.at(id).sent, reply->work});
+    if (reply) judge(calls_.at(id).node, {arrived - calls_.at(id).sent, reply->work, reply->busy});
     reply ? accept(id, *std::move(reply)) : give_up(id, reply.error());
   }
   for (const auto& [id, known] : efforts) {
@@ -215,6 +219,11 @@ void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
   worker(node).lagging = true;
 }
 
+Norm Scatter::patient(Norm norm) const {
+  norm.patience = std::max(norm.patience, price_);
+  return norm;
+}
+
 Norm Scatter::norm_of_replies() const {
   std::vector<double> shares;
   size_t called = 0;
@@ -222,7 +231,7 @@ Norm Scatter::norm_of_replies() const {
     called += each.called;
     if (each.share) shares.push_back(*each.share);
   }
-  return norm_of(std::move(shares), called);
+  return patient(norm_of(std::move(shares), called));
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
@@ -301,7 +310,7 @@ void Scatter::review() {
     if (!call.asking && now - call.sent - call.known.took > kEffortPeriod) ask_effort(id);
     if (call.hedged) continue;
     const bool neglected = std::exchange(call.told, false) && call.known.is_poor(norm);
-    if (worker(call.node).stalled || call.idle() > kOverdue || neglected) {
+    if (worker(call.node).stalled || (call.idle() > kOverdue && !call.known.busy) || neglected) {
       if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
       hedge(call);
     } else if (!call.asking && call.at_least(now).is_poor(norm)) {
@@ -318,7 +327,7 @@ Norm Scatter::norm_at(Clock::time_point now) const {
   }
   for (const Call& call : calls_ | std::views::values)
     shares[call.node] = std::min(shares[call.node], call.at_least(now).share());
-  return norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
+  return patient(norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size()));
 }
 
 void Scatter::ask_effort(uint32_t id) {
@@ -330,6 +339,7 @@ void Scatter::ask_effort(uint32_t id) {
               call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](const Reply& reply) {
                 Attention known{Clock::now() - sent};
                 if (reply) reply->copy(room_in(std::span(&known.work, 1)).data(), sizeof known.work);
+                known.busy = reply && reply->size() > sizeof known.work && reply->back() == kBusyMark;
                 std::lock_guard lock(inbox->mutex);
                 inbox->efforts.emplace_back(id, known);
               });

@@ -75,7 +75,7 @@ class Scatter {
   };
 
   void dispatch(size_t window_bytes);
-  std::optional<NodeId> choose(Part part, bool whole);
+  std::optional<NodeId> choose(Part part, bool by_rank);
   Worker& worker(NodeId node);
   void look_up_health(NodeId node, Worker& worker) const;
   void send(uint32_t id, size_t least_bytes);
@@ -90,6 +90,7 @@ class Scatter {
   uint32_t run_of(Part part) const;
   void judge(NodeId node, Attention attention);
   void review();
+  Norm patient(Norm norm) const;
   Norm norm_of_replies() const;
   Norm norm_at(Clock::time_point now) const;
   void ask_effort(uint32_t id);
@@ -106,6 +107,7 @@ class Scatter {
 
   Ledger ledger_;
   std::vector<Holders> holders_;  // By the parts' origin.
+  Duration price_{};              // Of moving one node's share.
   std::unordered_map<NodeId, Worker> workers_;
   // The parts that want a call: those that have had one, and after them all from `unsent_` on.
   std::map<Cursor, Part> waiting_;

@@ -6,12 +6,12 @@ namespace corrow {
 namespace {
 
 constexpr uint64_t kSampleRows = 1 << 17;
-constexpr Duration kLongestTrial = 5ms;
-// Pairs are rare if there is under one in so many rows, or only this few.
+constexpr Duration kLongestTrial = 50ms;
+// The pairs that the vetoes leave are rare if there is under one in so many rows, or only this few.
 constexpr uint64_t kRowsPerRarePair = 1024;
 constexpr uint64_t kFewPairs = 64;
 // Otherwise each margin is cut to the first of these shares that adds at most a tenth to the pairs.
-constexpr std::array kShares = {1.0, 1.0 / 2, 1.0 / 4, 1.0 / 16, 1.0 / 64};
+constexpr std::array kShares = {1.0, 1.0 / 2, 1.0 / 4, 1.0 / 16};
 constexpr double kMostGrowth = 1.1;
 
 // Counts the pairs that pass each of some cuts.
@@ -33,7 +33,6 @@ Envelope envelope_for(const Question& question, std::span<const Envelope* const>
                       Reader& asker) {
   Envelope widest = Envelope::around(question, relatives);
   SearchSpec pairs = widest.search;
-  pairs.vetoes.clear();
   pairs.near.clear();
   const Plan plan(asker.plan(), std::move(pairs));
   Reader reader(plan, asker);

@@ -24,10 +24,10 @@ constexpr int64_t kBytesPerList = 4096;
 constexpr int64_t kCrowdBytes = 1 << 20;
 // A crowd is taken to be this many times as long as is known so far, and at least a block.
 constexpr uint64_t kCrowdGrowth = 3;
-// Well within a call's time, so that a slow search is not begun again and again.
-constexpr Duration kLongestMaking = 250ms;
+// Long enough for a segment on a cold disk, which would otherwise be left with many short lists.
+constexpr Duration kLongestMaking = 2s;
 // For a list that another search is making.
-constexpr Duration kLongestWait = 2s;
+constexpr Duration kLongestWait = 5s;
 constexpr size_t kMostWitnesses = 1 << 19;
 
 // Copies events into columns of a table: their rows, and then the columns that their role needs.

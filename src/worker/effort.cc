@@ -25,6 +25,12 @@ void Effort::end() {
   ended_ += thread_time() - begun_.extract(own_clock()).mapped();
 }
 
+bool Effort::is_amid_work(unsigned cores) const {
+  constexpr double kBusyShare = 0.4;  // The kernel and a member of the catalog may take the rest.
+  return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >=
+         kBusyShare * cores * (Clock::now() - arrival_);
+}
+
 Duration Effort::spent() const {
   std::lock_guard lock(mutex_);
   Duration spent = ended_;

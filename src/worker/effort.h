@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 
-#include "base/types.h"
+#include "base/threads.h"
 
 namespace corrow {
 
@@ -17,11 +17,16 @@ class Effort {
   void end();
 
   Duration spent() const;
+  // Whether this node has kept its cores busy since the call came. The call then waits for its turn, and not
+  // for a disk.
+  bool is_amid_work(unsigned cores) const;
 
  private:
   mutable std::mutex mutex_;
   std::map<clockid_t, Duration> begun_;  // By each thread's own clock.
   Duration ended_{};
+  const Clock::time_point arrival_ = Clock::now();
+  const Duration process_time_ = thread_time(CLOCK_PROCESS_CPUTIME_ID);
 };
 
 }  // namespace corrow

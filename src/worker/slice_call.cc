@@ -55,6 +55,7 @@ SliceCall decode_call(const Bytes& bytes) {
 Bytes encode(SliceReply reply) {
   proto::SliceReply message;
   message.set_work_ns(reply.work / 1ns);
+  message.set_busy(reply.busy);
   for (const Span& span : reply.spans) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
       message.add_spans(number);
@@ -75,7 +76,7 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   proto::SliceReply message;
   check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0 && message.tally_size() % 2 == 0,
         "a slice reply parses");
-  SliceReply reply{.rows = Table::zeros(schema), .work = message.work_ns() * 1ns};
+  SliceReply reply{.rows = Table::zeros(schema), .work = message.work_ns() * 1ns, .busy = message.busy()};
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);

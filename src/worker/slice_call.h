@@ -9,7 +9,9 @@ namespace corrow {
 
 // The call by which a gateway has another node work on a search, and its reply.
 inline constexpr std::string_view kSliceMethod = "slices";
-// Given the bytes of a call's id, answers with those of the processor time that it has had so far.
+// Given the bytes of a call's id, answers with those of the processor time that it has had so far, and then
+// kBusyMark if the node is busy, as in SliceReply.
+inline constexpr char kBusyMark = 'B';
 inline constexpr std::string_view kEffortMethod = "effort";
 
 // A search as it travels between nodes.
@@ -43,6 +45,7 @@ struct SliceReply {
   Tally tally;              // Of the finished spans.
   Table rows;               // Of the finished spans, in order.
   Duration work{};          // Processor time.
+  bool busy = false;        // The node's cores were at work meanwhile.
 };
 
 Bytes encode(const SliceCall& call);

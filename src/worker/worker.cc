@@ -22,8 +22,9 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const SliceCall call = decode_call(request);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
-  SliceReply reply =
-      run_slices(call, std::move(timeline), cache_, scheduler_, budget_, new_effort(call.id), abandoned);
+  const auto effort = new_effort(call.id);
+  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned);
+  reply.busy = effort->is_amid_work(cores());
   seal_.apply(reply.rows);
   return encode(std::move(reply));
 }
@@ -43,7 +44,8 @@ Bytes Worker::tell_effort(const Bytes& request, const std::stop_token&) {
   std::lock_guard lock(mutex_);
   const auto found = efforts_.find(call);
   const Duration spent = found == efforts_.end() ? Duration() : found->second.spent();
-  return Bytes(bytes_of(std::span(&spent, 1)));
+  const bool busy = found != efforts_.end() && found->second.is_amid_work(cores());
+  return Bytes(bytes_of(std::span(&spent, 1))) + Bytes(busy, kBusyMark);
 }
 
 }  // namespace corrow
