@@ -19,7 +19,7 @@ Ledger::Part Ledger::split(Part part, uint64_t rows) {
   return rest;
 }
 
-std::vector<Ledger::Part> Ledger::settle(std::span<const Part> asked, SliceReply reply, NodeId node) {
+std::vector<Ledger::Part> Ledger::settle(std::span<const Part> asked, SliceReply reply) {
   auto table = std::make_shared<const Table>(std::move(reply.rows));
   const size_t row_bytes = table->rows > 0 ? table->bytes() / table->rows : 0;
   std::vector<Part> left;
@@ -35,7 +35,7 @@ std::vector<Ledger::Part> Ledger::settle(std::span<const Part> asked, SliceReply
       check(span->from < to && (span->rows || to.delayed == 0), "a reply's spans tile its slices");
       const Slice slice{span->from, to.prompt};
       if (!span->rows) {
-        left.push_back(entries_.insert(part, {.slice = slice, .origin = part->origin, .last = node}));
+        left.push_back(entries_.insert(part, {.slice = slice, .origin = part->origin}));
         continue;
       }
       const size_t rows = *span->rows;

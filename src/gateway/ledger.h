@@ -20,7 +20,6 @@ class Ledger {
     // While it is open.
     absl::InlinedVector<uint32_t, 3> calls;  // Those that work on it now.
     absl::InlinedVector<NodeId, 3> tried;    // The nodes that have failed it.
-    std::optional<NodeId> last;              // The node that handed it back unfinished.
 
     // Once it is finished, with at least one row.
     std::shared_ptr<const Table> table;
@@ -41,7 +40,7 @@ class Ledger {
   Part split(Part part, uint64_t rows);
 
   // Takes the reply to a call for these parts, in order. Returns the spans that are still to do.
-  std::vector<Part> settle(std::span<const Part> asked, SliceReply reply, NodeId node);
+  std::vector<Part> settle(std::span<const Part> asked, SliceReply reply);
 
   // Bytes of finished rows that have not been taken.
   size_t held_bytes() const { return held_bytes_; }

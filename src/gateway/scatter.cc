@@ -247,7 +247,7 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
     while (!part->calls.empty()) withdraw(part->calls.back());
   }
   for (const Part part : call.parts) waiting_.erase(part->slice.from);
-  const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply), call.node);
+  const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply));
   if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
     worker(call.node).out_of_time = true;
   for (const Part part : left) wait_again(part);

@@ -27,10 +27,10 @@ std::vector<int64_t> take(Ledger& ledger) {
 TEST(Ledger, HoldsRowsBackUntilAllBeforeThemAreIn) {
   Ledger ledger({{{0, 0}, 10}, {{20, 0}, 30}}, 40);
   const auto first = ledger.begin();
-  ledger.settle(std::array{std::next(first)}, reply({{{20, 0}, 2}}, {4, 5}), 1);
+  ledger.settle(std::array{std::next(first)}, reply({{{20, 0}, 2}}, {4, 5}));
   EXPECT_THAT(take(ledger), ElementsAre());
 
-  const auto left = ledger.settle(std::array{first}, reply({{{0, 0}, 1}, {{3, 7}}, {{6, 0}, 1}}, {1, 3}), 2);
+  const auto left = ledger.settle(std::array{first}, reply({{{0, 0}, 1}, {{3, 7}}, {{6, 0}, 1}}, {1, 3}));
   ASSERT_EQ(left.size(), 1);
   EXPECT_EQ(left[0]->slice.from, (Cursor{3, 7}));
   EXPECT_EQ(left[0]->slice.end, 6);
@@ -38,7 +38,7 @@ TEST(Ledger, HoldsRowsBackUntilAllBeforeThemAreIn) {
   EXPECT_EQ(ledger.cursor(), (Cursor{3, 7}));
   EXPECT_FALSE(ledger.complete());
 
-  ledger.settle(left, reply({{{3, 7}, 1}}, {2}), 1);
+  ledger.settle(left, reply({{{3, 7}, 1}}, {2}));
   EXPECT_THAT(take(ledger), ElementsAre(2, 3, 4, 5));
   EXPECT_TRUE(ledger.complete());
   EXPECT_EQ(ledger.cursor(), (Cursor{40, 0}));
@@ -54,7 +54,7 @@ TEST(Ledger, RefusesRepliesThatDoNotTileWhatWasAsked) {
                                               {{{0, 0}, 0}, {{10, 0}, 0}, {{20, 0}, 0}}};
   for (const std::vector<Span>& spans : bad) {
     Ledger ledger({{{0, 0}, 10}, {{10, 0}, 20}}, 30);
-    EXPECT_THROW(ledger.settle(std::array{ledger.begin(), std::next(ledger.begin())}, reply(spans, {}), 1),
+    EXPECT_THROW(ledger.settle(std::array{ledger.begin(), std::next(ledger.begin())}, reply(spans, {})),
                  Error);
   }
 }

@@ -57,7 +57,8 @@ class ScatterTest : public testing::Test {
     const size_t done = node == crawler ? 1 : call.slices.size();
     SliceReply reply{.tally = {{0, done}},
                      .rows = Table::zeros(kSchema, done),
-                     .work = node == crawler ? crawler_work : 1h};
+                     .work = node == crawler ? crawler_work : 1h,
+                     .busy = busy};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
@@ -82,6 +83,7 @@ class ScatterTest : public testing::Test {
   std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
   Duration crawler_work{};
+  bool busy = false;
   Duration effort{};  // What nodes say of their calls under way. Unless 0, it grows.
   const Clock::time_point started = Clock::now();
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
@@ -121,6 +123,27 @@ TEST_F(ScatterTest, WhatASlowDiskHandsBackGoesElsewhere) {
   };
   expect_each_pair_once();
   EXPECT_LE(calls, 3);  // One, unless this machine is so busy that it is the first to answer.
+}
+
+TEST_F(ScatterTest, WhatABusyNodeHandsBackStaysAtHome) {
+  crawler = 5;
+  busy = true;
+  effort = 1h;
+  trouble = [&](NodeId node, const std::stop_token& abandoned) {
+    if (node == crawler) sleep_for(60ms, abandoned);
+  };
+  expect_each_pair_once();
+  EXPECT_EQ(peers.front().health().standing(5, Work::kSearch).lag, 0s);
+  // A machine so busy that a ping is late may still move some.
+  if (hedged == 0) {
+    EXPECT_GT(asked[kSegments - kNodes + 5][5], 1);
+  }
+}
+
+TEST(Attention, ALargeShareIsBorneWithForLongerButNotForLong) {
+  EXPECT_LT(price_of_moving(4'000'000), 40ms);
+  EXPECT_EQ(price_of_moving(200'000'000), price_of_moving(20'000'000'000));
+  EXPECT_GT(price_of_moving(200'000'000), 250ms);
 }
 
 TEST_F(ScatterTest, AFurtherCallIsLongOnlyAfterMuchWork) {
