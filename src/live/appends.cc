@@ -183,6 +183,7 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
   batch.present.refuse_future_step(context_, batch.who.run, batch.until, saved.watermark());
   if (ahead && (ahead->label.follows() != saved.watermark() || from_record(ahead->label.step()) != step))
     ahead.reset();
+  bool is_stored = ahead.has_value();
   Stored stored =
       ahead ? *std::move(ahead)
             : Stored{batch.rows_to_store(*saved.version, first_new_row, batch.events.rows - first_new_row)};
@@ -196,7 +197,6 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
   }
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
   note_changes(context_, batch.who.dataset, saved.opened);
-  bool is_stored = ahead.has_value();
   const auto write = [&] {
     if (!std::exchange(is_stored, false))
       stored = store(batch, saved, saved.watermark(), step, std::move(stored.rows), first_new_row);

@@ -21,7 +21,7 @@ constexpr size_t kListingBytes = 1 << 20;
 constexpr size_t kVolumesAtOnce = 256;
 
 // 0 unless the pack has a head.
-uint32_t data_fragments_of(FragmentFile pack) {
+uint32_t data_fragments_of(const FragmentFile& pack) {
   PackHead head;
   const std::span<char> bytes = room_in(std::span(&head, 1));
   pack.read_blocks(0, bytes);
