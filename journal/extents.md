@@ -45,7 +45,7 @@ nine across two disks. So the objects are laid end to end and written as ordinar
 Repair, sweeping and the status then need to know nothing of it. Clearing the slots under the same key was the first plan; a repair
 under way would have indexed a slot that was gone.
 
-The map has three copies, like a segment, so recoded records survive as many losses as segments do. A write-off of one stripe
+The map is stored like a segment, in four copies, and is as safe as the stripes. A write-off of one stripe
 counts every pack of the volume as lost in `losses()`, though the others can still be fetched.
 
 ## Busy is not slow

@@ -106,7 +106,8 @@ class RecodeJob {
       wants.push_back(
           {.range = {{id_, objects_[next_]}, offset_, length, 0, Range::kRepair}, .out = room.first(length)});
       room = room.subspan(length);
-      if ((offset_ += length) < stripes_.lengths(next_)) continue;
+      offset_ += length;
+      if (offset_ < stripes_.lengths(next_)) continue;
       ++next_;
       offset_ = 0;
     }

@@ -221,7 +221,8 @@ bool Extent::finish(std::span<const FragmentPart> parts, std::span<const Frame> 
     const auto draft = draft_of(part.id.object, frame);
     if (draft == drafts_.end()) return false;
     auto& synced = draft->second.synced;
-    if ((synced[part.offset] = part.offset + part.bytes.size()) < part.length) continue;
+    synced[part.offset] = part.offset + part.bytes.size();
+    if (synced[part.offset] < part.length) continue;
     if (!covers(synced, part.length)) return false;
     rows.push_back({part.id.object, frame});
   }

@@ -144,7 +144,8 @@ def strand_a_segment(cluster, folder):
     for node, each in sorted(copies() - before, key=lambda copy: (copy[1].object, copy[0].id)):
         if not each.is_raw:
             volumes[each.volume].append((node, each))
-    *lost, (former, _) = max(volumes.values(), key=len)[:3]
+    fullest = max(volumes.values(), key=len)
+    *lost, (former, _) = [copy for copy in fullest if copy[1].object == fullest[0][1].object]
 
     def volumes_held():
         return stranded.db.status()["nodes"][former.id]["volumes"]

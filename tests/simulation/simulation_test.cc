@@ -210,8 +210,8 @@ TEST_P(Simulation, KeepsThePromisesWhileCopiesAreRecoded) {
     for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
     bool begun = false;
     for (const char* prefix : {"volume/", "recoded/"})
-      catalog.view().scan<cluster::Volume>(prefix,
-                                           [&](auto&, auto volume) { begun |= volume->has_recoding(); });
+      catalog.view().scan<cluster::Volume>(
+          prefix, [&](auto&, const auto& volume) { begun |= volume->has_recoding(); });
     return begun;
   };
   restart(false);

@@ -125,7 +125,7 @@ class KvLink : public Kv {
     const double draw = this->draw();
     if (draw < loss_ / 2) fail(Fault::kRetry, "the commit was lost");
     auto revision = reach().commit(guards, changes);
-    if (revision && commits_left_ > 0 && --commits_left_ == 0) {
+    if (revision && commits_left_ > 0 && commits_left_.fetch_sub(1) == 1) {
       sever();
       reach();
     }
