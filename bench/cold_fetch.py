@@ -66,7 +66,8 @@ def bulk(config: Path, options: Namespace) -> None:
     events, db = _shuffled(config)[: options.records], corrow.connect(config)
     share = -(-len(events) // options.clients)
     shares = [
-        events.take(range(first, min(first + share, len(events)))) for first in range(0, len(events), share)
+        events.take(np.arange(first, min(first + share, len(events))))
+        for first in range(0, len(events), share)
     ]
     before = setup.counter(db, "raw_disk_reads")
     with _clients(len(shares)) as pool:
@@ -101,7 +102,7 @@ def _daq(config: Path, options: Namespace) -> Daq:
 def mixed(config: Path, options: Namespace) -> None:
     events = _shuffled(config)
     with _clients(1) as pool, _daq(config, options).in_background() as recorded:
-        large = pool.submit(_fetch, config, events.take(range(options.records)), _detector(options))
+        large = pool.submit(_fetch, config, events.take(np.arange(options.records)), _detector(options))
         taken = _small_fetches(config, events[options.records :], options.seconds)
         report.note(
             "the bulk fetch", "ended early: ask for more --records" if large.done() else "ran throughout"
