@@ -23,6 +23,9 @@ A deletion does sync the table, because a restored catalog may want an object th
 After 200 batches, 1.80 GB: 600 packs in 240 files, where there would have been 6,000, and 1.48 times the bytes on disk.
 A start with 50,000 sparse files and cached inodes took 0.42 s.
 
+A warm fetch of 15,220 records on twelve nodes took 1.27 to 1.51 s, and 4.3 to 4.8 s of the nodes' processor time. A build with
+one file a fragment, run beside it, took 1.17 to 1.53 s, and 4.8 to 5.1 s. Five turns each.
+
 ## A stripe for each batch, or copies that are recoded
 
 Both are in the product, since a small cluster and one with nodes away must write copies. The question is which a healthy
