@@ -59,7 +59,7 @@ class PairFinder {
       cursor_ = std::max(cursor_, {range.first});
       while (cursor_.prompt < range.end && !full()) {
         if (cursor_.prompt >= source.end)
-          source = plan_.shortlists ? plan_.shortlists->obtain(reader_, cursor_.prompt)
+          source = plan_.shortlists ? plan_.shortlists->obtain(reader_, cursor_.prompt, limits_.may_wait)
                                     : Shortlists::Found{.end = slice_.end};
         if (source.in_making && limits_.may_wait) break;
         const uint64_t end = std::min(source.end, range.end);

@@ -104,6 +104,9 @@ struct Shortlist final : Derived {
   std::shared_ptr<const Derived> remnant() const override;
 };
 
+// The notices of all lists that a node is making are also kept beside this.
+inline constexpr SegmentInfo kAnySegment;
+
 // How a search stands to a recipe.
 struct Fit {
   bool serves = false;

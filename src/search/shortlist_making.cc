@@ -135,12 +135,18 @@ class Making {
         bytes_per_row_(maker.bytes_per_row),
         segment_(reader_.segment_at(rows.first)) {}
 
-  ~Making() { reader_.cache().derived().drop(segment_.stored, *notice_); }
+  ~Making() {
+    for (const auto& [segment, notice] : notices_) reader_.cache().derived().drop(segment, *notice);
+  }
 
   DerivedCache::Entries run() && {
-    notice_->crowded = notice_->in_making = true;
-    notice_->expiry = began_ + kLongestWait;
-    reader_.cache().derived().keep(segment_.stored, notice_, kLongestMaking);
+    for (const SegmentInfo& segment : {segment_.stored, kAnySegment}) {
+      const auto notice = blank(rows_.first, rows_.end);
+      notice->crowded = notice->in_making = true;
+      notice->expiry = began_ + kLongestWait;
+      reader_.cache().derived().keep(segment, notice, kLongestMaking);
+      notices_.emplace_back(segment, notice);
+    }
     const PairCopier copier(plan_, needs_, around_.first_row);
     Table pairs = Table::zeros(copier.schema());
     const PageLimits limits{kCrowdBytes + kCrowdBytes / 4, began_ + kLongestMaking};
@@ -285,7 +291,7 @@ class Making {
   const Timeline::Segment& segment_;
   const Clock::time_point began_ = Clock::now();
   const Duration used_ = thread_time();
-  const std::shared_ptr<Shortlist> notice_ = blank(rows_.first, rows_.end);  // To other searches.
+  std::vector<std::pair<SegmentInfo, std::shared_ptr<const Shortlist>>> notices_;  // To other searches.
   DerivedCache::Entries made_;
 };
 

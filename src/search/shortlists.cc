@@ -147,12 +147,25 @@ const ListMaker* Shortlists::maker_for(RowRange rows, Reader& reader) {
   return fit_of(maker_->recipe).suffices ? maker_.get() : nullptr;
 }
 
-Shortlists::Found Shortlists::obtain(Reader& reader, uint64_t row) {
+bool Shortlists::is_made_by_another(DerivedCache& cache) {
+  std::unique_lock lock(mutex_);
+  const auto own = maker_ ? maker_->recipe : nullptr;
+  lock.unlock();
+  const auto notices = cache.beside(kAnySegment);
+  return std::ranges::any_of(*notices, [&](const auto& entry) {
+    const auto& notice = static_cast<const Shortlist&>(*entry);
+    return notice.recipe != own && notice.expiry > Clock::now() && fit_of(notice.recipe).suffices;
+  });
+}
+
+Shortlists::Found Shortlists::obtain(Reader& reader, uint64_t row, bool may_wait) {
   const Timeline::Segment& segment = reader.segment_at(row);
   DerivedCache& cache = reader.cache().derived();
   Found found = look_up(reader, row);
   DerivedCache::Entries made;  // The cache may not keep them.
   while (!found.sought && share_in_scope(plan_, segment) >= kLeastShareInScope) {
+    found.in_making = may_wait && is_made_by_another(cache);
+    if (found.in_making) return found;
     const RowRange rows{found.unsought_from, found.unsought_end};
     const ListMaker* maker = maker_for(rows, reader);
     const auto around =

@@ -30,11 +30,13 @@ class Shortlists {
   };
   // What serves the prompts from `row` on. The first makes nothing.
   Found look_up(Reader& reader, uint64_t row);
-  Found obtain(Reader& reader, uint64_t row);
+  // With `may_wait` it makes none while another search is making lists of this kind, for any segment.
+  Found obtain(Reader& reader, uint64_t row, bool may_wait = false);
 
  private:
   Found choose(const Timeline::Segment& segment, uint64_t row, const DerivedCache::Entries& entries);
   const Fit& fit_of(const std::shared_ptr<const Recipe>& recipe);
+  bool is_made_by_another(DerivedCache& cache);
   const ListMaker* maker_for(RowRange rows, Reader& reader);
 
   const Plan& plan_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kUnitTime = 3ms;
 // For a place in the budget. The gateway takes a call for lost when it has had no work for somewhat longer.
 constexpr Duration kLongestWait = 10s;
+constexpr Duration kListsPeriod = 5ms;
 constexpr size_t kLeastPageBytes = 64 << 10;
 constexpr size_t kMostPageBytes = 4 << 20;
 
@@ -54,6 +55,8 @@ class Job : public std::enable_shared_from_this<Job> {
   SliceReply finish() {
     std::unique_lock lock(mutex_);
     await_pages(lock);
+    while (waits_for_lists_ && Clock::now() < arrival_ + kSliceWorkTime && !abandoned_.stop_requested())
+      await_lists(lock);
     if (most_runners_ == 0 && done_.empty() && !failure_) {
       lock.unlock();
       SearchBudget::Place place =
@@ -61,7 +64,7 @@ class Job : public std::enable_shared_from_this<Job> {
       lock.lock();
       places_.push_back(std::move(place));
       most_runners_ = 1;
-      closed_ = false;
+      closed_ = waits_for_lists_ = false;
       first_turn_.reset();
       arrival_ = Clock::now();
       add_runners();
@@ -85,7 +88,8 @@ class Job : public std::enable_shared_from_this<Job> {
 
  private:
   bool wants_work() const {
-    return !closed_ && !failure_ && most_runners_ > 0 && !todo_.empty() && bytes_ < call_.byte_budget;
+    return !closed_ && !waits_for_lists_ && !failure_ && most_runners_ > 0 && !todo_.empty() &&
+           bytes_ < call_.byte_budget;
   }
 
   void await_pages(std::unique_lock<std::mutex>& lock) {
@@ -96,6 +100,18 @@ class Job : public std::enable_shared_from_this<Job> {
     }
     closed_ = true;
     rested_.wait(lock, [this] { return running_ == 0; });
+  }
+
+  // It holds no lane meanwhile. The more calls wait the less often each looks, which leaves the cores to the
+  // making.
+  void await_lists(std::unique_lock<std::mutex>& lock) {
+    lock.unlock();
+    sleep_for(std::min(kListsPeriod * ++budget_.calls_awaiting_lists, kSliceWorkTime), abandoned_);
+    --budget_.calls_awaiting_lists;
+    lock.lock();
+    closed_ = waits_for_lists_ = false;
+    add_runners();
+    await_pages(lock);
   }
 
   // The first runner plans, so that a call which only waits costs nothing. Others could only wait for it, and
@@ -132,9 +148,7 @@ class Job : public std::enable_shared_from_this<Job> {
     while (wants_work() && running_ < most_runners_ && Clock::now() < start + kUnitTime) {
       const auto first = todo_.lower_bound(next);
       if (first == todo_.end()) {
-        lock.unlock();
-        std::this_thread::sleep_until(start + kUnitTime);
-        lock.lock();
+        waits_for_lists_ = true;
         break;
       }
       const Slice slice{first->first, first->second};
@@ -244,6 +258,7 @@ class Job : public std::enable_shared_from_this<Job> {
   size_t runners_ = 0;  // Waiting in the scheduler, or running.
   size_t running_ = 0;  // Inside a page.
   bool closed_ = false;
+  bool waits_for_lists_ = false;  // That other searches are making, for every slice that is left.
   std::exception_ptr failure_;
 };
 

@@ -238,7 +238,7 @@ TEST(Shortlists, AMarginStopsShortOfAWall) {
 }
 
 TEST(Shortlists, ASearchWaitsForTheListThatALikeOneIsMaking) {
-  TestSnapshot snapshot(runs_of(quiet_events(11)), [] { return 60'000; });
+  TestSnapshot snapshot(runs_of(quiet_events(11)), [] { return 15'000; });
   const Search first({{"search", Analyst(0, 0).vetoed()}}, snapshot.timeline());
   const Search second({{"search", Analyst(1, 0.02).vetoed()}}, snapshot.timeline());
   const Slice slice = first.slices().front();
@@ -247,7 +247,8 @@ TEST(Shortlists, ASearchWaitsForTheListThatALikeOneIsMaking) {
   auto meanwhile = [&] {
     if (!waited && snapshot.counters["derived_bytes"] > 0) {
       waited = true;
-      EXPECT_EQ(second.run(slice, patient, snapshot.cache()).resume, slice.from);
+      for (const Slice& each : second.slices())
+        EXPECT_EQ(second.run(each, patient, snapshot.cache()).resume, each.from);
     }
   };
   first.run(slice, {1 << 20, Clock::time_point::max(), {}, meanwhile}, snapshot.cache());
