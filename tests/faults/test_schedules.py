@@ -41,12 +41,12 @@ def test_promises_hold_for_large_runs(tmp_path):
 def test_the_large_runs_are_searched_through_shortlists(db):
     snapshot = db.load(large_runs.events(np.random.default_rng(0), large_runs.RUNS[0], 1, with_records=False))
 
-    def reasons():
-        for spec in large_runs.SEARCHES:
-            snapshot.count(**spec)
-        return " ".join(
-            role["why"] for spec in large_runs.SEARCHES for role in snapshot.explain(**spec)["roles"]
-        )
+    def layers(spec):
+        snapshot.count(**spec)
+        return {layer for role in snapshot.explain(**spec)["roles"] for layer in role["layers"]}
 
-    eventually(lambda: "no shortlist" not in reasons())
-    assert "a search like it left a shortlist" in reasons()
+    too_many, *usual, partly_crowded = large_runs.SEARCHES
+    for spec in usual:
+        eventually(lambda spec=spec: layers(spec) == {"shortlist"})
+    eventually(lambda: layers(partly_crowded) == {"shortlist", "bands"})
+    assert layers(too_many) == {"bands"}

@@ -45,8 +45,8 @@ def test_the_snippets_run_as_written(page, tmp_path):
         LocalCluster(tmp_path / "cluster").down()
         shutil.rmtree(tmp_path / "cluster", ignore_errors=True)
     assert pq.read_metadata(tmp_path / "pairs.parquet").num_rows > 100
-    assert list(tmp_path.glob("raw*.root"))
-    assert (tmp_path / "pairs.png").exists() or page == "docs/recipes.md"
+    made = ["raw-all.root", "raw-mine.root"] if page == "docs/recipes.md" else ["pairs.png", "raw.root"]
+    assert all((tmp_path / name).exists() for name in made)
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))

@@ -59,9 +59,11 @@ class Searches:
         if self.chance(0.2):
             return f"{self.pick('not ', '!')}({left})"
         # Written side by side, two limits on one value may be refused as a slip.
-        if set(NAME.findall(left)) == set(NAME.findall(right)):
+        join = self.pick("and", "&&", "and", "or", "||")
+        may_slip = join in ("or", "||") or ("==" in left and "==" in right)
+        if may_slip and set(NAME.findall(left)) == set(NAME.findall(right)):
             left = f"not not ({left})"
-        return f"({left}) {self.pick('and', '&&', 'and', 'or', '||')} ({right})"
+        return f"({left}) {join} ({right})"
 
     def cut(self):
         return self.combine(self.event_test)

@@ -1,6 +1,7 @@
 """Searches that share shortlists. The data is sparse, and many events lie exactly on the limits."""
 
 import itertools
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -18,11 +19,13 @@ MUON = "(flags & 1) != 0"
 
 @pytest.fixture(scope="module")
 def check(cluster):
+    """Checks a search, and returns whether a shortlist now serves its prompts."""
     sample = random_events.sparse(np.random.default_rng(0), 100_000)
     snapshot = cluster.connect("shortlists").load(sample.table)
 
     def check(spec):
         assert len(check_search(snapshot, sample.table, spec)) > 0, spec
+        return snapshot.explain(**spec)["roles"][0]["skim"] == "shortlist"
 
     return check
 
@@ -32,7 +35,10 @@ def test_limits_on_either_side_of_those_asked_before(check):
     distances = ["distance < 3 m", "distance <= 3 m", "distance <= 1.5 m and dt > 0", "distance <= 3000.5 mm"]
     distances += ["not (distance > 1.5 m)", "distance <= 1 m or dt == 0", "distance != 0"]
     for end, where, prompt in itertools.product(windows, distances, ["energy >= 0", "energy > 0.7"]):
-        check({"prompt": prompt, "window": ["0 ns", end], "where": where})
+        spec = {"prompt": prompt, "window": ["0 ns", end], "where": where}
+        check(spec)
+        if where.startswith("distance <") and " or " not in where:
+            eventually(partial(check, spec))
 
 
 def test_a_search_like_the_last_reads_no_disk_and_borrows_from_no_node(make_cluster):
@@ -105,9 +111,11 @@ def test_every_floor_of_the_bands(check):
 
 
 def test_a_sweep_over_radii_and_energies_that_events_lie_on(check):
+    served = 0
     for radius in range(5000, 19000, 500):
         for cut in [f"r < {radius} mm", f"r <= {radius} mm", f"not (r > {radius} mm)"]:
-            check({"prompt": f"energy > 0.7 and {cut}"})
+            served += check({"prompt": f"energy > 0.7 and {cut}"})
+    assert served > 0
     for energy in random_events.ENERGIES[:-1]:
         inside = f"energy >= {energy} and r <= 9 m"
         check({"prompt": inside, "delayed": f"energy > {energy}", "window": ["2 s", "4 s"]})

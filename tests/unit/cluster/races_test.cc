@@ -113,7 +113,8 @@ TEST(Races, AReplacedNodeThatReturnsGivesUpItsOldFragments) {
   cluster.crash(1);
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
   cluster.start(1);
-  ASSERT_TRUE(eventually([&] { return cluster.extents(1).empty(); }));
+  const auto is_summary = [](const auto& file) { return file.first.ends_with("/summary"); };
+  ASSERT_TRUE(eventually([&] { return std::ranges::all_of(cluster.disks[1].files(), is_summary); }));
   EXPECT_TRUE(cluster.read_back(1));
 }
 

@@ -113,12 +113,23 @@ TEST(Repair, TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads) {
   cluster.fill(0, 5);
   const auto sizes = cluster.extents(1);
   ASSERT_GE(sizes.size(), 2U);
+  const auto frames_of = [&](const Saved& one) {
+    std::set<Bytes> frames;
+    cluster.alter(1, one.object(), [&](std::span<char> frame) { frames.emplace(std::from_range, frame); });
+    return frames;
+  };
+  std::vector<Saved> held = cluster.saved;
+  std::erase_if(held, [&](const Saved& one) { return !cluster.holds(1, one.object()); });
+  const std::vector before(std::from_range, held | std::views::transform(frames_of));
   cluster.disks[1].damage(sizes.begin()->first, [](Bytes& file) { file.back() ^= 1; });
   cluster.disks[1].damage(sizes.rbegin()->first, [](Bytes& file) { file.resize(file.size() / 2); });
-  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") >= 2 && cluster.healed(); }));
-  cluster.destroy(0);
-  cluster.destroy(2);
-  EXPECT_TRUE(cluster.read_back(1));
+  const auto is_back = [&](const Saved& one, const std::set<Bytes>& frames) {
+    return std::ranges::includes(frames_of(one), frames);
+  };
+  ASSERT_TRUE(eventually([&] { return std::ranges::equal(held, before, is_back) && cluster.healed(); }));
+  EXPECT_GE(cluster.total("fragments_lost"), 2);
+  for (const NodeId node : {0, 2, 3, 4}) cluster.destroy(node);
+  EXPECT_TRUE(cluster.read_back(1, held));
 }
 
 TEST(Repair, ASlotIsNotTakenFromANodeThatMayHoldTheLastCopy) {

@@ -106,18 +106,22 @@ TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
 }
 
 // The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.
-TEST(Segment, VersionOneStillOpens) {
+SegmentInfo add_version_one(MemorySegments& store) {
   Table rows = hostile_rows(250, 3);
   std::ifstream file(CORROW_TESTS_FOLDER "/data/segment-v1.bin", std::ios::binary);
-  MemorySegments store;
   const Bytes& bytes =
       store.objects.emplace_back(std::istreambuf_iterator(file), std::istreambuf_iterator<char>());
   std::span<const Nanos> times = rows.columns[0].values<Nanos>();
-  SegmentInfo info{.rows = 250,
-                   .first_time = times.front(),
-                   .last_time = times.back(),
-                   .footer = {.length = static_cast<uint32_t>(bytes.size()), .checksum = checksum(bytes)}};
-  expect_same(read_rows(store, info, 0, rows.rows), rows);
+  return {.rows = 250,
+          .first_time = times.front(),
+          .last_time = times.back(),
+          .footer = {.length = static_cast<uint32_t>(bytes.size()), .checksum = checksum(bytes)}};
+}
+
+TEST(Segment, VersionOneStillOpens) {
+  MemorySegments store;
+  const SegmentInfo info = add_version_one(store);
+  expect_same(read_rows(store, info, 0, info.rows), hostile_rows(250, 3));
 }
 
 TEST(Segment, StandardColumnsFitTheirBudget) {
@@ -170,6 +174,30 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
     }
   }
   EXPECT_GT(refused, 1000);
+}
+
+TEST(Segment, VersionOneSurvivesMalformedBytes) {
+  MemorySegments store;
+  store.verify = false;
+  const SegmentInfo info = add_version_one(store);
+  const Bytes sound = store.objects[0];
+  const size_t contents = sound.size() - read_footer(store, info).tail.size();
+  std::mt19937_64 random(1);
+  size_t refused = 0;
+  constexpr size_t kTrials = 1500;
+  for (size_t trial = 0; trial < kTrials; ++trial) {
+    Bytes& bytes = store.objects[0] = sound;
+    for (size_t hits = 1 + random() % 4; hits > 0; --hits)
+      bytes[bytes.size() - 1 - random() % (trial % 3 ? contents : bytes.size())] =
+          static_cast<char>(random());
+    try {
+      EXPECT_EQ(read_rows(store, info, 0, info.rows).rows, info.rows);
+    } catch (const Error&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, kTrials / 10);
+  EXPECT_LT(refused, kTrials);
 }
 
 struct Blob : Derived {

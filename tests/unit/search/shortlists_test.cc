@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <random>
 #include <thread>
 
@@ -103,6 +104,61 @@ TEST(Shortlists, SearchesOfManyKindsShareThemAndAreRight) {
     EXPECT_GT(pairs, 4000);
     EXPECT_GT(snapshot.counters["skim_rows_searched"], pairs);
   }
+}
+
+// One list has the pairs of several blocks' worth of events.
+TEST(Shortlists, ALongListHasThePairsOfTheBands) {
+  std::vector<TestEvent> events = random_events({500'000, 1e6, 28000}, 8);
+  for (TestEvent& event : events) event.run = 1;
+  TestSnapshot snapshot(runs_of(events), [] { return 400'000; });
+  for (const Json& window : {Json::array({"0 ns", "2 ms"}), Json::array({"250 us", "750 us"})}) {
+    for (const char* cut :
+         {"", "energy >= 0.125 and flags == 0", "0.75 <= energy <= 2.25", "not (energy > 0)"}) {
+      const Json search = {
+          {"prompt", cut}, {"delayed", cut}, {"window", window}, {"where", "distance <= 3 m"}};
+      EXPECT_GT(expect_as_from_bands(snapshot, search, {.page_bytes = 3000, .slice_rows = 70'001}), 50);
+      EXPECT_EQ(explained(snapshot, search)[0]["skim"], "shortlist") << search;
+    }
+  }
+}
+
+// Energies are skewed as a detector's are, some are NaN, and a long stretch has none that passes.
+TEST(Shortlists, CutsInsideTheBulkLoseNoPair) {
+  std::vector<TestEvent> events = random_events({200'000, 1e6, 12000}, 9);
+  std::mt19937 random(9);
+  for (TestEvent& event : events) {
+    event.energy = std::round(std::exponential_distribution<float>(4)(random) * 64) / 64;
+    if (event.event % 1000 == 0) event.energy = NAN;
+  }
+  for (size_t row = 30'000; row < 55'000; ++row) events[row].energy = 0.125;
+  TestSnapshot snapshot(runs_of(events), [] { return 90'000; });
+  Json search =
+      Json::parse(R"json({"delayed": "energy > 1", "window": ["0 ns", "3 ms"], "where": "distance < 6 m",
+      "near": {"any": {"events": "energy >= 0.5", "window": ["prompt - 9 ms", "delayed"], "columns": {"at": "event"}}}})json");
+  for (const char* cut : {"energy >= 0.4375", "energy > 0.4375", "0.37 < energy < 0.4 or energy > 0.5",
+                          "not (energy < 0.45)", "energy > 0.1"}) {
+    search["prompt"] = cut;
+    EXPECT_GT(expect_as_from_bands(snapshot, search, {.hurried = true, .slice_rows = 7001}), 50) << cut;
+  }
+  EXPECT_GT(snapshot.counters["skim_rows_searched"], 0);
+}
+
+// Segments last ten seconds, so these windows mostly reach into another.
+TEST(Shortlists, WindowsOfSecondsBorrowTheRightEvents) {
+  TestSnapshot snapshot(runs_of(random_events({200'000, 1e6, 40000}, 7)), [] { return 10'000; });
+  Json search = Json::parse(R"json({
+      "prompt": "energy > 0.7", "delayed": "energy > 1", "window": ["0 ns", "2 ms"], "where": "distance <= 1.5 m",
+      "near": {"muon": {"events": "flags != 0", "window": ["prompt - 4 s", "delayed"], "columns": {"at": "time"}}}})json");
+  EXPECT_GT(expect_as_from_bands(snapshot, search), 0);
+  search["near"]["muon"]["window"][0] = "prompt - 8 s";
+  EXPECT_GT(expect_as_from_bands(snapshot, search), 0);
+  search = {{"prompt", "energy > 0.7 and r < 15 m"},
+            {"delayed", "energy > 1 and r < 15 m"},
+            {"window", {"2 s", "4 s"}}};
+  EXPECT_GT(expect_as_from_bands(snapshot, search), 0);
+  search["near"] = Json::parse(R"({"any": {"events": "energy > 1", "window": ["prompt - 2 s", "prompt"]}})");
+  EXPECT_GT(expect_as_from_bands(snapshot, search), 0);
+  EXPECT_GT(snapshot.counters["skim_rows_searched"], 0);
 }
 
 TEST(Shortlists, ASearchWithNewCutValuesReadsNothing) {
