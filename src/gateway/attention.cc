@@ -7,10 +7,7 @@ namespace {
 
 // What any call costs beside its work, so that the shares of small calls can be compared.
 constexpr Duration kOverhead = 2ms;
-// About what it costs other holders to do a small call's work cold.
-constexpr Duration kWorthAMove = 40ms;
 constexpr double kPoorPart = 0.25;
-constexpr size_t kMostInTrouble = 2;
 // Where there are too few nodes to compare. It lets a healthy disk seek a dozen times.
 constexpr Norm kPresumed = {.share = 0.5, .patience = 4 * kWorthAMove, .presumed = true};
 

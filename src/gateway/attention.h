@@ -6,6 +6,10 @@
 
 namespace corrow {
 
+// About what it costs other holders to do a small call's work cold.
+inline constexpr Duration kWorthAMove = 40ms;
+inline constexpr size_t kMostInTrouble = 2;
+
 // What a search expects of a sound node.
 struct Norm {
   double share = 0;       // Of a core.

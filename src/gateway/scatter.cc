@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/plain.h"
 #include "worker/slice_job.h"
@@ -205,8 +206,18 @@ void Scatter::judge(NodeId node, Attention attention) {
   judged.work += attention.work;
   judged.suspect = false;
   const Norm norm = attention.may_be_poor() ? norm_of_replies() : Norm();
-  if (attention.is_poor(norm)) return blame(node, attention.took, norm);
+  if (attention.is_poor(norm)) {
+    if (may_blame(node)) blame(node, attention.took, norm);
+    return;
+  }
   peers_.health().answered(node, Work::kSearch, attention.took, /*usual=*/attention.took);
+}
+
+// A third slow node is more likely slowed by the work of the first two, and moving its own would spread that.
+bool Scatter::may_blame(NodeId node) const {
+  auto is_other_and_slow = [&](const auto& entry) { return entry.first != node && entry.second.slow(); };
+  return price_ < kWorthAMove ||
+         std::cmp_less(std::ranges::count_if(workers_, is_other_and_slow), kMostInTrouble);
 }
 
 // Later searches avoid the node too, unless a cold disk alone could explain it.
@@ -309,7 +320,8 @@ void Scatter::review() {
   for (auto& [id, call] : calls_) {
     if (!call.asking && now - call.sent - call.known.took > kEffortPeriod) ask_effort(id);
     if (call.hedged) continue;
-    const bool neglected = std::exchange(call.told, false) && call.known.is_poor(norm);
+    const bool neglected =
+        std::exchange(call.told, false) && call.known.is_poor(norm) && may_blame(call.node);
     if (worker(call.node).stalled || (call.idle() > kOverdue && !call.known.busy) || neglected) {
       if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
       hedge(call);

@@ -95,6 +95,7 @@ class Scatter {
   Norm norm_at(Clock::time_point now) const;
   void ask_effort(uint32_t id);
   void hedge(Call& call);
+  bool may_blame(NodeId node) const;
   void blame(NodeId node, Duration took, const Norm& norm);
   void refuse_if_cut_off() const;
 

@@ -27,8 +27,10 @@ void Effort::end() {
 
 bool Effort::is_amid_work(unsigned cores) const {
   constexpr double kBusyShare = 0.4;  // The kernel and a member of the catalog may take the rest.
-  return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >=
-         kBusyShare * cores * (Clock::now() - arrival_);
+  constexpr double kBusyBytesPerSecond = 20e6;
+  const std::chrono::duration<double> since = Clock::now() - arrival_;
+  return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >= kBusyShare * cores * since ||
+         static_cast<double>(bytes_read_ - read_before_) >= kBusyBytesPerSecond * since.count();
 }
 
 Duration Effort::spent() const {

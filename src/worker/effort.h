@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/counters.h"
 #include "base/threads.h"
 
 namespace corrow {
@@ -12,19 +13,24 @@ namespace corrow {
 // threads.
 class Effort {
  public:
+  // The node's searches add to `bytes_read`.
+  explicit Effort(const Counter& bytes_read) : bytes_read_(bytes_read) {}
+
   // The calling thread works for the call between these.
   void begin();
   void end();
 
   Duration spent() const;
-  // Whether this node has kept its cores busy since the call came. The call then waits for its turn, and not
-  // for a disk.
+  // Whether this node's cores or its disk have been at work since the call came. The call then waits for its
+  // turn, and not for a disk that is failing.
   bool is_amid_work(unsigned cores) const;
 
  private:
   mutable std::mutex mutex_;
   std::map<clockid_t, Duration> begun_;  // By each thread's own clock.
   Duration ended_{};
+  const Counter& bytes_read_;
+  const int64_t read_before_ = bytes_read_;
   const Clock::time_point arrival_ = Clock::now();
   const Duration process_time_ = thread_time(CLOCK_PROCESS_CPUTIME_ID);
 };

@@ -45,7 +45,7 @@ struct SliceReply {
   Tally tally;              // Of the finished spans.
   Table rows;               // Of the finished spans, in order.
   Duration work{};          // Processor time.
-  bool busy = false;        // The node's cores were at work meanwhile.
+  bool busy = false;        // The node's cores, or its disk, were at work meanwhile.
 };
 
 Bytes encode(const SliceCall& call);

@@ -11,6 +11,7 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, Transport& transport, Se
       cache_(cache),
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
+      bytes_read_(counters["index_bytes_searched"]),
       budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
@@ -31,7 +32,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
 
 std::shared_ptr<Effort> Worker::new_effort(uint64_t call) {
   std::lock_guard lock(mutex_);
-  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tuple());
+  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tie(bytes_read_));
   return {&entry->second, [this, entry](Effort*) {
             std::lock_guard lock(mutex_);
             efforts_.erase(entry);

@@ -32,6 +32,7 @@ class Worker {
   SegmentCache& cache_;
   const Seal seal_;
   Counter& slice_calls_;
+  const Counter& bytes_read_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
   SearchBudget budget_;
   std::mutex mutex_;

@@ -128,6 +128,7 @@ TEST(Segment, StandardColumnsFitTheirBudget) {
   constexpr size_t kRows = 300'000;
   MemorySegments store;
   store.add(detector_rows(kRows, 1));
+  // The whole object. With its skims, that of format 2 was allowed 29.9.
   EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 27);
 }
 

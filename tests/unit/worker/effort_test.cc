@@ -9,8 +9,19 @@
 namespace corrow {
 namespace {
 
+TEST(Effort, ANodeIsAmidWorkWhileItsDiskDelivers) {
+  constexpr unsigned kManyCores = 1'000'000;
+  Counter bytes_read = int64_t{1} << 50;
+  const Effort effort(bytes_read);
+  std::this_thread::sleep_for(5ms);
+  EXPECT_FALSE(effort.is_amid_work(kManyCores));
+  bytes_read += int64_t{1} << 40;
+  EXPECT_TRUE(effort.is_amid_work(kManyCores));
+}
+
 TEST(Effort, CountsAThreadThatIsStillAtItButNotItsWaiting) {
-  Effort effort;
+  const Counter bytes_read = 0;
+  Effort effort(bytes_read);
   std::latch worked(1);
   std::latch release(1);
   std::jthread thread([&] {
