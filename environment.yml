@@ -44,7 +44,9 @@ dependencies:
   - tqdm
   - uproot=5.7.2
   - hist=2.9.1
-  - pytables
+  - h5py
+  - hdf5plugin
+  - pytables  # Writes test files, and is the benchmark's peer.
   - pandas
   - matplotlib-base
   # Packaging, tests and linters

@@ -116,3 +116,11 @@ Writing the files with ROOT, pandas and Polars themselves found more of the kind
 
 Only the columns that lead to `time` take this way, and one that the decimal can't hold (`1e-300`) is a float as before.
 Steps in between, as in `gps = t + 18`, keep their unrounded values, and a float's precision is stated through them.
+
+## h5py in place of PyTables
+
+PyTables was chosen because h5py has no NumPy type for the times in HiSPARC's tables. But it can't open a table with text of
+varying length or h5py's ragged arrays, has neither zstd nor LZF, gives zeros for a virtual dataset whose files have moved,
+and needed a patch against unpickling. Keeping both, one as a fallback, would give two behaviours to explain. h5py's lower
+level reads chosen members of a table in a memory layout that we give it, which covers the times and leaves a skipped member
+unread. What is lost: LZO, and big-endian ragged arrays, which h5py 3.16 returns unswapped and which are therefore refused.

@@ -1,6 +1,7 @@
 """Every dataset or member of an HDF5 table is loaded rightly, skipped by request, or refused by name."""
 
 import corrow
+import h5py
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -28,7 +29,6 @@ def with_times(path):
     ("atom", "rows", "order"),
     [
         (tables.Int16Atom(), [[1, -2], [], [3]], "little"),
-        (tables.Int16Atom(), [[1, -2], [], [3]], "big"),
         (tables.Int16Atom(shape=2), [[[1, -2]], [[3, 4], [5, 6]], [[7, 8]]], "little"),
         (tables.VLStringAtom(), [b"a\0b\0", b"", b"c"], None),
     ],
@@ -159,6 +159,47 @@ def test_pandas_blocks_and_periods_are_refused_whatever_else_is_skipped(path):
     assert refused_columns(path, skip="spare") == ["index", "values_block_0"]
 
 
-def test_what_pytables_cannot_read_is_named():
-    assert refused_columns(FILES / "zstd.h5") == ["time"]
-    assert refused_columns(FILES / "text.h5") == ["ev"]
+def test_zstd_and_text_of_varying_length():
+    times = [1_700_000_000 * 10**9 + 1000 * row for row in range(300)]
+    assert read(FILES / "zstd.h5")["time"].to_pylist() == times
+    assert refused_columns(FILES / "text.h5") == ["name"]
+    assert read(FILES / "text.h5", skip="name")["time"].to_pylist() == times[:3]
+
+
+@pytest.mark.parametrize("library", ["zlib", "bzip2", "blosc:lz4", "blosc2:zstd"])
+def test_the_types_and_filters_of_pytables(path, library):
+    columns = {"sec": tables.Time32Col(), "t": tables.Time64Col(), "ok": tables.BoolCol(shape=2)}
+    with tables.open_file(path, "w") as file:
+        table = file.create_table("/", "events", {"hit": columns}, filters=tables.Filters(5, library))
+        table.append([(((True, False), 1_700_000_000, 1_700_000_000.25),)] * 1000)
+        table.cols.hit.sec.create_index()
+    found = read(path)
+    assert found.schema.types == [pa.bool_(), pa.bool_(), pa.int32(), pa.float64()]
+    assert list(found.to_pylist()[-1].values()) == [True, False, 1_700_000_000, 1_700_000_000.25]
+
+
+def test_a_table_from_h5py_with_members_of_varying_length(path):
+    kinds = {"time": h5py.string_dtype(), "raw": h5py.vlen_dtype("u1"), "ok": "?", "run": ">u4"}
+    with h5py.File(path, "w") as file:
+        table = file.create_dataset("events", (1,), np.dtype([*kinds.items(), ("origin", h5py.ref_dtype)]))
+        table[0] = ("2026-01-01T00:00:00.000000123", np.uint8([1, 0]), True, 7, table.ref)
+    assert refused_columns(path) == ["origin"]
+    found = read(path, skip="origin")
+    assert found["time"][0].value == T0
+    assert found.drop_columns("time").to_pydict() == {"raw": [b"\1\0"], "ok": [True], "run": [7]}
+
+
+def test_what_h5py_would_misread_is_refused(path, tmp_path):
+    with h5py.File(tmp_path / "part.h5", "w") as file:
+        file["energy"] = [4, 5, 6]
+    with with_times(path) as file:
+        ragged = file.create_vlarray("/daq", "raw", tables.Int16Atom(), byteorder="big")
+        for _ in range(3):
+            ragged.append([1])
+    with h5py.File(path, "a") as file:
+        view = h5py.VirtualLayout((3,), "i8")
+        view[:] = h5py.VirtualSource("part.h5", "energy", (3,))
+        file.create_virtual_dataset("daq/energy", view)
+    assert read(path, skip="raw")["energy"].to_pylist() == [4, 5, 6]
+    (tmp_path / "part.h5").unlink()
+    assert refused_columns(path) == ["energy", "raw"]

@@ -11,7 +11,6 @@ from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group
-from corrow.sources.memory import from_numpy
 from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
@@ -124,13 +123,14 @@ class _Table:
     def __init__(self, root: Node, where: str, options: ReadOptions) -> None:
         self._group, self._table = _find(root, where.rpartition("/")[0]), _find(root, where)
         self.names = options.choose(self._table.members)
-        self.rows = self.most_rows = self._table.rows or 0
+        self.rows = self._table.rows or 0
+        self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
 
     def reader(self, start: int, stop: int) -> Read:
-        rows = self._table.read_table(start, stop)
+        read = self._table.read_table(self.names, start, stop)
         if not hdf5_pandas.is_frame(self._group):
-            return lambda name: from_numpy(rows[name])
-        return lambda name: hdf5_pandas.decoded(self._group, self._table, name, from_numpy(rows[name]))
+            return read
+        return lambda name: hdf5_pandas.decoded(self._group, self._table, name, read(name))
 
 
 class _Group:

@@ -1,133 +1,153 @@
-"""The groups and datasets of an HDF5 file, through PyTables. Links are followed, and nothing is unpickled."""
+"""The groups and datasets of an HDF5 file, through h5py, with the types that PyTables adds to HDF5's."""
 
-import pickle
-import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from corrow.errors import InputError
 from corrow.extras import require
+from corrow.sources.faults import try_each
 from corrow.sources.memory import from_numpy
 
-_MOST_LINKS_IN_A_ROW = 16
-_reading: ContextVar[bool] = ContextVar("reading", default=False)
-
-
-class _GuardedPickle:
-    """PyTables unpickles any attribute that looks pickled, which runs code from the file, and has no option
-    against it. This stands in for its `pickle`, and leaves such attributes as bytes, only during a load."""
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(pickle, name)
-
-    def loads(self, value: bytes, **options: Any) -> Any:
-        return value if _reading.get() else pickle.loads(value, **options)
-
-
-@contextmanager
-def _without_unpickling() -> Iterator[Any]:
-    """Gives the module `tables`. Never held across a yield: the next batch may be read on another thread."""
-    tables = require("tables", "hdf5")
-    tables.attributeset.pickle = _GuardedPickle()
-    token = _reading.set(True)
-    try:
-        yield tables
-    finally:
-        _reading.reset(token)
+h5py = require("h5py", "hdf5")
+require("hdf5plugin", "hdf5")  # Importing it adds zstd, Blosc, LZ4 and other filters.
+h5t = h5py.h5t
 
 
 @contextmanager
 def open_root_group(path: Path) -> Iterator["Node"]:
-    with _without_unpickling() as tables:
-        if not tables.is_hdf5_file(path):
-            raise InputError("it is not an HDF5 file")
-        file = tables.open_file(path)
-    external_links: list[Any] = []
-    try:
-        yield Node(file.root, external_links)
-    finally:
-        for link in external_links:
-            link.umount()
-        file.close()
+    if not h5py.is_hdf5(path):
+        raise InputError("it is not an HDF5 file")
+    with h5py.File(path) as file:
+        yield Node(file["/"])
 
 
 class Node:
     """A group or a dataset."""
 
-    def __init__(self, node: Any, external_links: list[Any]) -> None:
+    def __init__(self, node: Any) -> None:
         self._node = node
-        self._external_links = external_links
-        self.is_group = hasattr(node, "_v_children")
-        self.members: list[str] = list(getattr(node, "colnames", ()))  # Of a table's rows.
-        self.is_ragged = type(node).__name__ == "VLArray"
-        # None for a group, or a dataset of one value.
-        self.rows = None if self.is_group or not node.shape else int(node.shape[0])
-        self.identity = (Path(node._v_file.filename).resolve(), node._get_obj_info().addr)
+        self.is_group = isinstance(node, h5py.Group)
+        # None unless it is a dataset of several values.
+        self.rows = int(node.shape[0]) if getattr(node, "shape", None) else None
+        kind: Any = None if self.rows is None else node.id.get_type()
+        self._type = kind
+        self.members = list(_members(self._type))  # Of a table's rows.
+        self.is_ragged = kind is not None and bool(kind.detect_class(h5t.VLEN))
+        self.identity = (Path(node.file.filename).resolve(), h5py.h5o.get_info(node.id).addr)
+        self._from_pytables = self.attribute("CLASS") is not None
 
     def names(self) -> list[str]:
         """Without the indexes that PyTables keeps beside a table."""
-        names = {*self._node._v_children, *self._node._v_hidden} if self.is_group else set()
+        names = set(self._node) if self.is_group else set()
         return sorted(names - {f"_i_{name}" for name in names})
 
     def child(self, name: str) -> "Node":
-        """Raises if it can't be opened."""
-        with _without_unpickling() as tables, warnings.catch_warnings(action="ignore"):
-            node = self._node._f_get_child(name)
-            for _ in range(_MOST_LINKS_IN_A_ROW):
-                if not isinstance(node, tables.link.Link):
-                    break
-                if isinstance(node, tables.link.ExternalLink):
-                    self._external_links.append(node)
-                try:
-                    node = node()
-                except (OSError, tables.NoSuchNodeError):
-                    raise InputError(f"it is a link to {node.target}, which is not there") from None
-            if isinstance(node, tables.link.Link):
-                raise InputError("it is a link in a circle of links")
-            if isinstance(node, tables.Unknown) or (isinstance(node, tables.UnImplemented) and node.shape):
-                raise InputError(
-                    "PyTables can't read its type, such as h5py's text or lists of varying length. "
-                    "If it is needed, read it with h5py and load the array in Python"
-                )
-            return Node(node, self._external_links)
+        """Follows links. Raises if it can't be opened."""
+        try:
+            return Node(self._node[name])
+        except (KeyError, RuntimeError):
+            if not hasattr(link := self._node.get(name, getlink=True), "path"):
+                raise
+            file = f"{link.filename}:" if hasattr(link, "filename") else ""
+            raise InputError(f"it is a link to {file}{link.path}, which leads nowhere") from None
 
     def attribute(self, name: str) -> Any:
         """None if there is none."""
-        with _without_unpickling():
-            return getattr(self._node._v_attrs, name, None)
+        value = self._node.attrs.get(name)
+        return value.decode(errors="replace") if isinstance(value, bytes) else value
 
     def read(self, start: int, stop: int) -> pa.Array:
         """An array's rows."""
-        if not self.is_ragged:
-            return from_numpy(self.read_table(start, stop))
-        atom = self._node.atom
-        if atom.type == "object":
-            raise InputError("it holds pickled Python objects")
-        rows = self._read(start, stop)
-        if atom.type in ("vlstring", "vlunicode"):
-            return pa.array(rows, pa.binary() if atom.type == "vlstring" else pa.string())
-        values = [np.asarray(row, atom.dtype.base).ravel() for row in [[], *rows]]
-        return pa.LargeListArray.from_arrays(
-            np.cumsum([*map(len, values)]), from_numpy(np.concatenate(values))
-        )
+        atom = self.attribute("PSEUDOATOM")
+        if atom in ("object", "vlunicode"):
+            raise InputError(f"it holds {'pickled Python objects' if atom == 'object' else 'text'}")
+        return self._to_arrow(self._read(*_layout(self._type), start, stop), self._type)
 
-    def read_table(self, start: int, stop: int) -> Any:
-        """Rows of a fixed size, as NumPy holds them."""
-        rows = self._read(start, stop)
-        return np.asarray(rows, self._node.dtype.base) if isinstance(rows, list) else rows
+    def read_table(self, names: list[str], start: int, stop: int) -> Callable[[str], pa.Array]:
+        """Gives the rows of each of these members, or raises for one whose type can't be read."""
+        members = _members(self._type)
+        layouts, causes = try_each(names, lambda name: _layout(members[name]))
+        rows: Any = self._read(*_compound(layouts), start, stop) if layouts else {}
 
-    def _read(self, start: int, stop: int) -> Any:
-        with _without_unpickling() as tables:
-            try:
-                return self._node[start:stop]
-            except tables.HDF5ExtError:
-                raise InputError(
-                    "HDF5 can't decode it: it is damaged, or compressed with a filter such as zstd. For "
-                    "those, install hdf5plugin and set HDF5_PLUGIN_PATH to the folder hdf5plugin.PLUGIN_PATH"
-                ) from None
+        def column(name: str) -> pa.Array:
+            if name in causes:
+                raise InputError(causes[name])
+            return self._to_arrow(rows[name], members[name])
+
+        return column
+
+    def _read(self, dtype: np.dtype[Any], memory_type: Any, start: int, stop: int) -> NDArray[Any]:
+        self._refuse_missing_sources()
+        shape = (stop - start, *self._node.shape[1:])
+        rows = np.zeros(shape, dtype)
+        if rows.size:
+            space = self._node.id.get_space()
+            space.select_hyperslab((start, *(0 for _ in shape[1:])), shape)
+            self._node.id.read(h5py.h5s.create_simple(shape), space, rows, memory_type)
+        return rows
+
+    def _refuse_missing_sources(self) -> None:
+        """HDF5 would give zeros in their place."""
+        own = Path(self._node.file.filename)
+        for source in self._node.virtual_sources() if self._node.is_virtual else ():
+            path = own if source.file_name == "." else own.parent / source.file_name
+            if not path.is_file():
+                raise InputError(f"it is a view of {source.file_name}, which is not there")
+
+    def _to_arrow(self, values: NDArray[Any], kind: Any) -> pa.Array:
+        kind = kind.get_super() if isinstance(kind, h5t.TypeArrayID) else kind
+        if values.ndim > 1:
+            return pa.FixedSizeListArray.from_arrays(
+                self._to_arrow(values.reshape(-1), kind), int(np.prod(values.shape[1:]))
+            )
+        if members := _members(kind):
+            return pa.StructArray.from_arrays(
+                [self._to_arrow(values[name], member) for name, member in members.items()], list(members)
+            )
+        if isinstance(kind, h5t.TypeVlenID):
+            flat = [np.empty(0, kind.get_super().dtype.base), *map(np.ravel, values)]
+            return pa.LargeListArray.from_arrays(
+                np.cumsum([*map(len, flat)]), from_numpy(np.concatenate(flat))
+            )
+        if isinstance(kind, h5t.TypeStringID) and kind.is_variable_str():
+            return pa.array(values, pa.binary())
+        if isinstance(kind, h5t.TypeBitfieldID) and self._from_pytables:
+            return from_numpy(values != 0)
+        if kind == h5t.UNIX_D64LE:  # PyTables packs seconds and microseconds into it.
+            return from_numpy((values >> 32) + values.astype("<i4") * 1e-6)
+        return from_numpy(values)
+
+
+def _members(kind: Any) -> dict[str, Any]:
+    count = kind.get_nmembers() if isinstance(kind, h5t.TypeCompoundID) else 0
+    members = {kind.get_member_name(index).decode(): kind.get_member_type(index) for index in range(count)}
+    return {} if list(members) == ["r", "i"] else members  # Both libraries write a complex number so.
+
+
+def _layout(kind: Any) -> tuple[np.dtype[Any], Any]:
+    """How values of this type are to lie in memory, as NumPy and as HDF5 say it."""
+    if members := _members(kind):
+        return _compound({name: _layout(member) for name, member in members.items()})
+    if kind in (h5t.UNIX_D32LE, h5t.UNIX_D64LE):  # HDF5 can't convert times, so they are read as they are.
+        return np.dtype(f"<i{kind.get_size()}"), kind
+    if isinstance(kind, h5t.TypeStringID) and not kind.is_variable_str():  # Converting would cut at a zero.
+        return kind.dtype, kind
+    if isinstance(kind, h5t.TypeReferenceID):
+        raise InputError("it holds references to other datasets")
+    if isinstance(kind, h5t.TypeVlenID) and not kind.get_super().dtype.base.isnative:
+        raise InputError("it holds big-endian lists, which h5py misreads: save it as little-endian")
+    return kind.dtype, h5t.py_create(kind.dtype)
+
+
+def _compound(layouts: dict[str, tuple[np.dtype[Any], Any]]) -> tuple[np.dtype[Any], Any]:
+    dtype: Any = np.dtype([(name, member) for name, (member, _) in layouts.items()])
+    memory_type = h5t.create(h5t.COMPOUND, dtype.itemsize)
+    for name, (_, member) in layouts.items():
+        memory_type.insert(name.encode(), dtype.fields[name][1], member)
+    return dtype, memory_type

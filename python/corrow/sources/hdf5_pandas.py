@@ -7,7 +7,6 @@ import pyarrow as pa
 
 from corrow.errors import InputError
 from corrow.sources.hdf5_file import Node
-from corrow.sources.memory import from_numpy
 
 HOW_TO_SAVE = "save it with to_hdf(..., format='table', data_columns=True), or load the DataFrame in Python"
 
@@ -27,12 +26,12 @@ def decoded(frame: Node, table: Node, name: str, stored: pa.Array) -> pa.Array:
     if str(table.attribute(f"{name}_meta")) == "category":
         categories = frame.child("meta").child(name).child("meta")
         listed = categories.child("table")
-        values = from_numpy(listed.read_table(0, listed.rows or 0)["values"])
+        values = listed.read_table(["values"], 0, listed.rows or 0)("values")
         codes = stored.to_numpy()
         return decoded(categories, listed, "values", values).take(pa.array(codes, mask=codes < 0))
     kind = str(table.attribute(f"{name}_dtype") or table.attribute(f"{name}_kind"))
     if match := re.match(r"(datetime64|timedelta64)(?:\[(\w+))?", kind):
         return pa.array(stored.to_numpy().view(np.dtype(f"{match[1]}[{match[2] or 'ns'}]")))
-    if kind == "date" or (kind == "integer" and b"Vfreq\n" in bytes(frame.attribute("info") or b"")):
+    if kind == "date" or (kind == "integer" and "Vfreq\n" in str(frame.attribute("info"))):
         raise InputError("pandas stored its dates or periods as codes: load the DataFrame in Python")
     return stored
