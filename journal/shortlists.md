@@ -52,7 +52,24 @@ it is far slower than in 0.3.0,** whose skims were made for it at load time.
 | A long window in a shower: 23 when repeated, 1.2 with no lists | After each crowd came a list of a few rows, so the crowd's length never grew: 120 lists | A lull shorter than the crowd before it is no list | 1.3 |
 | A first search cost 1.5 to 2 times one with no lists | **A margin of 8% on `r` takes in the wall,** where nearly all the background is | Margins are tried on a sample | 8.8 against 9.4 |
 | Mixed traffic at 300 million: p99 12.6 s | Three off-time lists of 3 bytes an entry pushed each other out, and each was made again at 8 times the cost of a plain search | A large list that had to go rests for a minute, and result columns go first | 3.2 s, at a load average of 99 |
-| By reading: after a restart, every waiting search would make every list | | A page leaves a segment that another search is listing, and takes the next | Not timed |
+
+## On real machines it collapsed
+
+Everything above held on one machine with ten cores. On twelve machines of one core and 207 million entries each, five
+standard searches a second had a median of 47 to 75 s in three runs, even with every list made beforehand.
+It was the design's own doing. Work at home now costs a hundredth of work anywhere else, so every rule that moved work had
+become a way to multiply it. [Scale](scale.md) has the runs, and what each change did.
+
+| Cause | Change |
+|---|---|
+| The trial of margins counted pairs before the vetoes, for 5 ms. On one to three nodes of twelve it cut the margins below the analysts' 3%, and those made all their lists again. | It counts the pairs that the vetoes leave. |
+| A part that a node handed back went to an idle spare, and a call with a poor share of a core was hedged. The spares made lists too, and slowed down in turn. | Parts stay at home. A node whose cores are busy is never judged poor. |
+| A busy node of one core misses a ping for 40 ms, and counted as silent. | A search bears with a node for about what a move would cost, up to 0.5 s. |
+| After a restart the node never caught up. By reading: every waiting search began making lists, and most were dropped after 60 ms for want of a place. | One search at a time makes a kind's lists. The others wait outside the lanes. |
+| Two slow disks set off 9,500 lists where 600 were needed. By reading: a spare that makes lists from a cold disk looks slow itself. | A node whose disk delivers is busy too, and at most two nodes' work is moved. |
+
+I had foreseen the restart, and had let like searches share a segment's list. That was not enough, since each then took
+another segment.
 
 ## Lists of vetoes' events, for every search
 
