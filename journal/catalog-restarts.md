@@ -111,6 +111,27 @@ A restore uses etcd's own snapshot, because that keeps revisions, and so snapsho
 catalog's logs have higher terms than the restored one's and would win the next cold start. So each node records a
 generation beside its log, and generations rank first.
 
+### A restore that hung
+
+One of seven restores in [the check](checking.md) never finished. Two nodes gave orders at once, and the second one's stop voided all of the
+first one's orders but one. That founder restored and deleted its `restore.db`, so the others waited for ever for it to have the file. We had
+assumed that tickets made a race harmless. They make it safe, but an order that uses something up could not be given twice. A power cut between
+two founders' orders had the same effect.
+
+| Option | |
+|---|---|
+| Keep `restore.db` until the catalog has worked | Dropped on paper. After a power cut between the first commit and the deleting, every founder has the file, and the commit is undone. |
+| Record the restored file's checksum in `marks` | Dropped on paper. It can't tell a leftover from the same backup given again, and `no backup` is always the same. |
+| Let the other founders finish the same try | Dropped on paper. Each node would have to store the order, and a founder with a half-written folder needs a new try anyway. |
+| Rename it to `restoring.db`, and let the logs say whether the catalog has worked | Chosen. |
+
+A restored log is in term 1, and a commit needs a later term on a majority. So if all founders are stopped and no log of the latest generation is
+past term 1, nothing is lost by restoring again, from either name. Otherwise `restoring.db` counts for nothing, and a `restore.db` holds up a cold start
+only if it lies beside a log of that generation, where only an operator can have put it.
+
+A try that never had a leader is not resumed without an absent founder, though that would lose nothing. The absent one may have obeyed a later try, and
+its generation would outrank the working catalog at the next cold start.
+
 ## A start that never ended
 
 Three clusters started on one busy core had no catalog after 125 s. Alone on the core, three clusters of five start in

@@ -41,17 +41,20 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
       kv_(kv),
       data_(fs::path(options.directory) / "data"),
       marks_(fs::path(options.directory) / "marks"),
-      backup_(fs::path(options.directory) / "restore.db"),
+      given_backup_(fs::path(options.directory) / "restore.db"),
+      taken_backup_(fs::path(options.directory) / "restoring.db"),
       disk_(fs::path(options.directory) / "probe") {
   fs::create_directories(options.directory);
   if (fs::exists(marks_)) load_marks();
-  if (!fs::exists(backup_)) return;
-  const Bytes backup = read_file(backup_, Fault::kMissing);
+  const fs::path& path = fs::exists(given_backup_) ? given_backup_ : taken_backup_;
+  if (!fs::exists(path)) return;
+  backup_taken_ = path == taken_backup_;
+  const Bytes backup = read_file(path, Fault::kMissing);
   // etcd keeps its members' names in the database, as JSON. Under another cluster's catalog, the nodes would
   // take all their objects for garbage.
   without_backup_ = backup == kNoBackup;
   if (!without_backup_ && !backup.contains(std::format(R"("name":"{}-)", options.cluster_id)))
-    fail(Fault::kInput, "{} is not a backup of this cluster's catalog; delete it", backup_.string());
+    fail(Fault::kInput, "{} is not a backup of this cluster's catalog; delete it", path.string());
   backup_checksum_ = checksum(backup);
 }
 
@@ -96,6 +99,7 @@ bool Member::poll() {
   if (status_.leader() == 0) return false;
   led_at_ = Clock::now();
   starts_ = 0;
+  if (backup_taken_) drop_backup();
   log_is_current_ = false;
   if (!status_.is_learner() && disk_.verdict() != Report::SLOW) client_.favour_local();
   return true;
@@ -125,20 +129,31 @@ void Member::start(const Order& order) {
   Order to_run = order;
   if (order.kind() == Order::RESTORE && without_backup_) to_run.set_kind(Order::FOUND);
   const auto command = member_command(options_, directory_, data_, to_run);
+  if (order.kind() == Order::JOIN || order.kind() == Order::FOUND) drop_backup();
   if (order.kind() != Order::RESUME) erase_disk(order);
+  if (order.kind() == Order::RESTORE) take_backup();
   if (to_run.kind() == Order::RESTORE) {
-    if (!Process(restore_command(options_, directory_, data_, order, backup_), {}).wait())
-      fail(Fault::kRetry, "can't restore {}", backup_.string());
-  }
-  if (order.kind() != Order::RESUME) {
-    fs::remove(backup_);
-    backup_checksum_.reset();
+    if (!Process(restore_command(options_, directory_, data_, order, taken_backup_), {}).wait())
+      fail(Fault::kRetry, "can't restore {}", taken_backup_.string());
   }
   process_.emplace(command, member_environment());
   led_at_ = Clock::now();
   ++starts_;
   unusable_until_ = {};
   has_answered_ = false;
+}
+
+// After the old log has gone and before the new one exists, so a restore.db beside a log is a new request.
+void Member::take_backup() {
+  if (!backup_taken_) rename_file(given_backup_, taken_backup_);
+  backup_taken_ = true;
+}
+
+void Member::drop_backup() {
+  fs::remove(given_backup_);
+  fs::remove(taken_backup_);
+  backup_checksum_.reset();
+  backup_taken_ = false;
 }
 
 // A running etcd 3.4 that defragments may put its old database over one that the leader has just sent it, and
@@ -216,6 +231,7 @@ Report Member::make_report() {
   report.set_generation(generation_);
   report.set_founded(founded_);
   if (backup_checksum_) report.set_backup(*backup_checksum_);
+  report.set_backup_taken(backup_taken_);
   if (report.leader() != 0) return report;
 
   if (process_) report.set_leaderless_ms((Clock::now() - led_at_) / 1ms);

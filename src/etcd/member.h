@@ -32,6 +32,8 @@ class Member {
  private:
   void stop();
   void start(const Order& order);
+  void take_backup();
+  void drop_backup();
   void defragment();
   void erase_disk(const Order& order);
   void load_marks();
@@ -45,7 +47,8 @@ class Member {
   Kv& kv_;
   const std::filesystem::path data_;
   const std::filesystem::path marks_;
-  const std::filesystem::path backup_;
+  const std::filesystem::path given_backup_;  // An operator's request for a restore.
+  const std::filesystem::path taken_backup_;  // The same file, until the restored catalog has worked.
   DiskProbe disk_;
 
   std::mutex mutex_;
@@ -53,6 +56,7 @@ class Member {
   uint32_t generation_ = 0;
   bool founded_ = false;
   std::optional<uint32_t> backup_checksum_;
+  bool backup_taken_ = false;
   bool without_backup_ = false;
   std::optional<Process> process_;
   api::StatusResponse status_;

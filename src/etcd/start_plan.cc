@@ -17,9 +17,11 @@ auto progress(const Report& report) {
   return std::tuple(report.generation(), report.log().last_term(), report.log().last_index());
 }
 
-// Founding writes its entries in term 1, and the first election starts term 2.
+// Founding and restoring write their entries in term 1, and the first election starts term 2.
+bool has_been_led(const Report& report) { return report.log().last_term() > 1; }
+
 bool shows_a_past(const Report& report) {
-  return report.founded() || report.generation() > 0 || report.log().last_term() > 1;
+  return report.founded() || report.generation() > 0 || has_been_led(report);
 }
 
 uint32_t latest_generation(const Reports& reports) {
@@ -42,18 +44,27 @@ Plan plan_founding(const std::vector<NodeId>& founders, const Reports& reports) 
                    .under_way = running >= quorum(founders.size())};
 }
 
-Plan plan_restoring(const std::vector<NodeId>& founders, const Reports& reports, uint32_t backup) {
+Plan plan_restoring(const std::vector<NodeId>& founders, const Reports& reports, uint32_t backup,
+                    bool may_repeat) {
   std::set<NodeId> lacking;
+  size_t running = 0;
   for (NodeId node : founders) {
     auto found = reports.find(node);
-    if (found == reports.end() || !found->second.has_backup() || found->second.backup() != backup)
+    if (found == reports.end() || !found->second.has_backup() || found->second.backup() != backup ||
+        (found->second.backup_taken() && !may_repeat)) {
       lacking.insert(node);
+    } else if (found->second.running()) {
+      ++running;
+    }
   }
-  if (!lacking.empty())
-    return wait("a restore needs the same restore.db on every founder, and nodes {} lack it", lacking);
+  if (!lacking.empty()) {
+    return wait("a restore needs the same restore.db on every founder, and nodes {} lack it or do not answer",
+                lacking);
+  }
   return StartPlan{.kind = Order::RESTORE,
                    .nodes = {founders.begin(), founders.end()},
-                   .generation = latest_generation(reports) + 1};
+                   .generation = latest_generation(reports) + 1,
+                   .under_way = running >= quorum(founders.size())};
 }
 
 // The voters of one membership, by what has become of their logs.
@@ -123,13 +134,35 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
   return plan;
 }
 
+// Until the latest catalog has had a leader it holds no commit, so its restore is simply done again. From
+// then on, only a restore.db that is new on every founder replaces it.
+Plan plan_with_backups(const std::vector<NodeId>& founders, const Reports& reports,
+                       const std::set<NodeId>& lost, std::vector<Report> holders) {
+  const auto has_latest_log = [generation = latest_generation(reports)](const Report& report) {
+    return report.has_log() && report.generation() == generation;
+  };
+  const bool has_worked = std::ranges::any_of(reports | std::views::values, [&](const Report& report) {
+    return has_latest_log(report) && has_been_led(report);
+  });
+  if (!has_worked) return plan_restoring(founders, reports, holders.front().backup(), true);
+
+  Plan resuming = plan_resuming(failures_tolerated(founders.size()), reports, lost);
+  std::erase_if(holders, std::mem_fn(&Report::backup_taken));
+  if (holders.empty()) return resuming;
+  Plan restoring = plan_restoring(founders, reports, holders.front().backup(), false);
+  if (restoring || std::ranges::any_of(holders, has_latest_log)) return restoring;
+  // These founders had no part in the latest catalog, so they may just have missed the restore that made it.
+  return resuming ? resuming : wait("{} ({})", resuming.error(), restoring.error());
+}
+
 }  // namespace
 
 Plan plan_start(const std::vector<NodeId>& founders, const Reports& reports, const std::set<NodeId>& lost) {
+  std::vector<Report> holders;
   for (NodeId node : founders) {
-    if (reports.contains(node) && reports.at(node).has_backup())
-      return plan_restoring(founders, reports, reports.at(node).backup());
+    if (reports.contains(node) && reports.at(node).has_backup()) holders.push_back(reports.at(node));
   }
+  if (!holders.empty()) return plan_with_backups(founders, reports, lost, std::move(holders));
   if (std::ranges::none_of(reports | std::views::values, shows_a_past))
     return plan_founding(founders, reports);
   return plan_resuming(failures_tolerated(founders.size()), reports, lost);

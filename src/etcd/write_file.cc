@@ -28,8 +28,12 @@ void overwrite_file(const std::filesystem::path& path, std::string_view content)
 void write_file(const std::filesystem::path& path, std::string_view content) {
   auto draft = std::filesystem::path(path) += ".new";
   overwrite_file(draft, content);
-  std::filesystem::rename(draft, path);
-  sync(path.parent_path());
+  rename_file(draft, path);
+}
+
+void rename_file(const std::filesystem::path& from, const std::filesystem::path& to) {
+  std::filesystem::rename(from, to);
+  sync(to.parent_path());
 }
 
 }  // namespace corrow::etcd

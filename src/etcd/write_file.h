@@ -7,6 +7,8 @@ namespace corrow::etcd {
 
 // Replaces the file in one step, which survives a power cut once this returns.
 void write_file(const std::filesystem::path& path, std::string_view content);
+// Renames within a folder, which likewise survives a power cut.
+void rename_file(const std::filesystem::path& from, const std::filesystem::path& to);
 // In place, with one sync, so a crash may leave anything. Throws kRetry.
 void overwrite_file(const std::filesystem::path& path, std::string_view content);
 

@@ -1,4 +1,6 @@
 import hashlib
+import os
+import shutil
 
 import corrow
 import pyarrow as pa
@@ -59,6 +61,62 @@ def test_a_surviving_members_database_serves_as_a_backup(make_cluster, tmp_path)
     (tmp_path / "catalog.db").write_bytes(content + hashlib.sha256(content).digest())
     probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
     assert "never-backed-up" in probes.committed(cluster)
+
+
+def give_backup(cluster, backup):
+    for node in cluster.nodes:
+        shutil.copy(backup, node.data / "etcd/restore.db")
+
+
+def backups_left(cluster):
+    return [path for node in cluster.nodes for path in node.data.glob("etcd/restor*.db")]
+
+
+@pytest.mark.parametrize("power_cut", [False, True])
+def test_a_restore_that_only_one_founder_carried_out_finishes(make_cluster, tmp_path, monkeypatch, power_cut):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "backed-up")
+    probes.command(cluster, "backup", tmp_path / "catalog.db")
+    probes.commit(cluster, "later")
+    cluster.down()
+    give_backup(cluster, tmp_path / "catalog.db")
+
+    mended, etcdctl = tmp_path / "mended", tmp_path / "bin/etcdctl"
+    etcdctl.parent.mkdir()
+    etcdctl.write_text(
+        f'#!/bin/sh\ncase "$*" in *"{cluster.nodes[0].data}/"*) ;; *) [ -e "{mended}" ] || exit 1 ;; esac\n'
+        f'exec "{shutil.which("etcdctl")}" "$@"\n'
+    )
+    etcdctl.chmod(0o755)
+    monkeypatch.setenv("PATH", str(etcdctl.parent), prepend=os.pathsep)
+    probes.start(cluster, range(5))
+    eventually(lambda: cluster.nodes[0].log.read_text().count("ordered to RESTORE") >= 2)
+    if power_cut:
+        probes.kill(cluster)
+    mended.touch()
+    if power_cut:
+        probes.start(cluster, range(5))
+    cluster.wait_ready()
+    assert probes.committed(cluster) == {"backed-up"}
+    eventually(lambda: not backups_left(cluster))
+
+
+def test_backups_on_old_disks_do_not_undo_what_followed_the_restore(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    probes.command(cluster, "backup", tmp_path / "catalog.db")
+    cluster.down()
+    give_backup(cluster, tmp_path / "catalog.db")
+    for node in cluster.nodes[:2]:
+        shutil.copytree(node.data, node.folder / "old")
+    cluster.start()
+    probes.commit(cluster, "after-the-restore")
+
+    probes.kill(cluster)
+    for node in cluster.nodes[:2]:
+        probes.put_back_disk(node)
+    cluster.start()
+    assert probes.committed(cluster) == {"after-the-restore"}
+    eventually(lambda: not backups_left(cluster))
 
 
 def test_a_node_refuses_another_clusters_backup(make_cluster):

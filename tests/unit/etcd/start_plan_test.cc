@@ -107,6 +107,60 @@ TEST(StartPlan, RestoresOnlyWhenEveryFounderHasTheSameBackup) {
   EXPECT_EQ(plan_start(kSeven, reports)->generation, 1);
 }
 
+// Every founder was given a backup, and the first `obeyed` have restored it, beside the others' old logs.
+Reports restored_by(NodeId obeyed, uint64_t last_term) {
+  Reports reports = logs(std::vector<uint64_t>(7, 9));
+  for (NodeId node : kSeven) reports[node].set_backup(1);
+  for (NodeId node = 0; node < obeyed; ++node) {
+    reports[node].set_backup_taken(true);
+    reports[node].set_generation(1);
+    reports[node].mutable_log()->set_last_term(last_term);
+  }
+  return reports;
+}
+
+TEST(StartPlan, RestoresAgainUntilTheRestoredCatalogHasHadALeader) {
+  for (NodeId obeyed = 1; obeyed <= 7; ++obeyed) {
+    Reports reports = restored_by(obeyed, 1);
+    const StartPlan plan = plan_start(kSeven, reports).value();
+    EXPECT_EQ(plan.kind, Order::RESTORE);
+    EXPECT_EQ(plan.generation, 2);
+    reports.erase(6);  // It may have obeyed a later try, so this one must not go on without it.
+    EXPECT_THAT(plan_start(kSeven, reports).error(), HasSubstr("{6}"));
+  }
+}
+
+TEST(StartPlan, GivesARestoredQuorumTimeToElect) {
+  Reports reports = restored_by(4, 1);
+  for (NodeId node = 0; node < 4; ++node) {
+    EXPECT_FALSE(plan_start(kSeven, reports).value().under_way);
+    reports[node].set_running(true);
+  }
+  EXPECT_TRUE(plan_start(kSeven, reports).value().under_way);
+}
+
+TEST(StartPlan, LeftoverBackupsNeverReplaceACatalogThatHasHadALeader) {
+  for (NodeId obeyed = 4; obeyed <= 7; ++obeyed) {
+    Reports reports = restored_by(obeyed, 1);
+    reports[3].mutable_log()->set_last_term(2);
+    EXPECT_EQ(plan_start(kSeven, reports).value().kind, Order::RESUME);
+    reports[3].clear_backup();
+    EXPECT_EQ(plan_start(kSeven, reports).value().kind, Order::RESUME);
+  }
+  Reports reports = restored_by(6, 2);
+  reports[6].set_generation(1);  // It lost power between erasing its log and taking the file.
+  reports[6].clear_log();
+  EXPECT_EQ(plan_start(kSeven, reports).value().kind, Order::RESUME);
+}
+
+TEST(StartPlan, TheSameBackupCanBeGivenAgain) {
+  Reports reports = restored_by(7, 2);
+  for (NodeId node = 0; node < 6; ++node) reports[node].set_backup_taken(false);
+  EXPECT_THAT(plan_start(kSeven, reports).error(), HasSubstr("{6}"));
+  reports[6].set_backup_taken(false);
+  EXPECT_EQ(plan_start(kSeven, reports).value().kind, Order::RESTORE);
+}
+
 // A commit is on a bare quorum; then two disks are wiped or put back, and some nodes stay away.
 TEST(StartPlan, NoQuorumWithoutACommitCanEverRun) {
   constexpr uint64_t kCommit = 10;
