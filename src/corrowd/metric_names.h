@@ -39,7 +39,7 @@ inline const std::map<std::string_view, std::string_view> kGauges = {
 };
 
 inline const std::map<std::string_view, std::string_view> kTotals = {
-    {"band_rows_searched", "Rows that searches tested outside skims."},
+    {"band_rows_searched", "Rows that searches tested in the bands."},
     {"fragments_lost", "Fragments found lost or damaged on this node."},
     {"hedged_bytes", "Bytes asked for a second time."},
     {"index_bytes_read", "Index read from this node's disks."},
@@ -59,7 +59,7 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"searches", "Searches that this node took as a gateway."},
     {"searches_refused", "Searches that this node turned away as overloaded."},
     {"segments_compacted", "The inputs of this node's merges."},
-    {"skim_rows_searched", "Rows that searches tested in skims."},
+    {"skim_rows_searched", "Rows that searches tested in shortlists."},
     {"slice_calls", "Calls from gateways to work on a search."},
     {"slice_calls_hedged", "Calls that this gateway also sent to other holders."},
     {"swept_bytes", "Deleted from this node's disks."},

@@ -82,8 +82,9 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
       if (replaced->declared()) {
         std::vector<Interval> before = recorded_of(view, old->id, *replaced);
         if (const auto segments = segments_of(view, old->id); !segments.empty()) {
-          before = follow_shift(std::move(before),
-                                {segments.front().first_time, segments.back().last_time + 1}, run.events);
+          before =
+              follow_shift(std::move(before), {segments.front().first_time, segments.back().last_time + 1},
+                           run.events, run.rows);
         }
         declared = inherit_recorded(
             std::move(before), run.events,

@@ -1,6 +1,7 @@
 #include "load/recorded.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace corrow::dataset {
 namespace {
@@ -39,14 +40,17 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
   return shares;
 }
 
-std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_events, Interval new_events) {
+std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_events, Interval new_events,
+                                   uint64_t rows) {
   if (declared.empty() ||
       (declared.front().start <= new_events.start && new_events.end <= declared.back().end))
     return declared;
   using Wide = long double;  // It holds every time exactly.
   const Wide first = static_cast<Wide>(new_events.start) - static_cast<Wide>(old_events.start);
   const Wide last = static_cast<Wide>(new_events.end) - static_cast<Wide>(old_events.end);
-  if (first == 0 || last / first < 0.5 || last / first > 2) return declared;
+  constexpr Wide kChanceGaps = 10;
+  const Wide gap = (static_cast<Wide>(new_events.end) - static_cast<Wide>(new_events.start)) / rows;
+  if (std::abs(first) <= kChanceGaps * gap || last / first < 0.5 || last / first > 2) return declared;
   const auto moved = [shift = last / first < 1 ? last : first](Nanos time) {
     return static_cast<Nanos>(std::clamp<Wide>(static_cast<Wide>(time) + shift, INT64_MIN, INT64_MAX));
   };

@@ -14,8 +14,10 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
                                                   std::span<const UploadedRun> runs);
 
 // What an earlier version `declared`, moved along with its events if those have left it, and their first and
-// last have moved about alike. Each range of events is from the first to just after the last.
-std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_events, Interval new_events);
+// last have moved about alike, and further than chance moves the ends of so many `rows`. Each range of events
+// is from the first to just after the last.
+std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_events, Interval new_events,
+                                   uint64_t rows);
 
 // What an earlier version declared, stretched at its ends to hold the new version's `events`, and cut back to
 // the `room` between its neighbours. nullopt if the events have moved away from it altogether.

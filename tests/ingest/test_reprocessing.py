@@ -90,6 +90,13 @@ def test_events_that_come_back_are_compared_with_the_version_that_had_them(db):
     assert_holds(db.reprocess(events(RANDOM + SECOND)), events(RANDOM + SECOND, raw=True))
 
 
+def test_ends_that_move_alike_by_chance_are_no_shift(db):
+    times = 1_700_000_000 * SECOND + np.arange(1000) * 10**6
+    db.load(events(times), live=[[int(times[0]) - 1000, int(times[-1]) + 1]])
+    db.reprocess(events(times - 500_000))
+    assert db.runs()[0]["recorded"] == [[times[0] - 500_000, times[-1] + 1]]
+
+
 @pytest.mark.parametrize("shift", [SECOND, -SECOND, -8 * 3600 * SECOND])
 def test_declared_live_time_moves_with_a_shift_of_the_events(db, shift):
     live = EPOCH + np.array([[0, 1], [2, 3]]) * SECOND
