@@ -38,9 +38,15 @@ class Upkeep : public testing::Test {
     std::ignore = client->link(node).maintenance.Status(&context, {}, &status);
     return status.header().member_id();
   }
+  // The values are all alive at once, or a compaction meanwhile would let them share pages.
   void bloat() {
-    for (int i = 0; i < 24; ++i) kv().commit({}, {{"big", Bytes(3 << 20, 'x')}});
-    kv().commit({}, {{"big", "small"}});
+    std::vector<Kv::Change> shrinking;
+    for (int i = 0; i < 24; ++i) {
+      const std::string key = std::format("big{}", i);
+      kv().commit({}, {{key, Bytes(3 << 20, 'x')}});
+      shrinking.push_back({key, "small"});
+    }
+    kv().commit({}, shrinking);
   }
   // etcd frees pages only as it goes on writing.
   bool while_writing(const std::function<bool()>& holds) {
