@@ -117,7 +117,9 @@ class Checker:
             elif call["op"] == "stranded_append":
                 if not error:
                     yield Violation(DURABLE, call, "acknowledged, though an earlier batch failed")
-            elif error and call["op"] == "append" and self.was_stopped(call):
+            elif error and (
+                (call["op"] == "append" and self.was_stopped(call)) or self.outlived_its_catalog(call)
+            ):
                 continue
             elif error and (error["kind"] != "RetryableError" or call["op"] not in MAY_BE_REFUSED):
                 yield Violation(DURABLE if call["op"] == "audit" else HONEST, call, str(error))
@@ -134,6 +136,13 @@ class Checker:
                 for spell in self.record.sent("written_off")
             )
         )
+
+    def outlived_its_catalog(self, call):
+        """A restore may fence the writer that was open."""
+        if call["op"] not in ("append", "resend") or "fenced" not in call["error"]["message"]:
+            return False
+        opened = max(each["end"] for each in self.record.answered("open_run") if each["end"] < call["start"])
+        return any(opened < each["start"] < call["end"] for each in self.record.sent("catalog_lost"))
 
     def was_stopped(self, append):
         """The batch was fenced on its way, or given up because one that travelled ahead of it failed."""

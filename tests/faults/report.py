@@ -9,7 +9,7 @@ from .faults import CLUSTER_FAULTS
 from .record import Record
 
 WRITES = ["append", "resend", "open_run", "close_run", "trim"]
-NOTES = ["fault", "mend", "calm", "unsettled", "progress", "lanes", "records_saved"]
+NOTES = ["fault", "mend", "calm", "unsettled", "progress", "lanes", "records_saved", "catalog_lost"]
 
 
 def ingest_stalls(record):

@@ -95,6 +95,8 @@ def restore(folder, seed, nodes=7, harsh=False, rounds=4):
         def lose_the_catalog():
             workload.note("fault", kind="power_cut_and_disks")
             with power_cut(machines, rng):
+                workload.note("catalog_lost")
+                workload.catalogs_lost += 1
                 for victim in rng.sample(machines, 2):
                     victim.node.wipe()
                 for machine in machines:

@@ -41,6 +41,7 @@ class Workload:
         self.stopping = threading.Event()
         self.started = threading.Event()  # The first batch is saved.
         self.editions = itertools.count(1)
+        self.catalogs_lost = 0
         self.names = []  # Ids and tags of the snapshots seen so far.
         self.in_lanes = {}  # By the call of each upload in its lanes: the batches that they have taken.
         self.whole_runs = {}  # By run: its span, and how many event numbers it may use.
