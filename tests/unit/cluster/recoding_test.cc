@@ -89,10 +89,19 @@ TEST_F(Recodes, TheStripesGoOnceEveryPackIsReleased) {
 }
 
 // The steps are its commits: the claim, each stripe and the map with the volumes for them, and the swap.
-class RecodingCrash : public Recodes, public testing::WithParamInterface<int> {};
+class RecodingCrash : public Recodes, public testing::WithParamInterface<int> {
+ protected:
+  void restart_with_grace(Duration grace) {
+    cluster.options.sweep_grace = grace;
+    for (const NodeId node : cluster.running()) cluster.crash(node);
+    for (NodeId node = 0; node < 5; ++node) cluster.start(node);
+  }
+};
 
 TEST_P(RecodingCrash, LosesNothingAndLeavesNothingBehind) {
+  restart_with_grace(1h);  // So large a write can outlast the short grace, and is then rightly refused.
   const uint64_t id = fill(12 << 20);
+  restart_with_grace(small_code().sweep_grace);
   const NodeId recoder = cluster.nodes_of(id)[0];
   ASSERT_TRUE(eventually([&] { return cluster.volume(id)->slot_bytes() > 0; }));
   cluster[recoder].kv.sever_after(GetParam());
