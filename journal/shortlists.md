@@ -100,3 +100,93 @@ into reading the muons. Only live time, which reads all of a veto's events, keep
   without vetoes.
 - Lists are not stored, and nothing makes them ahead of a search.
 - Pieces still have 8,192 rows, so one window costs a whole piece.
+
+## The final runs
+
+All at `903fa04`, on a 32-core machine that ran only these, three side by side. No run is left out. Figures are CPU milliseconds.
+
+### In turn with 0.3.0
+
+100 million entries, seed 4071. Each cell has rounds 1, 2 and 3. In round 1 the host kept the new commit's run waiting for 150 s of CPU.
+
+| | 0.3.0: first | Now | 0.3.0: later | Now |
+|---|---|---|---|---|
+| `juno`, standard | 40.7, 36.9, 49.8 | 709, 736, 750 | 15.7, 14.9, 13.9 | 16.3, 11.5, 13.4 |
+| other vetoes | 13.9, 17.1, 14.2 | 364, 300, 328 | 13.9, 14.1, 14.7 | 14.7, 10.5, 11.9 |
+| low threshold | 9003, 7766, 8932 | 4736, 4195, 4492 | 9905, 7308, 9011 | 13.3, 8.44, 9.05 |
+| muon followers | 28.1, 25.4, 29.4 | 64.2, 54.8, 65.8 | 12.7, 11.8, 13.4 | 8.52, 7.11, 8.24 |
+| the load, in seconds | 60.8, 48.4, 47.3 | 54.7, 44.5, 50.3 | | |
+| `harsh`, standard | 801, 746, 950 | 2354, 2443, 2394 | 617, 551, 636 | 11.9, 13.2, 12.2 |
+| other vetoes | 321, 343, 498 | 624, 546, 512 | 391, 409, 539 | 11.5, 12.3, 12.2 |
+| low threshold | 505, 876, 1183 | 4098, 4721, 4444 | 466, 734, 931 | 9.22, 10.1, 10.5 |
+| muon followers | 94.6, 37.6, 40.1 | 145, 144, 153 | 27.9, 30.3, 34.3 | 7.25, 6.77, 7.86 |
+| the load, in seconds | 79.8, 53.5, 61.1 | 49.8, 58.3, 63.8 | | |
+
+In turn with the baseline, the medians of the vetoed search's wait were 269, 261 and 312 ms, against 3.31, 3.26 and 3.57.
+The slowest searches took 462 and 4.62 ms.
+
+### The second generator, in the same rounds
+
+**The gain did not carry over.** Later searches cost nearly as much as the first, and mostly more than in 0.3.0. The cause has not been
+examined. Each cell has seeds 58310, 58313 and 58314. Seeds 58311, 58312 and 58315 passed the limit of 155 s on both commits. No count differed.
+
+| | 0.3.0: later | Now | The better loop over now |
+|---|---|---|---|
+| reactor, the first | 707, 175, 252 | 1437, 926, 1028 | 0.26, 0.32, 0.29 |
+| reactor | 657, 179, 233 | 1736, 803, 797 | 0.091, 0.024, 0.041 |
+| no vetoes | 316, 170, 179 | 842, 194, 150 | 0.13, 0.094, 0.15 |
+| last runs | 116, 36, 37 | 218, 113, 80 | 0.14, 0.031, 0.050 |
+| off-time | 9450, 1220, 1196 | 1425, 5793, 4878 | 0.67, 0.022, 0.030 |
+| long window | 2322, 34, 37 | 927, 88, 163 | 0.33, 0.37, 0.19 |
+| low threshold | 4601, 4240, 4865 | 3918, 5438, 3721 | 0.18, 0.15, 0.18 |
+| Bi-Po | 226, 123, 185 | 811, 103, 275 | 0.071, 0.24, 0.14 |
+| muon followers | 511, 54, 73 | 507, 215, 648 | 0.051, 0.053, 0.025 |
+| Li-9 | 668, 216, 234 | 1350, 695, 990 | 0.082, 0.030, 0.027 |
+| singles | 516, 39, 75 | 798, 49, 700 | 0.082, 0.15, 0.011 |
+| low singles | 718, 1088, 1100 | 1825, 1607, 1074 | 0.25, 0.28, 0.47 |
+| pulse shape pairs | 1104, 948, 1386 | 1606, 1107, 1270 | 0.14, 0.14, 0.14 |
+| flagged events | 407, 8.8, 476 | 100, 5.6, 7.5 | 0.80, 12, 12 |
+| the load, ns an entry | 515, 454, 470 | 397, 484, 555 | |
+
+One more reactor search, after all other kinds, had ratios of 0.10, 1.29 and 0.030.
+
+### Nine detectors of 300 million entries
+
+Each was stopped after 131 to 145 s, before its traffic ended. Nodes of a stopped run may have lingered into the next.
+A cell is first / later / loop over all events / loop over the skim.
+
+| Detector, seed | Standard | No vetoes, later | Worst kind, later | Dearest first, to the full loop | Got as far as |
+|---|---|---|---|---|---|
+| `harsh`, 2032146661 | 7828 / 17.5 / 792 / 638 | 458 | long window 660 / 120 / 267 / 120 | any column 6593 to 516 | off-time |
+| 124503, 604270073 | 3973 / 13.8 / 482 / 353 | 201 | sweep 3258 / 1658 / 419 / 317 | any column 8863 to 671 | sweep |
+| 897829, 244949666 | 12989 / 60.5 / 2372 / 1551 | 575 | off-time, no vetoes 10723 / 12299 / 2129 / 1308 | any column 7112 to 1028 | shower |
+| 338852, 1223154030 | 1844 / 19.9 / 188 / 64.7 | 17.7 | sweep 1014 / 528 / 203 / 83.4 | any column 6534 to 561 | sweep |
+| 877871, 1554362030 | 3760 / 15.8 / 318 / 174 | 43.6 | sweep 2132 / 2445 / 515 / 211 | a sweep's step, 9385 to 515 | sweep |
+| 659731, 1489243395 | 4740 / 12.9 / 1019 / 517 | 8.99 | off-time 19734 / 13198 / 2086 / 1145 | low threshold 17245 to 1330 | off-time |
+| 431834, 601976937 | 2904 / 15.8 / 378 / 286 | 112 | long window 398 / 56.6 / 313 / 65.8 | standard | off-time |
+| 633242, 1518779134 | 6600 / 16.4 / 898 / 729 | 465 | | | other vetoes |
+| 938663, 1811576015 | 9708 / 19.7 / 1052 / 714 | 18.4 | | | bi-po |
+
+In a shower, later searches with vetoes took 3.98, 169 and 4.06 on 124503, 897829 and 338852. The loop over all events took 162, 49.7 and 61.8.
+
+### Twelve detectors at `708888d`
+
+Two side by side, with `--entries 3e8 --turns 3 --traffic 25 --give-up 20`. The margins were narrower then, which made the standard
+search's outliers.
+
+```text
+CPU ms as first / later / loop over all / loop over skim. Traffic: p99 in ms of all under a million pairs (of the standard search).
+D       standard              no vetoes later  off-time              sweep later/skim  worst other kind (later/better loop)        dearest first/all     traffic      B/entry
+juno    2353/15.1/319/142     11.1             2284/14.1/922/294     466/125           -                                            low thr 11677/704     52.7 (19)    19.2
+harsh   5994/14.9/708/643     325              20549/134/3139/1637   4270/472          off-time no vetoes 13810/5521                low thr 19453/1736    6452 (1327)  19.8
+821157  12317/22.2/665/577    44               26009/193/3781/3181   1977/532          off-time no vetoes 3926/1033                 standard 12317/665    3487 (523)   20.4
+602397  16142/208/898/757     226              21753/23713/3770/2766 6554/895          off-time 23713/2766                          standard 16142/898    1054 (894)   20.4
+72255   2902/14.2/319/162     47.7             6970/1523/1424/525    2023/140          off-time 1523/525                            low thr 14685/1368    323 (198)    18.4
+183915  5464/21.6/1146/770    302              9181/1723/2356/1438   2606/735          off-time no vetoes 3693/489                  low thr 11983/725     1284 (924)   10.2
+725173  3255/251/171/91.4     38.3             17784/16.5/570/326    1484/95.3         long window 3274/80.4                        off-time 17784/570    3723 (82)    20.2
+836785  5168/16.6/404/306     68.9             10947/3497/2673/1325  2175/353          far 2932/556                                 any column 12204/811  982 (54)     20.6
+321372  10960/19.8/944/653    49.5             46501/27240/11158/8553 5376/546         bi-po 13094/928                              bi-po 23847/1616      stopped at 280 s  20.8
+519545  2228/16.1/259/92.1    36.3             2373/20/931/269       486/115           -                                            standard 2228/259     396 (35)     19.3
+969216  8588/27.7/969/564     263              18287/6802/3724/2460  5993/534          bi-po 1865/483                               any column 5707/427   1397 (572)   8.5
+874448  3032/15.4/424/281     92.9             3422/19.5/1397/297    890/244           -                                            any column 7434/784   195 (28)     19.3
+```
