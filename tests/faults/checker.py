@@ -138,11 +138,15 @@ class Checker:
         )
 
     def outlived_its_catalog(self, call):
-        """A restore may fence the writer that was open."""
-        if call["op"] not in ("append", "resend") or "fenced" not in call["error"]["message"]:
+        """A restore may fence the writer that was open, unless it has saved a batch since."""
+        error = call["error"]
+        if call["op"] not in ("append", "resend") or error["kind"] != "ConflictError":
             return False
-        opened = max(each["end"] for each in self.record.answered("open_run") if each["end"] < call["start"])
-        return any(opened < each["start"] < call["end"] for each in self.record.sent("catalog_lost"))
+        saved = [each for each in self.record.answered("open_run", "append") if each["end"] < call["start"]]
+        sound_at = max(each["end" if each["op"] == "open_run" else "start"] for each in saved)
+        return "fenced" in error["message"] and any(
+            sound_at < each["start"] < call["end"] for each in self.record.sent("catalog_lost")
+        )
 
     def was_stopped(self, append):
         """The batch was fenced on its way, or given up because one that travelled ahead of it failed."""
