@@ -73,6 +73,22 @@ after the first fault it sat on other machines. So a second, short run aimed the
 The same fault had cost 5.8 s at `a77580e`. The slowest full-size write, a swap, took 46 s during the repair after two machines were destroyed; most took 9 to 20 s.
 Checking the largest record took longer than half of the run itself.
 
+## Two more runs of `restore`
+
+A second reader found the checker's excuse for a fenced writer too wide. It now ends when that writer saves a batch. Two runs of
+`restore --seed 832` on seven nodes followed, beside the test suite. The same seed had passed on twelve; timing is not seeded. Both failed,
+so two clean runs had been weak evidence.
+
+| Seen | Cause | Change |
+|---|---|---|
+| A fetch of acknowledged records was refused as bad input | The recovery had not yet committed their pack again | `fetch` says retry while a recovery is pending. Not in the reader: the recovery itself takes that fault to mean that an object is gone. |
+| Five batches that were refused as fenced came back, and the new writer's were then a conflict | A takeover left no note until the new writer had stored a whole batch. The power failed 0.1 s after it. | A takeover writes a note of the whole run before it answers. Among states with one watermark, the one that fences the other's writer wins. |
+| A snapshot that showed an unacknowledged closing was refused | Notes are written after the commit, and readers don't wait for them | None. It is a known gap, and `restore` reports it when it happens. |
+
+Two tests failed only on a busy machine, in their setup. The defragmenting test overwrote one key, so compaction kept its databases
+at 48 to 72 MiB, mostly under the 64 that count as bloated. The recoding test wrote 12 MB within a grace of 400 ms under ThreadSanitizer.
+Both setups were replaced and read by a second reader; no assertion changed.
+
 ## The check before this one
 
 ### On one machine

@@ -5,6 +5,8 @@
 #include "live/compaction.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
+#include "writing/notes.h"
+#include "writing/writing.h"
 
 namespace corrow::dataset {
 namespace {
@@ -41,6 +43,28 @@ void take_over(Transaction& transaction, VersionId id, pb::Version version, cons
   live.set_writer(who.writer);
   live.set_resumed(live.has_span());
   transaction.put(key::version(id), std::move(version));
+}
+
+// Without this note, a recovery would bring back batches that the fenced writers had stored in vain.
+void note_fences(Context& context, const LiveWriter& who) {
+  pb::Note note;
+  note.set_dataset(who.dataset);
+  VersionId id;
+  {
+    const CatalogView view = context.catalog.view();
+    const auto table = context.tables.latest(view, who.dataset);
+    if (!table->is_live(who.run)) return;
+    id = table->live->id;
+    if (version_of(view, id)->live().fenced().empty()) return;
+    *note.add_runs() = describe_run(view, id);
+  }
+  ObjectId stored;
+  write_and_commit(
+      context, [&] { return std::vector{stored = write_note(context, note)}; },
+      [&](Transaction& transaction) {
+        put_run_note(transaction, id, stored);
+        return true;
+      });
 }
 
 std::string closing_key(const LiveWriter& who) {
@@ -80,6 +104,7 @@ Json open_run(Context& context, const Json& request) {
     if (version->live().has_span()) watermark = version->live().span().end();
     if (version->live().writer() != who.writer) take_over(transaction, table->live->id, *version, who);
   });
+  if_disks_allow([&] { note_fences(context, who); });
   Json answer = written(context, who.dataset);
   answer["watermark"] = watermark;
   return answer;

@@ -20,6 +20,11 @@ bool is_final(const CatalogView& view, VersionId id) {
   return saved && watermark_of(*saved) && view.find(key::untidy(id)) == nullptr;
 }
 
+bool is_later(const pb::Version& state, const pb::Version& than) {
+  if (watermark_of(state) != watermark_of(than)) return watermark_of(state) > watermark_of(than);
+  return std::ranges::contains(state.live().fenced(), than.live().writer());
+}
+
 }  // namespace
 
 const RunEvidence& Replay::evidence_of(VersionId id) const {
@@ -56,7 +61,7 @@ std::optional<RunState> Replay::best_state(VersionId id) {
         "run {} went another way after an earlier restore; it would stay as in this backup", id.run));
   } else {
     for (const pb::Version& state : evidence_of(id).states) {
-      if (!best || watermark_of(state) > watermark_of(*best)) best = state;
+      if (!best || is_later(state, *best)) best = state;
     }
     for (const pb::Segment& segment : evidence_of(id).segments | std::views::values) add_tile(segment, false);
   }

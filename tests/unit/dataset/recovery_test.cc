@@ -215,6 +215,17 @@ TEST_F(LastBatches, AFencedWritersBatchLosesToItsSuccessors) {
   EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
 }
 
+TEST_F(LastBatches, AFencedWritersBatchStaysAwayThoughItsSuccessorHasSentNone) {
+  store_only(writer, other, 30);
+  Writer{site, 1, "between", 2}.open();
+  const Writer successor{site, 1, "successor", 1};
+  successor.open();
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(), first);
+  EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
+  EXPECT_EQ(site[1].read(id_of(successor.append(one, 30))), first + one);
+}
+
 TEST_F(LastBatches, ALaterBatchShowsWhichOfTwoWasCommitted) {
   store_only(writer, other, 30);
   writer.append(one, 30);
