@@ -1,11 +1,12 @@
-# corrow_library(NAME [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...] [WITHOUT stem...])
+# corrow_library(NAME [FOLDERS folder...] [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...] [WITHOUT stem...])
 #
-# Makes the library corrow_NAME from the calling folder's sources and the named files of proto/, and the test
-# program NAME_test from tests/unit/NAME/. It leaves out main.cc, and STEM.cc and STEM_test.cc.
+# Makes the library corrow_NAME from the sources of the calling folder and its FOLDERS, and the named files of
+# proto/, and the test program NAME_test from tests/unit/NAME/. It leaves out main.cc, and STEM.cc and STEM_test.cc.
 function(corrow_library name)
-  cmake_parse_arguments(arg "" "" "PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
+  cmake_parse_arguments(arg "" "" "FOLDERS;PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
   string(JOIN "|" stems main ${arg_WITHOUT})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(TRANSFORM arg_FOLDERS APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${arg_FOLDERS})
   list(FILTER sources EXCLUDE REGEX "/(${stems})\\.cc$")
   add_library(corrow_${name} STATIC ${sources})
   target_include_directories(corrow_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)

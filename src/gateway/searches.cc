@@ -5,7 +5,7 @@
 
 #include "gateway/scatter.h"
 #include "membership/upgrade.h"
-#include "search/shifts.h"
+#include "search/spec/shifts.h"
 
 namespace corrow {
 namespace {

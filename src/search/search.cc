@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "search/narrowing.h"
-#include "search/output.h"
-#include "search/reach.h"
-#include "search/sweep.h"
+#include "search/outputs/narrowing.h"
+#include "search/outputs/output.h"
+#include "search/spec/reach.h"
+#include "search/sweep/sweep.h"
 
 namespace corrow {
 

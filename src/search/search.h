@@ -9,7 +9,7 @@
 #include "base/json.h"
 #include "index/segment_cache.h"
 #include "index/timeline.h"
-#include "search/spec.h"
+#include "search/spec/spec.h"
 #include "search/tally.h"
 
 namespace corrow {

@@ -91,14 +91,14 @@ BUGS = {
         replaces=True,
     ),
     "drops_edge_pairs": Bug(
-        "src/search/scan.cc",
+        "src/search/exact/scan.cc",
         "const auto rest =",
         "if (segment_ && role_ == Plan::kDelayedRole) return false;",
         EXACT,
         ["clock_jump"],
     ),
     "trusts_a_stale_shortlist": Bug(
-        "src/search/shortlists.cc",
+        "src/search/shortlists/shortlists.cc",
         " || around->segments != list.surroundings",
         "",
         EXACT,
@@ -238,7 +238,7 @@ BUGS = {
         trial=when_arranged,
     ),
     "searches_a_run_that_lacks_a_column": Bug(
-        "src/search/plan.cc",
+        "src/search/exact/plan.cc",
         "for (const Timeline::Run* run : columns.variants) in_run(run);",
         "",
         HONEST,

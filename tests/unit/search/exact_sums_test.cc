@@ -1,4 +1,4 @@
-#include "search/exact_sums.h"
+#include "search/outputs/exact_sums.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "search/implication.h"
+#include "search/spec/implication.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "search/kernels.h"
+#include "search/exact/kernels.h"
 
 #include <gtest/gtest.h>
 #include <hwy/highway.h>
@@ -8,7 +8,7 @@
 #include <random>
 #include <ranges>
 
-#include "search/grid.h"
+#include "search/exact/grid.h"
 
 namespace corrow {
 namespace {

@@ -1,4 +1,4 @@
-#include "search/spec.h"
+#include "search/spec/spec.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,307 @@
+#include "search/exact/pairs.h"
+
+#include <algorithm>
+
+#include "search/exact/near.h"
+#include "search/exact/prompt_rows.h"
+#include "search/exact/rarer_side.h"
+#include "search/exact/shifted_pairs.h"
+#include "search/exact/vetoes.h"
+#include "search/exact/window.h"
+#include "search/shortlists/listed_pairs.h"
+#include "search/shortlists/shortlists.h"
+#include "search/spec/shifts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Subject;
+
+// Pairs go through the vetoes in batches. A page starts with a small one, since a pair may cost anything from
+// a nanosecond up, and sizes the next by the time that took.
+constexpr size_t kFirstBatch = 1 << 10;
+constexpr size_t kLargestBatch = 1 << 16;
+constexpr Duration kLongestBatch = 30ms;
+
+// Prompts are paired in groups whose columns stay in the processor's cache, unless their windows are so
+// crowded that loading those would then dominate.
+constexpr size_t kSmallestGroup = 2048;
+constexpr size_t kGroupPerWindow = 4;
+
+// In a crowd a page works this many times as long as it took to get going, since the next must start anew.
+constexpr int kWorkPerLoad = 2;
+
+// The cursor only moves forward, and the page holds exactly the pairs that it has passed.
+class PairFinder {
+ public:
+  PairFinder(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output)
+      : slice_(slice),
+        limits_(limits),
+        reader_(reader),
+        plan_(reader.plan()),
+        output_(output),
+        cursor_(slice.from) {
+    page_.rows = Table::zeros(output.schema());
+    size_t row_bytes = 0;
+    for (const Column& column : page_.rows.columns) row_bytes += width(column.field.type);
+    if (row_bytes > 0) largest_batch_ = std::min(limits.bytes / row_bytes + 1, kLargestBatch);
+    if (const SearchSpec& search = plan_.search(); search.shifts)
+      largest_batch_ =
+          largest_batch_ / search.shifts->most_within(search.window->high - search.window->low) + 1;
+    batch_ = std::min(kFirstBatch, largest_batch_);
+  }
+
+  Page run() && {
+    PromptRows scope(reader_, {slice_.from.prompt, slice_.end});
+    Shortlists::Found source;
+    while (const std::optional<RowRange> next = scope.next()) {
+      const RowRange range = *next;
+      cursor_ = std::max(cursor_, {range.first});
+      while (cursor_.prompt < range.end && !full()) {
+        if (cursor_.prompt >= source.end)
+          source = plan_.shortlists ? plan_.shortlists->obtain(reader_, cursor_.prompt, limits_.may_wait)
+                                    : Shortlists::Found{.end = slice_.end};
+        if (source.in_making && limits_.may_wait) break;
+        const uint64_t end = std::min(source.end, range.end);
+        source.listed ? take_listed(*source.listed, end) : take_from_bands(end);
+      }
+      page_.count(kEntriesKey, cursor_.prompt - range.first);
+      if (cursor_.prompt < range.end) {
+        page_.resume = cursor_;
+        break;
+      }
+    }
+    return std::move(page_);
+  }
+
+ private:
+  bool full() const {
+    bool has_rows = page_.rows.rows > 0;
+    return cursor_ > slice_.from &&
+           ((has_rows && page_.rows.bytes() >= limits_.bytes) || Clock::now() >= limits_.until);
+  }
+
+  // After a batch that left more to do.
+  void pace(Clock::time_point began) {
+    auto now = Clock::now();
+    const Duration shared = reader_.shared_work - std::exchange(shared_before_, reader_.shared_work);
+    const size_t affordable =
+        batch_ * std::max(kLongestBatch, 2 * shared) / std::max(now - began - shared, Duration(1));
+    batch_ = std::clamp<size_t>(affordable, 1, largest_batch_);
+    if (std::exchange(got_going_, true) || started_ >= limits_.until) return;
+    limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
+  }
+
+  // These go on until row `end`, or until the page is full.
+  void take_listed(const Listed& listed, uint64_t end) {
+    const Reader::Using uses(reader_, listed);
+    const size_t last = first_pair_from(listed, {end});
+    for (size_t first = first_pair_from(listed, cursor_); first < last;) {
+      reader_.pause_point();
+      const Reader::Scope scope(reader_);
+      const auto began = Clock::now();
+      const size_t count = std::min({batch_, size_t{kBlockRows}, last - first});
+      Candidates found = passing_pairs(reader_, listed, first, count);
+      if (const auto& where = plan_.pair_condition.program; plan_.request.output == SearchOutput::kCutFlow) {
+        page_.count(kWindowStepKey, found.pairs.size());
+        if (where) found.keep(found.pairs.select(*where));
+      }
+      deliver(std::move(found));
+      first += count;
+      if (first == last) break;
+      pace(began);
+      cursor_ = cursor_of_pair(listed, first);
+      if (full()) return;
+    }
+    cursor_ = {end};
+  }
+
+  void take_from_bands(uint64_t end) {
+    const bool look_back =
+        end - cursor_.prompt > kBlockRows && delayed_is_rarer(reader_, {cursor_.prompt, end});
+    do step(end, look_back);
+    while (cursor_.prompt < end && !full());
+  }
+
+  // Works on the next chunk of prompts before row `end`.
+  void step(uint64_t end, bool look_back) {
+    Reader::Scope scope(reader_);
+    // A prompt that an earlier page began is finished on its own.
+    PromptChunk chunk = cursor_.delayed > 0 ? all_prompts(reader_, {cursor_.prompt, cursor_.prompt + 1})
+                        : look_back         ? promising_prompts(reader_, {cursor_.prompt, end})
+                                            : all_prompts(reader_, {cursor_.prompt, end});
+    const Events& prompts = chunk.prompts;
+    for (size_t first = 0; first < prompts.size();) {
+      size_t size = plan_.search().window ? group_ : only_tallies_singles(plan_) ? prompts.size() : batch_;
+      Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
+      size_t finished = !plan_.search().window       ? take_singles(std::move(group))
+                        : plan_.stretches.size() > 1 ? pair_up_by_stretches(group)
+                                                     : pair_up(group);
+      if (finished == 0) return;
+      first += finished;
+      if (first == prompts.size()) break;
+      cursor_ = {prompts.row(first)};
+      if (full()) return;
+    }
+    cursor_ = {chunk.end};
+  }
+
+  size_t take_singles(Tuples singles) {
+    auto began = Clock::now();
+    size_t count = singles.size();
+    page_.count(kWindowStepKey, count);
+    if (const auto& where = plan_.pair_condition.program) singles = singles.take(singles.select(*where));
+    deliver({std::move(singles)});
+    if (count == batch_) pace(began);
+    return count;
+  }
+
+  // Returns how many of the prompts it finished; or 0, if it stopped part way and has moved the cursor there.
+  size_t pair_up(const Tuples& prompts) {
+    Reader::Scope scope(reader_);
+    const Events& events = prompts[Subject::kPrompt];
+    const Offsets window = plan_.span();
+    Windows windows = Windows::of(prompts, {Subject::kPrompt, window.low}, {Subject::kPrompt, window.high});
+    Scan scan(reader_, Plan::kDelayedRole, windows.united(), {std::max(events.row(0) + 1, cursor_.delayed)});
+    Events delayed = scan.next(kWindowChunk);
+
+    // The prompts whose whole window is in the chunk. If there is none, the first goes as far as it can.
+    size_t covered = scan.done() ? prompts.size()
+                                 : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
+    Spans spans = later_events(events, delayed, windows, std::max<size_t>(covered, 1));
+    group_ = std::max(reader_.shared_work > Duration() ? kLargestBatch : kSmallestGroup,
+                      kGroupPerWindow * spans.length(0));
+    if (!match(prompts, delayed, spans)) return 0;
+    if (covered == 0) cursor_ = {events.row(0), scan.row()};
+    return covered;
+  }
+
+  // The same for shifts that lie far apart. Each prompt is an anchor once for each stretch, and the group is
+  // as large as lets one chunk hold all their windows.
+  size_t pair_up_by_stretches(const Tuples& prompts) {
+    const size_t stretches = plan_.stretches.size();
+    const Events& events = prompts[Subject::kPrompt];
+    for (;; group_ = (std::min(group_, events.size()) + 1) / 2) {
+      Reader::Scope scope(reader_);
+      group_ = std::min(group_, kLargestBatch / stretches + 1);
+      const size_t count = std::min(group_, events.size());
+      Indices repeated;
+      Windows windows;
+      for (uint32_t prompt = 0; const Nanos time : events.times().first(count)) {
+        repeated.insert(repeated.end(), stretches, prompt++);
+        for (const auto& [low, high] : plan_.stretches) {
+          windows.start.push_back(shifted(time, low));
+          windows.end.push_back(shifted(time, high + 1));
+        }
+      }
+      Scan scan(reader_, Plan::kDelayedRole, windows.united(),
+                {std::max(events.row(0) + 1, cursor_.delayed)});
+      const Events delayed = scan.next(kWindowChunk);
+      if (!scan.done() && count > 1) continue;
+      const Tuples anchors = prompts.take(repeated);
+      Spans spans = later_events(anchors[Subject::kPrompt], delayed, windows, repeated.size());
+      if (!match(anchors, delayed, spans)) return 0;
+      if (!scan.done()) {
+        cursor_ = {events.row(0), scan.row()};
+        return 0;
+      }
+      if (count == group_) group_ += group_ / 8 + 1;
+      return count;
+    }
+  }
+
+  // False if the page filled up first.
+  bool match(const Tuples& prompts, const Events& delayed, Spans& spans) {
+    // Screening costs about as much as vetoing a pair for each event, so it is done once that is spent.
+    const size_t screened_after = plan_.vetoes.empty() ? SIZE_MAX : prompts.size() + delayed.size();
+    const bool only_counts = plan_.request.output == SearchOutput::kCount && plan_.vetoes.empty() &&
+                             !plan_.near_where && !plan_.search().shifts && !plan_.request.stands_for_several;
+    std::optional<Screen> screen;
+    size_t matched = 0;
+    Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
+    while (!matcher.done()) {
+      auto began = Clock::now();
+      if (only_counts) {
+        page_.count(kCountKey, matcher.count_next(batch_));
+      } else {
+        const Matches matches = matcher.next(screen ? batch_ : std::min(batch_, screened_after));
+        deliver(screen ? screen->sift(prompts, delayed, matches)
+                       : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)});
+        matched += matches.size();
+      }
+      if (!screen && !matcher.done() && matched >= screened_after) {
+        screen.emplace(prompts[Subject::kPrompt], delayed).skip_dead_prompts(spans);
+        matcher.skip_finished_anchors();
+      }
+      if (matcher.done()) break;
+      pace(began);
+      cursor_ = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
+      if (!full()) continue;
+      page_.count(kWindowStepKey,
+                  spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()]);
+      return false;
+    }
+    page_.count(kWindowStepKey, spans.total(spans.first.size()));
+    return true;
+  }
+
+  // For the first `count` prompts, the delayed events in its window that come after it in event order.
+  Spans later_events(const Events& prompts, const Events& delayed, const Windows& windows,
+                     size_t count) const {
+    std::span<const Nanos> times = delayed.times();
+    Indices end = locate(times, std::span(windows.end).first(count));
+    if (plan_.span().low > 0) return {locate(times, std::span(windows.start).first(count)), std::move(end)};
+
+    // Start after the prompt's time, and go back only for a tie with an event other than the prompt itself.
+    std::vector<Nanos> after(std::from_range, std::span(windows.start).first(count));
+    for (size_t i = 0; i < count; i += plan_.stretches.size()) ++after[i];
+    Indices first = locate(times, after);
+    for (size_t i = 0; i < count; i += plan_.stretches.size()) {
+      if (first[i] == 0) continue;
+      bool tied = times[first[i] - 1] == windows.start[i];
+      bool other = delayed.place(first[i] - 1) != prompts.place(i);
+      if (tied & other) [[unlikely]]
+        first[i] = delayed.first_after(prompts.row(i), first[i]);
+    }
+    return {std::move(first), std::move(end)};
+  }
+
+  void deliver(Candidates found) {
+    shared_before_ = reader_.shared_work;
+    if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page_);
+    if (found.pairs.size() == 0) return;
+    if (plan_.request.stands_for_several) return output_.add_unvetoed(found, page_);
+    if (plan_.near_where) {
+      found.pairs.near = near_columns(found.pairs, plan_);
+      found.keep(found.pairs.select(*plan_.near_where));
+    }
+    page_.count(kWhereStepKey, found.pairs.size());
+    Tuples pairs = apply_vetoes(std::move(found), page_);
+    if (pairs.size() == 0) return;
+    if (output_.needs_near() && !plan_.near_where) pairs.near = near_columns(pairs, plan_);
+    page_.count(kCountKey, pairs.size());
+    output_.add(pairs, page_);
+  }
+
+  const Slice& slice_;
+  PageLimits limits_;
+  Reader& reader_;
+  const Plan& plan_;
+  const Output& output_;
+  size_t largest_batch_ = kLargestBatch;
+  size_t batch_;
+  const Clock::time_point started_ = Clock::now();
+  Duration shared_before_{};  // The reader's shared work before the last batch.
+  bool got_going_ = false;
+  size_t group_ = kSmallestGroup;
+  Cursor cursor_;
+  Page page_;
+};
+
+}  // namespace
+
+Page find_pairs(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output) {
+  return PairFinder(slice, limits, reader, output).run();
+}
+
+}  // namespace corrow

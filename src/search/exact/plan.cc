@@ -1,0 +1,347 @@
+#include "search/exact/plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "search/exact/events.h"
+#include "search/exact/name_check.h"
+#include "search/shortlists/role_lists.h"
+#include "search/shortlists/shortlists.h"
+#include "search/spec/look_sides.h"
+#include "search/spec/reach.h"
+#include "search/spec/shifts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Subject;
+
+// Nullopt unless `where` fails for every distance above some finite one, and for NaN.
+std::optional<double> proved_radius(const Expression& where, const expr::Input& distance,
+                                    expr::Assumptions known) {
+  expr::ValueSet values = expr::implied(where, distance);
+  if (double radius = values.hull().high; !values.nan && radius >= 0 && radius < kFarthest) return radius;
+  // A cut on distance and time together may imply one too. It is sought from 1 um to 1,000 km.
+  auto holds_within = [&](double exponent) {
+    known[distance] = expr::ValueSet::between(std::exp2(exponent), expr::kInfinity, true);
+    return !expr::can_pass(where, known);
+  };
+  expr::Range exponents{-10, 30};
+  if (!holds_within(exponents.high)) return std::nullopt;
+  while (exponents.high - exponents.low > 0.2) {
+    const double middle = std::midpoint(exponents.low, exponents.high);
+    (holds_within(middle) ? exponents.high : exponents.low) = middle;
+  }
+  return std::exp2(exponents.high);
+}
+
+std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
+  std::array<size_t, 3> columns{};
+  for (size_t axis = 0; axis < columns.size(); ++axis) {
+    columns[axis] = std::ranges::find(schema, std::string(1, "xyz"[axis]), &Field::name) - schema.begin();
+    if (columns[axis] == schema.size()) return std::nullopt;
+  }
+  return columns;
+}
+
+// The question of a search without vetoes. Analysts differ most in the flags that they shut out, and few
+// events have those, so one list serves them all.
+Question pairs_of(const SearchSpec& search, const Schema& schema) {
+  return {{without_cleaning(search.prompt, schema), without_cleaning(search.delayed, schema), search.window,
+           search.where, search.classes}};
+}
+
+// Fills in the roles of a plan, and everything that refers to them.
+class Planner {
+ public:
+  explicit Planner(Plan& plan) : plan_(plan) {}
+
+  void plan_search() {
+    const SearchSpec& search = plan_.search();
+    const Offsets window = search.window.value_or(Offsets{});
+    plan_.stretches = search.shifts ? search.shifts->stretches(window) : std::vector{window};
+    bound_vetoes();
+    add_role("prompt", search.prompt);
+    if (search.window) add_role("delayed", search.delayed);
+    for (const ClassSpec& spec : search.classes) add_class(spec);
+    for (const LookSpec& spec : search.vetoes) add_veto(spec);
+    for (const NearSpec& spec : search.near) add_near(spec);
+    add_where();
+    if (plan_.request.output == SearchOutput::kLiveTime) plan_.sample_role = add_role("sample", {});
+    plan_.veto_yields = std::vector<VetoYield>(plan_.vetoes.size());
+  }
+
+  // What it needs of a list, in the events' own times.
+  Question question() const {
+    const SearchSpec& asked = plan_.search();
+    Question made{{asked.prompt, asked.delayed, asked.window, asked.where, asked.classes,
+                   sure_vetoes_.empty() ? asked.vetoes : sure_vetoes_, asked.near},
+                  Question::kAnswer,
+                  plan_.wider_vetoes};
+    SearchSpec& search = made.search;
+    if (asked.shifts) {
+      search.window = plan_.span();
+      search.where = pair_where_;
+      for (NearSpec& near : search.near) near.look = widest_unshifted(near.look, *asked.window);
+    }
+    if (plan_.request.output == SearchOutput::kCutFlow) {
+      made.use = Question::kCutFlow;
+      search.where = {};
+    } else if (search.vetoes.empty() && search.near.empty()) {
+      return pairs_of(search, plan_.schema());
+    }
+    return made;
+  }
+
+  void use_shortlists(Question question) {
+    const SearchSpec& asked = plan_.search();
+    std::vector cuts{asked.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
+                     asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed)};
+    if (question.drops_vetoed()) cuts.push_back(pair_where_);
+    cuts.push_back(question.search.window_cut());
+    const auto [own, by_class] = split_by(Expression::all_of(cuts), expr::Source::kClass);
+    plan_.listed_cut = plan_.compile(own);
+    plan_.listed_class_cut = plan_.compile_cut(by_class);
+    plan_.shortlists = std::make_unique<Shortlists>(plan_, std::move(question), Plan::kPromptRole);
+  }
+
+ private:
+  // Where the end of a window can lie, from one of the anchor's events.
+  Offsets measured_from(Subject origin, WindowEnd end) const {
+    auto [low, high] = plan_.span();
+    if (end.anchor == origin) return {end.offset, end.offset};
+    return end.anchor == Subject::kDelayed ? Offsets{end.offset + low, end.offset + high}
+                                           : Offsets{end.offset - high, end.offset - low};
+  }
+
+  void note_columns(size_t role, const Expression& cut, Subject subject) const {
+    for (const expr::Input& input : cut.inputs())
+      if (const size_t column = index_of(plan_.schema(), input.name);
+          input.source == expr::Source::kColumn && input.subject == subject && column < plan_.schema().size())
+        plan_.roles[role].columns.insert(column);
+  }
+
+  void note_members(const Expression& cut) const {
+    note_columns(Plan::kPromptRole, cut, Subject::kPrompt);
+    if (plan_.search().window) note_columns(Plan::kDelayedRole, cut, Subject::kDelayed);
+  }
+
+  size_t add_role(std::string name, const Expression& cut) {
+    plan_.roles.emplace_back(std::move(name), cut, plan_);
+    note_columns(plan_.roles.size() - 1, cut, Subject::kEvent);
+    return plan_.roles.size() - 1;
+  }
+
+  void add_where() {
+    auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
+    note_members(where);
+    plan_.near_where = plan_.compile_cut(near_where);
+    pair_where_ = plan_.search().shifts ? set_shifted_part_aside(where) : where;
+    plan_.pair_condition = condition(pair_where_, Subject::kDelayed);
+  }
+
+  // Returns what can be tested before the shift is known. A cut flow must first count the shifted windows.
+  Expression set_shifted_part_aside(const Expression& where) {
+    const auto [before, after] = plan_.request.output == SearchOutput::kCutFlow
+                                     ? std::pair(Expression(), where)
+                                     : split_by_time(where, Subject::kDelayed);
+    plan_.shifted_where = plan_.compile_cut(after);
+    if (!plan_.shifted_where || plan_.request.output == SearchOutput::kCutFlow) return before;
+    const std::optional<Condition::Sphere> sphere = condition(where, Subject::kDelayed).sphere;
+    if (!sphere) return before;
+    return Expression::all_of(
+        {before, expr::parse_cut({"where", std::format("distance <= {} mm", sphere->radius)},
+                                 {.context = expr::Context::kPair})});
+  }
+
+  Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
+            Subject visitor = Subject::kEvent) const {
+    note_columns(role, where, visitor);
+    note_members(where);
+    return {role, from, to, where, condition(where, visitor)};
+  }
+
+  // Finds the sphere that `where` implies, if any.
+  Condition condition(const Expression& where, Subject visitor) const {
+    Condition whole{.visitor = visitor, .program = plan_.compile_cut(where)};
+    if (!plan_.position_columns || !where.uses(visitor)) return whole;
+    expr::Assumptions known;
+    if (visitor == Subject::kDelayed)
+      known[expr::Input::dt()] = expr::ValueSet::between(
+          0, std::nextafter(static_cast<double>(plan_.search().window.value_or(Offsets{}).high), INFINITY));
+    for (Subject centre : {Subject::kPrompt, Subject::kDelayed, Subject::kEvent}) {
+      if (centre == visitor || !where.uses(centre)) continue;
+      auto distance = visitor == Subject::kEvent ? expr::Input::distance(centre, visitor)
+                                                 : expr::Input::distance(visitor, centre);
+      std::optional<double> radius = proved_radius(where, distance, known);
+      if (!radius) continue;
+      known[distance] = expr::ValueSet::between(0, *radius);
+      whole.sphere = {centre, *radius, largest_square_within(*radius),
+                      plan_.compile_cut(left_to_test(where, known))};
+      break;
+    }
+    return whole;
+  }
+
+  void bound_vetoes() {
+    const SearchSpec& search = plan_.search();
+    if (!search.shifts && search.sure_vetoes.empty()) return;
+    sure_vetoes_ = search.sure_vetoes.empty() ? search.vetoes : search.sure_vetoes;
+    plan_.wider_vetoes = search.vetoes;
+    if (!search.shifts) return;
+    for (LookSpec& veto : sure_vetoes_) veto = narrowest_unshifted(veto, *search.window);
+    for (LookSpec& veto : plan_.wider_vetoes) veto = widest_unshifted(veto, *search.window);
+  }
+
+  void add_veto(const LookSpec& spec) {
+    const size_t index = plan_.vetoes.size();
+    const size_t role = add_role(spec.name, spec.events);
+    VetoPlan& veto = plan_.vetoes.emplace_back(spec.name, looks_of(spec, role), spec.place);
+    if (!plan_.search().window || plan_.request.output == SearchOutput::kLiveTime) return;
+    if (sure_vetoes_.empty()) {
+      for (const Look& each : veto.looks) add_member_looks(each, veto);
+      return;
+    }
+    LookSpec sure = sure_vetoes_[index];
+    if (sure.events.shared_root() != spec.events.shared_root())
+      sure.where = Expression::all_of({sure.events, sure.where});
+    VetoPlan narrower;
+    for (const Look& each : looks_of(sure, role)) add_member_looks(each, narrower);
+    for (const Look& each : looks_of(plan_.wider_vetoes[index], role)) add_member_looks(each, veto);
+    veto.surely = std::move(narrower.surely);
+  }
+
+  void add_member_looks(const Look& whole, VetoPlan& veto) const {
+    const bool by_delayed = !whole.where.uses(Subject::kPrompt) &&
+                            (whole.where.uses(Subject::kDelayed) || (whole.from.anchor == Subject::kDelayed &&
+                                                                     whole.to.anchor == Subject::kDelayed));
+    const Subject member = by_delayed ? Subject::kDelayed : Subject::kPrompt;
+    const Subject other = by_delayed ? Subject::kPrompt : Subject::kDelayed;
+    const Offsets from = measured_from(member, whole.from);
+    const Offsets to = measured_from(member, whole.to);
+    if (whole.where.uses(other)) {
+      std::vector<Expression> parts = whole.where.conjuncts();
+      std::erase_if(parts, [&](const Expression& part) { return part.uses(other); });
+      veto.possibly.push_back(
+          look(whole.role, {member, from.low}, {member, to.high}, Expression::all_of(parts)));
+      return;
+    }
+    veto.possibly.push_back(
+        {whole.role, {member, from.low}, {member, to.high}, whole.where, whole.condition});
+    // The times that all the member's pairs look at.
+    if (from.high <= to.low)
+      veto.surely.push_back({whole.role,
+                             {member, from.high},
+                             {member, to.low},
+                             whole.where,
+                             whole.condition,
+                             measured_from(member, {other, 0})});
+  }
+
+  void add_class(const ClassSpec& spec) {
+    plan_.classes.push_back(
+        {spec.name, plan_.compile(spec.events),
+         look(add_role("with of " + spec.name, spec.with), {Subject::kEvent, spec.window.low},
+              {Subject::kEvent, spec.window.high}, spec.where, Subject::kOther)});
+    plan_.classes.back().look.at_least = spec.at_least;
+  }
+
+  std::vector<Look> looks_of(const LookSpec& spec, size_t role) const {
+    std::vector<Look> looks;
+    for (const LookSpec& side : sides_of(spec)) looks.push_back(look(role, side.from, side.to, side.where));
+    return looks;
+  }
+
+  void add_near(const NearSpec& spec) {
+    size_t role = add_role(spec.look.name, spec.look.events);
+    NearPlan near{.looks = looks_of(spec.look, role), .pick = spec.pick};
+    if (spec.closeness) {
+      near.closeness = plan_.compile(*spec.closeness);
+      const expr::Node& root = spec.closeness->root();
+      if (root.op == expr::Op::kInput && root.input.source == expr::Source::kDistance)
+        near.nearest_to = root.input.subject;
+    }
+    near.place = spec.look.place;
+    if (spec.look.around == Around::kEither) {
+      LookSpec both = spec.look;
+      both.around = Around::kBoth;
+      near.overlap = looks_of(both, role).front();
+    }
+    plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
+    for (const NamedValue& output : spec.outputs) {
+      near.outputs.push_back(plan_.compile(output.value));
+      plan_.near_schema.push_back({output.name, near.outputs.back().type()});
+    }
+    for (const NamedValue& sum : spec.sums) {
+      near.sums.push_back(plan_.compile(sum.value));
+      plan_.near_schema.push_back({sum.name, Type::kFloat64});
+    }
+    plan_.near.push_back(std::move(near));
+  }
+
+  Plan& plan_;
+  std::vector<LookSpec> sure_vetoes_;  // Beside Plan::wider_vetoes, and seeing no more than the vetoes.
+  Expression pair_where_;              // Of Plan::pair_condition.
+};
+
+}  // namespace
+
+Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
+    : Plan(parse_search_request(json), std::move(snapshot),
+           json.contains(kVariantsKey) ? json[kVariantsKey] : Json()) {}
+
+Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants)
+    : timeline(std::move(snapshot)), request(std::move(parsed)), reach(reach_of(request)) {
+  scope = prompt_scope(search(), *timeline);
+  columns = variants.is_null() ? common_schema(*timeline, scope, reach)
+                               : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
+  position_columns = find_position(schema());
+  if (variants.is_null()) check_names(*this);
+  Planner planner(*this);
+  planner.plan_search();
+  if (!request.skims || search().events) return;
+  if (request.output == SearchOutput::kLiveTime)
+    role_lists = std::make_unique<RoleLists>(*this);
+  else if (stretches.size() == 1)  // A list would have the pairs between them too.
+    planner.use_shortlists(planner.question());
+}
+
+Plan::Plan(const Plan& asked, SearchSpec wide)
+    : timeline(asked.timeline),
+      request{std::move(wide)},
+      reach(reach_of(request)),
+      columns(asked.columns),
+      position_columns(asked.position_columns) {
+  Planner planner(*this);
+  planner.plan_search();
+  if (!search().near.empty()) planner.use_shortlists(pairs_of(search(), schema()));
+}
+
+Plan::~Plan() = default;
+
+expr::Program Plan::compile(const Expression& expression) const {
+  auto in_run = [&](const Timeline::Run* run) {
+    return expr::Program(expression,
+                         expr::Layout::of(*run->schema, std::format("run {}", run->number), &near_schema));
+  };
+  if (columns.variants.size() == 1) return in_run(columns.variants.front());
+  for (const Timeline::Run* run : columns.variants) in_run(run);
+
+  // A snapshot without events has no columns to check against, and its searches find nothing.
+  Schema assumed = schema();
+  if (timeline->segments.empty())
+    for (const expr::Input& input : expression.inputs())
+      if (!std::ranges::contains(assumed, input.name, &Field::name))
+        assumed.push_back({input.name, Type::kInt64});
+  auto layout = expr::Layout::of(assumed, "the runs in reach", &near_schema);
+  layout.guessed = timeline->segments.empty();
+  return {expression, layout};
+}
+
+std::optional<expr::Program> Plan::compile_cut(const Expression& cut) const {
+  return cut.passes_everything() ? std::nullopt : std::optional(compile(cut));
+}
+
+}  // namespace corrow

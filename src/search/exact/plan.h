@@ -1,0 +1,142 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "expr/program.h"
+#include "search/exact/common_schema.h"
+#include "search/exact/role.h"
+#include "search/spec/spec.h"
+
+namespace corrow {
+
+// What an event in an anchor's window must satisfy to match it.
+struct Condition {
+  // The same condition in two steps: the event lies in a sphere, which a vector kernel tests, and passes
+  // `rest`.
+  struct Sphere {
+    expr::Subject centre;
+    double radius;
+    double squared;  // The largest float64 whose square root is at most `radius`.
+    std::optional<expr::Program> rest;
+  };
+
+  expr::Subject visitor = expr::Subject::kEvent;  // What `program` calls that event.
+  std::optional<expr::Program> program;           // Nullopt if every event matches.
+  std::optional<Sphere> sphere;
+};
+
+// For each anchor, the events of a role that lie in a window and meet a condition, the anchor's own aside.
+struct Look {
+  size_t role = 0;  // Index into Plan::roles.
+  WindowEnd from;
+  WindowEnd to;
+  expr::Expression where;
+  Condition condition;
+  // Given only where the anchor is one member of a pair: the times from it at which the other may lie. That
+  // one never counts, so it takes two events there to match.
+  std::optional<Offsets> partner;
+  uint32_t at_least = 1;  // It takes this many events to match. Only a class asks for more than one.
+};
+
+struct ClassPlan {
+  std::string name;
+  expr::Program events;
+  Look look;
+};
+
+struct VetoPlan {
+  std::string name;
+  std::vector<Look> looks;  // A match in any drops the pair.
+  expr::Subject place = expr::Subject::kPrompt;
+
+  // For crowds, where each event has many pairs, two sets of looks from one member alone.
+  std::vector<Look> surely;    // With a match in any, the veto drops all that member's pairs.
+  std::vector<Look> possibly;  // It drops no pair whose members have a match in none.
+};
+
+// What a veto has done so far.
+struct VetoYield {
+  std::atomic<uint64_t> nanoseconds = 0;
+  std::atomic<uint64_t> dropped = 0;
+};
+
+struct NearPlan {
+  std::vector<Look> looks;      // It sees the events that any of them matches.
+  std::optional<Look> overlap;  // The events that two of them match.
+  NearSpec::Pick pick = NearSpec::Pick::kLast;
+  std::optional<expr::Program> closeness;
+  std::optional<expr::Subject> nearest_to;  // If the closeness is just the distance from this member.
+  std::vector<expr::Program> outputs;
+  std::vector<expr::Program> sums;
+  expr::Subject place = expr::Subject::kPrompt;
+};
+
+class RoleLists;
+class Shortlists;
+
+// A search request, compiled for the runs in its reach. Safe to use from many threads.
+struct Plan {
+  static constexpr size_t kPromptRole = 0;
+  static constexpr size_t kDelayedRole = 1;  // Unless the search is for single events.
+
+  // Throws kInput if the request is refused.
+  Plan(const Json& json, std::shared_ptr<const Timeline> snapshot);
+  // `variants` are those of CommonSchema, if the request's scope was narrowed.
+  Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants = {});
+  // For making shortlists: `wide` over all of the other plan's snapshot, with the same columns.
+  Plan(const Plan& asked, SearchSpec wide);
+  ~Plan();
+
+  // Throws kInput if some run in reach lacks a column that `expression` uses.
+  expr::Program compile(const expr::Expression& expression) const;
+  // Nullopt if it passes everything.
+  std::optional<expr::Program> compile_cut(const expr::Expression& cut) const;
+
+  bool is_member(size_t role) const {
+    return role == kPromptRole || (role == kDelayedRole && search().window);
+  }
+
+  // Holds the time from any pair's prompt to its delayed event.
+  Offsets span() const { return {stretches.front().low, stretches.back().high}; }
+  // For each veto, one that sees no less, and needs no shift.
+  std::span<const LookSpec> possible_vetoes() const {
+    return wider_vetoes.empty() ? search().vetoes : wider_vetoes;
+  }
+
+  const SearchSpec& search() const { return request.search; }
+  const Schema& schema() const { return columns.schema; }
+
+  std::shared_ptr<const Timeline> timeline;
+  SearchRequest request;
+  PromptScope scope;
+  Offsets reach;
+  CommonSchema columns;
+  std::optional<std::array<size_t, 3>> position_columns;
+
+  std::vector<Role> roles;
+  size_t sample_role = 0;  // Of every event; only for live time.
+  std::vector<ClassPlan> classes;
+  std::vector<VetoPlan> vetoes;
+  std::vector<LookSpec> wider_vetoes;  // Empty if the vetoes themselves serve.
+  std::vector<NearPlan> near;
+  Schema near_schema;  // For each near, its count, its outputs and its sums.
+
+  std::vector<Offsets> stretches;              // The window; with shifts, Shifts::stretches().
+  std::optional<expr::Program> shifted_where;  // The part of `where` that needs the shift and no near output.
+  Condition pair_condition;                    // The part that needs neither.
+  std::optional<expr::Program> near_where;     // The rest.
+
+  // For a shortlist's pairs: what their own columns decide of the cuts, the window and `pair_condition`; and
+  // what classes decide. For a cut flow, neither has any of `where`.
+  std::optional<expr::Program> listed_cut;
+  std::optional<expr::Program> listed_class_cut;
+  std::unique_ptr<Shortlists> shortlists;  // Null if it uses none.
+  std::unique_ptr<RoleLists> role_lists;   // Only for live time, which reads all of each role's events.
+
+  mutable std::vector<VetoYield> veto_yields;
+};
+
+}  // namespace corrow

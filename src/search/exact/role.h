@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "expr/analysis.h"
+#include "expr/program.h"
+#include "search/exact/sieve.h"
+
+namespace corrow {
+
+struct Plan;
+
+// The events that play one part in a search: its prompts, its delayed events, those of a veto, and so on.
+// Holds their cut in the forms that a scan runs.
+struct Role {
+  Role(std::string role_name, const expr::Expression& whole_cut, const Plan& plan);
+
+  std::string name;
+  expr::Expression cut;
+  std::optional<expr::Program> own_cut;    // The part that the event's own columns decide.
+  std::optional<expr::Program> class_cut;  // The part that needs other events.
+  std::set<size_t> columns;                // That the search reads of its events.
+  Sieve sieve;                             // The own cut again.
+};
+
+// The largest float64 whose square root is at most `radius`, which is from 0 to kFarthest.
+double largest_square_within(double radius);
+inline constexpr double kFarthest = 1e100;  // Its square is finite.
+
+// The conjuncts of a cut that read no input of `source`, and those that do.
+std::pair<expr::Expression, expr::Expression> split_by(const expr::Expression& cut, expr::Source source);
+
+// The conjuncts of a cut that are still in doubt, given `known`.
+expr::Expression left_to_test(const expr::Expression& cut, const expr::Assumptions& known);
+
+}  // namespace corrow

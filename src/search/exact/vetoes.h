@@ -1,0 +1,45 @@
+#pragma once
+
+#include "search/exact/window.h"
+#include "search/search.h"
+
+// The order in which vetoes are worked out, and what can be known of them before a pair is formed.
+namespace corrow {
+
+// Pairs on their way to the vetoes.
+struct Candidates {
+  Tuples pairs;
+  // A veto may drop only the pairs that have its bit. One whose bit is 0, or missing, may drop any.
+  std::vector<Doubt> doubts;    // For each pair.
+  std::span<const Doubt> bits;  // For each veto.
+
+  void keep(const Indices& indices);
+};
+
+// The pairs that no veto drops. A cut flow takes the vetoes as they are written, and tallies what each
+// leaves. Otherwise those that have dropped the most pairs for their time go first.
+Tuples apply_vetoes(Candidates candidates, Page& page);
+
+// In a crowd each event is in many pairs. The vetoes then look around each event once, which settles most
+// pairs either way.
+class Screen {
+ public:
+  Screen(const Events& prompts, const Events& delayed);
+
+  // Empties the spans of the prompts that have only vetoed pairs.
+  void skip_dead_prompts(Spans& spans) const;
+  Candidates sift(const Tuples& prompts, const Events& delayed, const Matches& matches) const;
+
+ private:
+  struct Member {
+    std::vector<uint8_t> dead;  // For each event, whether all its pairs are vetoed.
+    std::vector<Doubt> doubts;
+  };
+  static Member look_around(expr::Subject member, const Events& events);
+
+  Member prompts_;
+  Member delayed_;
+  std::vector<Doubt> bits_;
+};
+
+}  // namespace corrow

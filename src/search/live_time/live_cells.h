@@ -1,0 +1,52 @@
+#pragma once
+
+#include "base/time_set.h"
+#include "search/exact/plan.h"
+
+namespace corrow {
+
+// The recorded time in a search's scope, in the pieces for which live time is measured: runs, cut wherever an
+// interval of `per` starts or ends. Each row of the answer adds up some neighbouring cells.
+class LiveCells {
+ public:
+  struct Cell {
+    size_t index = 0;  // The same in a request with a narrowed scope.
+    uint32_t run = 0;
+    uint64_t seed = 0;
+    TimeSet times;  // Not empty.
+    Nanos total = 0;
+    uint64_t probes = 0;
+  };
+  struct Figures {
+    expr::Wide recorded = 0;
+    expr::Wide live = 0;
+    long double variance = 0;
+  };
+
+  // Leaves out the times that are not `allowed`. Throws kInput.
+  LiveCells(const Plan& plan, const TimeSet& allowed);
+
+  // In time order.
+  std::span<const Cell> all() const { return cells_; }
+  std::span<const Cell> within(Interval times) const;
+  // No cell's index is as large.
+  size_t indices() const { return indices_; }
+  // Of the whole scope, among which the probes are shared out.
+  uint64_t scope_time() const { return scope_time_; }
+
+  size_t rows() const { return plan_.request.per ? intervals_.size() : cells_.size(); }
+  // The answer, given each cell's figures.
+  Json report(std::span<const Figures> figures) const;
+
+ private:
+  void choose_intervals(const PerSpec& per);
+  void cut_at_intervals();
+
+  const Plan& plan_;
+  std::vector<Cell> cells_;
+  std::vector<Interval> intervals_;
+  size_t indices_;
+  uint64_t scope_time_ = 0;
+};
+
+}  // namespace corrow

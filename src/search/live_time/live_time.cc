@@ -1,0 +1,334 @@
+// Live time is the recorded time in scope at which a probe pair would be recorded whole, and pass every veto.
+//
+// Each row owns the time from its own to the next row's, and the first row also all before it. So slices tile
+// time as they tile rows, and the sums are the same however the rows are split.
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "index/segment_rows.h"
+#include "search/live_time/live_cells.h"
+#include "search/live_time/place_check.h"
+#include "search/live_time/probe_times.h"
+#include "search/live_time/probes.h"
+#include "search/outputs/output.h"
+#include "search/spec/reach.h"
+#include "search/spec/shifts.h"
+#include "search/sweep/varied_vetoes.h"
+
+namespace corrow {
+namespace {
+
+using expr::Subject;
+using expr::Wide;
+using Cell = LiveCells::Cell;
+
+constexpr uint64_t kRowsPerStep = 1 << 20;
+constexpr size_t kProbesAtOnce = 1 << 15;
+
+// What is tallied for each cell.
+enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
+
+uint64_t key_of(const Cell& cell, Sum sum) { return kFirstOutputKey + cell.index * kSums + sum; }
+
+struct PlacedLook {
+  const Look* look;
+  Subject place;
+  const VariedLook* varied = nullptr;
+};
+
+bool reads_position(const expr::Program& condition) {
+  return std::ranges::any_of(condition.inputs(), [](const expr::Input& input) {
+    return input.subject != Subject::kEvent && input.name != "time";
+  });
+}
+
+// The times of the probes whose delayed event is recorded, in that event's place.
+TimeSet delayed_is_recorded(const Plan& plan) {
+  const Nanos dt = plan.request.probes.dt;
+  if (dt == 0 && !plan.search().shifts) return {kAllTime};
+  TimeSet times;
+  for (const Timeline::Run& run : plan.timeline->runs)
+    for (const auto& [start, end] : run.recorded) extend(times, {shifted(start, -dt), shifted(end, -dt)});
+  return times;
+}
+
+// Sums the time in which probes are live in both their places, given when they are in the delayed event's.
+class BothPlaces {
+ public:
+  BothPlaces(const Shifts* shifts, TimeSet delayed) : delayed_(std::move(delayed)) {
+    if (shifts) exposure_.emplace(*shifts, delayed_);
+  }
+
+  Nanos total(const TimeSet& prompts) const {
+    return exposure_ ? exposure_->of(prompts) : total_time(common_times(prompts, delayed_));
+  }
+  bool allow(Nanos prompt, Nanos shift) const { return holds(delayed_, shifted(prompt, shift)); }
+
+ private:
+  TimeSet delayed_;
+  std::optional<Exposure> exposure_;
+};
+
+class LiveTime : public Output {
+ public:
+  LiveTime(const Plan& plan, std::span<const SearchSpec> variants)
+      : plan_(plan),
+        shifts_(plan.search().shifts.get()),
+        cells_(plan, probe_times(plan, Subject::kPrompt)),
+        delayed_times_(common_times(delayed_is_recorded(plan), probe_times(plan, Subject::kDelayed))),
+        variants_(variants.size()),
+        varied_(varied_vetoes(plan, variants)) {
+    if (plan.search().events)
+      fail(Fault::kInput, "live time: picked `events` cover no time. Use `runs` or `times`.");
+    for (const Cell& cell : cells_.all())
+      if (recorded_in(cell) > std::numeric_limits<Nanos>::max())
+        fail(
+            Fault::kInput,
+            R"(live time: under all shifts, run {} comes to over 292 years. Ask for it in parts, with per = "1 d".)",
+            cell.run);
+    bool needs_position = false;
+    for (const auto& [veto, varied] : std::views::zip(plan.vetoes, varied_)) {
+      std::vector<expr::Program> conditions;
+      for (size_t side = 0; const Look& look : veto.looks) {
+        const VariedLook* own = varied.empty() ? nullptr : &varied[side++];
+        (depends_on_pair(look) ? probed_ : exact_).push_back({&look, veto.place, own});
+        if (look.condition.program) conditions.push_back(*look.condition.program);
+        if (own) conditions.append_range(own->ladders.programs());
+        check(!own || depends_on_pair(look), "variants differ only in vetoes that are probed");
+      }
+      for (const expr::Program& condition : conditions) require_probes_suffice(veto.name, condition);
+      needs_position |= std::ranges::any_of(conditions, reads_position);
+    }
+    std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
+    if (!needs_position) return;
+    volume_.emplace(volume_cut(plan.request));
+    place_check_.emplace(plan, *volume_, kFirstOutputKey + cells_.indices() * kSums);
+    sample_end_ = plan.request.probes.sample_end.value_or(end_of_sample());
+  }
+
+  size_t bins() const override { return cells_.all().size() * kSums + cells_.rows(); }
+
+  bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
+    const Interval owned = owned_by(segment);
+    return !plan.vetoes.empty() && std::ranges::any_of(cells_.within(owned), [&](const Cell& cell) {
+      return !common_times({&owned, 1}, cell.times).empty();
+    });
+  }
+
+  // Whole runs, since a probe's place depends on all of its run's time.
+  std::vector<ScopePart> scope_used(const Plan& /*plan*/, const Timeline::Segment& segment) const override {
+    std::vector<ScopePart> parts;
+    for (const Cell& cell : cells_.within(owned_by(segment)))
+      parts.push_back({cell.run, {cell.times.front().start, cell.times.back().end}});
+    return parts;
+  }
+
+  void complete_narrowed(Json& request) const override {
+    request["options"] = {{kScopeTimeKey, cells_.scope_time()}, {kSampleEndKey, sample_end_}};
+  }
+
+  Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
+    Page page;
+    Interval owned{.end = first_owned(slice.from.prompt, reader)};
+    for (uint64_t row = slice.from.prompt; row < slice.end && !page.resume;) {
+      row = std::min(row + kRowsPerStep, slice.end);
+      owned = {owned.end, first_owned(row, reader)};
+      measure(owned, reader, page);
+      if (row < slice.end && Clock::now() >= limits.until) page.resume = Cursor{row};
+    }
+    return page;
+  }
+
+  void report(const Tally& total, Json& report) const override {
+    if (place_check_) place_check_->conclude(total);
+    std::optional<BothPlaces> unvetoed;  // If no node had anything to do.
+    if (plan_.vetoes.empty() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, delayed_times_);
+    std::vector<LiveCells::Figures> figures;
+    for (const Cell& cell : cells_.all()) {
+      Nanos live = unvetoed ? unvetoed->total(cell.times) : total.at(key_of(cell, kExactlyLive));
+      double error = 0;
+      if (!probed_.empty()) {
+        int64_t tried = total.at(key_of(cell, kProbesTried)), vetoed = total.at(key_of(cell, kProbesVetoed));
+        // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
+        double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
+        error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
+        if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
+      }
+      figures.push_back({recorded_in(cell), live, static_cast<long double>(error) * error});
+    }
+    report["live_time"] = cells_.report(figures);
+  }
+
+ private:
+  struct Placed {
+    Nanos time;
+    uint64_t seed;
+    Nanos shift;
+    const Cell* cell;
+  };
+
+  Wide recorded_in(const Cell& cell) const {
+    return Wide{cell.total} * (shifts_ ? std::ssize(shifts_->all()) : 1);
+  }
+
+  // Before it the scope holds about as many events as a PlaceCheck wants, or all that it has.
+  Nanos end_of_sample() const {
+    double wanted = PlaceCheck::kSampleEvents;
+    auto run = plan_.timeline->runs.begin();
+    for (const Cell& cell : cells_.all()) {
+      while (run->number != cell.run) ++run;
+      const double rate = static_cast<double>(run->rows) / static_cast<double>(total_time(run->recorded));
+      for (const auto& [start, end] : cell.times) {
+        const double events = rate * static_cast<double>(end - start);
+        if (events > wanted) return start + static_cast<Nanos>(wanted / rate);
+        wanted -= events;
+      }
+    }
+    return kAllTime.end;
+  }
+
+  Interval owned_by(const Timeline::Segment& segment) const {
+    const auto& segments = plan_.timeline->segments;
+    const size_t next = plan_.timeline->segment_of(segment.first_row) + 1;
+    return {segment.first_row == 0 ? kAllTime.start : segment.stored.first_time,
+            next == segments.size() ? kAllTime.end : segments[next].stored.first_time};
+  }
+
+  Nanos first_owned(uint64_t row, Reader& reader) const {
+    const Timeline& timeline = *plan_.timeline;
+    if (row == 0) return kAllTime.start;
+    if (row == timeline.rows()) return kAllTime.end;
+    const Timeline::Segment& segment = timeline.segments[timeline.segment_of(row)];
+    if (row == segment.first_row) return segment.stored.first_time;
+    return time_of_row(reader.cache(), segment.stored, row - segment.first_row);
+  }
+
+  void measure(Interval owned, Reader& reader, Page& page) const {
+    const std::span<const Cell> cells = cells_.within(owned);
+    TimeSet times;
+    for (const Cell& cell : cells)
+      for (const Interval& each : common_times({&owned, 1}, cell.times)) extend(times, each);
+    if (times.empty()) return;
+    const Interval sample{kAllTime.start, sample_end_};
+    if (place_check_) place_check_->count(common_times({&sample, 1}, times), reader, page);
+    const TimeSet live = unvetoed(times, Subject::kPrompt, reader);
+    const BothPlaces places(
+        shifts_, unvetoed(common_times(reached_from(times), delayed_times_), Subject::kDelayed, reader));
+
+    std::vector<Placed> placed;
+    for (const Cell& cell : cells) {
+      const TimeSet own = common_times(cell.times, live);
+      page.count(key_of(cell, kExactlyLive), places.total(own));
+      if (probed_.empty()) continue;
+      const size_t before = placed.size();
+      auto stretch = own.begin();
+      for (const Placed& probe : place_probes(cell, owned)) {
+        while (stretch != own.end() && stretch->end <= probe.time) ++stretch;
+        if (stretch != own.end() && probe.time >= stretch->start && places.allow(probe.time, probe.shift))
+          placed.push_back(probe);
+      }
+      page.count(key_of(cell, kProbesTried), static_cast<int64_t>(placed.size() - before));
+    }
+    for (auto batch : placed | std::views::chunk(kProbesAtOnce)) count_vetoed(batch, reader, page);
+  }
+
+  // Holds those times under every shift.
+  TimeSet reached_from(const TimeSet& times) const {
+    TimeSet reached;
+    for (Offsets stretch : shifts_ ? shifts_->stretches({}) : std::vector<Offsets>(1))
+      extend(reached, {shifted(times.front().start, stretch.low), shifted(times.back().end, stretch.high)});
+    return reached;
+  }
+
+  TimeSet unvetoed(const TimeSet& times, Subject place, Reader& reader) const {
+    TimeSet live = times;
+    for (const PlacedLook& each : exact_)
+      if (each.place == place && !live.empty())
+        live = times_without(live, vetoed_times(reader, *each.look, times));
+    return live;
+  }
+
+  // The cell's time is cut into equal parts, with a probe somewhere in each. These are the ones in `owned`.
+  std::vector<Placed> place_probes(const Cell& cell, Interval owned) const {
+    const TimeSet times = common_times({&owned, 1}, cell.times);
+    if (times.empty()) return {};
+    const Interval earlier{kAllTime.start, owned.start};
+    const Nanos skipped = total_time(common_times({&earlier, 1}, cell.times));
+    std::vector<Placed> placed;
+    auto stretch = times.begin();
+    Nanos before = skipped;  // The cell's time before `stretch`.
+    for (auto part = static_cast<uint64_t>(Wide{skipped} * cell.probes / cell.total); part < cell.probes;
+         ++part) {
+      uint64_t seed = seeded_random(cell.seed, part);
+      auto into_cell = static_cast<Nanos>((Wide{part} * cell.total + seed % cell.total) / cell.probes);
+      if (into_cell < skipped) continue;
+      for (; into_cell - before >= stretch->end - stretch->start; ++stretch) {
+        before += stretch->end - stretch->start;
+        if (stretch + 1 == times.end()) return placed;
+      }
+      const Nanos shift = shifts_ ? shifts_->all()[seeded_random(~seed, 0) % shifts_->all().size()] : 0;
+      placed.push_back({stretch->start + (into_cell - before), seed, shift, &cell});
+    }
+    return placed;
+  }
+
+  void count_vetoed(std::span<const Placed> placed, Reader& reader, Page& page) const {
+    std::vector<ProbeVolume::Point> points;
+    if (volume_)
+      points = volume_->draw(std::vector(std::from_range, placed | std::views::transform(&Placed::seed)));
+    Probes at_prompt(plan_, {std::from_range, placed | std::views::transform(&Placed::time)}, points);
+    auto moved = [](const Placed& probe) { return shifted(probe.time, probe.shift); };
+    Probes at_delayed(plan_, {std::from_range, placed | std::views::transform(moved)}, points);
+    auto in = [&](Subject place) -> Probes& { return place == Subject::kPrompt ? at_prompt : at_delayed; };
+
+    std::vector<uint8_t> vetoed(placed.size());
+    RowSets sets(1 + variants_, placed.size());  // Those vetoed for all variants, and the others for each.
+    for (const auto& [look, place, varied] : probed_) {
+      Probes& probes = in(place);
+      RowSets seen(varied ? varied->ladders.programs().size() : 0, placed.size());
+      probes.for_each_match(reader, *look, vetoed, [&](const Events& events, const Matches& matches) {
+        auto select = [&](const expr::Program& test, const Indices& among) {
+          return probes.select(test, events, matches.take(among));
+        };
+        if (varied) return varied->ladders.climb(matches.anchors, select, seen);
+        for (uint32_t probe : matches.anchors) {
+          vetoed[probe] = 1;
+          sets.insert(0, probe);
+        }
+      });
+      if (!varied) continue;
+      varied->ladders.finish(seen);
+      for (size_t variant = 0; variant < variants_; ++variant)
+        std::ranges::transform(sets[1 + variant], seen[varied->tests[variant]], sets[1 + variant].begin(),
+                               std::bit_or());
+    }
+    for (size_t first = 0, end = 0; first < placed.size(); first = end) {
+      while (end < placed.size() && placed[end].cell == placed[first].cell) ++end;
+      const uint64_t key = key_of(*placed[first].cell, kProbesVetoed);
+      page.count(key, sets.count(0, first, end));
+      for (size_t variant = 0; variant < variants_; ++variant)
+        page.count(key_for(variant, key), sets.count(1 + variant, first, end));
+    }
+  }
+
+  const Plan& plan_;
+  const Shifts* shifts_;
+  const LiveCells cells_;
+  const TimeSet delayed_times_;  // At which a probe could pass in the delayed event's place, vetoes aside.
+  const size_t variants_;        // That the plan stands for. They differ only in vetoes that are probed.
+  const std::vector<std::vector<VariedLook>> varied_;
+  std::vector<PlacedLook> exact_;
+  std::vector<PlacedLook> probed_;
+  std::optional<ProbeVolume> volume_;
+  std::optional<PlaceCheck> place_check_;
+  Nanos sample_end_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Output> live_time_output(const Plan& plan, std::span<const SearchSpec> variants) {
+  return std::make_unique<LiveTime>(plan, variants);
+}
+
+}  // namespace corrow

@@ -1,0 +1,162 @@
+// A probe's runs, and the outcome of each test of its times, change at only a few moments. So the cuts are
+// tried once for each stretch between those.
+#include "search/live_time/probe_times.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Input;
+using expr::Node;
+using expr::Op;
+using expr::Subject;
+
+const Schema kWhen{{"time", Type::kInt64}, {"run", Type::kUInt32}};
+
+bool reads(const Expression& test, std::string_view column) {
+  return std::ranges::contains(test.inputs(), column, &Input::name);
+}
+
+// Whether it only ever rises with its one input, or only ever falls.
+bool is_monotonic(const Node& node) {
+  if (node.op == Op::kInput) return true;
+  if (node.op == Op::kNegate) return is_monotonic(*node.operands[0]);
+  const bool divides = node.op == Op::kDivide || node.op == Op::kFloorDivide;
+  if (!divides && node.op != Op::kAdd && node.op != Op::kSubtract && node.op != Op::kMultiply) return false;
+  const Node &left = *node.operands[0], &right = *node.operands[1];
+  return right.op == Op::kNumber ? is_monotonic(left)
+                                 : !divides && left.op == Op::kNumber && is_monotonic(right);
+}
+
+class Stretches {
+ public:
+  Stretches(const Plan& plan, const Expression& cut)
+      : dt_(plan.request.probes.dt), cut_(cut.relaxed(std::bind_front(&Stretches::keep, this))) {
+    if (!reads(cut_, "run")) return;
+    for (const Timeline::Run& run : plan.timeline->runs) {
+      if (run.recorded.empty()) continue;
+      runs_.emplace_back(run.recorded.front().start, run.number);
+      starts_.insert(starts_.end(), {runs_.back().first, shifted(runs_.back().first, -dt_)});
+    }
+  }
+
+  TimeSet passing() && {
+    if (cut_.inputs().empty()) return {kAllTime};
+    std::ranges::sort(starts_);
+    const std::vector<uint8_t> passed = outcomes({cut_, expr::Layout::of(kWhen)}, starts_);
+    starts_.push_back(kAllTime.end);
+    std::vector<Interval> times;
+    for (size_t i = 0; i < passed.size(); ++i)
+      if (passed[i]) times.push_back({starts_[i], starts_[i + 1]});
+    return united(std::move(times));
+  }
+
+ private:
+  // Whether the test is about when the pair lies, and nothing else. Notes where its outcome changes.
+  bool keep(const Expression& test) {
+    const std::vector<Input> inputs = test.inputs();
+    if (inputs.empty() || !std::ranges::all_of(inputs, [](const Input& input) {
+          return input.source == expr::Source::kColumn &&
+                 (input.name == "event" || std::ranges::contains(kWhen, input.name, &Field::name));
+        }))
+      return false;
+    auto of_both = [&](const char* column) {
+      auto of = [&](Subject member) {
+        return std::ranges::any_of(
+            inputs, [&](const Input& input) { return input.name == column && input.subject == member; });
+      };
+      return of(Subject::kPrompt) && of(Subject::kDelayed);
+    };
+    if (of_both("time") || of_both("event")) return false;  // It is about how far apart they are.
+    if (reads(test, "event"))
+      test.root().span.refuse(
+          "live time: event numbers cover no known time. Select with `runs` or `times`, or if this only "
+          "thins "
+          "the events, leave it out here and count it as an efficiency.");
+    if (reads(test, "time")) add_changes(test.root());
+    return true;
+  }
+
+  void add_changes(const Node& test) {
+    expr::NodePtr value = test.operands.front(), limit = test.operands.back();
+    if (value->op == Op::kNumber) std::swap(value, limit);
+    if (value->op == Op::kAbs) value = value->operands[0];
+    if (limit->op != Op::kNumber || !is_monotonic(*value))
+      test.span.refuse(
+          "live time: this is no plain limit on `time`. List the stretches that it selects in the search's "
+          "`times`.");
+    // With `abs`, the value's negative meets the limit too. A needless change does no harm.
+    const expr::NodePtr negative = std::make_shared<Node>(Node{.op = Op::kNegate, .operands = {value}});
+    for (const expr::NodePtr& side : {value, negative})
+      for (Op op : {Op::kLess, Op::kLessEqual})
+        starts_.push_back(
+            change_of(Expression(std::make_shared<Node>(Node{.op = op, .operands = {side, limit}}))));
+  }
+
+  // The first time with another outcome than the earliest, for a test whose outcome changes at most once.
+  Nanos change_of(const Expression& test) const {
+    const expr::Program program(test, expr::Layout::of(kWhen));
+    Nanos before = kAllTime.start, after = kAllTime.end;
+    const uint8_t at_first = outcomes(program, {&before, 1})[0];
+    while (before + 1 < after) {
+      const Nanos middle = std::midpoint(before, after);
+      (outcomes(program, {&middle, 1})[0] == at_first ? before : after) = middle;
+    }
+    return after;
+  }
+
+  // For a probe whose prompt is at each of `prompts`.
+  std::vector<uint8_t> outcomes(const expr::Program& program, std::span<const Nanos> prompts) const {
+    std::array<std::vector<Nanos>, 2> times;
+    std::array<std::vector<uint32_t>, 2> runs;
+    std::vector<expr::Values> inputs;
+    for (const Input& input : program.inputs()) {
+      const bool delayed = input.subject == Subject::kDelayed;
+      auto own =
+          prompts | std::views::transform([&](Nanos time) { return shifted(time, delayed ? dt_ : 0); });
+      if (input.name == "time") {
+        times[delayed].assign_range(own);
+        inputs.push_back({times[delayed].data()});
+      } else {
+        runs[delayed].assign_range(own | std::views::transform([&](Nanos time) { return run_at(time); }));
+        inputs.push_back({runs[delayed].data()});
+      }
+    }
+    std::vector<uint8_t> passed(prompts.size());
+    program.test(inputs, passed);
+    return passed;
+  }
+
+  // The last to have started.
+  uint32_t run_at(Nanos time) const {
+    auto next = std::ranges::upper_bound(runs_, time, {}, &std::pair<Nanos, uint32_t>::first);
+    return next == runs_.begin() ? 0 : std::prev(next)->second;
+  }
+
+  const Nanos dt_;
+  std::vector<Nanos> starts_{kAllTime.start};     // Of the stretches.
+  std::vector<std::pair<Nanos, uint32_t>> runs_;  // The start and number of each.
+  const Expression cut_;                          // Last, since making it fills `starts_`.
+};
+
+}  // namespace
+
+TimeSet probe_times(const Plan& plan, Subject place) {
+  const SearchSpec& search = plan.search();
+  if (!search.shifts)
+    return place == Subject::kPrompt ? Stretches(plan, search.pair_cut()).passing() : TimeSet{kAllTime};
+  if (place == Subject::kDelayed)
+    return Stretches(plan, search.delayed.with_subject(Subject::kEvent, place)).passing();
+  if (std::ranges::contains(search.where.inputs(), Input::column("run", Subject::kDelayed)))
+    fail(Fault::kInput,
+         "live time: with `shifts`, `where` can't use `delayed.run`. Put the cut on `run` in `delayed`.");
+  return Stretches(plan,
+                   Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where}))
+      .passing();
+}
+
+}  // namespace corrow

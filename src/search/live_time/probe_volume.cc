@@ -1,0 +1,144 @@
+#include "search/live_time/probe_volume.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "search/live_time/table_cuts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Input;
+using expr::ValueSet;
+
+constexpr double kFarthest = 1e9;  // In mm. A volume that reaches this far has no edge.
+constexpr size_t kTrialPoints = 4096;
+constexpr size_t kFewestInside = 16;  // Of the trial points; with fewer, drawing would take too long.
+
+const Schema kPosition{{"x", Type::kFloat64}, {"y", Type::kFloat64}, {"z", Type::kFloat64}};
+
+bool is_about_position(const Expression& cut) {
+  return std::ranges::all_of(cut.inputs(), [](const Input& input) {
+    return input.source == expr::Source::kColumn &&
+           std::ranges::contains(kPosition, input.name, &Field::name);
+  });
+}
+
+// A limit beyond which no point passes, along `axis` in `direction` (1 or -1), found by bisection.
+double edge(const Expression& cut, const std::string& axis, double direction) {
+  auto passes_beyond = [&](double limit) {
+    ValueSet beyond = ValueSet::between(limit, expr::kInfinity);
+    expr::Assumptions assumed;
+    for (const Field& field : kPosition) assumed[Input::column(field.name)] = {{expr::Range{}}};
+    assumed[Input::column(axis)] = direction > 0 ? beyond : ValueSet::between(-expr::kInfinity, -limit);
+    assumed[{expr::Source::kR}] = beyond;
+    assumed[{expr::Source::kRho}] = axis == "z" ? ValueSet{{expr::Range{}}} : beyond;
+    return expr::can_pass(cut, assumed);
+  };
+  if (passes_beyond(kFarthest))
+    fail(Fault::kInput,
+         "live time: a veto depends on where a pair lies, and no cut limits its {}. Add a cut such as `r < "
+         "17.2 m` "
+         "to `prompt`, or give it as the option `volume`.",
+         axis);
+  double within = -kFarthest, without = kFarthest;
+  while (without - within > 1e-3) {
+    double middle = (within + without) / 2;
+    (passes_beyond(middle) ? within : without) = middle;
+  }
+  return direction * without;
+}
+
+}  // namespace
+
+// SplitMix64 (Steele, Lea and Flood, 2014), whose state is a counter.
+uint64_t seeded_random(uint64_t seed, uint64_t index) {
+  uint64_t bits = seed + (index + 1) * 0x9E3779B97F4A7C15;
+  bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
+  bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
+  return bits ^ (bits >> 31);
+}
+
+Expression volume_cut(const SearchRequest& request) {
+  using enum expr::Subject;
+  if (!is_about_position(request.probes.volume))
+    fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
+  const Expression of_members = request.search.pair_cut().relaxed([](const Expression& test) {
+    if (test.uses(kPrompt) && test.uses(kDelayed)) return false;
+    if (is_about_place_and_time(test))
+      test.root().span.refuse(
+          "live time: a veto depends on where a pair lies, and the place that this cut allows changes with "
+          "the "
+          "run or the time. Leave it out here, and give its usual place as the option `volume`.");
+    return is_about_position(test);
+  });
+  return Expression::all_of(
+      {request.probes.volume, of_members.with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
+}
+
+ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
+  // A table's edges may lie far outside the detector, so they are no limit by themselves.
+  const Expression written = cut.relaxed([](const Expression& test) { return !test.root().implicit; });
+  for (size_t axis = 0; axis < box_.size(); ++axis)
+    box_[axis] = {edge(written, kPosition[axis].name, -1), edge(written, kPosition[axis].name, 1)};
+  std::vector<Point> trials;
+  for (uint64_t i = 0; i < kTrialPoints; ++i) trials.push_back(in_box(seeded_random(0, i)));
+  if (std::cmp_less(std::ranges::count(inside(trials), 1), kFewestInside))
+    fail(Fault::kInput,
+         "live time: the cuts on position leave next to no volume for probe pairs. Widen them.");
+}
+
+std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seeds) const {
+  std::vector<Point> points(seeds.size());
+  std::vector<uint32_t> missing(seeds.size());
+  std::ranges::iota(missing, 0);
+  for (uint64_t attempt = 0; !missing.empty(); ++attempt) {
+    std::vector<Point> tried;
+    tried.reserve(missing.size());
+    for (uint32_t i : missing) tried.push_back(points[i] = in_box(seeded_random(seeds[i], attempt)));
+    std::vector<uint8_t> accepted = inside(tried);
+    size_t left = 0;
+    for (size_t k = 0; k < tried.size(); ++k) {
+      missing[left] = missing[k];
+      left += !accepted[k];
+    }
+    missing.resize(left);
+  }
+  return points;
+}
+
+size_t ProbeVolume::cell_of(const Point& point) const {
+  size_t cell = 0;
+  for (size_t axis = 0; axis < point.size(); ++axis) {
+    const double along = (point[axis] - box_[axis].low) / (box_[axis].high - box_[axis].low) * kCellsAcross;
+    cell = cell * kCellsAcross +
+           (along > 0 ? static_cast<size_t>(std::min<double>(along, kCellsAcross - 1)) : 0);
+  }
+  return cell;
+}
+
+ProbeVolume::Point ProbeVolume::in_box(uint64_t seed) const {
+  Point point;
+  for (size_t axis = 0; axis < point.size(); ++axis) {
+    double fraction = static_cast<double>(seeded_random(seed, axis) >> 11) * 0x1p-53;
+    point[axis] = box_[axis].low + fraction * (box_[axis].high - box_[axis].low);
+  }
+  return point;
+}
+
+std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
+  std::array<std::vector<double>, 3> columns;
+  std::vector<expr::Values> inputs;
+  for (const Input& input : cut_.inputs()) {
+    size_t axis = input.name[0] - 'x';
+    columns[axis].resize(points.size());
+    for (size_t i = 0; i < points.size(); ++i) columns[axis][i] = points[i][axis];
+    inputs.push_back({columns[axis].data()});
+  }
+  std::vector<uint8_t> passed(points.size());
+  cut_.test(inputs, passed);
+  return passed;
+}
+
+}  // namespace corrow

@@ -1,0 +1,135 @@
+#include "search/live_time/probes.h"
+
+#include <algorithm>
+
+#include "search/exact/scan.h"
+#include "search/exact/window.h"
+
+namespace corrow {
+namespace {
+
+using expr::Input;
+using expr::Subject;
+
+constexpr size_t kBatch = 8192;
+
+std::span<const Input> inputs_of(const Look& look) {
+  return look.condition.program ? look.condition.program->inputs() : std::span<const Input>();
+}
+
+Nanos member_offset(const Plan& plan, Subject member) {
+  return member == Subject::kDelayed ? plan.request.probes.dt : 0;
+}
+
+// The look's window, measured from a probe's prompt.
+Offsets offsets_of(const Plan& plan, const Look& look) {
+  return {look.from.offset + member_offset(plan, look.from.anchor),
+          look.to.offset + member_offset(plan, look.to.anchor)};
+}
+
+}  // namespace
+
+bool depends_on_pair(const Look& look) {
+  return std::ranges::any_of(inputs_of(look),
+                             [](const Input& input) { return input.subject != Subject::kEvent; });
+}
+
+void require_probes_suffice(std::string_view veto, const expr::Program& condition) {
+  constexpr auto kKnown = std::to_array<std::string_view>({"time", "x", "y", "z"});
+  for (const Input& input : condition.inputs())
+    if (input.subject != Subject::kEvent && !std::ranges::contains(kKnown, input.name))
+      fail(Fault::kInput,
+           "live time: the veto `{0}` depends on `{1}` of the pair, so no one live time holds for all "
+           "pairs. "
+           "If `{1}` names a part of the detector, ask for one part at a time, with a cut such as `{1} == "
+           "1` on "
+           "each member. Otherwise leave the veto out here, and take its cost from the cut flow.",
+           veto, input.name);
+}
+
+TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times) {
+  Offsets window = offsets_of(reader.plan(), look);
+  if (window.low > window.high) return {};
+  std::vector<Interval> reached;
+  for (const Interval& each : times)
+    reached.push_back({shifted(each.start, window.low), shifted(each.end, window.high)});
+
+  TimeSet vetoed;
+  for (Scan scan(reader, look.role, united(std::move(reached))); !scan.done();) {
+    Reader::Scope scope(reader);
+    Tuples events(Subject::kEvent, scan.next(kWindowChunk));
+    if (look.condition.program) events = events.take(events.select(*look.condition.program));
+    if (events.size() == 0) continue;
+    for (Nanos time : events[Subject::kEvent].times())
+      extend(vetoed, {shifted(time, -window.high), shifted(time, 1 - window.low)});
+  }
+  return vetoed;
+}
+
+void Probes::for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
+                            const std::function<void(const Events&, const Matches&)>& visit) {
+  Offsets window = offsets_of(plan_, look);
+  Windows windows;
+  for (Nanos time : times_) {
+    windows.start.push_back(shifted(time, window.low));
+    windows.end.push_back(shifted(time, window.high + 1));
+  }
+  for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
+    Reader::Scope scope(reader);
+    Events events = scan.next(kWindowChunk);
+    if (events.size() == 0) continue;
+    Spans spans = locate(events, windows);
+    Matches candidates;
+    auto test = [&] {
+      reader.pause_point();
+      visit(events, candidates.take(select(*look.condition.program, events, candidates)));
+      candidates.anchors.clear();
+      candidates.events.clear();
+    };
+    for (uint32_t probe = 0; probe < settled.size(); ++probe) {
+      for (uint32_t event = spans.first[probe]; event < spans.end[probe] && !settled[probe]; ++event) {
+        candidates.anchors.push_back(probe);
+        candidates.events.push_back(event);
+        if (candidates.size() == kBatch) test();
+      }
+    }
+    if (candidates.size() > 0) test();
+  }
+}
+
+Indices Probes::select(const expr::Program& condition, const Events& events, const Matches& candidates) {
+  std::vector<expr::Values> inputs;
+  for (const Input& input : condition.inputs()) {
+    if (input.subject != Subject::kEvent)
+      inputs.push_back({column_for(input).data.data(), candidates.anchors.data()});
+    else if (input.source == expr::Source::kClass)
+      inputs.push_back({events.in_class(index_of(plan_.classes, input.name)), candidates.events.data()});
+    else
+      inputs.push_back({events.values(index_of(plan_.schema(), input.name)), candidates.events.data()});
+  }
+  Indices passed;
+  condition.select(inputs, candidates.size(), passed);
+  return passed;
+}
+
+// In the type that conditions are compiled for.
+const Column& Probes::column_for(const Input& input) {
+  const bool is_time = input.name == "time";
+  const Nanos offset = is_time ? member_offset(plan_, input.subject) : 0;
+  const auto [entry, added] = columns_.try_emplace({input.name, offset});
+  Column& column = entry->second;
+  if (!added) return column;
+  const Field& field = plan_.schema()[index_of(plan_.schema(), input.name)];
+  column = {field, Bytes(times_.size() * width(field.type), 0)};
+  for (size_t i = 0; i < times_.size(); ++i) {
+    if (is_time)
+      column.values<Nanos>()[i] = shifted(times_[i], offset);
+    else if (field.type == Type::kFloat32)
+      column.values<float>()[i] = static_cast<float>(points_[i][field.name[0] - 'x']);
+    else
+      column.values<double>()[i] = points_[i][field.name[0] - 'x'];
+  }
+  return column;
+}
+
+}  // namespace corrow

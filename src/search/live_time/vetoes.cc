@@ -1,0 +1,217 @@
+#include "search/live_time/vetoes.h"
+
+#include <algorithm>
+#include <cmath>
+#include <format>
+#include <ranges>
+
+#include "expr/analysis.h"
+#include "expr/suggest.h"
+
+namespace corrow {
+namespace {
+
+using expr::Assumptions;
+using expr::Expression;
+using expr::Input;
+using expr::kInfinity;
+using expr::Op;
+using expr::Source;
+using expr::Subject;
+using expr::ValueSet;
+
+constexpr size_t kMostVetoes = 512;
+// Each costs a pass over the cuts. Knowing less can only lead to a refusal.
+constexpr size_t kMostColumnsKnown = 128;
+
+ValueSet exactly(double value) { return ValueSet::between(value, value); }
+Input near_input(std::string name) { return {.source = Source::kNear, .name = std::move(name)}; }
+
+Assumptions with(Assumptions known, const Assumptions& more) {
+  for (const auto& [input, values] : more) known[input] = values;
+  return known;
+}
+
+// A near, or one member's class: the other events that it looks for, and what its inputs are by what it sees.
+struct Sight {
+  LookSpec look;
+  Assumptions none;
+  Assumptions some;
+  Assumptions crowd;  // Countless events, at the very time and place.
+  std::optional<Input>
+      gap;  // The time since the last of them, to the member that `look.from` is anchored on.
+  bool takes_several = false;  // `some` holds only given more than one event.
+
+  bool read_by(const std::vector<Input>& inputs) const {
+    return std::ranges::any_of(none | std::views::keys,
+                               [&](const Input& own) { return std::ranges::binary_search(inputs, own); });
+  }
+};
+
+Sight sight_of(const ClassSpec& spec, Subject member, Subject place) {
+  const Input input{.source = Source::kClass, .subject = member, .name = spec.name};
+  const Expression where =
+      spec.where.with_subject(Subject::kEvent, member).with_subject(Subject::kOther, Subject::kEvent);
+  return {{spec.name,
+           spec.with,
+           {member, spec.window.low},
+           {member, spec.window.high},
+           Around::kNone,
+           where,
+           place},
+          {{input, exactly(0)}},
+          {{input, exactly(1)}},
+          {{input, exactly(1)}},
+          std::nullopt,
+          spec.at_least > 1};
+}
+
+Sight sight_of(const NearSpec& spec) {
+  const Input count = near_input(spec.look.name + "_count");
+  Sight sight{spec.look,
+              {{count, exactly(0)}},
+              {{count, ValueSet::between(1, kInfinity)}},
+              {{count, exactly(kInfinity)}}};
+  for (const auto& [name, value] : spec.outputs) {
+    const Input output = near_input(name);
+    const expr::Node& root = value.root();
+    const Source source = root.op == Op::kInput ? root.input.source : Source::kColumn;
+    sight.none[output] = {.nan = true};
+    if (source == Source::kDt || source == Source::kDistance || root.op == Op::kLineDistance)
+      sight.crowd[output] = exactly(0);
+    if (source != Source::kDt) continue;
+    sight.some[output] = ValueSet::between(-kInfinity, kInfinity);
+    if (spec.pick == NearSpec::Pick::kLast && root.input.subject == spec.look.from.anchor) sight.gap = output;
+  }
+  for (const NamedValue& sum : spec.sums) sight.none[near_input(sum.name)] = exactly(0);
+  return sight;
+}
+
+// The look that drops just the pairs that `cut` drops by this sight, if there is one.
+std::optional<LookSpec> as_veto(const Expression& cut, const Sight& sight, const Assumptions& known) {
+  Assumptions seen = with(known, sight.some);
+  if (!expr::can_pass(cut, seen)) return sight.look;
+  if (!sight.gap || expr::can_fail(cut, with(known, sight.none))) return std::nullopt;
+
+  Nanos dropped = -kMaxOffset, kept = kMaxOffset;
+  while (kept - dropped > 1) {
+    const Nanos middle = dropped + (kept - dropped) / 2;
+    seen[*sight.gap] = ValueSet::between(-kInfinity, static_cast<double>(middle));
+    (expr::can_pass(cut, seen) ? kept : dropped) = middle;
+  }
+  seen[*sight.gap] = ValueSet::between(static_cast<double>(kept), kInfinity);
+  if (expr::can_fail(cut, seen)) return std::nullopt;
+  LookSpec shorter = sight.look;
+  shorter.from.offset = std::max(shorter.from.offset, -dropped);
+  return shorter;
+}
+
+class CutReader {
+ public:
+  CutReader(SearchSpec& search, Assumptions known) : search_(search), known_(std::move(known)) {
+    for (const ClassSpec& spec : search.classes)
+      for (Subject member : {Subject::kPrompt, Subject::kDelayed})
+        sights_.push_back(sight_of(spec, member, search.shifts ? member : Subject::kPrompt));
+    for (const NearSpec& spec : search.near) sights_.push_back(sight_of(spec));
+  }
+
+  void read(const Expression& cut) {
+    const std::vector<Input> inputs = cut.inputs();
+    std::vector<const Sight*> open;
+    for (const Sight& sight : sights_) {
+      if (!sight.read_by(inputs) || !expr::can_fail(cut, known_)) continue;
+      std::optional<LookSpec> veto = as_veto(cut, sight, known_);
+      if (!veto) {
+        open.push_back(&sight);
+        continue;
+      }
+      if (sight.takes_several)
+        cut.root().span.refuse(std::format(
+            "live time: this drops a pair for several events around it, by the `at_least` of {}, and no veto "
+            "does that. Leave this cut out here, and count it as an efficiency.",
+            expr::quote(sight.look.name)));
+      if (search_.vetoes.size() >= kMostVetoes)
+        cut.root().span.refuse(std::format("live time: this is over the limit of {} vetoes.", kMostVetoes));
+      const bool whole = veto->from.offset == sight.look.from.offset;
+      search_.vetoes.push_back(*std::move(veto));
+      if (!whole) return;
+      known_ = with(std::move(known_), sight.none);
+    }
+    for (const Sight* sight : open) require_tag(cut, cut, true, *sight, with(known_, sight->crowd));
+  }
+
+ private:
+  // A tag is a cut whose every test of the sight comes out as `wanted` in a crowd.
+  void require_tag(const Expression& cut, const Expression& part, bool wanted, const Sight& sight,
+                   const Assumptions& crowd) {
+    if (!sight.read_by(part.inputs()) || !expr::can_pass(part, known_) || !expr::can_fail(part, known_))
+      return;
+    const expr::Node& node = part.root();
+    if (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot) {
+      for (const expr::NodePtr& operand : node.operands)
+        require_tag(cut, Expression(operand), wanted != (node.op == Op::kNot), sight, crowd);
+      return;
+    }
+    const std::string name = expr::quote(sight.look.name);
+    if ((wanted ? expr::can_fail : expr::can_pass)(part, crowd))
+      cut.root().span.refuse(std::format(
+          "live time: by {0}, this drops some pairs for the events around them and not others, so it has no "
+          "one cost in time. Move the `{1}`, `window` and `where` of {0} into `vetoes`, where they hold for "
+          "every pair. Or leave this cut out here, and count it as an efficiency.",
+          name, sight.none.begin()->first.source == Source::kClass ? "with" : "events"));
+    std::string warning = std::format(
+        "A pair needs another event to pass the cut on {}. That is an efficiency, and costs no live time.",
+        name);
+    if (!std::ranges::contains(search_.warnings, warning)) search_.warnings.push_back(std::move(warning));
+  }
+
+  SearchSpec& search_;
+  Assumptions known_;  // Of the pairs that pass the cuts.
+  std::vector<Sight> sights_;
+};
+
+// The values that the members' columns have in the pairs that pass `cut`.
+Assumptions members_passing(const Expression& cut) {
+  Assumptions known;
+  for (const Input& input : cut.inputs() | std::views::take(kMostColumnsKnown))
+    if (input.source == Source::kColumn) known[input] = expr::implied(cut, input);
+  for (Subject member : {Subject::kPrompt, Subject::kDelayed})
+    for (Source source : {Source::kR, Source::kRho})
+      known[{source, member}] = expr::implied(cut, {source, member});
+  for (const Expression& part : cut.conjuncts()) {
+    if (part.root().op != Op::kEqual) continue;
+    const expr::Node &left = *part.root().operands[0], &right = *part.root().operands[1];
+    if (left.op == Op::kInput && right.op == Op::kInput && known.contains(left.input) &&
+        known.contains(right.input))
+      known[left.input] = known[right.input] = expr::intersect(known[left.input], known[right.input]);
+  }
+  return known;
+}
+
+std::optional<expr::Number> only_value(const Input& input, const Assumptions& known) {
+  auto of = [&](Subject member) {
+    auto found = known.find({input.source, member, input.from, input.name});
+    return found == known.end() ? ValueSet::anything() : found->second;
+  };
+  const ValueSet values = input.subject == Subject::kMember
+                              ? expr::unite(of(Subject::kPrompt), of(Subject::kDelayed))
+                              : of(input.subject);
+  const auto [low, high] = values.hull();
+  if (values.nan || low != high || std::abs(low) >= expr::kExactInFloat) return std::nullopt;
+  return low == std::floor(low) ? expr::Number::of(static_cast<expr::Wide>(low)) : expr::Number::of(low);
+}
+
+}  // namespace
+
+void spell_out_vetoes(SearchSpec& search) {
+  const Expression cut = search.pair_cut();
+  const Assumptions members = members_passing(cut);
+  CutReader reader(search, members);
+  for (const Expression& part : cut.conjuncts()) reader.read(part);
+  for (LookSpec& veto : search.vetoes)
+    for (const Input& input : veto.where.inputs())
+      if (std::optional<expr::Number> value = only_value(input, members))
+        veto.where = veto.where.with_value(input, *value);
+}
+
+}  // namespace corrow

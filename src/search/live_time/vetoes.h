@@ -1,0 +1,14 @@
+#pragma once
+
+#include "search/spec/spec.h"
+
+namespace corrow {
+
+// Readies a search's vetoes for live time. Adds one for each class or near by which its cuts drop pairs, and
+// writes into every veto the columns that the cuts fix, such as the pair's module.
+//
+// A cut that asks for another event is a tag, and costs no time. Throws kInput for a cut on a class or a near
+// that is neither a tag nor a veto of every pair.
+void spell_out_vetoes(SearchSpec& search);
+
+}  // namespace corrow

@@ -1,0 +1,197 @@
+#include <algorithm>
+#include <cmath>
+#include <format>
+#include <ranges>
+
+#include "search/outputs/exact_sums.h"
+#include "search/outputs/output.h"
+#include "search/sweep/ladders.h"
+
+namespace corrow {
+namespace {
+
+bool reads_near(const expr::Program& program) {
+  return std::ranges::contains(program.inputs(), expr::Source::kNear, &expr::Input::source);
+}
+
+class Axis {
+ public:
+  Axis(const AxisSpec& spec, const Plan& plan) : spec_(spec), program_(plan.compile(spec.of)) {}
+
+  // The underflow, the bins and the overflow.
+  size_t cells() const { return spec_.edges.bins() + 2; }
+  bool needs_near() const { return reads_near(program_); }
+
+  // Takes each pair's cell among the axes so far to its cell with this one added.
+  void refine(const Tuples& pairs, std::span<uint32_t> places) const {
+    auto place_among = [&](const auto& edges, const auto& values) {
+      const expr::BinFinder cell_of(edges);
+      for (size_t i = 0; i < places.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
+    };
+    if (spec_.edges.whole.empty() || program_.type() != Type::kInt64)
+      return place_among(spec_.edges.real, pairs.evaluate(program_));
+    Column column = program_.evaluate(pairs.bind(program_), pairs.size());
+    for (size_t i = 0; i < column.valid.size(); ++i)
+      if (!column.valid[i]) column.values<int64_t>()[i] = INT64_MAX;
+    place_among(spec_.edges.whole, column.values<int64_t>());
+  }
+
+  Json describe() const {
+    const auto& [real, whole] = spec_.edges;
+    return {{"of", spec_.of.text()},
+            {"unit", expr::unit_name(spec_.of.root().kind)},
+            {"edges", whole.empty() ? Json(real) : Json(whole)}};
+  }
+
+ private:
+  const AxisSpec& spec_;
+  expr::Program program_;
+};
+
+// For each cell, the sum of the weights and that of their squares. They are exact, so a tally adds them up to
+// the same bits however the search is sliced.
+class WeightSums {
+ public:
+  explicit WeightSums(size_t cells) : cells_(cells), sums_(2 * cells) {}
+  WeightSums(size_t cells, const Tally& total) : WeightSums(cells) {
+    for (const auto& [key, count] : total)
+      if (key >= first_key())
+        sums_.entry((key - first_key()) / (2 * cells), (key - first_key()) % (2 * cells)) = count;
+  }
+
+  void add(std::span<const uint32_t> cells, std::span<const double> weights) {
+    for (auto [cell, weight] : std::views::zip(cells, weights)) {
+      sums_.add(cell, weight);
+      sums_.add(cells_ + cell, weight * weight);
+    }
+  }
+
+  void move_to(Page& page) {
+    sums_.carry();
+    for (size_t plane = 0; plane < ExactSums::kPlanes; ++plane)
+      for (auto [sum, digit] : std::views::enumerate(sums_.plane(plane)))
+        if (digit != 0) page.count(first_key() + plane * 2 * cells_ + sum, digit);
+    sums_ = ExactSums(2 * cells_);
+  }
+
+  // JSON has no NaN and no infinity, so those are text.
+  void report(Json& histogram) const {
+    for (size_t sum = 0; sum < 2 * cells_; ++sum) {
+      const double value = sums_[sum];
+      histogram[sum < cells_ ? "sums" : "squares"].push_back(
+          std::isfinite(value) ? Json(value) : Json(std::format("{}", value)));
+    }
+  }
+
+ private:
+  uint64_t first_key() const { return kFirstOutputKey + cells_; }
+
+  size_t cells_;
+  ExactSums sums_;
+};
+
+// Takes one page's pairs. Their cells are saved up, since those that repeat can then be counted together.
+class PageFiller : public Output {
+ public:
+  PageFiller(const std::vector<Axis>& axes, size_t cells, const std::optional<expr::Program>& weight)
+      : axes_(axes), cells_(cells), weight_(weight), sums_(cells) {}
+
+  bool needs_near() const override {
+    return std::ranges::any_of(axes_, &Axis::needs_near) || (weight_ && reads_near(*weight_));
+  }
+
+  void add(const Tuples& pairs, Page& page) const override {
+    saved_.resize(saved_.size() + pairs.size());
+    for (const Axis& axis : axes_) axis.refine(pairs, std::span(saved_).last(pairs.size()));
+    if (weight_) sums_.add(std::span(saved_).last(pairs.size()), pairs.evaluate(*weight_));
+    if (saved_.size() >= kMostSaved) flush(page);
+  }
+
+  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) const override {
+    Indices cells(pairs.size());
+    for (const Axis& axis : axes_) axis.refine(pairs, cells);
+    const std::vector<double> weights = weight_ ? pairs.evaluate(*weight_) : std::vector<double>();
+    for (size_t variant = 0; variant < variants; ++variant) {
+      saved_ = sets.rows(variant);
+      if (saved_.empty()) continue;
+      std::vector<double> own;
+      if (weight_)
+        own.assign_range(saved_ | std::views::transform([&](uint32_t pair) { return weights[pair]; }));
+      for (uint32_t& pair : saved_) pair = cells[pair];
+      if (weight_) sums_.add(saved_, own);
+      const size_t before = page.tally.size();
+      flush(page);
+      for (auto& [key, number] : std::span(page.tally).subspan(before)) key = key_for(variant, key);
+    }
+  }
+
+  void flush(Page& page) const {
+    if (saved_.size() < cells_) {
+      page.tally.append_range(
+          saved_ | std::views::transform([](uint32_t cell) { return Increment{kFirstOutputKey + cell, 1}; }));
+    } else {
+      std::vector<uint32_t> counts(cells_);
+      for (uint32_t cell : saved_) ++counts[cell];
+      for (size_t cell = 0; cell < cells_; ++cell)
+        if (counts[cell] > 0) page.count(kFirstOutputKey + cell, counts[cell]);
+    }
+    saved_.clear();
+    if (weight_) sums_.move_to(page);
+  }
+
+ private:
+  static constexpr size_t kMostSaved = 1 << 22;
+
+  const std::vector<Axis>& axes_;
+  size_t cells_;
+  const std::optional<expr::Program>& weight_;
+  // Unlike other outputs, this one belongs to a single thread.
+  mutable Indices saved_;
+  mutable WeightSums sums_;
+};
+
+class Histogram : public Output {
+ public:
+  explicit Histogram(const Plan& plan) {
+    for (const AxisSpec& spec : plan.request.axes) cells_ *= axes_.emplace_back(spec, plan).cells();
+    if (plan.request.weight) weight_ = plan.compile(*plan.request.weight);
+  }
+
+  size_t bins() const override {
+    // A bin's count, and the digits that its two exact sums usually take.
+    constexpr size_t kCountsWithWeight = 16;
+    return cells_ * (weight_ ? kCountsWithWeight : 1);
+  }
+  bool needs_near() const override { return PageFiller(axes_, cells_, weight_).needs_near(); }
+
+  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) const override {
+    PageFiller(axes_, cells_, weight_).add_sets(pairs, sets, variants, page);
+  }
+
+  Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
+    PageFiller filler(axes_, cells_, weight_);
+    Page page = filler.run(slice, limits, reader);
+    filler.flush(page);
+    return page;
+  }
+
+  void report(const Tally& total, Json& report) const override {
+    std::vector<int64_t> counts(cells_);
+    for (const auto& [key, count] : total)
+      if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_) counts[key - kFirstOutputKey] = count;
+    for (const Axis& axis : axes_) report["histogram"]["axes"].push_back(axis.describe());
+    report["histogram"]["counts"] = counts;
+    if (weight_) WeightSums(cells_, total).report(report["histogram"]);
+  }
+
+ private:
+  std::vector<Axis> axes_;
+  size_t cells_ = 1;
+  std::optional<expr::Program> weight_;
+};
+
+}  // namespace
+
+std::unique_ptr<Output> histogram_output(const Plan& plan) { return std::make_unique<Histogram>(plan); }
+
+}  // namespace corrow

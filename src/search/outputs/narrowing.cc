@@ -1,0 +1,64 @@
+#include "search/outputs/narrowing.h"
+
+#include <map>
+
+#include "search/exact/scan.h"
+
+namespace corrow {
+namespace {
+
+constexpr size_t kShortScope = 64;
+
+}  // namespace
+
+bool narrowing_pays(const Plan& plan) {
+  const SearchSpec& search = plan.search();
+  auto size = [](const auto& list) { return list ? list->size() : 0; };
+  // The cells of `per` are numbered through the whole scope.
+  return !plan.request.per && size(search.runs) + size(search.times) + size(search.events) > kShortScope;
+}
+
+Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> slices) {
+  const SearchSpec& search = plan.search();
+  const Timeline& timeline = *plan.timeline;
+  std::vector<Interval> spans;
+  std::map<uint32_t, std::vector<Interval>> picked;  // By run, as indices of the search's picks.
+  for (const Slice& slice : slices) {
+    const Timeline::Segment& segment = timeline.segments[timeline.segment_of(slice.from.prompt)];
+    check(slice.end <= segment.first_row + segment.rows, "a slice's prompts lie in one segment");
+    for (const auto& [run, times] : output.scope_used(plan, segment)) {
+      spans.push_back(times);
+      std::vector<Interval>& indices = picked[run];
+      if (!search.events) continue;
+      auto picks = picks_within(*search.events, run, segment.stored.min_event, segment.stored.max_event);
+      const Nanos first = picks.data() - search.events->data();
+      indices.push_back({first, first + std::ssize(picks)});
+    }
+  }
+
+  Json scope = Json::object();
+  if (search.runs) {
+    for (const auto& [run, indices] : picked) scope["runs"].push_back(run);
+  }
+  if (search.times) {
+    Json& times = scope["times"] = Json::array();
+    for (const auto& [start, end] : common_times(*search.times, united(std::move(spans))))
+      times.push_back({start, end});
+  }
+  if (search.events) {
+    for (auto& [run, indices] : picked) {
+      Json& events = scope["events"][std::to_string(run)] = Json::array();
+      for (const auto& [first, end] : united(std::move(indices)))
+        for (Nanos index = first; index < end; ++index) events.push_back((*search.events)[index].event);
+    }
+  }
+
+  // A narrower scope may reach fewer runs, and must not change the columns.
+  Json variants = Json::array();
+  for (const Timeline::Run* run : plan.columns.variants) variants.push_back(run->number);
+  Json request = {{"search", std::move(scope)}, {kVariantsKey, std::move(variants)}};
+  output.complete_narrowed(request);
+  return request;
+}
+
+}  // namespace corrow

@@ -1,0 +1,151 @@
+#include "search/spec/names.h"
+
+#include <algorithm>
+#include <format>
+
+#include "expr/lexer.h"
+#include "expr/suggest.h"
+#include "search/spec/bins.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+
+constexpr size_t kMaxNames = 256;  // Of each sort.
+constexpr int kMaxNameNesting = 32;
+constexpr size_t kMaxNodesWrittenOut = 100'000;  // Over all uses of names in a search.
+constexpr uint64_t kMaxAtLeast = 1'000'000'000;
+
+// A class may be just its cut.
+SpecEntry events_of(const SpecEntry& entry) { return entry.json().is_string() ? entry : entry["events"]; }
+
+// A constant may be a bare number.
+expr::Text quantity_of(const SpecEntry& entry) {
+  return entry.json().is_number() ? expr::Text{entry.place(), entry.json().dump()} : entry.expression();
+}
+
+}  // namespace
+
+SearchNames::SearchNames(const SpecEntry& entry, SearchSpec& search) : has_shifts_(entry["shifts"].given()) {
+  declare(entry["classes"], Sort::kClass, "class");
+  declare(entry["define"], Sort::kQuantity, "quantity");
+  declare(entry["tables"], Sort::kTable, "table");
+  for (const std::string& name : *names_) {
+    std::vector<std::string> path{name};
+    resolve(path, search);
+    if (const Name& read = known_.at(name); read.sort == Sort::kQuantity)
+      search.defined.push_back({name, *read.meaning});
+  }
+}
+
+void SearchNames::declare(const SpecEntry& all, Sort sort, std::string_view called) {
+  for (const auto& [name, entry] : all.members(kMaxNames)) {
+    if (!expr::is_free_name(name))
+      all.refuse(
+          std::format("{} can't name a {}. Use one word of letters, digits and `_` that is no keyword or "
+                      "standard column.",
+                      expr::quote(name), called));
+    if (sort == Sort::kClass && !entry.json().is_string())
+      entry.allow({"events", "with", "window", "where", "at_least"});
+    if (const auto [other, fresh] = known_.emplace(name, Name{sort, entry}); !fresh)
+      entry.refuse(std::format("{} has this name too. Rename one of them.", other->second.entry.place()));
+    names_->push_back(name);
+  }
+}
+
+expr::Scope SearchNames::scope(expr::Context context) {
+  auto find_name = [this](const std::string& name, const expr::Span& use) -> std::optional<Expression> {
+    auto found = known_.find(name);
+    if (found == known_.end()) return std::nullopt;
+    const Expression& meaning = found->second.meaning.value();
+    nodes_written_out_ += meaning.root().size;
+    if (nodes_written_out_ > kMaxNodesWrittenOut)
+      use.refuse(
+          std::format("with classes and quantities written out, the search is over the limit of {} numbers, "
+                      "names and operators.",
+                      kMaxNodesWrittenOut));
+    return meaning;
+  };
+  return {.context = context, .find_name = find_name, .class_names = names_};
+}
+
+void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {
+  Name& self = known_.at(path.back());
+  if (self.meaning) return;
+  const std::string_view called = self.sort == Sort::kClass ? "classes" : "definitions";
+  for (const std::string& used : names_used(self)) {
+    if (auto first = std::ranges::find(path, used); first != path.end()) {
+      std::string cycle;
+      for (; first != path.end(); ++first) cycle += *first + " -> ";
+      self.entry.refuse(
+          std::format("the {} form a cycle: {}{}. Define one of them without the next, or if a column "
+                      "is meant, put its name in backticks.",
+                      called, cycle, used));
+    }
+    path.push_back(used);
+    resolve(path, search);
+    path.pop_back();
+    self.nesting = std::max(self.nesting, known_.at(used).nesting + 1);
+  }
+  if (self.nesting > kMaxNameNesting)
+    self.entry.refuse(
+        std::format("this is over the limit of {} {} inside each other.", kMaxNameNesting, called));
+  const expr::Scope of_event = scope(expr::Context::kEvent);
+  self.meaning = self.sort == Sort::kClass   ? read_class(path.back(), self.entry, search)
+                 : self.sort == Sort::kTable ? read_table(path.back(), self.entry, of_event, search)
+                                             : expr::parse_value(quantity_of(self.entry), of_event);
+  // A name is about one event, so a shift of the pair must not change it.
+  if (has_shifts_) self.meaning = self.meaning->unshifted();
+  if (self.meaning->root().size > expr::kMaxNodes || self.meaning->root().depth > expr::kMaxDepth)
+    self.entry.refuse("with its names written out, this is over the limit of one expression.");
+}
+
+// From the tokens, so that no parse has to run inside another.
+std::vector<std::string> SearchNames::names_used(const Name& name) const {
+  using Token = expr::Token;
+  const SpecEntry& entry = name.entry;
+  std::vector<expr::Text> texts;
+  if (name.sort == Sort::kQuantity)
+    texts.push_back(quantity_of(entry));
+  else
+    for (const SpecEntry& part : name.sort == Sort::kTable
+                                     ? table_axes(entry)
+                                     : std::vector{events_of(entry), entry["with"], entry["where"]})
+      if (part.given()) texts.push_back(part.expression());
+
+  std::vector<std::string> used;
+  for (const expr::Text& text : texts) {
+    std::vector<Token> tokens = expr::tokenize(std::make_shared<expr::Text>(text));
+    for (size_t i = 0; i + 1 < tokens.size(); ++i) {
+      bool is_unit = i > 0 && tokens[i - 1].sort == Token::Sort::kNumber;
+      bool is_value = tokens[i].sort == Token::Sort::kName && !is_unit && !tokens[i + 1].is("(") &&
+                      !tokens[i + 1].is(".");
+      if (std::string word(tokens[i].text); is_value && known_.contains(word)) used.push_back(word);
+    }
+  }
+  return used;
+}
+
+Expression SearchNames::read_class(const std::string& name, const SpecEntry& entry, SearchSpec& search) {
+  Expression events = events_of(entry).cut(scope(expr::Context::kEvent));
+  if (!entry["with"].given()) {
+    for (const char* key : {"window", "where", "at_least"})
+      if (entry[key].given())
+        entry[key].refuse(
+            "this needs `with`, the cut on the other event. Write with = \"true\" for any event.");
+    return events;
+  }
+  ClassSpec spec{name, events, entry["with"].cut(scope(expr::Context::kEvent)), entry["window"].offsets(),
+                 entry["where"].cut(scope(expr::Context::kClass))};
+  if (entry["at_least"].given()) spec.at_least = entry["at_least"].whole(1, kMaxAtLeast);
+  if (spec.window.low > spec.window.high)
+    search.warnings.push_back(
+        std::format("{}.window ends before it starts, so the class is empty.", entry.place()));
+  search.classes.push_back(std::move(spec));
+  auto has_other = std::make_shared<expr::Node>(
+      expr::Node{.op = expr::Op::kInput, .input = {.source = expr::Source::kClass, .name = name}});
+  return Expression::all_of({events, Expression(has_other)});
+}
+
+}  // namespace corrow

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "search/spec/entry.h"
+
+namespace corrow {
+
+// The names that a search defines: its classes, quantities and tables. Gives the scopes in which expressions
+// can use them.
+class SearchNames {
+ public:
+  // Adds the classes that have `with`, the quantities, the tables and any warnings to `search`. Throws
+  // kInput.
+  SearchNames(const SpecEntry& entry, SearchSpec& search);
+  SearchNames(const SearchNames&) = delete;
+
+  // Must not outlive this.
+  expr::Scope scope(expr::Context context);
+  // The limit on what is written out holds for each search of a sweep.
+  void begin_search() { nodes_written_out_ = 0; }
+
+ private:
+  enum class Sort : uint8_t { kClass, kQuantity, kTable };
+  struct Name {
+    Sort sort;
+    SpecEntry entry;
+    std::optional<expr::Expression> meaning;
+    int nesting = 1;
+  };
+
+  void declare(const SpecEntry& all, Sort sort, std::string_view called);
+  // Reads the name `path.back()`, after those that it uses.
+  void resolve(std::vector<std::string>& path, SearchSpec& search);
+  std::vector<std::string> names_used(const Name& name) const;
+  expr::Expression read_class(const std::string& name, const SpecEntry& entry, SearchSpec& search);
+
+  const bool has_shifts_;
+  std::map<std::string, Name> known_;
+  std::shared_ptr<std::vector<std::string>> names_ = std::make_shared<std::vector<std::string>>();
+  size_t nodes_written_out_ = 0;
+};
+
+}  // namespace corrow

@@ -1,0 +1,191 @@
+#include "search/spec/shifts.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "search/spec/look_sides.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Subject;
+
+constexpr size_t kMostShifts = 100'000;
+// Trying the events in a shorter gap between two windows costs less than looking up the second.
+constexpr Nanos kShortestGap = 10'000'000'000;
+
+Nanos read_shift(const SpecEntry& entry) {
+  const Nanos shift = entry.offset();
+  if (shift < 0)
+    entry.refuse("this is negative, but a shift looks for the delayed event later. Drop the sign.");
+  return shift;
+}
+
+std::vector<Nanos> read_steps(const SpecEntry& entry) {
+  entry.allow({"from", "step", "count"});
+  const Nanos from = read_shift(entry["from"]), step = entry["step"].offset();
+  const auto count = static_cast<Nanos>(entry["count"].whole(1, kMostShifts));
+  if (step <= 0) entry["step"].refuse("this must be above 0.");
+  if (count - 1 > (kMaxOffset - from) / step)
+    entry.refuse("the last of these is over the limit of 36 years.");
+  return {std::from_range, std::views::iota(Nanos{0}, count) |
+                               std::views::transform([&](Nanos index) { return from + index * step; })};
+}
+
+std::vector<Nanos> read_list(const SpecEntry& entry) {
+  if (!entry.json().is_array() || entry.json().empty())
+    entry.refuse_sort(
+        R"(a list of one or more times, such as ["2 s", "2.002 s"], or a table of `from`, `step` and `count`)");
+  std::vector<Nanos> all;
+  for (const SpecEntry& item : entry.items(kMostShifts)) all.push_back(read_shift(item));
+  std::ranges::sort(all);
+  if (const auto twice = std::ranges::adjacent_find(all); twice != all.end())
+    entry.refuse(std::format("{} ns is there twice, and would count the same pairs again.", *twice));
+  return all;
+}
+
+Subject other_than(Subject member) {
+  return member == Subject::kPrompt ? Subject::kDelayed : Subject::kPrompt;
+}
+
+// Where the end of a window can lie, from the member that stays in its place.
+Offsets from_place(WindowEnd end, Subject place, Offsets window) {
+  if (end.anchor == place) return {end.offset, end.offset};
+  return place == Subject::kPrompt ? Offsets{end.offset + window.low, end.offset + window.high}
+                                   : Offsets{end.offset - window.high, end.offset - window.low};
+}
+
+}  // namespace
+
+Shifts::Shifts(const SpecEntry& entry)
+    : all_(entry.json().is_object() ? read_steps(entry) : read_list(entry)) {
+  sums_.push_back(0);
+  for (Nanos shift : all_) sums_.push_back(sums_.back() + shift);
+  if (all_.size() > 1)
+    per_nanosecond_ = static_cast<double>(all_.size() - 1) / static_cast<double>(all_.back() - all_.front());
+}
+
+// Guesses that they are evenly spaced.
+size_t Shifts::first_from(Nanos time) const {
+  if (time <= all_.front()) return 0;
+  if (time > all_.back()) return all_.size();
+  const size_t before = std::min(
+      static_cast<size_t>(static_cast<double>(time - all_.front()) * per_nanosecond_), all_.size() - 2);
+  if (all_[before] < time && time <= all_[before + 1]) return before + 1;
+  return std::ranges::lower_bound(all_, time) - all_.begin();
+}
+
+size_t Shifts::most_within(Nanos length) const {
+  size_t most = 0;
+  for (size_t first = 0; first < all_.size(); ++first)
+    most = std::max(most, first_from(all_[first] + length + 1) - first);
+  return most;
+}
+
+std::vector<Offsets> Shifts::stretches(Offsets window) const {
+  std::vector<Offsets> stretches;
+  for (Nanos shift : all_) {
+    if (stretches.empty() || shift + window.low - stretches.back().high > kShortestGap)
+      stretches.push_back({shift + window.low});
+    stretches.back().high = shift + window.high;
+  }
+  return stretches;
+}
+
+Json Shifts::to_json() const {
+  const Nanos step = all_.size() > 1 ? all_[1] - all_[0] : 1;
+  auto is_uneven = [&](Nanos shift, Nanos next) { return next - shift != step; };
+  if (std::ranges::adjacent_find(all_, is_uneven) != all_.end()) return all_;
+  return {{"from", all_.front()}, {"step", step}, {"count", all_.size()}};
+}
+
+void condense_shifts(Json& request) {
+  const auto search = request.find("search");
+  if (search == request.end() || !search->contains("shifts")) return;
+  if (Json& shifts = (*search)["shifts"]; !shifts.is_null()) shifts = Shifts({shifts, "shifts"}).to_json();
+}
+
+Exposure::Exposure(const Shifts& shifts, const TimeSet& later) : shifts_(shifts) {
+  uint64_t total = 0;
+  for (const auto& [start, end] : later) {
+    edges_.insert(edges_.end(), {start, end});
+    totals_.push_back(total);
+    totals_.push_back(total += time_between(start, end));
+  }
+}
+
+Nanos Exposure::of(const TimeSet& times) const {
+  if (times.empty()) return 0;
+  const Nanos least = shifts_.all().front();
+  size_t passed = std::ranges::upper_bound(edges_, shifted(times.front().start, least)) - edges_.begin();
+  auto up_to = [&](Nanos time) {
+    while (passed < edges_.size() && edges_[passed] <= shifted(time, least)) ++passed;
+    return before(time, passed);
+  };
+  uint64_t sum = 0;
+  for (const auto& [start, end] : times) {
+    sum -= up_to(start);
+    sum += up_to(end);
+  }
+  return static_cast<Nanos>(sum);
+}
+
+// The time of `later` before `time` plus a shift, summed over the shifts. Between two edges that is linear in
+// the shift, so all the shifts there are taken at once.
+uint64_t Exposure::before(Nanos time, size_t edges_passed) const {
+  const std::vector<Nanos>& all = shifts_.all();
+  uint64_t sum = 0;
+  for (size_t first = 0, edge = edges_passed; first < all.size(); ++edge) {
+    if (const Nanos reached = shifted(time, all[first]); edge < edges_.size() && edges_[edge] <= reached)
+      edge = std::ranges::upper_bound(edges_.begin() + edge, edges_.end(), reached) - edges_.begin();
+    const size_t end = edge < edges_.size() ? shifts_.first_from(shifted(edges_[edge], -time)) : all.size();
+    if (edge > 0) sum += (end - first) * totals_[edge - 1];
+    if (edge % 2 == 1) sum += shifts_.sum(first, end) + (end - first) * time_between(edges_[edge - 1], time);
+    first = end;
+  }
+  return sum;
+}
+
+std::vector<LookSpec> in_both_places(const std::vector<LookSpec>& vetoes) {
+  std::vector<LookSpec> both;
+  for (const LookSpec& veto : vetoes)
+    for (Subject place : {Subject::kPrompt, Subject::kDelayed}) both.emplace_back(veto).place = place;
+  return both;
+}
+
+LookSpec narrowest_unshifted(const LookSpec& look, Offsets window) {
+  const std::vector<LookSpec> sides = sides_of(look);
+  LookSpec side = look.place == Subject::kPrompt ? sides.front() : sides.back();
+  side.from = {look.place, from_place(side.from, look.place, window).high};
+  side.to = {look.place, from_place(side.to, look.place, window).low};
+  if (!split_by_time(side.where, other_than(look.place)).second.passes_everything())
+    side.events = side.where = Expression::any_of({});
+  return side;
+}
+
+LookSpec widest_unshifted(const LookSpec& look, Offsets window) {
+  Offsets reach{std::numeric_limits<Nanos>::max(), std::numeric_limits<Nanos>::min()};
+  std::vector<Expression> wheres;
+  for (const LookSpec& side : sides_of(look)) {
+    reach = {std::min(reach.low, from_place(side.from, look.place, window).low),
+             std::max(reach.high, from_place(side.to, look.place, window).high)};
+    wheres.push_back(split_by_time(side.where, other_than(look.place)).first);
+  }
+  return {look.name,
+          look.events,
+          {look.place, reach.low},
+          {look.place, reach.high},
+          Around::kNone,
+          Expression::any_of(wheres)};
+}
+
+std::pair<Expression, Expression> split_by_time(const Expression& cut, Subject member) {
+  std::vector<Expression> without, with;
+  for (const Expression& part : cut.conjuncts())
+    (std::ranges::contains(part.inputs(), expr::Input::column("time", member)) ? with : without)
+        .push_back(part);
+  return {Expression::all_of(without), Expression::all_of(with)};
+}
+
+}  // namespace corrow

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "base/time_set.h"
+#include "search/spec/entry.h"
+
+// A shifted pair is a prompt, a delayed event and a shift. It is imagined as an on-time pair in two places:
+// at the prompt's time, with the delayed event moved back by the shift, and at the delayed event's, with the
+// prompt moved on. `window` and `where` see the first. Each veto is tried in both.
+namespace corrow {
+
+class Shifts {
+ public:
+  // Reads a list of times, or `from`, `step` and `count`. Throws kInput.
+  explicit Shifts(const SpecEntry& entry);
+
+  // Ascending and distinct; at least one, and none is negative.
+  const std::vector<Nanos>& all() const { return all_; }
+  // The index of the first that is not below `time`.
+  size_t first_from(Nanos time) const;
+  // The most that lie within `length` of each other.
+  size_t most_within(Nanos length) const;
+  // Ascending and disjoint, and together they hold `window` under every shift. Only long gaps part them.
+  std::vector<Offsets> stretches(Offsets window) const;
+  // The sum of those from index `first` to before `end`, which may wrap.
+  uint64_t sum(size_t first, size_t end) const { return sums_[end] - sums_[first]; }
+  // The form of them that is quickest to read.
+  Json to_json() const;
+
+ private:
+  std::vector<Nanos> all_;
+  std::vector<uint64_t> sums_;
+  double per_nanosecond_ = 0;
+};
+
+// Puts a request's shifts in that form, for the many nodes that will read it. Throws kInput.
+void condense_shifts(Json& request);
+
+// How much of some times lies in `later` once it is shifted, summed over the shifts.
+class Exposure {
+ public:
+  Exposure(const Shifts& shifts, const TimeSet& later);
+
+  Nanos of(const TimeSet& times) const;
+
+ private:
+  uint64_t before(Nanos time, size_t edges_passed) const;
+
+  const Shifts& shifts_;
+  std::vector<Nanos> edges_;      // Of `later`: starts and ends in turn.
+  std::vector<uint64_t> totals_;  // Its time before each of them.
+};
+
+// Each veto twice: in the prompt's place, and then in the delayed event's.
+std::vector<LookSpec> in_both_places(const std::vector<LookSpec>& vetoes);
+
+// Bounds on a look at a shifted pair that need only its members' own times. `window` is the search's. Around
+// any pair, the first sees no more than the look does, and the second no less.
+LookSpec narrowest_unshifted(const LookSpec& look, Offsets window);
+LookSpec widest_unshifted(const LookSpec& look, Offsets window);
+
+// The conjuncts of a cut that don't read this member's time, and those that do.
+std::pair<expr::Expression, expr::Expression> split_by_time(const expr::Expression& cut,
+                                                            expr::Subject member);
+
+}  // namespace corrow

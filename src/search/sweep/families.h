@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/error.h"
+#include "search/spec/spec.h"
+
+namespace corrow {
+
+// Searches of a sweep that have one form, and differ only in cut values and window ends. One search finds the
+// pairs of them all.
+struct Family {
+  SearchRequest request;             // That one, or the family's only search.
+  std::vector<SearchSpec> variants;  // Without their scope.
+  std::vector<size_t> places;        // Of the variants, in the sweep.
+};
+
+// Reads a request that has `sweep`. Throws kInput.
+std::vector<Family> read_families(const Json& request);
+
+// Does `work`, and makes any input error name that search of the sweep.
+template <class Work>
+decltype(auto) for_place(size_t place, Work work) {
+  try {
+    return work();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput) throw;
+    fail(Fault::kInput, "sweep[{}]: {}", place, error.what());
+  }
+}
+
+}  // namespace corrow
