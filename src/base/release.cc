@@ -3,7 +3,7 @@
 namespace corrow {
 
 const Release& this_release() {
-  static constexpr Release kRelease{.name = CORROW_VERSION, .oldest = 4, .level = 4};
+  static constexpr Release kRelease{.name = CORROW_VERSION, .oldest = 4, .level = kLevel5};
   return kRelease;
 }
 

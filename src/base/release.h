@@ -9,6 +9,9 @@ namespace corrow {
 // administrator raises: see membership/upgrade.h. Release 0.4.0 has level 4, and earlier ones have none.
 using Level = uint8_t;
 
+// Of release 0.5.0, and stored format 4.
+inline constexpr Level kLevel5 = 5;
+
 struct Release {
   std::string_view name;
   Level oldest;  // That of the release before, or `level` if the two can't run together.
