@@ -1,8 +1,8 @@
-"""Drawn searches on drawn detectors, in CPU time, beside C++ loops over all events and over a skim.
+"""Drawn searches on drawn detectors, in the nodes' CPU time, beside C++ loops and the roofline.
 
-Each detector gets a cluster of its own, whose nodes together cache 4 bytes an entry. Every count must equal
-the loops'. The nodes' CPU time includes the background work that a search sets off. The last lines set the
-worst detector and the median beside each target. It needs about 100 bytes of disk and 80 of memory an entry.
+Each detector gets a cluster of its own, whose nodes together cache 10 bytes an entry. Every search is drawn
+afresh and asked once, and every answer is checked. The last lines set the worst detector and the median
+beside each target. It needs about 100 bytes of disk and 80 of memory an entry.
 """
 
 import json
@@ -10,157 +10,156 @@ import math
 import os
 import shutil
 import signal
-import time
 from argparse import ArgumentParser, Namespace
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import Random
 from unittest.mock import patch
 
+import pyarrow.parquet as pq
 from corrow import Snapshot
 from corrow.local import LocalCluster
 
-from bench.harness import meter, observatory, processes, report, scorecard, setup
+from bench.harness import meter, processes, report, scorecard, setup, yardsticks
 from bench.harness.answers import require
-from bench.harness.detector import SECOND, Description, Detector
-from bench.harness.drawn import Analyst
-from bench.harness.event_loop import EventLoop, generated
-from bench.harness.history import History
-from bench.harness.mix import SHARES
-from bench.harness.scorecard import Kind, Score
-from bench.harness.selection import Selection
+from bench.harness.detector import Description, Detector
+from bench.harness.drawn import KINDS, Analyst
+from bench.harness.event_loop import generated
+from bench.harness.scorecard import CROWDED, Kind, Score
+from bench.harness.selection import Search, Selection
+from bench.harness.yardsticks import Expected, Yardsticks
 
-_CACHE_BYTES_AN_ENTRY = 4
+_CACHE_BYTES_AN_ENTRY = 10
 _COPIES = 3
 _DIRTY_HZ = 250  # Of radioactivity, radon and hot spots. About a quarter of detectors have more.
 _NO_HOUSEKEEPING = {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
-_TRAFFIC = {
-    "rate": 5,
-    "users": 40,
-    "processes": 3,
-    "kinds": list(SHARES),
-    "whole_history": False,
-    "no_ingest": True,
-}
+_RUNS_AN_UPLOAD = 2
 
-Plan = dict[str, list[Selection]]
+# The first drawn detectors have these, in turn.
+_TRAITS: list[Callable[[Description], object]] = [
+    lambda detector: detector["modules"] and detector["outer_hz"] > 100,
+    lambda detector: detector["radon_hz"] > 10,
+    lambda detector: any(burst["kind"] == "shower" and burst["seconds"] > 1 for burst in detector["bursts"]),
+    lambda detector: "shape" in detector["columns"],
+]
+
+ROWS = [*KINDS]
 
 
 def add_arguments(parser: ArgumentParser) -> None:
     setup.add_arguments(parser, cores=10, entries=3e8)
-    parser.add_argument("--draw", type=int, default=8, help="how many detectors, beside juno")
-    parser.add_argument("--detectors", nargs="+", metavar="NAME", help="instead: juno, harsh or numbers")
-    parser.add_argument("--searches", nargs="+", metavar="KIND", help="only these kinds, as they are printed")
-    parser.add_argument("--turns", type=int, default=5, help="of each kind, after the first")
-    parser.add_argument(
-        "--give-up", type=float, default=60, metavar="SECONDS", help="on a search, and its kind"
-    )
-    parser.add_argument(
-        "--traffic",
-        type=float,
-        metavar="SECONDS",
-        help="of mixed traffic; by default 1 for each 5 million entries, or 0 with --searches",
-    )
-    parser.add_argument("--programs", type=Path, metavar="FOLDER", help="time the corrowd in this folder")
-    parser.add_argument(
-        "--baseline", type=Path, metavar="FOLDER", help="compare loads, and juno, with its corrowd"
-    )
-    parser.add_argument(
-        "--keep", type=Path, metavar="FOLDER", help="leave the clusters running there, and print the searches"
-    )
+    option = parser.add_argument
+    option("--draw", type=int, default=8, help="how many detectors")
+    option("--detectors", nargs="+", metavar="NAME", help="instead: juno, harsh or numbers")
+    option("--rows", nargs="+", choices=ROWS, default=ROWS, metavar="ROW", help="to measure")
+    option("--searches", type=int, default=4, help="of each kind; twice as many standard ones")
+    option("--give-up", type=float, default=30, metavar="SECONDS", help="on a search")
+    option("--programs", type=Path, metavar="FOLDER", help="time the corrowd in this folder")
+    option("--no-skims", action="store_true", help="search with skims=False")
+    option("--baseline", type=Path, metavar="FOLDER", help="compare loads, dense and burst with its corrowd")
+    option("--keep", type=Path, metavar="FOLDER", help="save each detector's events and searches there")
 
 
 def run(options: Namespace) -> None:
-    random = Random(options.seed)
-    names = options.detectors or ["juno", *(str(random.randrange(10**6)) for _ in range(options.draw))]
+    for programs in filter(None, (options.programs, options.baseline)):
+        if not (programs / "corrowd").is_file():
+            raise SystemExit(f"{programs} holds no corrowd")
+    all_cores = sorted(os.sched_getaffinity(0))
     with setup.machine(options) as folder:
-        scores = [Trial(setup.detector(options, detector=name), options).score(folder) for name in names]
+        names = options.detectors or _drawn(options)
+        scores = [
+            Trial(setup.detector(options, detector=name), options, all_cores).score(folder) for name in names
+        ]
     scorecard.show(scores)
 
 
-def _plan(analyst: Analyst, described: Description, random: Random, turns: int) -> Plan:
-    standard = analyst.standard()
-    forms = {
-        "standard": standard,
-        "other vetoes": analyst.standard(),
-        "bi-po": analyst.bi_po(),
-        "low threshold": analyst.low_threshold(),
-        "any column": analyst.any_column(),
-        "far": analyst.far(),
-        "long window": analyst.long_window(),
-        "muon followers": analyst.muon_followers(),
-        "singles": analyst.singles(),
-        "off-time": analyst.off_time(standard),
-    }
-    sweep = analyst.sweep(max(2, 2 * turns))
-    if showers := [burst for burst in described["bursts"] if burst["kind"] == "shower"]:
-        longest = max(showers, key=lambda burst: burst["seconds"])
-        times = longest["time"], longest["time"] + round(longest["seconds"] * SECOND)
-        forms["shower"] = replace(forms["off-time"] if longest["seconds"] > 3 else standard, times=times)
-    plan = {}
-    for name, form in forms.items():
-        plan[name] = [form.varied(random) for _ in range(1 + turns)]
-        if bare := scorecard.WITHOUT_VETOES.get(name):
-            plan[bare] = [replace(selection, vetoes=()) for selection in plan[name]]
-    return plan | {"sweep": sweep}
+def _drawn(options: Namespace) -> list[str]:
+    random = Random(options.seed)
+    names: list[str] = []
+    while len(names) < options.draw:
+        detector = setup.detector(options, detector=str(random.randrange(10**6)))
+        if len(names) >= len(_TRAITS) or _TRAITS[len(names)](
+            detector.describe(detector.runs_for(options.entries))
+        ):
+            names.append(detector.detector)
+    return names
 
 
 class Trial:
-    """One detector, with its searches and its two loops."""
+    """One detector, with its searches and what they are held against."""
 
-    def __init__(self, detector: Detector, options: Namespace) -> None:
+    def __init__(self, detector: Detector, options: Namespace, all_cores: list[int]) -> None:
         self._detector = detector
         self._options = options
+        self._all_cores = all_cores
         self._runs = detector.runs_for(options.entries)
         self._described = detector.describe(self._runs)
-        random = Random(f"{options.seed} {detector.detector}")
-        self._analyst = Analyst(self._described, random)
-        plan = _plan(self._analyst, self._described, random, options.turns)
-        kinds = dict.fromkeys([*plan, *scorecard.WITHOUT_VETOES, *scorecard.WITHOUT_VETOES.values()])
-        if unknown := set(options.searches or ()) - set(kinds):
-            raise SystemExit(f"there is no kind of search {min(unknown)!r}, only: {'; '.join(kinds)}")
-        self._plan = {name: turns for name, turns in plan.items() if name in (options.searches or plan)}
+        self._cold = self._draw("cold", Analyst.standard, 1)
+        numbers = {name: options.searches * (2 if name == "standard" else 1) for name in KINDS}
+        plan = {
+            name: self._draw(name, draw, numbers[name])
+            for name, draw in KINDS.items()
+            if name in options.rows
+        }
+        self._plan = {name: selections for name, selections in plan.items() if selections}
 
-        events = generated(detector, [range(run, run + 1) for run in self._runs])
+        with self._on_all_cores():
+            events = generated(detector, [range(run, run + 1) for run in self._runs])
+            self._yardsticks = Yardsticks(events, self._described)
+            self._yardsticks.all_events.compile(sum(self._plan.values(), self._cold))
         self._entries = len(events["time"])
-        self._all_events, self._skim = EventLoop(events), EventLoop(self._analyst.skim(events))
-        self._all_events.compile(selection for turns in self._plan.values() for selection in turns)
 
     def score(self, scratch: Path) -> Score:
         options, name = self._options, self._detector.detector
-        skimmed = len(self._skim.columns["time"]) / self._entries
+        bandwidth = yardsticks.bandwidth()
+        skimmed = len(self._yardsticks.skim.columns["time"]) / self._entries
         print(f"\nDetector {name}: {self._entries:,} entries, {skimmed:.0%} of them in the skim")
-        print(f"  {_summary(self._described)}")
-        baseline = None
-        if options.baseline:
-            print("  The baseline:")
-            with self._cluster(scratch / "baseline", options.baseline, keep=False) as cluster:
-                baseline = self._measure(cluster, self._plan if name == "juno" else {})
-            print("  The candidate:")
-        with self._cluster((options.keep or scratch) / name, options.programs, bool(options.keep)) as cluster:
-            score = self._measure(cluster, self._plan)
-            score.traffic_p99 = self._traffic_p99(cluster)
+        print(f"  {_summary(self._described)}\n  One core reads {bandwidth / 1e9:.1f} GB/s", flush=True)
+        expected = {
+            kind: [self._yardsticks.expect(selection, bandwidth) for selection in selections]
+            for kind, selections in ({"cold": self._cold} | self._plan).items()
+        }
         if options.keep:
-            searches = {
-                kind: [selection.search() for selection in turns] for kind, turns in self._plan.items()
-            }
-            (cluster.folder / "searches.json").write_text(json.dumps(searches, indent=1))
-            print(json.dumps({kind: turns[0] for kind, turns in searches.items()}))
-            print(f"  All are in searches.json. To stop the cluster: corrow down {cluster.folder}")
-        described = self._described
-        hot_hz = sum(spot["hz"] for spot in described["hot_spots"])
-        dirty = described["radioactivity_hz"] + 2 * described["radon_hz"] + hot_hz > _DIRTY_HZ
-        return replace(score, baseline=baseline, dirty=dirty)
+            self._keep(options.keep / name, expected)
+
+        score = Score(name, _is_dirty(self._described))
+        if options.baseline:
+            print("  The baseline, without skims:")
+            score.baseline = Score(name)
+            with self._loaded(scratch / "baseline", options.baseline, score.baseline) as asker:
+                self._time(
+                    asker.without_skims(),
+                    [kind for kind in CROWDED if kind in self._plan],
+                    expected,
+                    score.baseline,
+                )
+            print("  The candidate:")
+        with self._loaded(scratch / name, options.programs, score) as asker:
+            self._time(
+                asker.without_skims() if options.no_skims else asker, list(self._plan), expected, score
+            )
+        return score
+
+    def _draw(self, row: str, draw: Callable[[Analyst], Selection | None], number: int) -> list[Selection]:
+        """Each by another analyst. A row's searches don't depend on which other rows are measured."""
+        random = Random(f"{self._options.seed} {self._detector.detector} {row}")
+        return list(filter(None, (draw(Analyst(self._described, random)) for _ in range(number))))
 
     @contextmanager
-    def _cluster(self, folder: Path, programs: Path | None, keep: bool) -> Iterator[LocalCluster]:
-        if folder.exists():
-            raise SystemExit(f"{folder} exists already: name another folder, or stop and delete it")
-        if programs and not (programs / "corrowd").is_file():
-            raise SystemExit(f"{programs} holds no corrowd")
+    def _on_all_cores(self, cluster: LocalCluster | None = None) -> Iterator[None]:
+        """For work whose duration is not measured."""
+        pids = [None, *(node.pid for node in (cluster.nodes if cluster else ()))]
+        ours = sorted(os.sched_getaffinity(0))
+        for pid in pids:
+            setup.confine(self._all_cores, pid)
+        yield
+        for pid in pids:
+            setup.confine(ours, pid)
+
+    @contextmanager
+    def _loaded(self, folder: Path, programs: Path | None, score: Score) -> Iterator["Asker"]:
         options = self._options
         cache_bytes = _CACHE_BYTES_AN_ENTRY * self._entries // options.nodes
         settings = {"cache_bytes": cache_bytes} | _NO_HOUSEKEEPING | setup.settings(options)
@@ -169,84 +168,96 @@ class Trial:
             stack.callback(shutil.rmtree, folder, ignore_errors=True)
             with patch.dict(os.environ, PATH=path):
                 cluster = stack.enter_context(LocalCluster.up(folder, options.nodes, settings))
-            yield cluster
-            if keep:
-                stack.pop_all()
-
-    def _measure(self, cluster: LocalCluster, plan: Plan) -> Score:
-        empty = processes.disk_bytes(cluster)
-        load = partial(self._detector.load, cluster.config, self._runs)
-        cpu, (seconds, _) = meter.measure(cluster, partial(report.timed, load), quiet_seconds=2)
-        score = Score(self._detector.detector, self._entries / cpu)
-        print(f"  Loaded in {seconds:.1f} s, and {cpu:.1f} s of the nodes' CPU", flush=True)
-        with cluster.connect() as db:
-            snapshot = db.snapshot()
+            empty = processes.disk_bytes(cluster)
+            load = partial(self._detector.load, cluster.config, self._runs)
+            with self._on_all_cores(cluster):
+                [cpu], [(seconds, _)] = meter.measure(cluster, [partial(report.timed, load)], quiet_seconds=1)
+            score.figures["load"] = self._entries / cpu / 1e6
+            print(f"  Loaded in {seconds:.1f} s, and {cpu:.1f} s of the nodes' CPU", flush=True)
+            db = stack.enter_context(cluster.connect())
             require(sum(run["rows"] for run in db.runs()) == self._entries, "every entry is loaded")
-            if plan:
-                print(Kind.heading())
-            for name, turns in plan.items():
-                score.kinds[name] = self._kind(name, turns, snapshot, cluster)
-                print(score.kinds[name], flush=True)
-        score.bytes_an_entry = (processes.disk_bytes(cluster) - empty) / _COPIES / self._entries
-        print(f"  {score.bytes_an_entry:.1f} bytes an entry a copy on disk", flush=True)
-        return score
+            yield Asker(cluster, db.snapshot(), options.give_up)
+            score.figures["disk"] = (processes.disk_bytes(cluster) - empty) / _COPIES / self._entries
+            print(f"  {score.figures['disk']:.1f} bytes an entry a copy on disk", flush=True)
 
-    def _traffic_p99(self, cluster: LocalCluster) -> float | None:
-        seconds = self._options.traffic
-        if seconds is None:
-            seconds = 0 if self._options.searches else max(4, round(self._entries / 5e6))
-        if not seconds:
+    def _time(
+        self, asker: "Asker", kinds: list[str], expected: dict[str, list[Expected]], score: Score
+    ) -> None:
+        print(Kind.heading())
+        cold = asker.kind("very first", self._cold, expected["cold"])
+        score.figures["cold"] = cold.cost / cold.expected[0].all_events
+        for name in kinds:
+            score.kinds[name] = asker.kind(name, self._plan[name], expected[name])
+
+    def _keep(self, folder: Path, expected: dict[str, list[Expected]]) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        with open(folder / "searches.jsonl", "w") as file:
+            for kind, selections in self._plan.items():
+                for selection, each in zip(selections, expected[kind], strict=True):
+                    line = {"kind": kind, "search": selection.search(), "count": each.count}
+                    costs = {
+                        "loop_ms": round(1000 * each.loop, 3),
+                        "roofline_ms": round(1000 * each.roofline, 3),
+                    }
+                    print(json.dumps(line | costs), file=file)
+        with ExitStack() as stack, self._on_all_cores():
+            writer = None
+            for run in self._runs:
+                events = self._detector.events(range(run, run + 1))
+                writer = writer or stack.enter_context(
+                    pq.ParquetWriter(folder / "events.parquet", events.schema, use_dictionary=False)
+                )
+                writer.write_table(events)
+
+
+class Asker:
+    """Puts searches to a cluster, and gives up on those that take too long."""
+
+    def __init__(
+        self, cluster: LocalCluster, snapshot: Snapshot, patience: float, skims: bool = True
+    ) -> None:
+        self._cluster = cluster
+        self._snapshot = snapshot
+        self._patience = patience
+        self._skims = skims
+
+    def without_skims(self) -> "Asker":
+        return Asker(self._cluster, self._snapshot, self._patience, skims=False)
+
+    def kind(self, name: str, selections: Sequence[Selection], expected: list[Expected]) -> Kind:
+        searches = [selection.search() for selection in selections]
+        seconds, counts = meter.measure(self._cluster, [partial(self._count, search) for search in searches])
+        for search, count, each in zip(searches, counts, expected, strict=True):
+            require(count in (each.count, None), f"{json.dumps(search)} counts {each.count}, not {count}")
+        kind = Kind(
+            name,
+            [math.inf if count is None else cpu for cpu, count in zip(seconds, counts, strict=True)],
+            expected,
+        )
+        print(kind, flush=True)
+        return kind
+
+    def _count(self, search: Search) -> int | None:
+        def give_up(*_: object) -> None:
+            raise _GivenUp
+
+        signal.signal(signal.SIGALRM, give_up)
+        signal.setitimer(signal.ITIMER_REAL, self._patience)
+        try:
+            return self._snapshot.count(**search, skims=self._skims)
+        except _GivenUp:
             return None
-        history = History(cluster.config, "main", self._detector, self._runs)
-        with observatory.warmed_up(history, Namespace(seconds=seconds, **_TRAFFIC)) as busy:
-            return report.p99(observatory.seconds_of_small(busy.phase("  Mixed traffic")))
-
-    def _kind(self, name: str, turns: list[Selection], snapshot: Snapshot, cluster: LocalCluster) -> Kind:
-        ours, counts = [], []
-        for selection in turns:
-            seconds, count = meter.measure(
-                cluster, partial(_count, snapshot, selection, self._options.give_up)
-            )
-            ours.append(math.inf if count is None else seconds)
-            counts.append(count)
-            if count is None:
-                break
-        asked = turns[: len(counts)]
-        loops = [self._all_events, *[self._skim] * all(map(self._analyst.skim_serves, turns))]
-        stray, theirs = meter.stray(cluster, lambda: [_time_loop(loop, asked, counts) for loop in loops])
-        ours[0] += stray
-        skim = theirs[1] if theirs[1:] else []
-        return Kind(name, ours, theirs[0], skim, counts[-1])
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
 
 
 class _GivenUp(KeyboardInterrupt):
     pass
 
 
-def _count(snapshot: Snapshot, selection: Selection, patience: float) -> int | None:
-    def give_up(*_: object) -> None:
-        raise _GivenUp
-
-    signal.signal(signal.SIGALRM, give_up)
-    signal.setitimer(signal.ITIMER_REAL, patience)
-    try:
-        return snapshot.count(**selection.search())
-    except _GivenUp:
-        return None
-    finally:
-        signal.setitimer(signal.ITIMER_REAL, 0)
-
-
-def _time_loop(loop: EventLoop, turns: Sequence[Selection], counts: Sequence[int | None]) -> list[float]:
-    """CPU seconds for each turn."""
-    way = loop.faster_way(turns[0])
-    seconds = []
-    for selection, theirs in zip(turns, counts, strict=True):
-        start = time.process_time()
-        count = loop.count(selection, way)
-        seconds.append(time.process_time() - start)
-        require(theirs in (count, None), f"{json.dumps(selection.search())} counts {count}, not {theirs}")
-    return seconds
+def _is_dirty(described: Description) -> bool:
+    hot_hz = sum(spot["hz"] for spot in described["hot_spots"])
+    return bool(described["radioactivity_hz"] + 2 * described["radon_hz"] + hot_hz > _DIRTY_HZ)
 
 
 def _summary(described: Description) -> str:
@@ -255,9 +266,10 @@ def _summary(described: Description) -> str:
         f"{described['modules']} modules"
         if described["modules"]
         else f"radius {described['radius'] / 1000:.1f} m",
-        f"captures at {described['capture_energy']} MeV" + ", cut by hits" * bool(described["hits_per_mev"]),
+        f"captures at {described['capture_energy']} MeV" + ", hits" * bool(described["hits_per_mev"]),
         f"radioactivity {described['radioactivity_hz']:.0f} Hz",
         f"radon {described['radon_hz']:.2g} Hz",
+        f"outer muons {described['outer_hz']:.0f} Hz",
         f"{len(flags)} more flags on {sum(flag['share'] for flag in flags):.0%}",
         f"hot spots {sum(spot['hz'] for spot in described['hot_spots']):.0f} Hz",
         f"{len(bursts)} bursts, {sum(burst['seconds'] for burst in bursts):.0f} s in all",

@@ -24,7 +24,7 @@ using Rows = std::vector<Row>;
 
 struct Job {
   const void* const* columns;
-  const double* values;  // The cuts' limits.
+  const uint64_t* values;  // The bits of the cuts' limits.
   const Nanos* time;
   size_t rows;
   Nanos from;  // Prompts lie in [from, to].
@@ -130,7 +130,17 @@ class Cursor {
   size_t next_ = 0;
 };
 
-enum class Around { kPrompt, kEither, kSpan };
+// As a veto sees it. With shifts it is seen twice, each time with one member's time moved to the other's.
+struct Pair {
+  Row prompt;
+  Row delayed;
+  Nanos prompt_time;
+  Nanos delayed_time;
+  Nanos disorder = 0;  // Prompts come out of order by up to this.
+  bool far = false;    // It has been moved to the delayed event.
+};
+
+enum class Around { kPrompt, kDelayed, kEither, kSpan };
 
 template <class Events, class Where>
 struct Veto {
@@ -141,17 +151,55 @@ struct Veto {
   Where where;                         // Of a member and an event.
   Cursor<Events> far_cursor = cursor;  // For a delayed event whose window is apart from its prompt's.
 
-  // Prompts come out of order by up to `disorder`.
-  bool drops(const Nanos* time, Row prompt, Row delayed, Nanos disorder) {
-    const auto hit = [&](Cursor<Events>& events, Row first, Row last, Nanos slack) {
-      return events.any(first, time[first] + start, time[last] + end, slack,
-                        [&](Row row) { return row != prompt && row != delayed && where(first, row); });
+  bool drops(const Pair& pair) {
+    const auto hit = [&](bool far, Row member, Nanos from, Nanos to, Nanos slack) {
+      return (far ? far_cursor : cursor).any(member, from + start, to + end, slack, [&](Row row) {
+        return row != pair.prompt && row != pair.delayed && where(member, row);
+      });
     };
-    if (hit(cursor, prompt, around == Around::kSpan ? delayed : prompt, std::min(disorder, end - start)))
+    const Nanos last = around == Around::kSpan ? pair.delayed_time : pair.prompt_time;
+    if (around != Around::kDelayed &&
+        hit(pair.far, pair.prompt, pair.prompt_time, last, std::min(pair.disorder, end - start)))
       return true;
-    const bool apart = time[delayed] - time[prompt] > end - start;
-    return around == Around::kEither && hit(apart ? far_cursor : cursor, delayed, delayed, 0);
+    const bool apart = pair.far || pair.delayed_time - pair.prompt_time > end - start;
+    return (around == Around::kEither || around == Around::kDelayed) &&
+           hit(apart, pair.delayed, pair.delayed_time, pair.delayed_time, 0);
   }
+};
+
+// Keeps a pair only if an event comes up to `before` ahead of its prompt, and the last such passes `where`.
+template <class Events, class Where>
+struct Last {
+  Cursor<Events> cursor;
+  Nanos before;
+  Where where;
+
+  bool drops(const Pair& pair) {
+    bool kept = false;
+    cursor.any(pair.prompt, pair.prompt_time - before, pair.prompt_time, pair.disorder, [&](Row row) {
+      if (row == pair.prompt || row == pair.delayed) return false;
+      kept = where(pair.prompt, row);
+      return true;
+    });
+    return !kept;
+  }
+};
+
+// A further cut on the pair.
+template <class Passes>
+struct Filter {
+  Passes passes;
+
+  bool drops(const Pair& pair) {
+    return !passes(pair.prompt, pair.delayed, pair.delayed_time - pair.prompt_time);
+  }
+};
+
+// Their windows don't overlap.
+struct Shifts {
+  Nanos first;
+  Nanos step;  // 0 without shifts.
+  Nanos end;   // Of the window, unshifted.
 };
 
 // A thread keeps them from one chunk to the next.
@@ -170,8 +218,9 @@ struct Search {
   Prompt is_prompt;
   Delayed is_delayed;
   bool singles;
-  Nanos start;
-  Nanos end;
+  Nanos start;  // With shifts, of the first window.
+  Nanos end;    // With shifts, of the last.
+  Shifts shifts;
   Place place;  // An array of coordinates, perhaps empty.
   double most_squared;
   Early early;
@@ -198,18 +247,29 @@ struct Search {
 
   void drop_early(Rows& members, bool prompts) const {
     const auto apply = [&](auto veto) {
-      if (!prompts && veto.around == Around::kPrompt) return;
+      if (veto.around == (prompts ? Around::kDelayed : Around::kPrompt)) return;
       veto.around = Around::kPrompt;
-      std::erase_if(members, [&](Row row) { return veto.drops(job.time, row, row, 0); });
+      std::erase_if(members, [&](Row row) { return veto.drops({row, row, job.time[row], job.time[row]}); });
     };
     std::apply([&](const auto&... vetoes) { (apply(vetoes), ...); }, early);
   }
 
+  bool dropped(const Pair& pair) {
+    const auto any = [&](auto&... vetoes) { return (vetoes.drops(pair) || ...); };
+    return (!early_done && std::apply(any, early)) || std::apply(any, late);
+  }
+
   void add(Row prompt, Row delayed) {
-    const auto vetoed = [&](auto&... vetoes) {
-      return (vetoes.drops(job.time, prompt, delayed, end - start) || ...);
-    };
-    if ((!early_done && std::apply(vetoed, early)) || std::apply(vetoed, late)) return;
+    const Nanos from = job.time[prompt];
+    const Nanos to = job.time[delayed];
+    if (shifts.step == 0) {
+      if (dropped({prompt, delayed, from, to, end - start})) return;
+    } else {
+      const Nanos shift = shifts.first + (to - from - start) / shifts.step * shifts.step;
+      if (to - from - shift > shifts.end || dropped({prompt, delayed, from + shift, to, shifts.end, true}) ||
+          dropped({prompt, delayed, from, to - shift, end - start}))
+        return;
+    }
     ++count;
     if (job.take != nullptr) pairs.insert(pairs.end(), {prompt, delayed});
   }
@@ -250,11 +310,12 @@ struct Search {
       if (delayed.empty()) return;
       drop_early(prompts, true);
       gather(buffers);
-      early_done = true;
+      early_done = shifts.step == 0;
     }
 
     const size_t size = prompts.size();
-    const bool no_vetoes_left = std::tuple_size_v<Late> == 0 && (std::tuple_size_v<Early> == 0 || early_done);
+    const bool no_vetoes_left =
+        shifts.step == 0 && std::tuple_size_v<Late> == 0 && (std::tuple_size_v<Early> == 0 || early_done);
     size_t low = 0;
     size_t high = 0;
     for (const Row row : delayed) {

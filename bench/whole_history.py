@@ -53,7 +53,7 @@ def run(options: Namespace) -> None:
         print(f"{sum(run['rows'] for run in db.runs()):,} entries", flush=True)
         for name in options.searches:
             kind, target = CASES[name]
-            turns = [forms[kind][0].varied(random) for _ in range(1 + options.turns)]
+            turns = [random.choice(forms[kind]) for _ in range(1 + options.turns)]
             first, *later = [ask(name, form, snapshot, audit, (loaded.start, loaded.end)) for form in turns]
             report.at_most(f"{name}, first", [first], max(5, target), "s")
             if later:

@@ -1,209 +1,304 @@
-"""Searches drawn at random to suit a detector. docs/benchmarks.md describes each kind."""
+"""Searches drawn afresh to suit a detector, each as another analyst would write it."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from random import Random
 
-import numpy as np
-
+from bench.harness.cuts import Bits, Curve, Cut, Either, Named, Not, Range, Term
 from bench.harness.detector import SECOND, Description
-from bench.harness.event_loop import Columns
 from bench.harness.searches import MILLISECOND
-from bench.harness.selection import MUON, Bits, Cut, Range, Selection, Veto
+from bench.harness.selection import After, Around, Selection, Shifts, Veto
 
-_GOOD_TRACK, _BAD_TRACK, _SHOWERING, _SOURCE = (("flags", bit) for bit in (2, 4, 8, 16))
-_MUON_HZ = 3.6  # That cross the detector.
-_HEAVY = Range("shape", 0.225, 0.5)
+_MUON, _GOOD_TRACK, _BAD_TRACK, _SHOWERING, _SOURCE = (Bits("flags", bit) for bit in (1, 2, 4, 8, 16))
+_CROSSING = Bits("flags", 6)
+_CROSSING_HZ = 3.6
+_LONGEST_BURST_SCOPE = 2 * SECOND
 
 
 class Analyst:
+    """One analyst's habits. Each method draws a search with limits of its own."""
+
     def __init__(self, detector: Description, random: Random) -> None:
         self._detector = detector
         self._random = random
-        self._scale: float = detector["length_scale"]
         self._modules: int = detector["modules"]
-        self._quality_hz = {
-            (flag["column"], 1 << flag["bit"]): flag["share"] * detector["hz"]
+        self._shaped = "shape" in detector["columns"]
+        self._flag_hz = {
+            Bits(flag["column"], 1 << flag["bit"]): flag["share"] * detector["hz"]
             for flag in detector["quality_flags"]
         }
-        # An analyst's skim keeps the flagged events, and these.
-        self._skimmed = self._size(min(0.5, 0.8 * detector["capture_energy"]), 0)
-
-    def skim(self, events: Columns) -> Columns:
-        kept = events[self._skimmed.column] >= self._skimmed.low
-        for column in {"flags", *(column for column, _ in self._quality_hz)}:
-            kept |= events[column] != 0
-        rows = np.flatnonzero(kept)
-        return {name: values[rows] for name, values in events.items()}
-
-    def skim_serves(self, selection: Selection) -> bool:
-        def above(part: Range) -> bool:
-            return part.column == self._skimmed.column and part.low > self._skimmed.low
-
-        return all(cut.any_of or any(map(above, cut.ranges)) for cut in selection.cuts())
+        self._per_mev: float = detector["hits_per_mev"] * self._chance(0.5)
+        self._muon: Term = Named("muon", _MUON) if self._chance(0.5) else _MUON
+        # Where an outer detector triggers often, only a muon that crosses makes neutrons.
+        self._parent = Cut(_CROSSING if detector["outer_hz"] else self._muon)
+        self._checked = [flag for flag in self._flag_hz if self._chance(0.75)]
 
     def standard(self) -> Selection:
-        """Reactor antineutrinos, with two to five vetoes on flags, isolation and a veto on neutrons."""
+        """Reactor antineutrinos, with two to eight vetoes in any order."""
         random = self._random
         others = self._flag_vetoes()
-        vetoes = [self._after_muon(), *random.sample(others, min(len(others), random.randint(1, 4)))]
-        flags = [veto.events.any_of for veto in vetoes if veto.events.any_of]
-        clean = self._clean().without(flags)
-        window = round(5 * self._detector["capture_nanos"])
-        isolation = Cut((self._size(random.uniform(0.7, 2), 12),)).without(clean.none_of)
-        vetoes += [Veto("isolation", isolation, (-window, window), "span"), self._near_neutron()]
-        prompt, delayed = (
-            replace(clean, ranges=(self._size(0.7, 12),)),
-            replace(clean, ranges=self._capture()),
+        vetoes = [self._after_muon(), *random.sample(others, min(len(others), random.randint(1, 3)))]
+        window = random.choice([0, 1000, 5000]), round(self._moved(5 * self._detector["capture_nanos"]))
+        vetoes += [self._isolation(window[1])] * self._chance(0.75)
+        vetoes += [self._near_neutron()] * self._chance(0.6)
+        vetoes += [] if self._modules or self._chance(0.3) else self._near_tracks()
+        random.shuffle(vetoes)
+        volume = self._volume()
+        prompt = self._member(self._size(self._moved(0.7), self._moved(12)), *volume)
+        delayed = self._member(*self._capture(), *volume * self._chance(0.75))
+        selection = self._within(1500, Selection(prompt, delayed, window, vetoes=tuple(vetoes)))
+        drifts = selection.distance and self._chance(0.15)
+        return (
+            replace(selection, drift=round(self._moved(3) * window[1] / selection.distance))
+            if drifts
+            else selection
         )
-        start = random.choice([0, 1000, 5000])
-        return self._within(1500, Selection(prompt, delayed, (start, window), vetoes=tuple(vetoes)))
-
-    def off_time(self, standard: Selection) -> Selection:
-        """Without a distance to thin them out, a short window has accidentals enough."""
-        width = 20 * MILLISECOND if self._modules else 2 * SECOND
-        vetoes = (
-            replace(veto, around="either") if veto.around == "span" else veto for veto in standard.vetoes
-        )
-        return replace(standard, window=(2 * SECOND, 2 * SECOND + width), vetoes=tuple(vetoes))
-
-    def bi_po(self) -> Selection:
-        clean = self._clean()
-        alpha = (self._size(0.7, 1.1), *[_HEAVY] * ("shape" in self._detector["columns"]))
-        prompt, delayed = replace(clean, ranges=(self._size(1.25, 3.5),)), replace(clean, ranges=alpha)
-        return self._within(1000, Selection(prompt, delayed, (400, MILLISECOND)))
 
     def low_threshold(self) -> Selection:
-        clean = self._clean()
         low, other = self._log_uniform(0.1, 0.5), self._log_uniform(0.1, 0.6)
-        prompt = replace(clean, ranges=(self._size(low, 3.5),))
-        delayed = replace(clean, ranges=(self._size(other, other * self._random.uniform(1.3, 3)),))
-        window = 0, round(self._log_uniform(0.001 if self._modules else 0.1, 3) * MILLISECOND)
-        return self._within(self._log_uniform(200, 800), Selection(prompt, delayed, window))
+        volume = self._volume()
+        prompt = self._member(self._size(low, self._moved(3.5)), *volume)
+        delayed = self._member(self._size(other, other * self._random.uniform(1.3, 3)), *volume)
+        window = 0, round(self._log_uniform(0.001, 0.03) * MILLISECOND * (1 if self._modules else 100))
+        vetoes = (self._after_muon(),) * self._chance(0.5)
+        return self._within(self._log_uniform(250, 600), Selection(prompt, delayed, window, vetoes=vetoes))
 
-    def any_column(self) -> Selection:
-        """Neither member has a cut on the column that the standard search goes by."""
-        clean = replace(self._clean(), radius=None)
-        prompt, other = (replace(clean, ranges=(self._other_range(),)) for _ in range(2))
-        window = 0, round(self._log_uniform(0.001, 1) * MILLISECOND)
-        distance = self._log_uniform(300, 3000)
-        delayed = prompt if self._modules else self._random.choice([prompt, other])
-        return self._within(distance, Selection(prompt, delayed, window))
-
-    def far(self) -> Selection:
-        """The standard search within up to 10 m or any distance, and a window up to ten times as long."""
-        standard = self.standard()
-        distance = self._length(self._log_uniform(3000, 10_000)) if self._random.random() < 0.7 else None
-        window = 0, round(standard.window[1] * self._log_uniform(1, 10))
-        return replace(standard, window=window, distance=standard.distance and distance, same_module=False)
-
-    def long_window(self) -> Selection:
-        """Decays of up to 20 s. The longer the window, the higher the energies."""
-        end = round(self._log_uniform(0.03, 20) * SECOND)
-        member = replace(self._clean(), ranges=(self._size(3.5 + 0.4 * math.log(end / 0.03 / SECOND), 15),))
-        return self._within(
-            self._log_uniform(500, 3000), Selection(member, member, (0, end), vetoes=(self._after_muon(),))
-        )
-
-    def muon_followers(self) -> Selection:
-        delayed = Cut((self._size(self._random.uniform(2.7, 4.4), 12),)).without([("flags", 1), _SOURCE])
-        return Selection(MUON, delayed, (20_000, 2 * MILLISECOND))
+    def bi_po(self) -> Selection:
+        volume = self._volume()
+        prompt = self._member(self._size(self._moved(1.25), self._moved(3.5)), *volume)
+        delayed = self._member(self._peak(0.85), *self._heavy(), *volume)
+        window = round(self._moved(400)), round(self._moved(MILLISECOND))
+        vetoes = (self._after_muon(),) * self._chance(0.5)
+        return self._within(1000, Selection(prompt, delayed, window, vetoes=vetoes))
 
     def singles(self) -> Selection:
-        prompt = replace(self._clean(), ranges=(self._size(self._random.uniform(3, 6), 12),))
-        vetoes = self._after_muon(), self._random.choice(self._flag_vetoes())
+        prompt = self._member(self._size(self._moved(4.5), self._moved(12)), *self._volume())
+        vetoes = [self._after_muon(), self._random.choice(self._flag_vetoes())]
+        self._random.shuffle(vetoes)
         return Selection(prompt, vetoes=tuple(replace(veto, around="prompt") for veto in vetoes))
 
-    def capture_peak(self) -> Selection:
-        return Selection(replace(self._clean(), ranges=self._capture()))
+    def muon_followers(self) -> Selection:
+        sizes = self._capture() if self._chance(0.5) else [self._size(self._moved(3.5), self._moved(12))]
+        window = round(self._moved(20_000)), round(self._moved(2 * MILLISECOND))
+        muons = self._random.choice([Cut(self._muon), Cut(_CROSSING)])
+        same_module = bool(self._modules) and self._chance(0.5)
+        return Selection(muons, self._member(*sizes), window, same_module=same_module)
 
-    def sweep(self, steps: int) -> list[Selection]:
-        """The standard search, with one limit moving from tight to loose."""
-        base = self.standard()
+    def lithium(self) -> Selection:
+        """Pairs soon after the last muon that crossed, and near its track."""
+        selection = self.standard()
+        last = Veto("muon", Cut(_CROSSING), (-round(self._moved(SECOND)), 0), "prompt")
+        if not self._modules:
+            last = replace(last, events=Cut(_GOOD_TRACK), where="near its track", distance=self._length(3000))
+        prompt = self._member(self._size(self._moved(3), self._moved(12)), *self._volume())
+        return replace(selection, prompt=prompt, vetoes=(self._after_muon(),), last=last)
+
+    def off_time(self) -> Selection:
+        """Without a distance to thin them out, a short window has accidentals enough."""
+        start, width = self._random.choice([(2 * SECOND, 2 * SECOND), (SECOND // 5, SECOND)])
+        start, width = round(self._moved(start)), round(self._moved(width / (100 if self._modules else 1)))
+        selection = self._isolated()
+        vetoes = (
+            replace(veto, around="either") if veto.around == "span" else veto for veto in selection.vetoes
+        )
+        return replace(selection, window=(start, start + width), vetoes=tuple(vetoes), drift=0)
+
+    def shifts(self, number: int | None = None) -> Selection:
+        selection = self._isolated()
+        step = round(selection.window[1] * self._random.uniform(1.05, 2))
+        number = number or round(self._log_uniform(5, 20) if self._modules else self._log_uniform(100, 1000))
+        vetoes = tuple(replace(veto, written="veto") for veto in selection.vetoes)
+        return replace(selection, vetoes=vetoes, shifts=Shifts(round(self._moved(2 * SECOND)), step, number))
+
+    def dense(self) -> Selection:
+        """Of the order of one pair for every ten events."""
+        prompt, delayed = (self._member(self._size(self._moved(0.2), self._moved(12))) for _ in range(2))
+        window = 0, round(self._moved(MILLISECOND))
+        return self._within(
+            self._detector["radius"] / self._detector["length_scale"], Selection(prompt, delayed, window)
+        )
+
+    def in_burst(self) -> Selection | None:
+        """A search of some kind, with or without its vetoes, in the start of the longest burst."""
+        if not self._detector["bursts"]:
+            return None
+        burst = max(self._detector["bursts"], key=lambda burst: burst["seconds"])
+        times = burst["time"], burst["time"] + min(_LONGEST_BURST_SCOPE, round(burst["seconds"] * SECOND))
+        analyst = _SourceAnalyst(self._detector, self._random) if burst["kind"] == "source" else self
+        selection = self._random.choice([analyst.standard, analyst.standard, analyst.low_threshold])()
+        return replace(selection, times=times, vetoes=selection.vetoes * self._chance(0.6))
+
+    def capture_peak(self) -> Selection:
+        return Selection(self._member(*self._capture(), *self._volume()))
+
+    def sweep(self, base: Selection, steps: int) -> list[Selection]:
+        """A script's searches: one limit of a pair search moves from tight to loose."""
+        start, end = base.window
+
+        def threshold(factor: float) -> Selection:
+            terms = (
+                replace(term, low=round(term.low / factor, 4 if term.column == "energy" else None))
+                if isinstance(term, Range)
+                else term
+                for term in base.prompt.terms
+            )
+            return replace(base, prompt=Cut(*terms))
+
         changes: list[Callable[[float], Selection]] = [
-            lambda k: replace(base, prompt=replace(base.prompt, ranges=(self._size(1.6 - 1.05 * k, 12),))),
-            lambda k: replace(base, window=(base.window[0], round(base.window[1] * (0.4 + 2.6 * k)))),
+            lambda factor: replace(base, window=(start, start + round((end - start) * factor)))
         ]
-        if base.distance:
-            changes.append(lambda k: replace(base, distance=self._length(500 + 3000 * k)))
+        changes += [threshold] * any(isinstance(term, Range) for term in base.prompt.terms)
+        changes += [lambda factor: replace(base, distance=round(base.distance * factor, 2))] * bool(
+            base.distance
+        )
         change = self._random.choice(changes)
-        return [change(step / (steps - 1)) for step in range(steps)]
+        return [change(0.6 + 0.6 * step / (steps - 1)) for step in range(steps)]
+
+    def _chance(self, share: float) -> bool:
+        return self._random.random() < share
 
     def _log_uniform(self, low: float, high: float) -> float:
         return low * math.pow(high / low, self._random.random())
 
-    def _length(self, millimetres: float) -> float:
-        return round(millimetres * self._scale, 2)
+    def _moved(self, usual: float) -> float:
+        """By 5 to 40%, up or down."""
+        return usual * math.pow(self._random.uniform(1.05, 1.4), self._random.choice([-1, 1]))
+
+    def _length(self, usual: float) -> float:
+        return round(self._moved(usual) * float(self._detector["length_scale"]), 2)
+
+    def _signs(self) -> tuple[str, str]:
+        return self._random.choice([("<=", "<="), ("<", "<"), ("<=", "<")])
 
     def _size(self, low: float, high: float) -> Range:
-        """A range of energies, in hits where the detector counts them."""
-        if per_mev := self._detector["hits_per_mev"]:
-            return Range("hits", round(low * per_mev), round(high * per_mev))
-        return Range("energy", round(low, 4), round(high, 4))
+        """A range of energies, or of the hits that they give."""
+        if self._per_mev:
+            return Range("hits", round(low * self._per_mev), round(high * self._per_mev), self._signs())
+        return Range("energy", round(low, 4), round(high, 4), self._signs())
 
-    def _capture(self) -> tuple[Range, ...]:
-        peak = self._detector["capture_energy"]
-        if "shape" in self._detector["columns"]:
-            return self._size(0.86 * peak, 1.14 * peak), _HEAVY
-        return (self._size(6, 12) if peak > 6 else self._size(1.9, 2.5),)
+    def _peak(self, energy: float) -> Range:
+        return self._size(energy * self._random.uniform(0.72, 0.92), energy * self._random.uniform(1.08, 1.4))
 
-    def _clean(self) -> Cut:
-        """No muon, source or wall; and none of about three quarters of the quality flags."""
-        flags = [flag for flag in self._quality_hz if self._random.random() < 0.75]
-        radius = (
-            None
-            if self._modules
-            else self._detector["radius"] - self._length(self._random.uniform(500, 1200))
+    def _capture(self) -> list[Term]:
+        peak = self._peak(self._detector["capture_energy"])
+        return [
+            Either((peak, self._size(4.4, self._moved(6.3)))) if self._chance(0.3) else peak,
+            *self._heavy(),
+        ]
+
+    def _heavy(self) -> list[Term]:
+        """A box or a curve around the pulse shapes of alphas and captures."""
+        if not self._shaped:
+            return []
+        shape, rise, slope = (round(self._moved(usual), 4) for usual in (0.07, 1.6, 0.02))
+        corner = round(0.3 - shape, 4), round(7 - rise, 4)
+        forms: list[list[Term]] = [
+            [
+                Range("shape", corner[0], 0.3 + 2 * shape, self._signs()),
+                Range("rise", corner[1], 7 + 2 * rise),
+            ],
+            [Curve("no corner", corner)],
+            [Curve("ellipse", (0.3, round(0.7 / shape**2, 2), 7, round(0.7 / rise**2, 4)))],
+            [Curve("line", (slope, round(0.3 - shape + 6.5 * slope, 4)))],
+        ]
+        return self._random.choice(forms)
+
+    def _volume(self) -> list[Term]:
+        """It keeps away from the wall, where the radioactivity is."""
+        if self._modules:
+            return []
+        radius = round(self._detector["radius"] - self._length(self._random.choice([500, 1200])), 2)
+        sphere = Curve("sphere", (radius,))
+        plugs = Curve(
+            "no plugs", (round(self._moved(0.15) * radius), round(self._random.uniform(0.8, 0.95) * radius))
         )
-        return Cut(radius=radius and round(radius, 2)).without([("flags", 1), _SOURCE, *flags])
+        angle = self._random.uniform(0.5, 0.9)
+        cylinder = Curve("cylinder", (round(radius * math.cos(angle)), round(radius * math.sin(angle))))
+        forms: list[list[Term]] = [[sphere], [sphere], [sphere], [sphere, plugs], [cylinder]]
+        return self._random.choice(forms)
+
+    def _unwanted(self) -> list[Bits]:
+        return [_SOURCE, *self._checked]
+
+    def _member(self, *terms: Term) -> Cut:
+        """Also no muon, source, or flag that this analyst checks."""
+        masks = _merged(self._unwanted() + [_MUON] * (self._muon == _MUON))
+        clean: list[Term] = [Not(bits, as_word=self._chance(0.3)) for bits in masks]
+        if len(masks) > 1 and self._chance(0.3):
+            clean = [Not(Either(tuple(masks)))]
+        all_terms = [*terms, *clean, *[Not(self._muon)] * (self._muon != _MUON)]
+        if self._chance(0.5):
+            self._random.shuffle(all_terms)
+        return Cut(*all_terms)
 
     def _within(self, distance: float, selection: Selection) -> Selection:
         if self._modules:
             return replace(selection, same_module=True)
         return replace(selection, distance=self._length(distance))
 
-    def _other_range(self) -> Range:
-        random, radius = self._random, self._detector["radius"]
-        choices = [Range("energy", round(self._log_uniform(0.3, 1), 4), 12)] * bool(
-            self._detector["hits_per_mev"]
+    def _around(self) -> Around:
+        arounds: list[Around] = ["either", "either", "prompt", "delayed"]
+        return self._random.choice(arounds)
+
+    def _isolated(self) -> Selection:
+        """With isolation around each member, without which a burst has billions of accidentals."""
+        selection = self.standard()
+        vetoes = [veto for veto in selection.vetoes if veto.name != "isolation"]
+        isolation = replace(self._isolation(selection.window[1]), around="either")
+        vetoes.insert(self._random.randint(0, len(vetoes)), isolation)
+        return replace(selection, vetoes=tuple(vetoes))
+
+    def _isolation(self, usual: int) -> Veto:
+        events = self._member(
+            self._size(self._random.choice([self._moved(0.8), self._moved(2)]), self._moved(12))
         )
-        choices += [_HEAVY] * ("shape" in self._detector["columns"])
-        if self._modules:
-            module = random.randrange(self._modules)
-            return random.choice([*choices, Range("module", module, module)])
-        low = radius * random.uniform(-1, 0.7)
-        return random.choice(
+        before, after = (round(self._moved(usual)) for _ in range(2))
+        return Veto("isolation", events, (-before, after), "span" if self._chance(0.7) else "either")
+
+    def _after_muon(self) -> Veto:
+        usual = min(1.5 * MILLISECOND, 0.15 * SECOND / (_CROSSING_HZ + self._detector["outer_hz"]))
+        window = -round(self._moved(usual)), self._random.choice([0, 0, 2000])
+        veto = Veto("after a muon", Cut(self._muon), window, self._around())
+        return self._random.choice(
             [
-                *choices,
-                Range(random.choice("xyz"), round(low), round(low + radius * random.uniform(0.1, 0.3))),
+                veto,
+                veto,
+                veto,
+                replace(veto, around="span"),
+                replace(veto, written="class"),
+                replace(veto, written="near"),
             ]
         )
 
-    def _after_muon(self) -> Veto:
-        return Veto("after a muon", MUON, (-round(self._random.uniform(1, 5) * MILLISECOND), 0))
-
     def _flag_vetoes(self) -> list[Veto]:
         """One for each flag but the muon's, with a window that costs up to a tenth of the live time."""
-        rates: dict[Bits, float] = {
-            _BAD_TRACK: 0.01 * _MUON_HZ,
-            _SHOWERING: self._detector["showering_share"] * _MUON_HZ,
+        rates = {
+            _BAD_TRACK: 0.01 * _CROSSING_HZ,
+            _SHOWERING: self._detector["showering_share"] * _CROSSING_HZ,
         }
         vetoes = []
-        for flag, hz in (rates | self._quality_hz).items():
-            before = round(min(20, self._log_uniform(0.002, 0.1) / hz) * SECOND)
+        for flag, hz in (rates | {flag: self._flag_hz[flag] for flag in self._checked}).items():
+            before = round(min(self._moved(14), self._log_uniform(0.002, 0.1) / hz) * SECOND)
             after = self._random.choice([0, min(before, 2000), min(before, MILLISECOND)])
-            around = self._random.choice([Veto.around, "prompt"])
-            vetoes.append(Veto(f"{flag[0]} {flag[1]:#x}", Cut(any_of=flag), (-before, after), around))
-        if not self._modules:
-            distance = self._length(self._random.uniform(1000, 3000))
-            before = round(min(1.2, 0.15 / _MUON_HZ * (self._detector["radius"] / distance) ** 2) * SECOND)
+            vetoes.append(Veto(f"{flag.column} {flag.mask:#x}", Cut(flag), (-before, after), self._around()))
+        return vetoes
+
+    def _near_tracks(self) -> list[Veto]:
+        """One cylinder, or two of which the wider lasts less long."""
+        vetoes = []
+        for name, usual, longest in self._random.choice(
+            [[("", 3000, 1.2)], [("", 1000, 0.6), (", wide", 4000, 0.1)]]
+        ):
+            distance = self._length(usual)
+            seconds = min(longest, 0.1 / _CROSSING_HZ * (self._detector["radius"] / distance) ** 2)
+            window = -round(self._moved(seconds) * SECOND), 0
             vetoes.append(
                 Veto(
-                    "near a track",
-                    Cut(any_of=_GOOD_TRACK),
-                    (-before, 0),
-                    "prompt",
+                    f"near a track{name}",
+                    Cut(_GOOD_TRACK),
+                    window,
+                    self._around(),
                     "near its track",
                     distance,
                 )
@@ -211,12 +306,39 @@ class Analyst:
         return vetoes
 
     def _near_neutron(self) -> Veto:
-        ranges = self._capture() if "shape" in self._detector["columns"] else (self._size(1.5, 20),)
-        events = Cut(ranges).without([("flags", 1)])
-        before = 1200 * MILLISECOND if self._scale == 1 and not self._modules else 400 * MILLISECOND
-        veto = Veto("near a neutron", events, (-before, 0), after_muon=(20_000, 2 * MILLISECOND))
-        return (
-            replace(veto, where="same module")
-            if self._modules
-            else replace(veto, where="near", distance=self._length(3000))
-        )
+        sizes = self._capture() if self._shaped else [self._size(self._moved(1.5), self._moved(20))]
+        roomy = self._detector["radius"] > 10_000 and not self._modules
+        window = -round(self._moved(1.2 if roomy else 0.4) * SECOND), 0
+        after = After(self._parent, (-round(self._moved(2 * MILLISECOND)), -round(self._moved(20_000))))
+        veto = Veto("near a neutron", Cut(*sizes, Not(self._muon)), window, self._around(), after=after)
+        if self._modules:
+            return replace(veto, where="same module")
+        return replace(veto, where="near", distance=self._length(3000))
+
+
+class _SourceAnalyst(Analyst):
+    """Wants the events of a calibration source."""
+
+    def _unwanted(self) -> list[Bits]:
+        return list(self._checked)
+
+
+def _merged(flags: Iterable[Bits]) -> list[Bits]:
+    masks: dict[str, int] = {}
+    for flag in flags:
+        masks[flag.column] = masks.get(flag.column, 0) | flag.mask
+    return [Bits(column, mask) for column, mask in masks.items()]
+
+
+KINDS: dict[str, Callable[[Analyst], Selection | None]] = {
+    "standard": Analyst.standard,
+    "low-threshold": Analyst.low_threshold,
+    "bi-po": Analyst.bi_po,
+    "singles": Analyst.singles,
+    "muon-followers": Analyst.muon_followers,
+    "li-9": Analyst.lithium,
+    "off-time": Analyst.off_time,
+    "shifts": Analyst.shifts,
+    "dense": Analyst.dense,
+    "burst": Analyst.in_burst,
+}

@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -15,16 +15,17 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from bench.harness import setup
-from bench.harness.answers import Times
+from bench.harness.answers import Times, require
+from bench.harness.cuts import CURVES, Bits, Curve, Cut, Either, Named, Not, Range, Term
 from bench.harness.detector import Detector
 from bench.harness.searches import CHECKOUT
-from bench.harness.selection import MUON, Cut, Selection, Veto
-from bench.harness.sql_cuts import float32_limit
+from bench.harness.selection import After, Selection, Veto
 
 Columns = dict[str, NDArray[Any]]
 
 WAYS = range(2)  # By lists of both members; or by walking back from each delayed event.
 _NEVER = 2**62
+_OFFSET = {axis: f"(double({axis}[m]) - {axis}[i])" for axis in "xyz"}  # Between two rows.
 _COMPILER = (
     "g++ -std=c++23 -O3 -march=native -ffp-contract=off -fno-math-errno -shared -fPIC -pthread -x c++ -"
 )
@@ -34,7 +35,7 @@ _Take = ctypes.CFUNCTYPE(None, ctypes.POINTER(ctypes.c_uint32), ctypes.c_size_t)
 class _Job(ctypes.Structure):
     _fields_ = (
         ("columns", ctypes.POINTER(ctypes.c_void_p)),
-        ("values", ctypes.POINTER(ctypes.c_double)),
+        ("values", ctypes.POINTER(ctypes.c_uint64)),
         ("time", ctypes.c_void_p),
         ("rows", ctypes.c_size_t),
         ("first", ctypes.c_int64),
@@ -55,7 +56,9 @@ def generated(detector: Detector, parts: Sequence[range]) -> Columns:
     """The events of each range of runs, one range after another."""
     with ThreadPoolExecutor(setup.cores()) as pool:
         made = list(pool.map(lambda runs: columns_of(detector.batches(runs)), parts))
-    return {name: np.concatenate([part.pop(name) for part in made]) for name in list(made[0])}
+        names = list(made[0])
+        joined = pool.map(lambda name: np.concatenate([part.pop(name) for part in made]), names)
+        return dict(zip(names, joined, strict=True))
 
 
 class EventLoop:
@@ -74,6 +77,17 @@ class EventLoop:
         with ThreadPoolExecutor(setup.cores()) as pool:
             list(pool.map(_compiled, {_Source(selection, self._types).text for selection in selections}))
 
+    def timed(self, selection: Selection) -> tuple[float, int]:
+        """The CPU seconds of the faster way, and the count."""
+        seconds, counts = [], set()
+        for way in WAYS:
+            call = self._call(selection, way, _Take())
+            start = time.process_time()
+            counts.add(call())
+            seconds.append(time.process_time() - start)
+        require(len(counts) == 1, f"the loop's ways agree on {selection.search()}")
+        return min(seconds), counts.pop()
+
     def faster_way(self, selection: Selection) -> int:
         def cost(way: int) -> float:
             start = time.process_time()
@@ -84,27 +98,27 @@ class EventLoop:
         return min(WAYS, key=cost)
 
     def count(self, selection: Selection, way: int = 0) -> int:
-        return self._run(selection, way, _Take())
+        return self._call(selection, way, _Take())()
 
     def times(self, selection: Selection, way: int = 0) -> Times:
         parts = [np.empty(0, np.uint32)]
-        self._run(
+        self._call(
             selection,
             way,
             _Take(lambda rows, size: parts.append(np.ctypeslib.as_array(rows, (size,)).copy())),
-        )
+        )()
         pairs = np.concatenate(parts).reshape(-1, 2)
         pairs = pairs[np.lexsort(pairs.T[::-1])]
         times: Times = self.columns["time"][pairs if selection.delayed else pairs[:, :1]]
         return times
 
-    def _run(self, selection: Selection, way: int, take: object) -> int:
+    def _call(self, selection: Selection, way: int, take: object) -> Callable[[], int]:
         source = _Source(selection, self._types)
         times = self.columns["time"]
         start, end = selection.times or (0, _NEVER)
         job = _Job(
             (ctypes.c_void_p * len(self.columns))(*(values.ctypes.data for values in self.columns.values())),
-            (ctypes.c_double * len(source.values))(*source.values),
+            (ctypes.c_uint64 * len(source.values))(*source.values),
             times.ctypes.data,
             len(times),
             start,
@@ -113,7 +127,7 @@ class EventLoop:
             way == 0,
             take,
         )
-        return _compiled(source.text)(ctypes.byref(job))
+        return partial(_compiled(source.text), ctypes.byref(job))
 
 
 @cache
@@ -130,25 +144,39 @@ class _Source:
     """The limits are in `values`, so that searches of one form have the same `text`."""
 
     def __init__(self, selection: Selection, types: Mapping[str, np.dtype[Any]]) -> None:
-        self.values: list[float] = []
+        self.values: list[int] = []
         self._types = types
         self._lines = [
             f"const auto* {name} = static_cast<const {self._type(name)}*>(job.columns[{i}]);"
             for i, name in enumerate(types)
         ]
-        vetoes = sorted(selection.vetoes, key=lambda veto: (veto.after_muon is not None, veto.where))
+        vetoes = sorted(
+            selection.vetoes, key=lambda veto: (veto.after is not None, veto.where, -veto.window[0])
+        )
         early = [veto for veto in vetoes if _may_go_first(veto, selection)]
+        late = [self._veto(veto) for veto in vetoes if veto not in early]
+        if selection.drift:
+            drift, distance = (
+                self._value("double", limit) for limit in (selection.drift, selection.distance)
+            )
+            passes = f"std::sqrt({_squares(_OFFSET.values())}) + dt / {drift} <= {distance}"
+            late.insert(0, f"loop::Filter{{[=](size_t m, size_t i, int64_t dt) {{ return {passes}; }}}}")
+        if last := selection.last:
+            before = self._value("int64_t", -last.window[0])
+            late.insert(0, f"loop::Last{{{self._cursor(last)}, {before}, {self._where(last)}}}")
         axes = "xyz" if selection.distance else ["module"] * selection.same_module
         place = ", ".join(f"double({axis}[i])" for axis in axes)
+        first, step, _ = selection.shifts or (0, 0, 1)
         parts = [
             self._cut(selection.prompt),
             self._cut(selection.delayed or selection.prompt),
             "false" if selection.delayed else "true",
-            *(self._value("int64_t", limit) for limit in selection.window),
+            *(self._value("int64_t", limit) for limit in selection.reach),
+            f"{{{', '.join(self._value('int64_t', limit) for limit in (first, step, selection.window[1]))}}}",
             f"[=](size_t i) {{ return std::array<double, {len(axes)}>{{{place}}}; }}",
-            self._value("double", _most_squared(selection.distance or 0)),
+            self._value("double", _most_squared(selection.distance)),
             f"std::make_tuple({', '.join(map(self._veto, early))})",
-            f"std::make_tuple({', '.join(self._veto(veto) for veto in vetoes if veto not in early)})",
+            f"std::make_tuple({', '.join(late)})",
         ]
         body = "\n".join([*self._lines, f"return loop::run(loop::Search{{job, {', '.join(parts)}}});"])
         self.text = (
@@ -159,59 +187,79 @@ class _Source:
         return "float" if self._types[column] == np.float32 else f"{self._types[column]}_t"
 
     def _value(self, kind: str, value: float) -> str:
-        self._lines.append(f"const {kind} v{len(self.values)} = job.values[{len(self.values)}];")
-        self.values.append(value)
-        return f"v{len(self.values) - 1}"
+        name, bits = f"v{len(self.values)}", f"job.values[{len(self.values)}]"
+        floating = kind in ("float", "double")
+        self._lines.append(f"const {kind} {name} = {f'std::bit_cast<double>({bits})' if floating else bits};")
+        self.values.append(int(np.float64(value).view(np.uint64)) if floating else int(value) % 2**64)
+        return name
 
-    def _cut(self, cut: Cut, after_muon: tuple[int, int] | None = None) -> str:
-        tests = []
-        for part in cut.ranges:
-            kind = self._type(part.column)
-            limits = (
-                (float32_limit(part.low, True), float32_limit(part.high, False))
-                if kind == "float"
-                else (part.low, part.high)
-            )
-            low, high = (self._value(kind, limit) for limit in limits)
-            tests.append(f"({part.column}[i] >= {low}) & ({part.column}[i] <= {high})")
-        tests += [f"({column}[i] & {mask:#x}U) != 0" for column, mask in filter(None, [cut.any_of])]
-        tests += [f"({column}[i] & {mask:#x}U) == 0" for column, mask in cut.none_of]
-        if cut.radius:
-            inside = self._value("double", _most_squared(math.nextafter(cut.radius, 0)))
-            tests.append(f"{_squares(f'double({axis}[i])' for axis in 'xyz')} <= {inside}")
-        rest = " & ".join(f"({test})" for test in tests[1:]) or "true"
+    def _test(self, term: Term) -> str:
+        match term:
+            case Range(column):
+                low, high = (
+                    self._value(self._type(column), limit) for limit in term.ends(self._types[column])
+                )
+                return f"(({column}[i] >= {low}) & ({column}[i] <= {high}))"
+            case Bits(column, mask):
+                return f"(({column}[i] & {self._value(self._type(column), mask)}) != 0)"
+            case Curve(form, values):
+                return f"({CURVES[form].cpp.format(*(self._value('double', value) for value in values))})"
+            case Either(terms):
+                return f"({' | '.join(map(self._test, terms))})"
+            case Not(inner):
+                return f"(!{self._test(inner)})"
+            case Named(_, inner):
+                return self._test(inner)
+
+    def _cut(self, cut: Cut, after: After | None = None) -> str:
+        leading = [term for term in cut.terms if _leads(term)] or cut.terms[:1]
+        lead = " & ".join(map(self._test, leading))
+        rest = " & ".join(self._test(term) for term in cut.terms if term not in leading) or "true"
         state = ""
-        if after_muon:
-            state = f", muons = loop::Cursor(job, {self._cut(MUON)})"
-            rest = f"({rest}) && muons.beside(i, {-after_muon[1]}, {-after_muon[0]})"
-        lead = f"[=](size_t i) -> bool {{ return {tests[0]}; }}"
+        if after:
+            state = f", muons = loop::Cursor(job, {self._cut(after.events)})"
+            start, end = (self._value("int64_t", limit) for limit in after.window)
+            rest = f"({rest}) && muons.beside(i, {start}, {end})"
+        lead = f"[=](size_t i) -> bool {{ return {lead}; }}"
         return f"loop::Cut{{{lead}, [={state}](size_t i) mutable -> bool {{ return {rest}; }}}}"
 
-    def _veto(self, veto: Veto) -> str:
-        offset = {axis: f"(double({axis}[m]) - {axis}[i])" for axis in "xyz"}
-        cross = (f"({offset[a]} * u{b}[i] - {offset[b]} * u{a}[i])" for a, b in ("yz", "zx", "xy"))
+    def _cursor(self, veto: Veto) -> str:
+        return f"loop::Cursor(job, {self._cut(veto.events, veto.after)})"
+
+    def _where(self, veto: Veto) -> str:
+        cross = (f"({_OFFSET[a]} * u{b}[i] - {_OFFSET[b]} * u{a}[i])" for a, b in ("yz", "zx", "xy"))
         length = _squares(f"double(u{axis}[i])" for axis in "xyz")
-        distance = self._value("double", veto.distance)
+        squared = self._value("double", _most_squared(veto.distance))
         where = {
             "anywhere": "true",
             "same module": "module[m] == module[i]",
-            "near": f"{_squares(offset.values())} <= {self._value('double', _most_squared(veto.distance))}",
-            "near its track": f"std::sqrt({_squares(cross)}) / std::sqrt({length}) <= {distance}",
+            "near": f"{_squares(_OFFSET.values())} <= {squared}",
+            "near its track": f"({_squares(cross)}) / ({length}) <= {squared}",
         }[veto.where]
+        return f"[=](size_t m, size_t i) {{ return {where}; }}"
+
+    def _veto(self, veto: Veto) -> str:
         start, end = (self._value("int64_t", limit) for limit in veto.window)
-        cursor = f"loop::Cursor(job, {self._cut(veto.events, veto.after_muon)})"
-        test = f"[=](size_t m, size_t i) {{ return {where}; }}"
-        return f"loop::Veto{{{cursor}, loop::Around::k{veto.around.title()}, {start}, {end}, {test}}}"
+        around = f"loop::Around::k{veto.around.title()}"
+        return f"loop::Veto{{{self._cursor(veto)}, {around}, {start}, {end}, {self._where(veto)}}}"
+
+
+def _leads(term: Term) -> bool:
+    """Whether few events pass it, so that it is worth trying on all."""
+    match term:
+        case Either(terms):
+            return all(map(_leads, terms))
+        case Named(_, inner):
+            return _leads(inner)
+    return isinstance(term, Bits) or (isinstance(term, Range) and term.column != "rise")
 
 
 def _may_go_first(veto: Veto, selection: Selection) -> bool:
     """It must not matter that a veto passes over the pair's other member."""
     if not selection.delayed or veto.around == "span":
         return False
-    out_of_reach = max(map(abs, veto.window)) < selection.window[0]
-    return out_of_reach or all(
-        cut.excludes(veto.events) for cut in (selection.prompt, selection.delayed) if cut
-    )
+    out_of_reach = max(map(abs, veto.window)) < selection.reach[0]
+    return out_of_reach or all(cut.excludes(veto.events) for cut in (selection.prompt, selection.delayed))
 
 
 def _squares(parts: Iterable[str]) -> str:

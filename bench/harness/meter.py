@@ -1,8 +1,7 @@
-"""The CPU time that a local cluster spends on a piece of work, and on what that sets off afterwards."""
+"""The CPU time that a local cluster spends on pieces of work, and on what they set off afterwards."""
 
 import time
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from corrow.local import LocalCluster
@@ -17,34 +16,24 @@ _LONGEST_WAIT = 120
 
 
 def measure(
-    cluster: LocalCluster, work: Callable[[], T], quiet_seconds: float = 2 * _STEP
-) -> tuple[float, T]:
-    """Goes on counting afterwards, until the nodes have been quiet for so long."""
+    cluster: LocalCluster, works: Iterable[Callable[[], T]], quiet_seconds: float = 2 * _STEP
+) -> tuple[list[float], list[T]]:
+    """Does them back to back. The last is charged until the nodes have been quiet for `quiet_seconds`."""
+    seconds, results = [], []
     before = cpu_seconds(cluster)
-    result = work()
-    used = cpu_seconds(cluster) - before
+    for work in works:
+        results.append(work())
+        now = cpu_seconds(cluster)
+        seconds.append(now - before)
+        before = now
     done = last_busy = time.monotonic()
-    while time.monotonic() - last_busy < quiet_seconds:
-        if busy := _busy_step(cluster):
-            used, last_busy = used + busy, time.monotonic()
+    while (start := time.monotonic()) - last_busy < quiet_seconds:
+        time.sleep(_STEP)
+        now = cpu_seconds(cluster)
+        if now - before > _BUSY * len(cluster.nodes) * (time.monotonic() - start):
+            seconds[-1] += now - before
+            last_busy = time.monotonic()
+        before = now
         if last_busy - done > _LONGEST_WAIT:
             raise SystemExit(f"the nodes are still busy {_LONGEST_WAIT} s after their work")
-    return used, result
-
-
-def stray(cluster: LocalCluster, work: Callable[[], T]) -> tuple[float, T]:
-    """What the nodes use while they are busy during `work`, which asks nothing of them."""
-    used = 0.0
-    with ThreadPoolExecutor(1) as pool:
-        result = pool.submit(work)
-        while not result.done():
-            used += _busy_step(cluster)
-    return used, result.result()
-
-
-def _busy_step(cluster: LocalCluster) -> float:
-    """Waits a step. Returns the nodes' CPU time in it, or 0 if they were quiet."""
-    start, before = time.monotonic(), cpu_seconds(cluster)
-    time.sleep(_STEP)
-    used = cpu_seconds(cluster) - before
-    return used if used > _BUSY * len(cluster.nodes) * (time.monotonic() - start) else 0
+    return seconds, results

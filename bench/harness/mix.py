@@ -4,11 +4,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from random import Random
 
+from bench.harness.cuts import Cut, Range
 from bench.harness.detector import SECOND
 from bench.harness.drawn import Analyst
 from bench.harness.history import History
 from bench.harness.searches import VETOED, Cuts
-from bench.harness.selection import Cut, Range, Search, Selection, Span
+from bench.harness.selection import Search, Selection, Span
 
 SHARES = {
     "reactor": 50,
@@ -33,11 +34,11 @@ def forms_for(history: History) -> dict[str, list[Form]]:
     return {
         "reactor": [VETOED] if history.detector.detector == "juno" else [*standards],
         "low-threshold": [analyst.low_threshold(), analyst.bi_po(), analyst.bi_po(), analyst.bi_po()],
-        "off-time": [analyst.off_time(standard) for standard in standards[:3]],
+        "off-time": [analyst.off_time() for _ in range(3)],
         "muon followers": [analyst.muon_followers() for _ in range(3)],
         "singles": [analyst.singles() for _ in range(3)],
         "calibration": [analyst.capture_peak()],
-        "big fetch": [Selection(Cut((Range("energy", 0, 10**6),)))],
+        "big fetch": [Selection(Cut(Range("energy", 0, 10**6)))],
     }
 
 
@@ -84,7 +85,7 @@ class Mix:
         random = self._random
         user = random.randrange(min(_SCRIPTED_USERS, self._users) if random.random() < 0.5 else self._users)
         scope, restriction = self._scope(kind, whole)
-        form = form and form.varied(random)
+        form = form.varied(random) if isinstance(form, Cuts) else form
         cuts, selection = (form, form.selection()) if isinstance(form, Cuts) else (None, form)
         search = (form.search() if form else self._picks()) | restriction
         records = 200_000 if kind == "big fetch" else random.randint(10, 90) * (random.random() < 1 / 15)

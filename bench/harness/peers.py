@@ -9,9 +9,9 @@ import pyarrow as pa
 
 from bench.harness import setup
 from bench.harness.answers import Times, digest, times_of
+from bench.harness.cuts import float32_limit
 from bench.harness.searches import Cuts
 from bench.harness.selection import Search
-from bench.harness.sql_cuts import float32_limit
 from bench.harness.sql_plan import Step, plan
 
 

@@ -6,7 +6,8 @@ from pathlib import Path
 from random import Random
 from typing import Self
 
-from bench.harness.selection import MUON, Cut, Range, Search, Selection, Veto
+from bench.harness.cuts import Bits, Curve, Cut, Not, Range, Term
+from bench.harness.selection import MUON, Search, Selection, Veto
 
 CHECKOUT = Path(__file__).resolve().parents[2]
 EXAMPLES = sorted(path.stem for path in (CHECKOUT / "examples").glob("*.toml"))
@@ -16,13 +17,13 @@ _DESIGN_VETOES = (
     Veto("after a muon", MUON, (-1_500_000, 0), "span"),
     Veto(
         "near a good track",
-        Cut(any_of=("flags", 2)),
+        Cut(Bits("flags", 2)),
         (-1200 * MILLISECOND, 0),
         "prompt",
         "near its track",
         3000,
     ),
-    Veto("after a bad track", Cut(any_of=("flags", 4)), (-1200 * MILLISECOND, 0), "prompt"),
+    Veto("after a bad track", Cut(Bits("flags", 4)), (-1200 * MILLISECOND, 0), "prompt"),
 )
 
 
@@ -59,11 +60,11 @@ class Cuts:
 
     def selection(self) -> Selection:
         """The same search, for the C++ loop."""
-        muons = (("flags", 1),) * self.vetoes
-        prompt, delayed = (
-            Cut((Range("energy", *band),), none_of=muons, radius=self.radius)
-            for band in (self.prompt, self.delayed)
-        )
+        shared: list[Term] = [
+            *[Not(Bits("flags", 1))] * self.vetoes,
+            *[Curve("sphere", (self.radius or 0,))] * bool(self.radius),
+        ]
+        prompt, delayed = (Cut(Range("energy", *band), *shared) for band in (self.prompt, self.delayed))
         return Selection(prompt, delayed, self.window, self.distance, vetoes=_DESIGN_VETOES * self.vetoes)
 
     def search(self) -> Search:

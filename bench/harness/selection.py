@@ -1,69 +1,33 @@
 """A search as data, in MeV, mm and ns, from which both Corrow's search and the C++ loop are written."""
 
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, replace
-from random import Random
-from typing import Any, Literal, Self
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+from bench.harness.cuts import Bits, Cut, Named
 
 Search = dict[str, Any]
 Span = tuple[int, int]
-Bits = tuple[str, int]  # A column and a mask.
+Around = Literal["prompt", "delayed", "either", "span"]  # A span runs from the prompt to the delayed event.
+Where = Literal["anywhere", "near", "near its track", "same module"]
 
-_LENGTHS = ("x", "y", "z")
-_WHOLE_NUMBERS = ("hits", "module")
-
-
-@dataclass(frozen=True)
-class Range:
-    """Includes both ends."""
-
-    column: str
-    low: float
-    high: float
-
-    def __str__(self) -> str:
-        unit = " mm" if self.column in _LENGTHS else ""
-        return f"{self.low}{unit} <= {self.column} <= {self.high}{unit}"
-
-    def varied(self, random: Random) -> Self:
-        if self.column == "module":
-            return self
-        digits = None if self.column in _WHOLE_NUMBERS else 4
-        return replace(self, low=_moved(self.low, random, digits), high=_moved(self.high, random, digits))
+MUON = Cut(Bits("flags", 1))
+_LOOK_BACK = 10 * 10**9  # For the last muon.
 
 
-@dataclass(frozen=True)
-class Cut:
-    """On one event. It needs a range or `any_of`, and the loop tries the first of those first."""
+class After(NamedTuple):
+    """Another event lies in this window, from an event's own time."""
 
-    ranges: tuple[Range, ...] = ()
-    any_of: Bits | None = None
-    none_of: tuple[Bits, ...] = ()
-    radius: float | None = None
-
-    def __str__(self) -> str:
-        parts = list(map(str, self.ranges))
-        parts += [f"({column} & {mask:#x}) != 0" for column, mask in filter(None, [self.any_of])]
-        parts += [f"({column} & {mask:#x}) == 0" for column, mask in self.none_of]
-        return " and ".join([*parts, f"r < {self.radius} mm"] if self.radius else parts)
-
-    def varied(self, random: Random) -> Self:
-        # A fiducial radius moves little, or it would take in the wall.
-        radius = self.radius and round(self.radius * random.uniform(0.99, 1.002), 2)
-        return replace(self, ranges=tuple(part.varied(random) for part in self.ranges), radius=radius)
-
-    def without(self, flags: Iterable[Bits]) -> Self:
-        masks = dict(self.none_of)
-        for column, mask in flags:
-            masks[column] = masks.get(column, 0) | mask
-        return replace(self, none_of=tuple(masks.items()))
-
-    def excludes(self, other: "Cut") -> bool:
-        """True only if no event passes both."""
-        return other.any_of is not None and other.any_of[1] & ~dict(self.none_of).get(other.any_of[0], 0) == 0
+    events: Cut
+    window: Span
 
 
-MUON = Cut(any_of=("flags", 1))
+class Shifts(NamedTuple):
+    """`step` must exceed the width of the search's window."""
+
+    first: int
+    step: int
+    number: int
 
 
 @dataclass(frozen=True)
@@ -71,21 +35,16 @@ class Veto:
     name: str
     events: Cut
     window: Span
-    around: Literal["prompt", "either", "span"] = (
-        "either"  # A span runs from the prompt to the delayed event.
-    )
-    where: Literal["anywhere", "near", "near its track", "same module"] = "anywhere"
+    around: Around = "either"
+    where: Where = "anywhere"
     distance: float = 0
-    after_muon: Span | None = None  # The event must also follow a muon by this much.
-
-    def varied(self, random: Random) -> Self:
-        start, end = (int(_moved(limit, random, None)) for limit in self.window)
-        distance = _moved(self.distance, random, 2)
-        return replace(self, events=self.events.varied(random), window=(start, end), distance=distance)
+    after: After | None = None  # Makes its events the class `neutron`.
+    # The other two ways mean the same for a veto anywhere, on events that can't be members, without shifts.
+    written: Literal["veto", "class", "near"] = "veto"
 
     def search(self) -> Search:
         start, end = self.window
-        found: Search = {"name": self.name, "events": "neutron" if self.after_muon else str(self.events)}
+        found: Search = {"events": "neutron" if self.after else str(self.events)}
         if self.around == "span":
             return found | {"window": [f"prompt - {-start} ns", f"delayed + {end} ns"]}
         found |= {"around": self.around, "window": [start, end]}
@@ -102,43 +61,69 @@ class Selection:
     prompt: Cut
     delayed: Cut | None = None  # None for single events.
     window: Span = (0, 0)
-    distance: float | None = None
+    distance: float = 0  # 0 for any.
     same_module: bool = False
+    drift: float = 0  # If any, each so many ns of `dt` count as 1 mm of the distance.
     vetoes: tuple[Veto, ...] = ()
+    last: Veto | None = None  # The last of its events before the prompt must be one that it would veto for.
+    shifts: Shifts | None = None
     times: Span | None = None
 
-    def cuts(self) -> Iterator[Cut]:
-        yield from filter(None, (self.prompt, self.delayed, *(veto.events for veto in self.vetoes)))
+    @property
+    def reach(self) -> Span:
+        """The least and the greatest time between the members."""
+        first, step, number = self.shifts or (0, 0, 1)
+        return self.window[0] + first, self.window[1] + first + step * (number - 1)
 
-    def varied(self, random: Random) -> Self:
-        """Every limit moves by up to 3% either way, so that no cache of answers can help."""
-        start, end = self.window
-        return replace(
-            self,
-            prompt=self.prompt.varied(random),
-            delayed=self.delayed and self.delayed.varied(random),
-            window=(start, start + int(_moved(end - start, random, None))),
-            distance=self.distance and _moved(self.distance, random, 2),
-            vetoes=tuple(veto.varied(random) for veto in self.vetoes),
-        )
+    def cuts(self) -> Iterator[Cut]:
+        yield from filter(None, (self.prompt, self.delayed))
+        for veto in filter(None, (*self.vetoes, self.last)):
+            yield veto.events
+            if veto.after:
+                yield veto.after.events
 
     def search(self) -> Search:
-        found: Search = {"prompt": str(self.prompt)}
-        if self.delayed:
-            found |= {"delayed": str(self.delayed), "window": list(self.window)}
+        cuts = {name: [str(cut)] for name, cut in (("prompt", self.prompt), ("delayed", self.delayed)) if cut}
+        where = ["prompt.module == delayed.module"] * self.same_module
         if self.distance:
-            found["where"] = f"distance <= {self.distance} mm"
-        elif self.same_module:
-            found["where"] = "prompt.module == delayed.module"
-        for veto in self.vetoes:
-            found.setdefault("vetoes", []).append(veto.search())
-            if veto.after_muon:
-                window = [-veto.after_muon[1], -veto.after_muon[0]]
-                found["classes"] = {
-                    "neutron": {"events": str(veto.events), "with": str(MUON), "window": window}
-                }
-        return found | {"times": [list(self.times)]} if self.times else found
+            drifted = f" + dt * (1 mm / {self.drift} ns)" if self.drift else ""
+            where.append(f"distance{drifted} <= {self.distance} mm")
+        parts = (part for cut in self.cuts() for part in cut.parts())
+        classes: Search = {part.name: str(part.term) for part in parts if isinstance(part, Named)}
+        vetoes, near = [], {}
+        for number, veto in enumerate(self.vetoes):
+            if veto.after:
+                classes["neutron"] = {"events": str(veto.events), **_with(*veto.after)}
+            if veto.written == "class":
+                classes[f"vetoed{number}"] = {"events": "true", **_with(veto.events, veto.window)}
+                for name in cuts.keys() & (
+                    {"prompt", "delayed"} if veto.around == "either" else {veto.around}
+                ):
+                    cuts[name].append(f"not vetoed{number}")
+            elif veto.written == "near":
+                near[f"seen{number}"] = veto.search()
+                where.append(f"seen{number}_count == 0")
+            else:
+                vetoes.append({"name": veto.name} | veto.search())
+        if last := self.last:
+            columns = {"gap": "dt(prompt)"}
+            where.append(f"mu_gap <= {-last.window[0]} ns")
+            if last.where == "near its track":
+                columns["miss"] = "line_distance(prompt, x, y, z, ux, uy, uz)"
+                where.append(f"mu_miss <= {last.distance} mm")
+            window = [f"prompt - {_LOOK_BACK} ns", "prompt"]
+            near["mu"] = {"events": str(last.events), "window": window, "pick": "last", "columns": columns}
+        found: Search = {name: " and ".join(texts) for name, texts in cuts.items()} | {
+            "window": self.delayed and list(self.window),
+            "where": " and ".join(where),
+            "classes": classes,
+            "vetoes": vetoes,
+            "near": near,
+            "shifts": self.shifts and dict(zip(("from", "step", "count"), self.shifts, strict=True)),
+            "times": self.times and [list(self.times)],
+        }
+        return {key: value for key, value in found.items() if value}
 
 
-def _moved(value: float, random: Random, digits: int | None) -> float:
-    return round(value * random.uniform(0.97, 1.03), digits)
+def _with(events: Cut, window: Span) -> Search:
+    return {"with": str(events), "window": list(window)}

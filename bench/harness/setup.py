@@ -40,9 +40,9 @@ def settings(options: Namespace) -> dict[str, float]:
     return {name: int(value) if value.isdigit() else float(value) for name, value in pairs}
 
 
-def confine(cores: list[int]) -> None:
-    """This process, and the children that it starts from now on."""
-    for thread in os.listdir("/proc/self/task"):
+def confine(cores: list[int], pid: int | None = None) -> None:
+    """This process or another, and the children that it starts from now on."""
+    for thread in os.listdir(f"/proc/{pid or 'self'}/task"):
         with suppress(ProcessLookupError):  # It has ended.
             os.sched_setaffinity(int(thread), cores)
 

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from decimal import Decimal
 
-import numpy as np
+from bench.harness.cuts import float32_limit
 
 _UNITS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9, "mm": 1, "m": 1000, "MeV": 1, "GeV": 1000}
 _QUANTITY = re.compile(rf"([\d.]+) ({'|'.join(_UNITS)})\b")
@@ -144,11 +144,3 @@ def _length(parts: list[str]) -> str:
 
 def _as_float32(limit: float, round_up: bool) -> str:
     return f"CAST({float32_limit(limit, round_up):.17e} AS REAL)"
-
-
-def float32_limit(limit: float, round_up: bool) -> float:
-    """The float32 limit that gives the same answers, which spares the engine widening a whole column."""
-    near = np.float32(limit)
-    if float(near) < limit if round_up else float(near) > limit:
-        near = np.nextafter(near, np.float32(np.inf if round_up else -np.inf))
-    return float(near)

@@ -48,6 +48,11 @@ float shape_of(const Event& event) {
   return static_cast<float>((event.heavy ? 0.3 : 0.15) + 0.035 * Random(event.time).fork(3).normal());
 }
 
+// How soon the light peaks, in arbitrary units.
+float rise_of(const Event& event) {
+  return static_cast<float>((event.heavy ? 7 : 5) + 0.8 * Random(event.time).fork(4).normal());
+}
+
 void append_flags(Table& table, const Detector& detector, const Field& column,
                   std::span<const Event> events) {
   const bool first = column.name == "flags";
@@ -86,7 +91,7 @@ Schema Detector::schema() const {
   if (modules > 0 || user_columns) schema.push_back({"module", Type::kUInt8});
   if (user_columns) schema.push_back({"cleaning", Type::kUInt64});
   if (hits_per_mev > 0) schema.push_back({"hits", Type::kUInt16});
-  if (pulse_shape) schema.push_back({"shape", Type::kFloat32});
+  if (pulse_shape) schema.insert(schema.end(), {{"shape", Type::kFloat32}, {"rise", Type::kFloat32}});
   for (const QualityFlag& flag : quality_flags)
     if (!std::ranges::contains(schema, flag.column)) schema.push_back(flag.column);
   return schema;
@@ -125,6 +130,7 @@ Table RunGenerator::next(int64_t seconds) {
     append_column<uint64_t>(table, "cleaning", events, cleaning_mask);
     append_column<uint16_t>(table, "hits", events, [&](const Event& e) { return hits_of(detector_, e); });
     append_column<float>(table, "shape", events, shape_of);
+    append_column<float>(table, "rise", events, rise_of);
     for (const Field& column : flag_columns) append_flags(table, detector_, column, events);
     table.rows += events.size();
   }

@@ -70,7 +70,9 @@ struct Detector {
   double capture_energy = 2.223;
   double capture_nanos = 200'000;
   double hits_per_mev = 0;   // If any, adds `hits`.
-  bool pulse_shape = false;  // Adds `shape`, in which captures and alphas stand out.
+  bool pulse_shape = false;  // Adds `shape` and `rise`, in which captures and alphas stand out.
+
+  double outer_hz = 0;  // Triggers of an outer detector: muons with neither energy nor position.
 
   double neutrons_per_muon = 1.8 / 3.9 / (1 - 0.08);  // Scattered along its track.
   double showering_share = 0.005;                     // Of muons.

@@ -63,6 +63,7 @@ void draw_spallation(Random random, Detector& detector) {
   detector.cluster_neutrons = {10, std::round(random.log_uniform(100, 600))};
   detector.cluster_spread = std::round(random.uniform(500, 1200));
   detector.boron_per_neutron = random.uniform(0.01, 0.05);
+  if (random.chance(detector.modules > 0 ? 0.8 : 0.2)) detector.outer_hz = random.log_uniform(20, 400);
 }
 
 void draw_quality(Random random, Detector& detector) {

@@ -31,7 +31,8 @@ enum class Process {
   kBurstPlan,
   kHotSpot,
   kNoise,
-  kMark
+  kMark,
+  kOuter
 };
 
 // A chord of the sphere.
@@ -230,6 +231,14 @@ void add_cluster(const Detector& detector, const Event& muon, const Track& track
   }
 }
 
+// A quarter of the muons trigger two parts of it, on the same tick of the clock.
+void add_outer_triggers(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  Stream stream(detector, Process::kOuter, second);
+  stream.at_rate(detector.outer_hz / 1.25, [&](Nanos time) {
+    events.insert(events.end(), stream.random.chance(0.25) ? 2 : 1, {time, kNaN, kMuon, {kNaN, kNaN, kNaN}});
+  });
+}
+
 // The neutrons and B-12 may fall in the next second.
 void add_muons_and_neutrons(const Detector& detector, int64_t second, std::vector<Event>& events) {
   Stream stream(detector, Process::kMuon, second);
@@ -286,6 +295,7 @@ void add_rarer_events(const Detector& detector, int64_t second, std::vector<Even
   add_radioactivity(detector, second, events);
   add_hot_spots(detector, second, events);
   add_noise(detector, second, events);
+  add_outer_triggers(detector, second, events);
   add_bursts(detector, second, events);
   add_muons_and_neutrons(detector, second - 1, events);
   add_muons_and_neutrons(detector, second, events);
@@ -333,7 +343,7 @@ double steady_hz(const Detector& detector) {
   const auto [least, most] = detector.cluster_neutrons;
   const double cluster = most > 0 ? std::log(most / least) / (1 / least - 1 / most) : 0;
   const double neutrons = detector.neutrons_per_muon + detector.showering_share * cluster;
-  double hz = detector.low_energy_hz + detector.radioactivity_hz * detector.dirt +
+  double hz = detector.low_energy_hz + detector.outer_hz + detector.radioactivity_hz * detector.dirt +
               kMuonHz * (1 + (1 - kPoolOnlyShare) * neutrons) + 2 * detector.reactor_per_day / kDay +
               2 * radon_hz(detector, 0);
   for (const HotSpot& spot : detector.hot_spots) hz += spot.hz;
@@ -361,6 +371,7 @@ std::vector<Event> events_in(const Detector& detector, int64_t second) {
 
 std::vector<Event> muons_in(const Detector& detector, int64_t second) {
   std::vector<Event> events;
+  add_outer_triggers(detector, second, events);
   add_muons_and_neutrons(detector, second, events);
   for_each_lithium(detector, second, [&](const Event& muon, const Pair&) { events.push_back(muon); });
   if (std::ranges::contains(bursts_in(detector, second), second, &Burst::first_second))

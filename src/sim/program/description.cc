@@ -63,6 +63,7 @@ Json description(const Detector& detector, std::span<const uint32_t> runs) {
       {"capture_energy", detector.capture_energy},
       {"capture_nanos", detector.capture_nanos},
       {"hits_per_mev", detector.hits_per_mev},
+      {"outer_hz", detector.outer_hz},
       {"neutrons_per_muon", detector.neutrons_per_muon},
       {"showering_share", detector.showering_share},
       {"cluster_neutrons", ends(detector.cluster_neutrons)},
