@@ -2,20 +2,32 @@
 
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
+
+#include "base/cgroup.h"
 
 namespace corrow {
 namespace {
 
 thread_local bool has_left_pool = false;
 
+const CgroupLimits& cgroup_limits() {
+  static const CgroupLimits limits = read_cgroup_limits();
+  return limits;
+}
+
 }  // namespace
 
 unsigned core_count() {
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof(allowed), &allowed);
-  return CPU_COUNT(&allowed);
+  return std::min<unsigned>(CPU_COUNT(&allowed), cgroup_limits().cores);
+}
+
+uint64_t usable_memory() {
+  return std::min<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), cgroup_limits().memory);
 }
 
 Duration thread_time(clockid_t clock) {

@@ -14,8 +14,9 @@
 
 namespace corrow {
 
-// The cores that this process may run on.
+// The cores and the bytes of memory that this process may use: the machine's, or less under a control group.
 unsigned core_count();
+uint64_t usable_memory();
 
 // The processor time that a thread has used, by default the calling one.
 Duration thread_time(clockid_t clock = CLOCK_THREAD_CPUTIME_ID);

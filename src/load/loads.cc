@@ -1,7 +1,5 @@
 #include "load/loads.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "expr/derive.h"
@@ -27,9 +25,8 @@ constexpr uint64_t kMostLoads = 16;
 
 uint64_t load_bytes(const DatasetOptions& options) {
   if (options.load_bytes > 0) return options.load_bytes;
-  const auto memory = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   const uint64_t wanted = std::min<uint64_t>(core_count(), kMostLoads) * kBytesForEachLoad;
-  return std::max(std::min(wanted, memory / 3), 2 * kBytesForEachLoad);
+  return std::max(std::min(wanted, usable_memory() / 3), 2 * kBytesForEachLoad);
 }
 
 // Calls `take` with each batch on another thread, so that the stream flows on while a segment is encoded.

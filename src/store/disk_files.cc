@@ -142,6 +142,11 @@ std::unique_ptr<File> DiskFiles::open(const std::string& path) {
       gate_, gate_->run(Fault::kMissing, [&files = files_, path] { return files.open(path); }));
 }
 
+std::unique_ptr<File> DiskFiles::open_uncached(const std::string& path) {
+  return std::make_unique<GatedFile>(
+      gate_, gate_->run(Fault::kMissing, [&files = files_, path] { return files.open_uncached(path); }));
+}
+
 std::unique_ptr<File> DiskFiles::open_to_write(const std::string& path) {
   return std::make_unique<GatedFile>(
       gate_, gate_->run(Fault::kRetry, [&files = files_, path] { return files.open_to_write(path); }));

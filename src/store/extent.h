@@ -52,7 +52,9 @@ class Extent {
   // Deletes the files.
   void destroy();
 
-  std::unique_ptr<File> open() { return files_.open(path_); }
+  std::unique_ptr<File> open(Caching caching) {
+    return caching == Caching::kOn ? files_.open(path_) : files_.open_uncached(path_);
+  }
   std::optional<Frame> find(uint32_t object);
   // The first finished fragment whose object is `object` or later.
   std::optional<std::pair<uint32_t, Frame>> find_from(uint32_t object);

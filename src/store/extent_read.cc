@@ -73,9 +73,9 @@ struct Placed {
 
 }  // namespace
 
-void read_extent(Extent& extent, std::span<FragmentRead> reads, DiskQueue::Turn& turn,
+void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching, DiskQueue::Turn& turn,
                  const std::stop_token& stop) {
-  const auto window = std::make_shared<Window>(extent.open(), turn);
+  const auto window = std::make_shared<Window>(extent.open(caching), turn);
   std::vector<Placed> placed;
   for (FragmentRead& read : reads) {
     const std::optional<Frame> found = extent.find(read.id.object);

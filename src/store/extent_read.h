@@ -18,7 +18,7 @@ struct FragmentRead {
 
 // Makes the reads in the order of the file, and neighbours as one. It leaves off once `stop` is set. Throws
 // as FileSystem::open.
-void read_extent(Extent& extent, std::span<FragmentRead> reads, DiskQueue::Turn& turn,
+void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching, DiskQueue::Turn& turn,
                  const std::stop_token& stop);
 
 }  // namespace corrow

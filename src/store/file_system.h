@@ -53,6 +53,8 @@ class FileSystem {
 
   // To read. Throws kRetry only if this process is short of something, and otherwise kMissing.
   virtual std::unique_ptr<File> open(const std::string& path) = 0;
+  // As open(), but every read comes from the disk and leaves the kernel's cache as it is.
+  virtual std::unique_ptr<File> open_uncached(const std::string& path) { return open(path); }
   // Makes the file if it is absent, and keeps its contents otherwise.
   virtual std::unique_ptr<File> open_to_write(const std::string& path) = 0;
   // To write a file that exists.
@@ -64,7 +66,8 @@ class FileSystem {
 
   // Makes its parents too. False if it existed.
   virtual bool make_directory(const std::string& path) = 0;
-  // Only to be synced. A failure to open it says nothing of the disk, unlike a failure of that sync.
+  // Only to be synced. A failure to open it says nothing of the disk, unlike a failure of that sync. That of
+  // one which this process may only pass does nothing.
   virtual std::unique_ptr<File> open_directory(const std::string& path) = 0;
   // In no order. Empty if there is no such directory.
   virtual std::vector<Entry> list(const std::string& directory) = 0;

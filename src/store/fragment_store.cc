@@ -252,19 +252,19 @@ void FragmentStore::read(std::span<FragmentRead> reads, Urgency urgency, const s
   const auto extent = find(extent_of(reads.front().id));
   if (!extent) fail(Fault::kMissing, "volume {:016x} is not on this disk", reads.front().id.volume);
   DiskQueue::Turn turn(queue_, urgency, stop);
-  read_extent(*extent, reads, turn, stop);
+  read_extent(*extent, reads, Caching::kOn, turn, stop);
 }
 
-FragmentFile FragmentStore::open(FragmentId id) {
+FragmentFile FragmentStore::open(FragmentId id, Caching caching) {
   const auto extent = find(extent_of(id));
   const std::optional<Frame> frame = extent ? extent->find(id.object) : std::nullopt;
   if (!frame) fail(Fault::kMissing, "object {} of volume {:016x} is not on this disk", id.object, id.volume);
-  return {id, frame->length, extent->open(), frame->start()};
+  return {id, frame->length, extent->open(caching), frame->start()};
 }
 
 bool FragmentStore::verify(FragmentId id, const std::function<void(size_t)>& pace) {
   try {
-    return open(id).verify(pace);
+    return open(id, Caching::kOff).verify(pace);
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) throw;
     return false;
@@ -301,7 +301,10 @@ FragmentStore::Scrubbed FragmentStore::scrub(const std::stop_token& stop) {
     place = offset + size < frame.length ? ScrubPlace{id, object, offset + size} : ScrubPlace{id, object + 1};
   }
   try {
-    if (!reads.empty()) read(reads, Urgency::kBackground, stop);
+    if (!reads.empty()) {
+      DiskQueue::Turn turn(queue_, Urgency::kBackground, stop);
+      read_extent(*extent, reads, Caching::kOff, turn, stop);
+    }
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) throw;
   }

@@ -35,9 +35,9 @@ class FragmentStore {
   // As read_extent(), for ranges of one extent. Throws kMissing if there is none.
   void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {});
   // For reads that take no turn. Throws as FileSystem::open.
-  FragmentFile open(FragmentId id);
-  // Whether the fragment is there and whole. Calls `pace` with the size of each read. Throws kRetry if it
-  // can't tell.
+  FragmentFile open(FragmentId id, Caching caching = Caching::kOn);
+  // Whether the fragment is whole on the disk itself. Calls `pace` with the size of each read. Throws kRetry
+  // if it can't tell.
   bool verify(FragmentId id, const std::function<void(size_t)>& pace);
   DiskLoad load() const { return queue_.load(); }
 
@@ -52,7 +52,8 @@ class FragmentStore {
   void remove(std::span<const Entry> entries);
   void remove_volume(uint64_t volume);
 
-  // For one thread at a time: reads the next few megabytes, from where the last call or run left off.
+  // For one thread at a time: reads the next few megabytes from the disk itself, from where the last call or
+  // run left off.
   Scrubbed scrub(const std::stop_token& stop);
   // Notes what the extents hold and how far the scrub has come, for the next start. Throws kRetry.
   void save_summary();

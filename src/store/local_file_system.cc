@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 
 #include "base/error.h"
@@ -13,6 +15,8 @@ namespace corrow {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kLargestPage = 64 << 10;
 
 bool is_absent(std::error_code code) { return code == std::errc::no_such_file_or_directory; }
 
@@ -84,11 +88,10 @@ class LocalFile : public File {
 
   // Only whole pages can pass the cache by, so the ends go through it.
   void write_uncached(uint64_t offset, std::string_view bytes) override {
-    constexpr size_t kLargestPage = 64 << 10;
     const size_t first = std::min<size_t>(-offset % kLargestPage, bytes.size());
     const size_t end = bytes.size() - (bytes.size() - first) % kLargestPage;
     LocalFile direct("/proc/self/fd/" + std::to_string(descriptor_), O_WRONLY);
-    ::fcntl(direct.descriptor_, F_SETFL, O_DIRECT);  // A file system that refuses this caches the bytes.
+    direct.pass_cache_by();
     thread_local const HugePage page;
     for (size_t at = first; at < end; at += kHugePage)
       direct.write(offset + at, {page.data(), bytes.copy(page.data(), std::min(kHugePage, end - at), at)});
@@ -109,15 +112,49 @@ class LocalFile : public File {
     ::posix_fadvise(descriptor_, offset, size, POSIX_FADV_DONTNEED);
   }
 
- private:
+ protected:
+  // A file system that refuses this caches the bytes.
+  void pass_cache_by() const { ::fcntl(descriptor_, F_SETFL, O_DIRECT); }
+
   const std::string path_;
   const int descriptor_;
+};
+
+class UncachedFile : public LocalFile {
+ public:
+  explicit UncachedFile(std::string path) : LocalFile(std::move(path), O_RDONLY) { pass_cache_by(); }
+
+  // Only whole pages can pass the cache by.
+  void read(uint64_t offset, std::span<char> out) override {
+    struct alignas(kLargestPage) Page {
+      std::array<char, kLargestPage> bytes;
+    };
+    const size_t before = offset % sizeof(Page);
+    const size_t count = (before + out.size() + sizeof(Page) - 1) / sizeof(Page);
+    const auto pages = std::make_unique_for_overwrite<Page[]>(count);
+    if (::pread(descriptor_, pages.get(), count * sizeof(Page), offset - before) <
+        static_cast<ssize_t>(before + out.size())) {
+      fail(Fault::kMissing, "can't read {} at byte {}", path_, offset);
+    }
+    std::copy_n(reinterpret_cast<const char*>(pages.get()) + before, out.size(), out.data());
+  }
+};
+
+// It can't be opened to be synced, and holds no name that this process made.
+class PassOnlyDirectory : public LocalFile {
+ public:
+  explicit PassOnlyDirectory(std::string path) : LocalFile(std::move(path), O_DIRECTORY | O_PATH) {}
+  void sync() override {}
 };
 
 }  // namespace
 
 std::unique_ptr<File> LocalFileSystem::open(const std::string& path) {
   return std::make_unique<LocalFile>(path, O_RDONLY);
+}
+
+std::unique_ptr<File> LocalFileSystem::open_uncached(const std::string& path) {
+  return std::make_unique<UncachedFile>(path);
 }
 
 std::unique_ptr<File> LocalFileSystem::open_to_write(const std::string& path) {
@@ -146,6 +183,8 @@ bool LocalFileSystem::make_directory(const std::string& path) {
 }
 
 std::unique_ptr<File> LocalFileSystem::open_directory(const std::string& path) {
+  const auto denied = [&](int right) { return ::eaccess(path.c_str(), right) < 0 && errno == EACCES; };
+  if (denied(R_OK) && denied(W_OK)) return std::make_unique<PassOnlyDirectory>(path);
   return std::make_unique<LocalFile>(path, O_DIRECTORY);
 }
 

@@ -8,6 +8,7 @@ namespace corrow {
 class LocalFileSystem : public FileSystem {
  public:
   std::unique_ptr<File> open(const std::string& path) override;
+  std::unique_ptr<File> open_uncached(const std::string& path) override;
   std::unique_ptr<File> open_to_write(const std::string& path) override;
   std::unique_ptr<File> open_to_change(const std::string& path) override;
   void rename(const std::string& from, const std::string& to) override;

@@ -2,15 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <random>
 #include <utility>
 
 namespace corrow {
 namespace {
 
 constexpr size_t kLabelBytes = 16;
-constexpr size_t kLargestPage = 64 << 10;
+// Btrfs and others keep a file that is small, or packs small, in their cached metadata. So noise follows.
+constexpr size_t kLabelFileBytes = 16 << 10;
 constexpr Duration kProbePause = 3s;
+
+std::string new_label() { return std::format("{:016x}", random_id()); }
 
 }  // namespace
 
@@ -26,28 +31,40 @@ Mount::Mount(FileSystem& files, const std::string& objects, FileSystem::Place pl
 
 void Mount::begin() {
   try {
-    if (!label_) label_ = write_label();
+    if (!label_ || label_is_short()) label_ = write_label(label_.value_or(new_label()));
   } catch (const Error& error) {
-    spdlog::debug("{} stays without a label: {}", objects_, error.what());
+    spdlog::debug("{} stays without a full label: {}", objects_, error.what());
   }
   check();
 }
 
 // From the disk itself, since the kernel's cache goes on answering for a dead one.
 std::string Mount::read_label() {
-  const auto file = files_.open(label_path_);
   std::string label(kLabelBytes, ' ');
-  file->evict(0, kLargestPage);
-  file->read(0, label);
+  files_.open_uncached(label_path_)->read(0, label);
   return label;
 }
 
+// As releases before 0.5.0 wrote it.
+bool Mount::label_is_short() {
+  try {
+    char last = 0;
+    files_.open(label_path_)->read(kLabelFileBytes - 1, {&last, 1});
+    return false;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 // In one step, since a disk that had lost its label could no longer be found dead.
-std::string Mount::write_label() {
+std::string Mount::write_label(const std::string& label) {
+  Bytes bytes(kLabelFileBytes, 0);
+  std::ranges::generate(bytes, std::mt19937_64(random_id()));
+  label.copy(bytes.data(), kLabelBytes);
   const std::string draft = label_path_ + ".new";
   files_.remove(draft);
   const auto file = files_.open_to_write(draft);
-  file->write(0, std::format("{:016x}", random_id()));
+  file->write(0, bytes);
   file->sync();
   files_.rename(draft, label_path_);
   return read_label();
@@ -60,7 +77,7 @@ std::optional<std::string> Mount::find_label() {
     return read_label();
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) throw;
-    return write_label();
+    return write_label(new_label());
   }
 }
 

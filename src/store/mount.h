@@ -33,7 +33,8 @@ class Mount {
 
  private:
   std::string read_label();
-  std::string write_label();
+  bool label_is_short();
+  std::string write_label(const std::string& label);
   std::optional<std::string> find_label();
   void note_resize(uint64_t volume, int64_t change);
 

@@ -359,6 +359,42 @@ TEST(Extents, AScrubReadsInSequenceAndGoesOnWhereItStopped) {
   EXPECT_EQ(suspects, std::vector{object(5)});
 }
 
+// A disk whose cache goes on giving the bytes that were written, whatever has become of them.
+class CachingFileSystem : public MemoryFileSystem {
+ public:
+  MemoryFileSystem beneath;
+  std::unique_ptr<File> open_uncached(const std::string& path) override { return beneath.open(path); }
+};
+
+TEST(Extents, RotBeneathTheCacheIsFoundAndConfirmed) {
+  CachingFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 3, 10'000);
+  files.beneath.restore(files.image());
+  files.beneath.damage(kPath, [&](Bytes& file) { file[100] ^= 1; });
+  EXPECT_EQ(store.scrub({}).suspects, std::vector{object(0)});
+  EXPECT_FALSE(is_whole(store, object(0)));
+  EXPECT_TRUE(is_whole(store, object(1)));
+}
+
+TEST(LocalFiles, AnUncachedReadGivesAnyRangeAndNoneBeyondTheEnd) {
+  LocalFileSystem files;
+  const std::string path = std::format("{}corrow-file-{:x}", testing::TempDir(), random_id());
+  const Bytes bytes = pattern(200'001);
+  files.open_to_write(path)->write(0, bytes);
+  const auto file = files.open_uncached(path);
+  const std::array<size_t, 7> places = {0, 1, 4095, 65'536, 65'537, 200'000, 200'001};
+  for (const auto [from, to] : std::views::cartesian_product(places, places)) {
+    if (from > to) continue;
+    Bytes out(to - from, '?');
+    file->read(from, out);
+    EXPECT_TRUE(out == bytes.substr(from, to - from)) << from << " to " << to;
+  }
+  Bytes out(2, '?');
+  EXPECT_EQ(fault_of([&] { file->read(200'000, out); }), Fault::kMissing);
+  files.remove(path);
+}
+
 // Files of stored formats 1 and 2, in two volumes. Object 1 has a rotten header, and 2 a rotten block.
 void make_old_files(FileSystem& files) {
   for (const uint64_t volume : {1, 2}) {
