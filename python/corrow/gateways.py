@@ -17,7 +17,7 @@ from typing import Any, Generic, TypeVar
 from corrow import workers
 from corrow.config import Config
 from corrow.errors import DeniedError, RetryableError
-from corrow.wire import Call, Json, Node, UntrustedNodeError, encode
+from corrow.wire import Call, Json, Node, OverloadedError, TransportError, UntrustedNodeError, encode
 
 T = TypeVar("T")
 Work = Callable[[Call], Generator[T, None, None]]
@@ -27,6 +27,7 @@ _AVOID_SECONDS = 10.0
 _JUST_NOW_SECONDS = 0.05
 _MESSAGES_AHEAD = 4
 _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
+_OVERLOAD_PAUSE_SECONDS = 0.25, 10.0  # The least and the most.
 _END = object()
 _RANDOM = random.SystemRandom()  # Scripts that share a seed must not share a gateway.
 
@@ -293,7 +294,9 @@ class _Race(Generic[T]):
         self._tries.remove(attempt)
         if not isinstance(error, RetryableError):
             raise error
-        self._gateways.demote(attempt.call.node)
+        overloaded = isinstance(error, OverloadedError)
+        # Avoiding nodes that are only overloaded would have every client connect to them all.
+        self._gateways.demote(attempt.call.node, silent_since=-math.inf if overloaded else math.inf)
         self._failures.append(error)
         if isinstance(error, UntrustedNodeError):
             self._untrusted.add(attempt.call.node)
@@ -303,12 +306,18 @@ class _Race(Generic[T]):
         if now - self._last_progress >= self._gateways.timeout:
             raise self._give_up()
         excess = min(len(self._failures) - _IMMEDIATE_RETRIES, 6)
-        self._next_try = now + (0.005 * 2**excess * _RANDOM.uniform(0.5, 1.5) if excess > 0 else 0)
+        pause = 0.005 * 2**excess if excess > 0 else 0
+        if overloaded:  # As long again as it has waited, or the refusals would take the cores.
+            least, most = _OVERLOAD_PAUSE_SECONDS
+            pause = min(max(now - self._last_progress, least), most)
+        self._next_try = now + pause * _RANDOM.uniform(0.5, 1.5)
 
     def _give_up(self) -> RetryableError:
         for attempt in self._tries:
             self._gateways.demote(attempt.call.node)
         # What a node said explains more than a connection that was refused.
-        telling = [error for error in self._failures if type(error) is RetryableError] or self._failures
+        telling = [
+            error for error in self._failures if not isinstance(error, TransportError)
+        ] or self._failures
         cause = telling[-1] if telling else "no node answers"
         return RetryableError(f"no progress for {self._gateways.timeout:g} s: {cause}")

@@ -40,6 +40,10 @@ class TransportError(RetryableError):
     """The node could not be reached, or the connection broke."""
 
 
+class OverloadedError(RetryableError):
+    """The cluster has more searches than it can serve, so another node would say the same."""
+
+
 class UntrustedNodeError(TransportError):
     """The node's certificate is not from this cluster's authority. Another node's may be."""
 
@@ -266,7 +270,8 @@ class _Translated:
             return
         if extra_info := getattr(error, "extra_info", None):
             report = json.loads(extra_info)
-            raise _KINDS.get(report["kind"], Error)(report["message"]) from None
+            kind = OverloadedError if report.get("overloaded") else _KINDS.get(report["kind"], Error)
+            raise kind(report["message"]) from None
         cause = str(error).split(". gRPC client debug context")[0].split("with message: ")[-1]
         if isinstance(error, flight.FlightUnauthenticatedError | flight.FlightUnauthorizedError):
             raise DeniedError(cause) from None

@@ -29,6 +29,7 @@ struct Attention {
   Duration took{};
   Duration work{};  // Processor time.
   bool busy = false;
+  uint32_t backlog = 0;  // The node's.
 
   // From 0 to 1.
   double share() const;

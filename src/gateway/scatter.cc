@@ -15,7 +15,7 @@ constexpr Duration kLeastReviewPeriod = 2ms;
 constexpr Duration kMostReviewPeriod = 50ms;
 // A call that has had no work for this long is hedged, whatever the other nodes do, and later given up.
 // One that is being worked on may take far longer: a page can't be handed over half done.
-constexpr Duration kOverdue = kSliceQueueTime + 4 * kSliceWorkTime;
+constexpr Duration kOverdue = 8 * kSliceWorkTime;
 constexpr Duration kLost = 15s;
 constexpr Duration kEffortPeriod = 1s;
 constexpr Duration kCallTimeout = kLongestPage + 2 * kLost;
@@ -33,11 +33,12 @@ constexpr size_t kMostWindows = 3;
 }  // namespace
 
 Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema, Ledger ledger,
-                 Peers& peers, ObjectReader& reader, Counter& hedged)
+                 Peers& peers, ObjectReader& reader, Counter& hedged, OnBacklog on_backlog)
     : query_(std::move(query)),
       timeline_(std::move(timeline)),
       peers_(peers),
       hedged_(hedged),
+      on_backlog_(std::move(on_backlog)),
       ledger_(std::move(ledger)) {
   inbox_->schema = std::move(schema);
   std::vector<uint64_t> volumes;
@@ -154,6 +155,7 @@ void Scatter::send(uint32_t id, size_t least_bytes) {
   call.sent = Clock::now();
   SliceCall request{.query = query_,
                     .id = first_id_ + id,
+                    .began = started_,
                     .long_running = callee.work > kShortWork || callee.out_of_time,
                     .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
   request.slices.reserve(call.parts.size());
@@ -182,13 +184,15 @@ void Scatter::receive(Clock::time_point until) {
   lock.unlock();
   for (auto& [id, reply, arrived] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
-    if (reply) judge(calls_.at(id).node, {arrived - calls_.at(id).sent, reply->work, reply->busy});
+    if (reply)
+      judge(calls_.at(id).node, {arrived - calls_.at(id).sent, reply->work, reply->busy, reply->backlog});
     reply ? accept(id, *std::move(reply)) : give_up(id, reply.error());
   }
   for (const auto& [id, known] : efforts) {
     if (!calls_.contains(id)) continue;
     Call& call = calls_.at(id);
     call.known = known;
+    pass_on_backlog(call.node, known);
     if (known.work > call.last_worked.work) call.last_worked = known;
     call.asking = false;
     call.told = true;
@@ -199,8 +203,14 @@ void Scatter::receive(Clock::time_point until) {
   }
 }
 
+// The queue of a node that is not busy comes from a fault, and searches go round it.
+void Scatter::pass_on_backlog(NodeId node, const Attention& attention) const {
+  if (on_backlog_) on_backlog_(node, attention.busy ? attention.backlog : 0);
+}
+
 // A node with a slow disk still answers in time, but has done next to nothing. It must not get the rest.
 void Scatter::judge(NodeId node, Attention attention) {
+  pass_on_backlog(node, attention);
   Worker& judged = worker(node);
   judged.share = attention.share();
   judged.work += attention.work;
@@ -325,7 +335,7 @@ void Scatter::review() {
     if (worker(call.node).stalled || (call.idle() > kOverdue && !call.known.busy) || neglected) {
       if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
       hedge(call);
-    } else if (!call.asking && call.at_least(now).is_poor(norm)) {
+    } else if (!call.asking && call.at_least(now).is_poor(norm) && call.word_is_old(now)) {
       ask_effort(id);
     }
   }
@@ -352,6 +362,9 @@ void Scatter::ask_effort(uint32_t id) {
                 Attention known{Clock::now() - sent};
                 if (reply) reply->copy(room_in(std::span(&known.work, 1)).data(), sizeof known.work);
                 known.busy = reply && reply->size() > sizeof known.work && reply->back() == kBusyMark;
+                if (known.busy && reply->size() > sizeof known.work + sizeof known.backlog)
+                  reply->copy(room_in(std::span(&known.backlog, 1)).data(), sizeof known.backlog,
+                              sizeof known.work);
                 std::lock_guard lock(inbox->mutex);
                 inbox->efforts.emplace_back(id, known);
               });

@@ -18,8 +18,11 @@ namespace corrow {
 // called, so a slow reader occupies no worker. For one thread.
 class Scatter {
  public:
+  // Told of each busy node's number of calls in hand.
+  using OnBacklog = std::function<void(NodeId, size_t)>;
+
   Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema, Ledger ledger, Peers& peers,
-          ObjectReader& reader, Counter& hedged);
+          ObjectReader& reader, Counter& hedged, OnBacklog on_backlog = {});
   ~Scatter();
 
   // Sends what fits a window of `window_bytes`, and takes replies, until the ledger has rows or is complete,
@@ -45,6 +48,8 @@ class Scatter {
     std::stop_source cancel;
 
     Attention at_least(Clock::time_point now) const { return {now - sent, known.work}; }
+    // Asking only as a call's age doubles keeps a long queue from being asked about without end.
+    bool word_is_old(Clock::time_point now) const { return now - sent >= 2 * known.took; }
     Duration idle() const { return known.took - last_worked.took; }
   };
   struct Answer {
@@ -89,6 +94,7 @@ class Scatter {
   [[noreturn]] static void refuse(const std::set<uint32_t>& runs, std::string_view why);
   uint32_t run_of(Part part) const;
   void judge(NodeId node, Attention attention);
+  void pass_on_backlog(NodeId node, const Attention& attention) const;
   void review();
   Norm patient(Norm norm) const;
   Norm norm_of_replies() const;
@@ -103,6 +109,7 @@ class Scatter {
   const std::shared_ptr<const Timeline> timeline_;
   Peers& peers_;
   Counter& hedged_;
+  const OnBacklog on_backlog_;
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 

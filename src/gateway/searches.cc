@@ -14,9 +14,6 @@ namespace {
 constexpr size_t kAllWindowsBytes = 128 << 20;
 constexpr size_t kMostWindowBytes = 32 << 20;
 constexpr size_t kBatchBytes = 2 << 20;
-// The calls for slices that a node may have in hand before it refuses new searches.
-constexpr size_t kBacklog = 48;
-constexpr size_t kBacklogForEachCore = 2;
 
 std::string to_text(Cursor cursor) { return std::format("{}.{}", cursor.prompt, cursor.delayed); }
 
@@ -60,13 +57,14 @@ Stretch parse_stretch(const Json& request, uint64_t rows) {
 class Searches::Result : public Download {
  public:
   Result(Searches& owner, Caller caller, Query query, std::shared_ptr<const Timeline> timeline, Json request,
-         Stretch stretch)
+         Stretch stretch, Admission::Ticket unanswered)
       : owner_(owner),
         caller_(std::move(caller)),
         query_(std::move(query)),
         timeline_(std::move(timeline)),
         stretch_(stretch),
         search_(request, timeline_),
+        unanswered_(std::move(unanswered)),
         ticket_(owner.admission_.admit(caller_.user)),
         bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
     if (!search_.has_long_scope()) {
@@ -96,6 +94,7 @@ class Searches::Result : public Download {
     Table rows = ledger.take(search_.schema(), kBatchBytes);
     Batch next = batch(std::move(rows), ledger.cursor());
     if (next.table.rows > 0) next.note["end"] = end_;
+    if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
     if (ledger.complete()) {
       next.note["done"] = done_ = true;
       next.note["report"] = search_.report(ledger.tally());
@@ -108,9 +107,11 @@ class Searches::Result : public Download {
     std::vector<Slice> slices = search_.slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
+    Scatter::OnBacklog on_backlog;
+    if (query_.level >= kLevel5) on_backlog = std::bind_front(&Door::note_backlog, &owner_.door_);
     scatter_.emplace(std::move(query_), timeline_, search_.schema(),
                      Ledger(slices, stretch_.until, stretch_.density), owner_.peers_, owner_.reader_,
-                     owner_.hedged_);
+                     owner_.hedged_, std::move(on_backlog));
   }
 
   Batch batch(Table rows, Cursor cursor) const {
@@ -124,6 +125,7 @@ class Searches::Result : public Download {
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
   const Search search_;
+  Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;
   const Admission::Ticket bins_ticket_;
   std::optional<Scatter> scatter_;
@@ -138,31 +140,17 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       datasets_(datasets),
       reader_(reader),
       peers_(peers),
-      worker_(worker),
+      door_(peers, worker.backlog(), worker.cores(), counters["searches_refused"]),
       searches_(counters["searches"]),
-      refused_(counters["searches_refused"]),
       hedged_(counters["slice_calls_hedged"]) {}
 
 void Searches::add_operations(Api& api) {
   api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};
 }
 
-// Most searches visit most nodes, so this node's backlog stands for the cluster's. Refusing here wastes no
-// work, where refusing slices would waste what the other nodes had done.
-void Searches::refuse_if_overloaded(const std::string& user) {
-  const size_t limit = kBacklog + kBacklogForEachCore * worker_.cores();
-  const size_t share = limit / 4;
-  const size_t own = worker_.backlog().count(user);
-  // A burst gets in before its backlog shows. What one user has beyond a share must not shut the others out.
-  if (own >= share || worker_.backlog().count_up_to(share) >= (own > 0 ? limit : 2 * limit)) {
-    ++refused_;
-    fail(Fault::kRetry, "the cluster is overloaded, with {} searches of user '{}' under way", own, user);
-  }
-}
-
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   // A resumed search has work to lose, so only new ones are turned away.
-  if (!request.contains("cursor")) refuse_if_overloaded(caller.user);
+  Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user);
   ++searches_;
   const std::string dataset = request.value("dataset", "main");
   const std::string snapshot = request.value("snapshot", "latest");
@@ -175,7 +163,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
               .snapshot = timeline->snapshot,
               .level = level_in_force(catalog_.view())};
   return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
-                                  stretch);
+                                  stretch, std::move(unanswered));
 }
 
 }  // namespace corrow

@@ -2,6 +2,7 @@
 
 #include "base/api.h"
 #include "dataset/datasets.h"
+#include "gateway/door.h"
 #include "membership/peers.h"
 #include "worker/worker.h"
 
@@ -21,16 +22,14 @@ class Searches {
  private:
   class Result;
 
-  void refuse_if_overloaded(const std::string& user);
   std::unique_ptr<Download> start(const Caller& caller, Json request);
 
   const Catalog& catalog_;
   Datasets& datasets_;
   ObjectReader& reader_;
   Peers& peers_;
-  const Worker& worker_;
+  Door door_;
   Counter& searches_;
-  Counter& refused_;
   Counter& hedged_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
   Admission bins_{"histogram bins", {.each_user = 4'500'000, .all = 9'000'000}};

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <future>
 
+#include "base/overloaded.h"
 #include "base/text.h"
 #include "base/threads.h"
 #include "net/arrow_batch.h"
@@ -31,10 +32,11 @@ constexpr unsigned kLeastCoresForLanes = 4;
 
 std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
-arrow::Status to_status(const Error& error) {
+arrow::Status to_status(const Error& error, Json info = Json::object()) {
   auto make = [&](flight::FlightStatusCode code, const char* kind) {
     const std::string message = std::string(error.what()).substr(0, kLongestErrorText);
-    return flight::MakeFlightError(code, message, to_text({{"kind", kind}, {"message", message}}));
+    info.update({{"kind", kind}, {"message", message}});
+    return flight::MakeFlightError(code, message, to_text(info));
   };
   switch (error.fault()) {
     case Fault::kInput:
@@ -58,6 +60,8 @@ template <class Body>
 arrow::Status guarded(Body body) {
   try {
     return body();
+  } catch (const Overloaded& error) {
+    return to_status(error, {{"overloaded", true}});
   } catch (const Json::exception& error) {
     return to_status(Error(Fault::kInput, std::format("malformed request: {}", error.what())));
   } catch (...) {

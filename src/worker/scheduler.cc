@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 namespace corrow {
@@ -27,6 +28,9 @@ constexpr std::array kNiceness = {16, 16, 3};
 constexpr double kSlip = 4;
 // Units wait for disks and for borrowed rows, so a few more threads than cores keep the cores at work.
 constexpr unsigned kSpareThreads = 2;
+// The users who share most turns of long work. The rest have one in so many, and so never stand still.
+constexpr size_t kFavoured = 6;
+constexpr unsigned kOpenTurnEvery = 8;
 // Of each turn after a unit's first. Changing turns takes some microseconds.
 constexpr Duration kLentTime = 10ms;
 
@@ -65,7 +69,8 @@ class Scheduler::Loan {
 
 struct Scheduler::Turn {
   Account* account;
-  Lane lane;  // Where the unit began.
+  Clock::time_point began;  // Its search.
+  Lane lane;                // Where the unit began.
   Duration charged_until = thread_time();
   Clock::time_point lasts_until = Clock::now() + kShortWork;  // At least.
   std::shared_ptr<Loan> loan;                                 // Once it has given way.
@@ -88,12 +93,13 @@ Scheduler::Scheduler(unsigned cores, const Admission& calls)
       threads_{ThreadPool(std::max(cores / 2, 1U)), ThreadPool(cores + kSpareThreads),
                ThreadPool(cores + kSpareThreads)} {}
 
-void Scheduler::post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit) {
+void Scheduler::post(const std::string& user, bool long_running, Clock::time_point began, Unit unit) {
   std::unique_lock lock(mutex_);
   Account& account = account_of(user, long_running);
   if (!floods(user)) note_analyst(user);
   const Lane lane = choose_lane(account, long_running);
-  queues_[lane][&account].emplace(lane == kShort ? arrival : Clock::now(), std::move(unit));
+  queues_[lane][&account].emplace(lane == kShort ? began : Clock::now(),
+                                  Queued{&account, began, std::move(unit)});
   lock.unlock();
   threads_[lane].post([this, lane] { run_next(lane); });
 }
@@ -122,15 +128,26 @@ Scheduler::Lane Scheduler::choose_lane(const Account& account, bool long_running
   return long_running || from_long || account.usage.at(Clock::now()) > busy_at ? kLong : kShort;
 }
 
-std::pair<Scheduler::Account*, Scheduler::Unit> Scheduler::take_next(Lane lane) {
-  auto place = [&, now = Clock::now()](const auto& entry) {
-    const auto& [account, queue] = entry;
-    const double waited = lane == kShort ? Seconds(now - queue.begin()->first).count() : 0;
-    return kSlip * account->usage.at(now) / cores_ - waited;
+Scheduler::Queued Scheduler::take_next(Lane lane) {
+  struct Claim {
+    Account* account;
+    Clock::time_point began;  // Its oldest search.
   };
-  auto chosen = std::ranges::min_element(queues_[lane], {}, place);
-  auto& [account, queue] = *chosen;
-  std::pair next(account, std::move(queue.extract(queue.begin()).mapped()));
+  std::vector<Claim> claims;
+  for (const auto& [account, queue] : queues_[lane])
+    claims.emplace_back(account,
+                        std::ranges::min(queue | std::views::values | std::views::transform(&Queued::began)));
+  if (lane != kShort && claims.size() > kFavoured && ++long_turns_ % kOpenTurnEvery != 0) {
+    std::ranges::nth_element(claims, claims.begin() + kFavoured, {}, &Claim::began);
+    claims.resize(kFavoured);
+  }
+  auto place = [&, now = Clock::now()](const Claim& claim) {
+    const double waited = lane == kShort ? Seconds(now - claim.began).count() : 0;
+    return kSlip * claim.account->usage.at(now) / cores_ - waited;
+  };
+  const auto chosen = queues_[lane].find(std::ranges::min_element(claims, {}, place)->account);
+  Queue& queue = chosen->second;
+  Queued next = std::move(queue.extract(queue.begin()).mapped());
   if (queue.empty()) queues_[lane].erase(chosen);
   return next;
 }
@@ -141,16 +158,16 @@ void Scheduler::run_next(Lane lane) {
   std::unique_lock lock(mutex_);
   if (lane == kFlood)
     short_work_ebbed_.wait_for(lock, kLongestGivingWay, [this] { return running_[kShort] <= cores_ / 2; });
-  auto [account, unit] = take_next(lane);
+  auto [account, began, unit] = take_next(lane);
   // A flood's first units were queued before it showed, or before the others came.
   if (lane != kFlood && floods(account->user) && others_search(account->user)) {
-    queues_[kFlood][account].emplace(Clock::now(), std::move(unit));
+    queues_[kFlood][account].emplace(Clock::now(), Queued{account, began, std::move(unit)});
     lock.unlock();
     return threads_[kFlood].post([this] { run_next(kFlood); });
   }
   ++running_[lane];
   lock.unlock();
-  Turn turn{.account = account, .lane = lane};
+  Turn turn{.account = account, .began = began, .lane = lane};
   own_turn_ = &turn;
   unit();
   own_turn_ = nullptr;
@@ -191,7 +208,7 @@ void Scheduler::give_way(const std::stop_token& stop) {
     setpriority(PRIO_PROCESS, gettid(), own_niceness);
   }
   const auto last = std::exchange(turn.loan, std::make_shared<Loan>());
-  post(user, /*long_running=*/true, Clock::now(), [next = turn.loan] { next->lend(); });
+  post(user, /*long_running=*/true, turn.began, [next = turn.loan] { next->lend(); });
   if (last) last->give_back();
   turn.loan->borrow(stop);
   turn.lasts_until = Clock::now() + kLentTime;

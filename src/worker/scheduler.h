@@ -16,10 +16,11 @@ inline constexpr Duration kShortWork = 60ms;
 //
 // Short searches run first come, first served, but a user's place slips back with the work that they have
 // just had. Long ones, and those of users who keep the node busy, run on a second set of threads, at a low
-// priority in the kernel. There the user who has had the least lately goes next. So a short search
-// need not even wait for their units to end. A low priority does not keep a core free, or its caches, so
-// while others search, users who flood the node share a third set, with at most half the cores. It slows down
-// while short work needs more than the other half.
+// priority in the kernel. So a short search need not even wait for their units to end. There the user who
+// has had the least lately goes next. But if very many shared the lane evenly, all would finish late
+// together, so most turns are kept for the few whose searches are oldest. A low priority does not keep a core
+// free, or its caches, so while others search, users who flood the node share a third set, with at most half
+// the cores. It slows down while short work needs more than the other half.
 //
 // A unit that can't end on time keeps its thread, but takes turns with the long work. Safe to use from many
 // threads.
@@ -32,8 +33,8 @@ class Scheduler {
 
   unsigned cores() const { return cores_; }
 
-  // `unit` must not throw. `arrival` is when its job came to this node.
-  void post(const std::string& user, bool long_running, Clock::time_point arrival, Unit unit);
+  // `unit` must not throw. `began` is when its search did.
+  void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit);
 
   // These two are for a unit, about itself. The first takes nanoseconds.
   static bool turn_is_over();
@@ -60,6 +61,12 @@ class Scheduler {
     Usage usage;
   };
 
+  struct Queued {
+    Account* account;
+    Clock::time_point began;
+    Unit unit;
+  };
+
   class Loan;
   struct Turn;
 
@@ -69,7 +76,7 @@ class Scheduler {
   bool others_search(const std::string& user) const;
   void note_analyst(const std::string& user);
   Lane choose_lane(const Account& account, bool long_running) const;
-  std::pair<Account*, Unit> take_next(Lane lane);
+  Queued take_next(Lane lane);
   void settle(Turn& turn);
 
   void run_next(Lane lane);
@@ -80,12 +87,13 @@ class Scheduler {
   const Admission& calls_;
   std::mutex mutex_;
   std::array<unsigned, kLanes> running_{};  // Units.
+  unsigned long_turns_ = 0;
   std::condition_variable short_work_ebbed_;
   // The last two users to post work without flooding, latest first. A flood starts as one of them.
   std::array<std::pair<std::string, Clock::time_point>, 2> analysts_;
   // A user's short searches and long ones are counted apart, so that a scan does not hold up its own user.
   std::map<std::pair<std::string, bool>, Account> accounts_;
-  using Queue = std::multimap<Clock::time_point, Unit>;
+  using Queue = std::multimap<Clock::time_point, Queued>;
   std::array<std::map<Account*, Queue>, kLanes> queues_;  // By lane, then user.
   std::array<ThreadPool, kLanes> threads_;
 };

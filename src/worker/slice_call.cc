@@ -28,6 +28,7 @@ Bytes encode(const SliceCall& call) {
   message.set_request(call.query.request);
   message.set_level(call.query.level);
   message.set_id(call.id);
+  message.set_age_ns((Clock::now() - call.began) / 1ns);
   message.set_long_running(call.long_running);
   message.set_byte_budget(call.byte_budget);
   for (const Slice& slice : call.slices) {
@@ -44,6 +45,7 @@ SliceCall decode_call(const Bytes& bytes) {
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
                            static_cast<Level>(message.level())},
                  .id = message.id(),
+                 .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),
                  .byte_budget = message.byte_budget()};
   for (int i = 0; i < message.slices_size(); i += 3) {
@@ -56,6 +58,7 @@ Bytes encode(SliceReply reply) {
   proto::SliceReply message;
   message.set_work_ns(reply.work / 1ns);
   message.set_busy(reply.busy);
+  message.set_backlog(reply.backlog);
   for (const Span& span : reply.spans) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
       message.add_spans(number);
@@ -76,7 +79,10 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   proto::SliceReply message;
   check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0 && message.tally_size() % 2 == 0,
         "a slice reply parses");
-  SliceReply reply{.rows = Table::zeros(schema), .work = message.work_ns() * 1ns, .busy = message.busy()};
+  SliceReply reply{.rows = Table::zeros(schema),
+                   .work = message.work_ns() * 1ns,
+                   .busy = message.busy(),
+                   .backlog = message.backlog()};
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);

@@ -9,8 +9,8 @@ namespace corrow {
 
 // The call by which a gateway has another node work on a search, and its reply.
 inline constexpr std::string_view kSliceMethod = "slices";
-// Given the bytes of a call's id, answers with those of the processor time that it has had so far, and then
-// kBusyMark if the node is busy, as in SliceReply.
+// Given the bytes of a call's id, answers with those of the processor time that it has had so far. A node
+// that is busy, as in SliceReply, adds those of its backlog (from 0.5.0 on), and then kBusyMark.
 inline constexpr char kBusyMark = 'B';
 inline constexpr std::string_view kEffortMethod = "effort";
 
@@ -28,7 +28,8 @@ struct Query {
 
 struct SliceCall {
   Query query;
-  uint64_t id = 0;  // Random.
+  uint64_t id = 0;                         // Random.
+  Clock::time_point began = Clock::now();  // The search. It travels as an age.
   bool long_running = false;
   size_t byte_budget = 0;     // The node starts no more pages once it has this many bytes of rows.
   std::vector<Slice> slices;  // Disjoint and in order.
@@ -46,6 +47,7 @@ struct SliceReply {
   Table rows;               // Of the finished spans, in order.
   Duration work{};          // Processor time.
   bool busy = false;        // The node's cores, or its disk, were at work meanwhile.
+  uint32_t backlog = 0;     // The calls that it has in hand.
 };
 
 Bytes encode(const SliceCall& call);

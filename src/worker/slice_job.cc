@@ -95,7 +95,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void await_pages(std::unique_lock<std::mutex>& lock) {
     auto over = [this] { return running_ == 0 && !wants_work(); };
     if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
-      rested_.wait_until(lock, abandoned_, arrival_ + kSliceQueueTime, [&] { return first_turn_ || over(); });
+      rested_.wait(lock, abandoned_, [&] { return first_turn_ || over(); });
       if (first_turn_) rested_.wait_until(lock, abandoned_, *first_turn_ + kSliceWorkTime, over);
     }
     closed_ = true;
@@ -130,7 +130,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void add_runners() {
     while (wants_work() && runners_ < std::min(most_runners_, running_ + todo_.size())) {
       ++runners_;
-      scheduler_.post(call_.query.user, call_.long_running || effort_->spent() > kShortWork, arrival_,
+      scheduler_.post(call_.query.user, call_.long_running || effort_->spent() > kShortWork, call_.began,
                       [job = shared_from_this()] { job->run_unit(); });
     }
   }

@@ -26,6 +26,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const auto effort = new_effort(call.id);
   SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned);
   reply.busy = effort->is_amid_work(cores());
+  reply.backlog = backlog_.count();
   seal_.apply(reply.rows);
   return encode(std::move(reply));
 }
@@ -46,7 +47,9 @@ Bytes Worker::tell_effort(const Bytes& request, const std::stop_token&) {
   const auto found = efforts_.find(call);
   const Duration spent = found == efforts_.end() ? Duration() : found->second.spent();
   const bool busy = found != efforts_.end() && found->second.is_amid_work(cores());
-  return Bytes(bytes_of(std::span(&spent, 1))) + Bytes(busy, kBusyMark);
+  const uint32_t backlog = backlog_.count();
+  return Bytes(bytes_of(std::span(&spent, 1))) +
+         (busy ? Bytes(bytes_of(std::span(&backlog, 1))) + kBusyMark : "");
 }
 
 }  // namespace corrow

@@ -25,8 +25,8 @@ RECORDS = [bytes([index]) * (100 + index) for index in range(ROWS)]
 ADDRESSES = [struct.pack("<20BIII", *[n] * 20, len(raw), zlib.crc32(raw), 0) for n, raw in enumerate(RECORDS)]
 
 
-def refusal(kind, message):
-    return flight.FlightServerError(message, json.dumps({"kind": kind, "message": message}).encode())
+def refusal(kind, message, **more):
+    return flight.FlightServerError(message, json.dumps({"kind": kind, "message": message} | more).encode())
 
 
 class Script:
@@ -67,6 +67,8 @@ class Gateway(flight.FlightServerBase):
                 self.script.over.wait(2.2)
             if row == at and fault in ("retry", "input"):
                 raise refusal(fault, f"scripted {fault}")
+            if row == at and fault == "overloaded":
+                raise refusal("retry", "scripted overload", overloaded=True)
             if row == at and fault == "truncate":
                 return
             if "raw" in schema.names:
@@ -101,7 +103,7 @@ def scripted():
         gateway.shutdown()
 
 
-@pytest.mark.parametrize("fault", ["retry", "truncate", "silence"])
+@pytest.mark.parametrize("fault", ["retry", "overloaded", "truncate", "silence"])
 @pytest.mark.parametrize("at", [0, 5, ROWS - 1])
 def test_a_search_goes_on_from_its_cursor(scripted, fault, at):
     snapshot, script = scripted([(fault, at)])
@@ -203,6 +205,14 @@ def test_refusals_without_end_give_a_retryable_error(scripted, monkeypatch):
     with pytest.raises(corrow.RetryableError, match="scripted retry"):
         snapshot.search()
     assert len(script.callers) <= 7
+
+
+def test_an_overloaded_cluster_is_asked_seldom_and_no_gateway_is_avoided(scripted):
+    snapshot, script = scripted([("overloaded", 0)] * 10_000, timeout=2)
+    with pytest.raises(corrow.RetryableError, match="scripted overload"):
+        snapshot.search()
+    assert len(script.callers) <= 8  # If every pause is the shortest that can be drawn.
+    assert len(lanes(snapshot.db.gateways)) == 4
 
 
 def test_silence_without_end_gives_a_retryable_error(scripted):

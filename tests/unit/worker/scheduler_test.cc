@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <latch>
 #include <semaphore>
 
@@ -195,6 +196,32 @@ TEST(Scheduler, WaitingDoesNotUseUpTheFirstTurn) {
     std::this_thread::sleep_for(2 * kShortWork);
     EXPECT_FALSE(Scheduler::turn_is_over());
   });
+}
+
+TEST(Scheduler, OfManyLongSearchesTheOldestFinishFirstAndNoneStandsStill) {
+  constexpr int kUsers = 60;
+  constexpr int kUnitsEach = 40;
+  std::mutex mutex;
+  std::vector<int> order;
+  {
+    std::latch queued(1);
+    Scheduler scheduler(1, no_calls);
+    const auto start = Clock::now();
+    for (int unit = 0; unit < kUsers * kUnitsEach; ++unit) {
+      const int user = unit % kUsers;
+      scheduler.post(std::to_string(user), true, start + user * 1us, [&, user] {
+        queued.wait();
+        for (const Duration begun = thread_time(); thread_time() - begun < 100us;) {
+        }
+        std::lock_guard lock(mutex);
+        order.push_back(user);
+      });
+    }
+    queued.count_down();
+  }
+  const auto first_third = std::span(order).first(order.size() / 3);
+  EXPECT_EQ(std::ranges::count(first_third, 0), kUnitsEach);
+  for (int user = 0; user < kUsers; ++user) EXPECT_GT(std::ranges::count(first_third, user), 0) << user;
 }
 
 class EitherLane : public testing::TestWithParam<bool> {};
