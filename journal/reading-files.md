@@ -124,3 +124,25 @@ varying length or h5py's ragged arrays, has neither zstd nor LZF, gives zeros fo
 and needed a patch against unpickling. Keeping both, one as a fallback, would give two behaviours to explain. h5py's lower
 level reads chosen members of a table in a memory layout that we give it, which covers the times and leaves a skipped member
 unread. What is lost: LZO, and big-endian ragged arrays, which h5py 3.16 returns unswapped and which are therefore refused.
+
+## Every row and value, or a refusal
+
+A stray quote loaded 11 rows of 1,000, a mask wrapped after the first block, and a view gave zeros. The cause was shared: the
+libraries are lenient by design, and our checks ran on a sample or on a file's name. Each check now runs on every block, and is
+stated so that it can't depend on where blocks are cut. Seeded tests cut at random, and for views take HDF5 itself, with a
+fill value that no source holds, as the judge.
+
+| Question | Tried or weighed | Chosen |
+|---|---|---|
+| A quote that spans lines | Refusing all is simple, but spreadsheets write such notes. Counting quotes misses ditto marks, which pair up. | Refused if it never closes, or joins two lines that are each as wide as a row. Only then can a row be lost. |
+| Where to cut blocks | Following the quotes from the start is sequential, at 400 MB/s. | Between two full lines, which by that rule are never one row. |
+| Finding joined lines | RE2 over each quoted block took the reader from 1.2 to 1.8 CPU-seconds for 3 million rows. | Lines are counted against rows, at 0.9 ms for 4 MB. RE2 runs only if they differ. |
+| Rounding | The old rule looked at blocks with no decimal point, so its verdict moved with the cut. | By cell: a whole number that differs from its float. Text is looked at only if a float reaches 2^53. |
+| A full row that starts with `#` | Dropping it loses rows labelled `#12`; loading it revives rows that were commented out. | Refused. |
+| Gaps in a view | HDF5's own `AND` and `NOTB` of selections crashed Python, in 1.14.6. | Selections become blocks of rows, and a sweep adds up their widths. |
+| Chunks that were never written | They may be meant as zeros, but look just like a crash. | Refused. A chunk that is partly written can't be told. |
+| All bad columns | Each reader and the server could collect their own, but a user would still meet them in turn. | On a refusal the load reads on without those columns, for up to 256 MiB a pass. |
+
+A wrong guess: that RE2 finds any fixed byte as fast as `memchr`. It does (0.08 ms for 4 MB), except a zero, which takes 9.9 ms.
+
+Of 67 saved forms of one CSV file, none was misread.

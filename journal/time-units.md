@@ -46,7 +46,15 @@ The stretches begin in 2002 because 10^9 s was in September 2001, and made-up ti
 The first events of a live run are checked too, with the span from the run's start to `until`. A run that starts in a
 stretch and ends after 2002 mixes two units. A `since` in seconds did that, and gave the run 55 years of live time.
 
-## What still passes
+## Clock ticks
 
-Seconds since the start of a run, clock ticks, and a run of Unix seconds with a stray 0 in it. Nothing in the numbers tells
-them from a simulation.
+Nothing in the numbers tells ticks, or seconds since a run's start, from a simulation. Until 0.5.0 they loaded as nanoseconds.
+The only cure is to ask, and the question is whom.
+
+| Ask for a unit, if times lie before 2002 | |
+|---|---|
+| Of nobody | A digitiser's 4 ns ticks make every window four times too wide, without a word. |
+| Of every load | Breaks each program that builds a table for Corrow and counts from 0, as the manual allowed. |
+| Of ROOT, HDF5 and CSV files (chosen) | These are what instruments write, before anyone has read our manual. A dataset is asked once. |
+
+So ticks still pass if a program copies them unchanged into the `time` of a table, or of a Parquet or Arrow file.

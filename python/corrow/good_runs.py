@@ -24,6 +24,11 @@ class GoodRuns:
 
     def __init__(self, text: str, path: PathLike, describe_runs: Callable[[], list[Json]]) -> None:
         self.text = text
+        if text.lstrip().startswith("<"):
+            raise InputError(
+                f"{path} is XML, and a good-run list is text or JSON: write its runs one a line, "
+                'or as {"RUN": [[START, END]]} with times in place of luminosity blocks'
+            )
         content = parse_json(text, path) if text.lstrip().startswith(("{", "[")) else _entries(text, path)
         if not content:
             raise InputError(f"{path} lists no runs")
@@ -72,19 +77,18 @@ def read_list(path: object) -> str:
 
 
 def _entries(text: str, path: PathLike) -> list[str]:
-    lines = sum(bool(line.strip()) for line in text.splitlines())
     text = re.sub(r"[ \t]*[-\N{EN DASH}][ \t]*", "-", _COMMENT.sub("", text))
     rows = [cells for line in text.splitlines() if (cells := re.findall(r'[^\s,;"]+', line))]
     if rows and rows[0][0].lower() in ("run", "runs"):
         rows[0] = rows[0][1:]
-    _refuse_table([row for row in rows if row], path, one_line=lines == 1)
+    _refuse_table([row for row in rows if row], path)
     return [cell for row in rows for cell in row]
 
 
-def _refuse_table(rows: list[list[str]], path: PathLike, one_line: bool) -> None:
+def _refuse_table(rows: list[list[str]], path: PathLike) -> None:
     """The flags, counts or dates beside a run must not pass for runs. They fall out of the runs' order."""
     advice = "keep just the good runs' numbers, one a line"
-    if len(rows) > 1 and all(len(row) == 2 and "".join(row).isdecimal() for row in rows):
+    if rows and all(len(row) == 2 and "".join(row).isdecimal() for row in rows):
         raise InputError(
             f"{path} has two columns, which may not both be runs: "
             f"{advice}, or write a range as {rows[0][0]}-{rows[0][1]}"
@@ -96,7 +100,8 @@ def _refuse_table(rows: list[list[str]], path: PathLike, one_line: bool) -> None
         spans = _run_spans(cells, str(path))
     except InputError as error:
         raise InputError(f"{error}. If it is a table with other columns, {advice}") from None
-    for before, after in pairwise(sorted(spans) if one_line else spans):
+    any_order = len(rows) == 1 and all("-" in cell for cell in cells[1:])  # No flag or count is a range.
+    for before, after in pairwise(sorted(spans) if any_order else spans):
         if after[0] < before[1]:
             raise InputError(
                 f"{path} has {after[0]} after {before[1] - 1}, so it may be a table whose other columns are "

@@ -23,9 +23,10 @@ from corrow.sources import (
     WidenedError,
     common_schema,
     fit,
-    open_events,
     rereadable,
 )
+from corrow.sources.faults import ColumnsError
+from corrow.sources.survey import open_loadable, with_other_columns
 from corrow.wire import Call, Json, encode
 
 _LANE_TIMEOUT_SECONDS = 5  # A node would take over a minute to notice a lane that drops its packets.
@@ -61,9 +62,11 @@ def load_runs(
         request["live"] = times.intervals(live, "live")
     while True:
         try:
-            answer = _upload_groups(db, request, open_events(events, options))
+            answer = _upload_groups(db, request, open_loadable(events, options))
         except WidenedError:
             continue
+        except ColumnsError as error:
+            raise with_other_columns(error, events, options) from None
         for note in answer.get("notes", ()):
             warnings.warn(note, stacklevel=4)
         return answer
@@ -92,6 +95,7 @@ def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json
 
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
     schema = common_schema(sources)
+    request = request | {"expect_dates": any(source.may_count_ticks for source in sources)}
     command = encode(
         request | {"request": os.urandom(16).hex(), "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS}
     )
@@ -134,7 +138,7 @@ def _hinting(source: Source, request: Json) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        if not request["dry_run"] or isinstance(error, DeniedError):
+        if not request["dry_run"] or isinstance(error, DeniedError | ColumnsError):
             raise
         columns = ", ".join(f"{field.name} ({field.type})" for field in source.schema)
         raise InputError(f"{error}\n{source.name} has {columns}") from None

@@ -78,6 +78,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          live_intervals_of(request),
                          Present(request),
                          derivation.states_time_unit(),
+                         flag_of(request, "expect_dates"),
                          derivation.numbers_events(),
                          Consent(request)};
   const bool dry_run = flag_of(request, "dry_run");

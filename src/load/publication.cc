@@ -111,6 +111,7 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     std::vector<RunTimes> times;
     for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
     refuse_coarse_times(times, base);
+    if (request.expect_dates) refuse_undated_times(times, base);
   }
   if (request.reprocess && request.numbers_events && !has_raw_ && !request.consent.trust_numbers) {
     for (const UploadedRun& run : uploaded.runs) check_numbering(run);

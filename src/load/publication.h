@@ -14,6 +14,7 @@ struct LoadRequest {
   std::optional<std::vector<Interval>> live;
   Present present;
   bool has_time_unit = false;
+  bool expect_dates = false;
   bool numbers_events = false;  // By their rows in the upload.
   Consent consent;
 };

@@ -72,4 +72,15 @@ void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table) 
        sys_seconds(floor<seconds>(nanoseconds(suspect->span.start * unit.length))), unit.symbol);
 }
 
+void refuse_undated_times(std::span<const RunTimes> runs, const RunTable& table) {
+  const auto is_undated = [](Interval span) { return span.start < kEarliestDate; };
+  const auto suspect = std::ranges::find_if(runs, is_undated, &RunTimes::span);
+  if (suspect == runs.end() || std::ranges::any_of(table.closed, is_undated, &RunTable::Entry::span)) return;
+  fail(Fault::kInput,
+       "run {} starts at {}, which as nanoseconds since 1970 is before 2002, so 'time' may count clock ticks "
+       "or another unit; state it, as in --set 'time = time * 4 ns', "
+       "or if nanoseconds are meant, --set 'time = time * 1 ns'",
+       suspect->run, suspect->span.start);
+}
+
 }  // namespace corrow::dataset

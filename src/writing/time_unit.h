@@ -16,4 +16,8 @@ struct RunTimes {
 // be deleted. Throws kInput if one of `runs`, which are about to join `table`, very likely has such times.
 void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table);
 
+// Clock ticks can't be told from a simulation's nanoseconds, so the first run of a dataset whose times are no
+// recent dates must state their unit. Throws kInput if one of `runs` is that.
+void refuse_undated_times(std::span<const RunTimes> runs, const RunTable& table);
+
 }  // namespace corrow::dataset

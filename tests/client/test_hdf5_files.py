@@ -203,3 +203,11 @@ def test_what_h5py_would_misread_is_refused(path, tmp_path):
     assert read(path, skip="raw")["energy"].to_pylist() == [4, 5, 6]
     (tmp_path / "part.h5").unlink()
     assert refused_columns(path) == ["energy", "raw"]
+
+
+def test_a_unit_that_the_file_states_is_not_passed_over(path):
+    with h5py.File(path, "w") as file:
+        for name, unit in {"time": "ns", "energy": "keV", "x": "cm", "y": "mm", "q": "adc"}.items():
+            file.create_dataset(name, data=[1, 2]).attrs["units"] = unit
+    assert refused_columns(path) == ["energy", "x"]
+    assert read(path, ["energy = energy * 1 keV", "x = x * 1 cm"]).num_columns == 5

@@ -207,4 +207,4 @@ def test_a_stream_is_loaded_whole_when_a_file_beside_it_is_read_again(db, tmp_pa
         "run,event,time,q\n" + "".join(f"1,{n},{n},1\n" for n in range(count)) + f"1,{count},0,0.5\n"
     )
     stream = pa.table({"run": [2], "event": [0], "time": [count], "q": [1.0]}).to_reader()
-    assert db.load([stream, path]).count() == count + 2
+    assert db.load([stream, path], set="time = time * 1 ns").count() == count + 2

@@ -122,3 +122,11 @@ def test_a_damaged_basket_names_its_branch(tmp_path):
     content = path.read_bytes()
     path.write_bytes(content[:place] + bytes(50) + content[place + 50 :])
     assert refused_columns(path) == ["charge"]
+
+
+@pytest.mark.parametrize("extra", [[1.0, {"a": 1}], [[1.0], [{"a": [1]}]], [{"b": 1.0}, {"b": {"time": 1}}]])
+def test_a_variant_field_of_an_rntuple_is_refused_alone(tmp_path, extra):
+    with uproot.recreate(tmp_path / "a.root") as file:
+        file.mkrntuple("events", ak.Array({"time": [5, 6], "extra": extra, "pos": [{"x": 1}, {"x": 2}]}))
+    assert [name[:5] for name in refused_columns(tmp_path / "a.root")] == ["extra"]
+    assert read(tmp_path / "a.root", skip="extra").to_pydict() == {"time": [5, 6], "pos_x": [1, 2]}

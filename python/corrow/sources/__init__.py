@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from importlib import import_module
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,7 @@ from corrow.errors import Error, InputError
 from corrow.sources import memory
 from corrow.sources.columns import to_events, with_small_offsets
 from corrow.sources.faults import cause_of, reading_column
-from corrow.sources.source import BATCH_BYTES, ReadOptions, Source, Steps, WidenedError
+from corrow.sources.source import BATCH_BYTES, COMPRESSIONS, ReadOptions, Source, Steps, WidenedError
 
 __all__ = [
     "ReadOptions",
@@ -31,7 +32,7 @@ _MODULES = {
     "arrow": (".parquet", ".pq", ".arrow", ".arrows", ".feather", ".ipc"),
     "root": (".root",),
     "hdf5": (".h5", ".hdf5", ".hdf", ".he5", ".lh5"),
-    "csv": (".csv", ".tsv", ".txt", ".dat", ".gz", ".bz2", ".zst"),
+    "csv": (".csv", ".tsv", ".txt", ".dat", *COMPRESSIONS),
 }
 _MOST_ROWS = 1 << 20  # Converted at once.
 
@@ -75,14 +76,24 @@ def _open(item: Any, options: ReadOptions) -> list[Source]:
         with _reading(f"the {type(item).__name__}"):
             return [memory.open_table(item, options)]
     path, part = _split(os.fspath(item))
-    module = next((name for name, suffixes in _MODULES.items() if path.suffix.lower() in suffixes), None)
+    module = _module_of(path.suffix)
     if module is None:
         known = ", ".join(suffixes[0] for suffixes in _MODULES.values())
         raise InputError(f"can't tell the format of {path} from its name: it should end in {known} or .arrow")
+    if path.suffix.lower() in COMPRESSIONS and _module_of(inner := Path(path.stem).suffix) not in (
+        None,
+        "csv",
+    ):
+        raise InputError(f"{path} is a compressed {inner} file: unpack it first")
     if part and module not in ("root", "hdf5"):
         raise InputError(f"{path} has no parts, so leave out ':{part}'")
     with _reading(str(path)):
-        return list(import_module(f"corrow.sources.{module}").open_file(path, part, options))
+        sources = import_module(f"corrow.sources.{module}").open_file(path, part, options)
+    return [replace(source, may_count_ticks=module != "arrow") for source in sources]
+
+
+def _module_of(suffix: str) -> str | None:
+    return next((name for name, suffixes in _MODULES.items() if suffix.lower() in suffixes), None)
 
 
 def _split(name: str) -> tuple[Path, str]:
@@ -110,7 +121,8 @@ def _prepared(source: Source, index: int, options: ReadOptions) -> Source:
             [pa.nulls(0, kind) for kind in source.schema.types], schema=source.schema
         )
         schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
-    return Source(source.name, schema, source.rows, batches)
+    is_dated = "time" in schema.names and pa.types.is_timestamp(schema.field("time").type)
+    return Source(source.name, schema, source.rows, batches, {}, source.may_count_ticks and not is_dated)
 
 
 def _pieces(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
@@ -127,7 +139,8 @@ def _reading(name: str) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        raise InputError(f"{name}: {error}") from None
+        error.args = (f"{name}: {error}",)
+        raise
     except (Error, MemoryError):
         raise
     except Exception as error:

@@ -1,17 +1,19 @@
 """CSV files as people save them. Arrow splits the cells and parses the numbers.
 
 Arrow's own guess at types would turn a 64-bit mask into a float, and holds only for the first block. So each
-column takes the first of _TYPES that holds all its values, and cells that Arrow refuses are read as text.
+column takes the first of _TYPES that holds all its values, and cells that Arrow refuses, or may have wrapped
+or rounded, are read as text. Every block is held to the same rules as the first.
 """
 
 import re
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial, reduce
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
@@ -19,19 +21,20 @@ import pyarrow.csv
 from corrow import workers
 from corrow.errors import InputError
 from corrow.sources.csv_layout import Layout, find_layout
-from corrow.sources.faults import refusal
+from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
+from corrow.sources.faults import refusal, try_each
 from corrow.sources.source import ReadOptions, Source, WidenedError
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
 # A float would lose the nanoseconds of decimal seconds.
 _TIME_TYPES = (pa.int64(), pa.uint64(), pa.decimal256(76, 38), pa.float64(), pa.bool_())
 _FLOATS = ("energy", "x", "y", "z")
-_MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
 _HEAD_BYTES = 1 << 16
-_LAST_BYTES = 1 << 12
 _FIRST_CELLS = 16
+_TYPICAL_CELLS = 4096
 _BLOCK_BYTES = 4 << 20
 _MOST_BLOCKS_AT_ONCE = 12
+_EXACT_IN_FLOAT = 2.0**53  # Every whole number below it is.
 _LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,'\p{Zs}]+([eE][-+]?[0-9]+)?\s*$"
 # numpy.savetxt's default form, of a number too small to have lost digits as a float.
 _EXACT_FROM_SAVETXT = r"^-?[0-9]\.[0-9]{18}e\+(0[0-9]|1[0-4])$"
@@ -39,7 +42,7 @@ _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
 
 
 def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
-    with pa.input_stream(str(path)) as file:
+    with open_bytes(path) as file:
         head = file.read(_HEAD_BYTES)
     lines = head.splitlines(keepends=True)[: -1 if len(head) == _HEAD_BYTES else None]
     layout = find_layout(
@@ -48,73 +51,56 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     names = options.choose(name for name in layout.names if name and name not in layout.blank)
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
     layout = replace(layout, blank=blank)
-    start = sum(map(len, lines[: layout.lines_before_data]))
+    body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout)
+
+    def split(block: pa.Buffer, schema: pa.Schema) -> pa.RecordBatch:
+        rows = _split(block, layout, schema)
+        if all(column.null_count for column in rows.columns):
+            return _split(body.without_empty_rows(block), layout, schema)
+        return rows
 
     as_text = pa.schema((name, pa.string()) for name in names)
-    halves = islice(_blocks(path, start, _BLOCK_BYTES // 2), 2)  # A last line may come apart.
-    sample = _split(b"".join(halves), layout, as_text)
+    halves = islice(body.blocks(_BLOCK_BYTES // 2), 2)  # A last line may come apart.
+    sample = split(body.checked(pa.py_buffer(b"".join(halves))), as_text)
     _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
-    # Arrow's CSV reader has no decimals of this width.
+    # Arrow's CSV reader has no decimals of this width. A column of huge floats would be split twice.
     direct = pa.schema(
-        as_text.field(field.name) if pa.types.is_decimal(field.type) else field for field in schema
+        as_text.field(field.name)
+        if pa.types.is_decimal(field.type) or cells.has_huge_floats(sample[field.name], field.type)
+        else field
+        for field in schema
     )
 
     def parse(block: pa.Buffer) -> pa.RecordBatch:
         if cells.decimal == ".":
             with suppress(InputError):  # Most blocks are clean, and need no detour through text.
-                return cells.parse(_split(block, layout, direct), schema)
-        return cells.parse(_split(block, layout, as_text), schema)
+                rows = split(body.checked(block, trust_quotes=True), direct)
+                if may_have_joined_lines(block, len(rows)):
+                    body.checked(block)
+                if not _may_be_inexact(rows, block):
+                    return cells.parse(rows, schema)
+        return cells.parse(split(body.checked(block), as_text), schema)
 
     def batches() -> Iterator[pa.RecordBatch]:
-        tasks = (partial(parse, block) for block in _blocks(path, start, _BLOCK_BYTES))
+        tasks = (partial(parse, block) for block in body.blocks(_BLOCK_BYTES))
         at_once = min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE)
         return workers.in_order(tasks, at_once, at_first=at_once)
 
     return [Source(str(path), schema, None, batches)]
 
 
-def _blocks(path: Path, start: int, size: int) -> Iterator[pa.Buffer]:
-    """At least one, each of whole lines. Arrow's own streaming reader would split them on a single thread."""
-    with pa.input_stream(str(path)) as file:
-        file.read(start)
-        rest = b""
-        while True:
-            block = pa.allocate_buffer(len(rest) + size)
-            room = memoryview(block).cast("B")
-            room[: len(rest)] = rest
-            if not (more := file.readinto(room[len(rest) :])):
-                break
-            block = block[: len(rest) + more]
-            if end := _end_of_lines(block):
-                yield block[:end]
-            rest = block[end:].to_pybytes()
-            if len(rest) > _BLOCK_BYTES:
-                raise InputError(f"it has a line of over {_BLOCK_BYTES:,} bytes")
-        yield pa.py_buffer(rest + b"\n")
-
-
-def _end_of_lines(block: pa.Buffer) -> int:
-    """0 if no line ends in it. The last bytes nearly always tell, which spares a copy of the others."""
-    for first in (max(len(block) - _LAST_BYTES, 0), 0):
-        text: bytes = block[first:].to_pybytes()
-        if end := (text.rfind(b"\n") + 1) or (text.rfind(b"\r") + 1):
-            return first + end
-    return 0
-
-
-def _split(block: pa.Buffer | bytes, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
-    """The cells of the schema's columns, without the empty rows."""
-    if layout.aligned:
-        block = b"\n".join(b" ".join(line.split()) for line in bytes(block).splitlines()) + b"\n"
+def _split(block: pa.Buffer, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
+    """The cells of the schema's columns."""
     ragged: list[str] = []
 
     def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
-        if not row.text.strip(f" \t{layout.separator}") or row.text.startswith("#"):
+        if not row.text.strip(f" \t{layout.separator}"):
             return "skip"
         ragged.append(
-            f"the row {row.text!r} has {row.actual_columns} cells, and the header {row.expected_columns}"
+            f"the row {row.text[:200]!r} has {row.actual_columns} cells, "
+            f"and the header {row.expected_columns}"
         )
         return "error"
 
@@ -123,22 +109,34 @@ def _split(block: pa.Buffer | bytes, layout: Layout, schema: pa.Schema) -> pa.Re
     converting = pyarrow.csv.ConvertOptions(
         column_types=pa.schema([*schema, *((name, pa.string()) for name in layout.blank)]),
         include_columns=[*schema.names, *layout.blank],
-        null_values=_MISSING,
+        null_values=MISSING,
         strings_can_be_null=True,
     )
     try:
         table = pyarrow.csv.read_csv(pa.BufferReader(block), reading, parsing, converting)
     except pa.ArrowInvalid as error:
         raise InputError(ragged[0] if ragged else str(error)) from None
-    for name in layout.blank:
-        if value := pc.max(pc.utf8_trim_whitespace(table[name])).as_py():
-            raise refusal({name: f"it has no heading and starts empty, but later holds {value!r}"})
-    table = table.drop_columns(layout.blank)
-    if all(column.null_count for column in table.columns):
-        table = table.filter(reduce(pc.or_, (column.is_valid() for column in table.columns)))
+    if causes := {
+        name: f"it has no heading and starts empty, but later holds {value!r}"
+        for name in layout.blank
+        if (value := pc.max(pc.utf8_trim_whitespace(table[name])).as_py())
+    }:
+        raise refusal(causes)
+    columns = table.drop_columns(layout.blank).columns
     return pa.record_batch(
-        [column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in table.columns],
-        schema,
+        [column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in columns], schema
+    )
+
+
+def _is_huge(floats: pa.Array) -> bool:
+    return bool(np.fmax.reduce(np.abs(floats.to_numpy(zero_copy_only=False)), initial=0) >= _EXACT_IN_FLOAT)
+
+
+def _may_be_inexact(rows: pa.RecordBatch, block: pa.Buffer) -> bool:
+    """Arrow rounds a whole number to fit a float, and takes the top bit of a hexadecimal one for a sign."""
+    return any(column.type == pa.float64() and _is_huge(column) for column in rows.columns) or (
+        any(finds(block, letter + b"[89a-fA-F][0-9a-fA-F]{15}") for letter in (b"x", b"X"))
+        and any(column.type == pa.int64() and (pc.min(column).as_py() or 0) < 0 for column in rows.columns)
     )
 
 
@@ -191,12 +189,18 @@ def _whole(name: str, texts: pa.Array) -> pa.Array:
     return pc.replace_substring_regex(texts, r"[.,]00?\s*$", "")
 
 
-def _refuse_rounding(name: str, texts: pa.Array, kind: pa.DataType, had_large: bool = False) -> None:
-    """Whole numbers, such as masks, must not lose their last bits because a NaN or a sign needs a float."""
-    if kind != pa.float64() or _may_hold(texts, b".,eE"):
-        return
-    if had_large or pc.any(pc.match_substring_regex(texts, "[0-9]{16}")).as_py():
-        raise refusal({name: "its whole numbers fit neither int64 nor uint64, and a float would round them"})
+def _is_hexadecimal(texts: pa.Array) -> bool:
+    return _may_hold(texts, b"xX") and bool(pc.any(pc.match_substring_regex(texts, r"(?i)^\W*0x")).as_py())
+
+
+def _refuse_rounding(texts: pa.Array, floats: pa.Array) -> None:
+    """Whole numbers, such as masks, must not lose their last bits because another cell needs a float."""
+    whole = pc.match_substring_regex(texts, r"^\D*[0-9]{16,}([.,]0*)?\s*$")
+    for text, value in zip(texts.filter(whole).to_pylist(), floats.filter(whole).to_pylist(), strict=True):
+        if int(re.findall("[0-9]+", text)[0]) != abs(value):
+            raise InputError(
+                f"its whole numbers fit neither int64 nor uint64, and a float would round {text.strip()}"
+            )
 
 
 class _Cells:
@@ -211,42 +215,55 @@ class _Cells:
     def first_type(self, name: str, texts: pa.Array) -> pa.DataType:
         """A column is text only if most of it is; text among numbers is a mistake to point out."""
         if known := self._widened.get((self._file, name)):
-            _refuse_rounding(name, texts, known)
             return known
         if name in _FLOATS or (len(texts) and texts.null_count == len(texts)):
             return pa.float64()
-        if _may_hold(texts, b"xX") and pc.any(pc.match_substring_regex(texts, r"(?i)^\s*0x")).as_py():
+        if _is_hexadecimal(texts):
             return pa.uint64()
         if kind := self._type_for(_whole(name, texts), self._types(name)):
-            _refuse_rounding(name, texts, kind)
             return kind
         numeric = pc.sum(pc.match_substring_regex(texts, _LIKE_A_NUMBER)).as_py()
         return pa.float64() if 2 * numeric >= len(texts) - texts.null_count else pa.string()
 
+    def has_huge_floats(self, texts: pa.Array, kind: pa.DataType) -> bool:
+        floats = self._cast(texts[:_TYPICAL_CELLS], kind) if kind == pa.float64() else None
+        return floats is not None and _is_huge(floats)
+
     def parse(self, block: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
-        columns = []
-        for field, texts in zip(schema, block.columns, strict=True):
-            numbers = texts if field.type == texts.type else self._cast(texts, field.type)
-            if numbers is None and (numbers := self._cast(_whole(field.name, texts), field.type)) is None:
-                raise self._misfit(field, texts)
-            columns.append(numbers)
-        return pa.RecordBatch.from_arrays(columns, schema=schema)
+        columns, causes = try_each(schema.names, lambda name: self._numbers(block[name], schema.field(name)))
+        if causes:
+            raise refusal(causes)
+        if wider := [name for name, column in columns.items() if column is None]:
+            raise WidenedError(f"{self._file}: the type of {', '.join(wider)} changes part way")
+        return pa.RecordBatch.from_arrays(list(columns.values()), schema=schema)
+
+    def _numbers(self, texts: pa.Array, field: pa.Field) -> pa.Array | None:
+        """None if they need a wider type, which is then noted."""
+        if field.type == texts.type:
+            return texts
+        numbers = self._cast(texts, field.type)
+        if (
+            numbers is None
+            and (numbers := self._cast(whole := _whole(field.name, texts), field.type)) is None
+        ):
+            self._widened[self._file, field.name] = self._wider(field, whole)
+        elif field.type == pa.float64() and _is_huge(numbers):
+            _refuse_rounding(texts, numbers)
+        return numbers
 
     def _types(self, name: str) -> tuple[pa.DataType, ...]:
         return _TIME_TYPES if name in self._time_inputs else _TYPES
 
-    def _misfit(self, field: pa.Field, texts: pa.Array) -> Exception:
+    def _wider(self, field: pa.Field, texts: pa.Array) -> pa.DataType:
         kinds = self._types(field.name)
         wider = kinds[kinds.index(field.type) + 1 : -1]
         if kind := self._type_for(texts, wider):
-            _refuse_rounding(field.name, texts, kind, had_large=field.type == pa.uint64())
-            self._widened[self._file, field.name] = kind
-            return WidenedError(f"{self._file}: {field.name} changes from {field.type} to {kind} part way")
+            return kind
         while len(texts) > 1:
             half = texts[: len(texts) // 2]
             texts = texts[len(half) :] if self._type_for(half, (field.type, *wider)) else half
         mark = " in a file with decimal commas" if self.decimal == "," else ""
-        return InputError(f"{field.name} holds {texts[0].as_py()!r}, which is not a number{mark}")
+        raise InputError(f"{field.name} holds {texts[0].as_py()!r}, which is not a number{mark}")
 
     def _type_for(self, texts: pa.Array, kinds: tuple[pa.DataType, ...]) -> pa.DataType | None:
         """Arrow casts every cell before it fails, and slowly, so the first few go ahead."""
@@ -256,6 +273,8 @@ class _Cells:
         )
 
     def _cast(self, texts: pa.Array, kind: pa.DataType) -> pa.Array | None:
+        if kind == pa.int64() and _is_hexadecimal(texts):
+            return None
         if self.decimal == "," and (kind == pa.float64() or pa.types.is_decimal(kind)):
             texts = pc.replace_substring(pc.replace_substring(texts, ".", "?"), ",", ".")
         try:

@@ -39,11 +39,25 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
     layout = layouts[0]
     if layout.separator == " ":
         layout = max(layouts, key=lambda candidate: (_known(candidate.names), _words(candidate.names)))
+    _refuse_table_above(layout, lines)
     return _with_unheaded(replace(layout, names=_names(layout.names, inputs)), lines)
 
 
 def _rows(lines: list[str], separator: str) -> list[list[str]]:
     return [next(csv.reader([line], delimiter=separator), []) for line in lines]
+
+
+def _refuse_table_above(layout: Layout, lines: list[str]) -> None:
+    """Files with different columns that were joined. The first one's rows must not pass for titles."""
+    titles = lines[: layout.lines_before_data - 1]
+    rows = _rows([*map(_squeezed, titles)] if layout.aligned else titles, layout.separator)
+    for above, row in pairwise(filter(any, rows)):
+        shared = set(filter(None, above)) & set(layout.names)
+        if 2 * len(shared) > len(above) == len(row) and _is_data(row):
+            raise InputError(
+                f"it has two tables, with the columns {', '.join(above)} and {', '.join(layout.names)}: "
+                "save each in a file of its own"
+            )
 
 
 def _widths(lines: list[str]) -> str:
@@ -78,7 +92,11 @@ def _squeezed(line: str) -> str:
 def _with_separator(lines: list[str], separator: str) -> Layout | None:
     """The header is the fullest row of words before the first row of numbers, and as wide as most rows."""
     rows = _rows(lines, separator)
-    widths = Counter(len(row) for row in rows if _is_data(row)) or Counter(map(len, filter(any, rows[::-1])))
+    # A cell in quotes may go on over several lines, and then no one of them is a row.
+    whole = [row for row, line in zip(rows, lines, strict=True) if line.count('"') % 2 == 0]
+    if len(whole) < len(rows):
+        whole += csv.reader(lines, delimiter=separator)
+    widths = Counter(len(row) for row in whole if _is_data(row)) or Counter(map(len, filter(any, rows[::-1])))
     if not widths or (width := widths.most_common(1)[0][0]) < 2:
         return None
     first_data = next(

@@ -12,13 +12,20 @@ _MOST_CAUSES = 12
 _LONGEST_CAUSE = 240
 
 
-def refusal(causes: Mapping[str, str], advice: str = "") -> InputError:
+class ColumnsError(InputError):
+    """Without the columns that it names, reading could go on."""
+
+    causes: Mapping[str, str]
+    advice: str
+
+
+def refusal(causes: Mapping[str, str], advice: str = "") -> ColumnsError:
     """`causes` are by column."""
     lines = [f"  {name!r}: {cause}" for name, cause in causes.items()]
     if len(lines) > _MOST_CAUSES:
         lines[_MOST_CAUSES:] = [f"  and {len(lines) - _MOST_CAUSES} more"]
     names = list(map(identifier, causes))
-    return InputError(
+    error = ColumnsError(
         "\n".join(
             [
                 f"can't load {'this column' if len(names) == 1 else 'these columns'}:",
@@ -27,6 +34,8 @@ def refusal(causes: Mapping[str, str], advice: str = "") -> InputError:
             ]
         )
     )
+    error.causes, error.advice = causes, advice
+    return error
 
 
 def cause_of(error: Exception) -> str:

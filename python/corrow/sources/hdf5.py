@@ -14,6 +14,11 @@ from corrow.sources.hdf5_file import Node, open_root_group
 from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
+_UNITS = {  # Those of the index, as a file may spell them.
+    "time": ("ns", "nanosecond", "nanoseconds"),
+    "energy": ("mev",),
+    **dict.fromkeys("xyz", ("mm", "millimeter", "millimeters", "millimetre", "millimetres")),
+}
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
 Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 
@@ -144,6 +149,7 @@ class _Group:
             for name, node in _walk(group, "", [])
             if node is None or node.rows is not None or hdf5_pandas.is_frame(node)
         }
+        self._derived = options.outputs()
         self.names = options.choose(contents, {name: _above(name) for name in contents})
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
@@ -154,13 +160,23 @@ class _Group:
         self.most_rows = _MOST_RAGGED_ROWS if any(node.is_ragged for node in opened.values()) else self.rows
 
     def reader(self, start: int, stop: int) -> Read:
-        return lambda name: self._read(self._dataset(name), start, stop)
+        return lambda name: self._read(name, start, stop)
 
-    def _read(self, node: Node, start: int, stop: int) -> pa.Array:
+    def _read(self, name: str, start: int, stop: int) -> pa.Array:
+        node = self._dataset(name)
         if node.is_group:
             raise InputError("it is a table from pandas, which must be loaded by its own name")
         if node.rows != self.rows:
             raise InputError(f"it has {node.rows:,} rows, and the others {self.rows:,}")
         if packing := [name for name in ("scale_factor", "add_offset") if node.attribute(name) is not None]:
             raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
+        if name in _UNITS and name not in self._derived:
+            _refuse_other_unit(name, str(node.attribute("units") or node.attribute("unit") or "").strip())
         return node.read(start, stop)
+
+
+def _refuse_other_unit(name: str, stated: str) -> None:
+    if stated and stated.lower() not in _UNITS[name]:
+        raise InputError(
+            f"the file gives its unit as {stated!r}: convert it, as in --set '{name} = {name} * 1 {stated}'"
+        )

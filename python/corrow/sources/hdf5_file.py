@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import try_each
+from corrow.sources.hdf5_holes import require_written
 from corrow.sources.memory import from_numpy
 
 h5py = require("h5py", "hdf5")
@@ -41,6 +42,7 @@ class Node:
         self.is_ragged = kind is not None and bool(kind.detect_class(h5t.VLEN))
         self.identity = (Path(node.file.filename).resolve(), h5py.h5o.get_info(node.id).addr)
         self._from_pytables = self.attribute("CLASS") is not None
+        self._sources: list[Any] | None = None  # Of a view, kept open from its first read.
 
     def names(self) -> list[str]:
         """Without the indexes that PyTables keeps beside a table."""
@@ -67,7 +69,10 @@ class Node:
         atom = self.attribute("PSEUDOATOM")
         if atom in ("object", "vlunicode"):
             raise InputError(f"it holds {'pickled Python objects' if atom == 'object' else 'text'}")
-        return self._to_arrow(self._read(*_layout(self._type), start, stop), self._type)
+        values = self._read(*_layout(self._type), start, stop)
+        if (fill := self.attribute("_FillValue")) is not None and values.dtype.kind in "iuf":
+            values = np.ma.masked_equal(values, np.ravel(fill)[0])  # So netCDF marks a missing value.
+        return self._to_arrow(values, self._type)
 
     def read_table(self, names: list[str], start: int, stop: int) -> Callable[[str], pa.Array]:
         """Gives the rows of each of these members, or raises for one whose type can't be read."""
@@ -83,7 +88,8 @@ class Node:
         return column
 
     def _read(self, dtype: np.dtype[Any], memory_type: Any, start: int, stop: int) -> NDArray[Any]:
-        self._refuse_missing_sources()
+        if self._sources is None:
+            self._sources = require_written(self._node)
         shape = (stop - start, *self._node.shape[1:])
         rows = np.zeros(shape, dtype)
         if rows.size:
@@ -91,14 +97,6 @@ class Node:
             space.select_hyperslab((start, *(0 for _ in shape[1:])), shape)
             self._node.id.read(h5py.h5s.create_simple(shape), space, rows, memory_type)
         return rows
-
-    def _refuse_missing_sources(self) -> None:
-        """HDF5 would give zeros in their place."""
-        own = Path(self._node.file.filename)
-        for source in self._node.virtual_sources() if self._node.is_virtual else ():
-            path = own if source.file_name == "." else own.parent / source.file_name
-            if not path.is_file():
-                raise InputError(f"it is a view of {source.file_name}, which is not there")
 
     def _to_arrow(self, values: NDArray[Any], kind: Any) -> pa.Array:
         kind = kind.get_super() if isinstance(kind, h5t.TypeArrayID) else kind

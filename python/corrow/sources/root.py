@@ -117,9 +117,11 @@ def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions) -> 
 
 
 def _fields(ntuple: Any, names: list[str], start: int, stop: int) -> pa.Table:
-    array = ntuple.arrays(
-        filter_field=lambda field: field.path.partition(".")[0] in names, entry_start=start, entry_stop=stop
-    )
+    def is_chosen(field: Any) -> bool:
+        """Not by its path, which the parts of a variant lack."""
+        return field.name in names if field.top_level else is_chosen(field.parent)
+
+    array = ntuple.arrays(filter_field=is_chosen, entry_start=start, entry_stop=stop)
     return pa.table({name: from_awkward(array[name]) for name in names})
 
 

@@ -11,6 +11,7 @@ import pyarrow as pa
 from corrow.errors import Error, InputError
 
 BATCH_BYTES = 4 << 20  # A batch has up to twice this.
+COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}  # Of text, by how its name ends.
 Steps = str | Sequence[str] | Mapping[str, object]
 
 
@@ -23,6 +24,7 @@ class Source:
     unreadable: Mapping[str, str] = field(
         default_factory=dict
     )  # Chosen columns that `schema` lacks, and why.
+    may_count_ticks: bool = False  # Its format is one that instruments write, and `time` is a bare number.
 
 
 class WidenedError(Error):
@@ -61,6 +63,10 @@ class ReadOptions:
     def inputs(self) -> set[str]:
         """The names that the steps read."""
         return {name for step in self.steps for name in _names_read(step)}
+
+    def outputs(self) -> set[str]:
+        """The names that the steps make."""
+        return set(map(_target, self.steps))
 
     def time_inputs(self) -> set[str]:
         """The file's columns that `time` is made from, in one step or several."""
