@@ -146,3 +146,13 @@ fill value that no source holds, as the judge.
 A wrong guess: that RE2 finds any fixed byte as fast as `memchr`. It does (0.08 ms for 4 MB), except a zero, which takes 9.9 ms.
 
 Of 67 saved forms of one CSV file, none was misread.
+
+Whole loads of 3 million events into five nodes, by the old and new client in turn, on a shared machine at load 90. Medians:
+
+| File | Seconds, before and after | The client's CPU-seconds |
+|---|---|---|
+| CSV, 6 runs each | 2.70, 2.66 | 1.72, 1.90 |
+| CSV with every cell in quotes, 6 runs | 2.56, 2.72 | 1.83, 2.31 |
+| HDF5, 3 runs | 2.23, 2.32 | 0.59, 0.58 |
+
+Three earlier runs of the quoted file, before its line count took memory from Arrow's pool, gave 1.62 and 2.20 s.
