@@ -6,36 +6,37 @@ beside each target. It needs about 100 bytes of disk and 80 of memory an entry.
 """
 
 import json
-import math
 import os
 import shutil
-import signal
 from argparse import ArgumentParser, Namespace
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
 from random import Random
 from unittest.mock import patch
 
 import pyarrow.parquet as pq
-from corrow import Snapshot
 from corrow.local import LocalCluster
 
 from bench.harness import meter, processes, report, scorecard, setup, yardsticks
 from bench.harness.answers import require
+from bench.harness.asker import Asker
 from bench.harness.detector import Description, Detector
 from bench.harness.drawn import KINDS, Analyst
 from bench.harness.event_loop import generated
+from bench.harness.history import History
+from bench.harness.mix import SHARES
+from bench.harness.observatory import Observatory, seconds_of_small
+from bench.harness.outputs import Outputs
 from bench.harness.scorecard import CROWDED, Kind, Score
-from bench.harness.selection import Search, Selection
+from bench.harness.selection import Selection
 from bench.harness.yardsticks import Expected, Yardsticks
 
-_CACHE_BYTES_AN_ENTRY = 10
 _COPIES = 3
 _DIRTY_HZ = 250  # Of radioactivity, radon and hot spots. About a quarter of detectors have more.
 _NO_HOUSEKEEPING = {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
-_RUNS_AN_UPLOAD = 2
+_LESS_MEMORY = {"half": 5, "a quarter": 2.5}  # Bytes an entry.
 
 # The first drawn detectors have these, in turn.
 _TRAITS: list[Callable[[Description], object]] = [
@@ -45,7 +46,17 @@ _TRAITS: list[Callable[[Description], object]] = [
     lambda detector: "shape" in detector["columns"],
 ]
 
-ROWS = [*KINDS]
+ROWS = [*KINDS, *Outputs.ROWS, "traffic", "memory"]
+_TRAFFIC = Namespace(
+    rate=5,
+    users=40,
+    processes=3,
+    kinds=list(SHARES),
+    whole_history=False,
+    standard_alone=False,
+    output="rows",
+    no_ingest=True,
+)
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -54,8 +65,9 @@ def add_arguments(parser: ArgumentParser) -> None:
     option("--draw", type=int, default=8, help="how many detectors")
     option("--detectors", nargs="+", metavar="NAME", help="instead: juno, harsh or numbers")
     option("--rows", nargs="+", choices=ROWS, default=ROWS, metavar="ROW", help="to measure")
-    option("--searches", type=int, default=4, help="of each kind; twice as many standard ones")
-    option("--give-up", type=float, default=30, metavar="SECONDS", help="on a search")
+    option("--searches", type=int, default=3, help="of each kind; twice as many standard ones")
+    option("--give-up", type=float, default=15, metavar="SECONDS", help="on a search")
+    option("--traffic", type=float, metavar="SECONDS", help="by default 1 for each 15 million entries, or 6")
     option("--programs", type=Path, metavar="FOLDER", help="time the corrowd in this folder")
     option("--no-skims", action="store_true", help="search with skims=False")
     option("--baseline", type=Path, metavar="FOLDER", help="compare loads, dense and burst with its corrowd")
@@ -98,17 +110,15 @@ class Trial:
         self._described = detector.describe(self._runs)
         self._cold = self._draw("cold", Analyst.standard, 1)
         numbers = {name: options.searches * (2 if name == "standard" else 1) for name in KINDS}
-        plan = {
-            name: self._draw(name, draw, numbers[name])
-            for name, draw in KINDS.items()
-            if name in options.rows
-        }
+        rows = {*options.rows, *["standard"] * ("memory" in options.rows)}
+        plan = {name: self._draw(name, draw, numbers[name]) for name, draw in KINDS.items() if name in rows}
         self._plan = {name: selections for name, selections in plan.items() if selections}
 
         with self._on_all_cores():
             events = generated(detector, [range(run, run + 1) for run in self._runs])
             self._yardsticks = Yardsticks(events, self._described)
-            self._yardsticks.all_events.compile(sum(self._plan.values(), self._cold))
+            self._outputs = Outputs(self._yardsticks, self._described, rows, self._draw)
+            self._yardsticks.all_events.compile(sum(self._plan.values(), self._cold + self._outputs.forms()))
         self._entries = len(events["time"])
 
     def score(self, scratch: Path) -> Score:
@@ -128,19 +138,42 @@ class Trial:
         if options.baseline:
             print("  The baseline, without skims:")
             score.baseline = Score(name)
-            with self._loaded(scratch / "baseline", options.baseline, score.baseline) as asker:
-                self._time(
-                    asker.without_skims(),
-                    [kind for kind in CROWDED if kind in self._plan],
-                    expected,
-                    score.baseline,
-                )
+            with self._loaded(scratch / "baseline", options.baseline, score.baseline) as cluster:
+                kinds = [kind for kind in CROWDED if kind in self._plan]
+                with Asker(cluster, options.give_up, skims=False) as asker:
+                    self._time(asker, kinds, expected, score.baseline)
             print("  The candidate:")
-        with self._loaded(scratch / name, options.programs, score) as asker:
-            self._time(
-                asker.without_skims() if options.no_skims else asker, list(self._plan), expected, score
-            )
+        with self._loaded(scratch / name, options.programs, score) as cluster:
+            with Asker(cluster, options.give_up, not options.no_skims) as asker:
+                self._time(asker, list(self._plan), expected, score)
+                score.figures |= self._outputs.measure(asker)
+            if "traffic" in options.rows:
+                score.figures["traffic"] = self._traffic_p99(cluster)
+            for share, size in _LESS_MEMORY.items() if "memory" in options.rows else ():
+                cost = self._cost_with(size, cluster, expected)
+                score.figures[f"{share} of the memory"] = cost / min(score.kinds["standard"].cost, 1e9)
         return score
+
+    def _traffic_p99(self, cluster: LocalCluster) -> float:
+        seconds = self._options.traffic or max(6, round(self._entries / 1.5e7))
+        history = History(cluster.config, "main", self._detector, self._runs)
+        with closing(Observatory(history, Namespace(seconds=seconds, **vars(_TRAFFIC)))) as busy:
+            return report.p99(seconds_of_small(busy.phase("  Mixed traffic")))
+
+    def _cost_with(
+        self, bytes_an_entry: float, cluster: LocalCluster, expected: dict[str, list[Expected]]
+    ) -> float:
+        """Of the same standard searches, which the nodes have forgotten."""
+        options = self._options
+        print(f"  Restarted with {bytes_an_entry} bytes of memory an entry:")
+        cluster.down()
+        cluster.configure(settings=setup.cache(self._entries, options.nodes, bytes_an_entry))
+        with _on_path(options.programs):
+            cluster.start()
+        score = Score(self._detector.detector)
+        with Asker(cluster, options.give_up, not options.no_skims) as asker:
+            self._time(asker, ["standard"], expected, score)
+        return score.kinds["standard"].cost
 
     def _draw(self, row: str, draw: Callable[[Analyst], Selection | None], number: int) -> list[Selection]:
         """Each by another analyst. A row's searches don't depend on which other rows are measured."""
@@ -159,14 +192,12 @@ class Trial:
             setup.confine(ours, pid)
 
     @contextmanager
-    def _loaded(self, folder: Path, programs: Path | None, score: Score) -> Iterator["Asker"]:
+    def _loaded(self, folder: Path, programs: Path | None, score: Score) -> Iterator[LocalCluster]:
         options = self._options
-        cache_bytes = _CACHE_BYTES_AN_ENTRY * self._entries // options.nodes
-        settings = {"cache_bytes": cache_bytes} | _NO_HOUSEKEEPING | setup.settings(options)
-        path = os.pathsep.join(map(str, filter(None, (programs, os.environ["PATH"]))))
+        settings = setup.cache(self._entries, options.nodes) | _NO_HOUSEKEEPING | setup.settings(options)
         with ExitStack() as stack:
             stack.callback(shutil.rmtree, folder, ignore_errors=True)
-            with patch.dict(os.environ, PATH=path):
+            with _on_path(programs):
                 cluster = stack.enter_context(LocalCluster.up(folder, options.nodes, settings))
             empty = processes.disk_bytes(cluster)
             load = partial(self._detector.load, cluster.config, self._runs)
@@ -174,14 +205,14 @@ class Trial:
                 [cpu], [(seconds, _)] = meter.measure(cluster, [partial(report.timed, load)], quiet_seconds=1)
             score.figures["load"] = self._entries / cpu / 1e6
             print(f"  Loaded in {seconds:.1f} s, and {cpu:.1f} s of the nodes' CPU", flush=True)
-            db = stack.enter_context(cluster.connect())
-            require(sum(run["rows"] for run in db.runs()) == self._entries, "every entry is loaded")
-            yield Asker(cluster, db.snapshot(), options.give_up)
+            with cluster.connect() as db:
+                require(sum(run["rows"] for run in db.runs()) == self._entries, "every entry is loaded")
+            yield cluster
             score.figures["disk"] = (processes.disk_bytes(cluster) - empty) / _COPIES / self._entries
             print(f"  {score.figures['disk']:.1f} bytes an entry a copy on disk", flush=True)
 
     def _time(
-        self, asker: "Asker", kinds: list[str], expected: dict[str, list[Expected]], score: Score
+        self, asker: Asker, kinds: list[str], expected: dict[str, list[Expected]], score: Score
     ) -> None:
         print(Kind.heading())
         cold = asker.kind("very first", self._cold, expected["cold"])
@@ -210,49 +241,10 @@ class Trial:
                 writer.write_table(events)
 
 
-class Asker:
-    """Puts searches to a cluster, and gives up on those that take too long."""
-
-    def __init__(
-        self, cluster: LocalCluster, snapshot: Snapshot, patience: float, skims: bool = True
-    ) -> None:
-        self._cluster = cluster
-        self._snapshot = snapshot
-        self._patience = patience
-        self._skims = skims
-
-    def without_skims(self) -> "Asker":
-        return Asker(self._cluster, self._snapshot, self._patience, skims=False)
-
-    def kind(self, name: str, selections: Sequence[Selection], expected: list[Expected]) -> Kind:
-        searches = [selection.search() for selection in selections]
-        seconds, counts = meter.measure(self._cluster, [partial(self._count, search) for search in searches])
-        for search, count, each in zip(searches, counts, expected, strict=True):
-            require(count in (each.count, None), f"{json.dumps(search)} counts {each.count}, not {count}")
-        kind = Kind(
-            name,
-            [math.inf if count is None else cpu for cpu, count in zip(seconds, counts, strict=True)],
-            expected,
-        )
-        print(kind, flush=True)
-        return kind
-
-    def _count(self, search: Search) -> int | None:
-        def give_up(*_: object) -> None:
-            raise _GivenUp
-
-        signal.signal(signal.SIGALRM, give_up)
-        signal.setitimer(signal.ITIMER_REAL, self._patience)
-        try:
-            return self._snapshot.count(**search, skims=self._skims)
-        except _GivenUp:
-            return None
-        finally:
-            signal.setitimer(signal.ITIMER_REAL, 0)
-
-
-class _GivenUp(KeyboardInterrupt):
-    pass
+def _on_path(programs: Path | None) -> AbstractContextManager[object]:
+    return patch.dict(
+        os.environ, PATH=os.pathsep.join(map(str, filter(None, (programs, os.environ["PATH"]))))
+    )
 
 
 def _is_dirty(described: Description) -> bool:

@@ -1,8 +1,7 @@
 #pragma once
 
 // The loop that a good analyst would write by hand: one pass over events in memory, on several threads.
-// harness/event_loop.py writes out each search's cuts as lambdas, and compiles them with this for this
-// machine.
+// harness/loop_source.py writes out each search's cuts as lambdas, which are compiled with this.
 
 #include <algorithm>
 #include <array>
@@ -22,6 +21,12 @@ using Nanos = int64_t;
 using Row = uint32_t;
 using Rows = std::vector<Row>;
 
+enum class Way {
+  kLists,      // Lists both members, and joins the lists.
+  kWalk,       // Lists the delayed events, and walks back over the rows from each.
+  kWalkFirst,  // The same, but finishes a delayed event's cut only once it has a partner.
+};
+
 struct Job {
   const void* const* columns;
   const uint64_t* values;  // The bits of the cuts' limits.
@@ -30,7 +35,7 @@ struct Job {
   Nanos from;  // Prompts lie in [from, to].
   Nanos to;
   int threads;
-  bool by_lists;                                // Otherwise by walking back over the rows.
+  Way way;
   void (*take)(const Row* pairs, size_t size);  // Null to count only.
 };
 
@@ -144,14 +149,16 @@ enum class Around { kPrompt, kDelayed, kEither, kSpan };
 
 template <class Events, class Where>
 struct Veto {
+  bool on;
   Cursor<Events> cursor;
+  Where where;  // Of a member and an event.
   Around around;
   Nanos start;
   Nanos end;
-  Where where;                         // Of a member and an event.
   Cursor<Events> far_cursor = cursor;  // For a delayed event whose window is apart from its prompt's.
 
   bool drops(const Pair& pair) {
+    if (!on) return false;
     const auto hit = [&](bool far, Row member, Nanos from, Nanos to, Nanos slack) {
       return (far ? far_cursor : cursor).any(member, from + start, to + end, slack, [&](Row row) {
         return row != pair.prompt && row != pair.delayed && where(member, row);
@@ -170,11 +177,13 @@ struct Veto {
 // Keeps a pair only if an event comes up to `before` ahead of its prompt, and the last such passes `where`.
 template <class Events, class Where>
 struct Last {
+  bool on;
   Cursor<Events> cursor;
-  Nanos before;
   Where where;
+  Nanos before;
 
   bool drops(const Pair& pair) {
+    if (!on) return false;
     bool kept = false;
     cursor.any(pair.prompt, pair.prompt_time - before, pair.prompt_time, pair.disorder, [&](Row row) {
       if (row == pair.prompt || row == pair.delayed) return false;
@@ -236,8 +245,11 @@ struct Search {
     Rows& delayed = buffers.delayed;
     delayed.clear();
     const bool crowded = job.time[last - 1] - job.time[first] < static_cast<Nanos>(last - first) / 16 * end;
-    if (!singles && !job.by_lists && !crowded) {
-      Cut{is_delayed.lead, [](size_t) { return true; }}.select(first, last, delayed);
+    if (!singles && job.way != Way::kLists && !crowded) {
+      if (job.way == Way::kWalk)
+        is_delayed.select(first, last, delayed);
+      else
+        Cut{is_delayed.lead, [](size_t) { return true; }}.select(first, last, delayed);
       return walk_back(delayed);
     }
     is_delayed.select(first, last, delayed);

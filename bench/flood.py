@@ -1,4 +1,4 @@
-"""The analysts' traffic while one user floods the cluster with scans and cut sweeps."""
+"""The analysts' traffic while one user floods the cluster with searches, half of them without skims."""
 
 import multiprocessing
 import time
@@ -12,32 +12,36 @@ from corrow import RetryableError
 from corrow.config import Config
 from corrow.wire import Call, Node, encode
 
-from bench.harness import history, observatory, report
-from bench.harness.searches import LOOSE, VETOED
+from bench.harness import history, observatory, report, setup
+from bench.harness.drawn import Analyst
+from bench.harness.history import History
 
 
 def add_arguments(parser: ArgumentParser) -> None:
     history.add_arguments(parser, remote=True)
+    setup.add_detector(parser)
     observatory.add_arguments(parser)
     parser.add_argument(
         "--flooders", type=int, default=256, help="searches that the one user keeps in flight"
     )
 
 
-def flood(user: Config, dataset: str, flooders: int, seconds: float) -> tuple[int, list[float]]:
+def flood(user: Config, loaded: History, flooders: int, seconds: float) -> tuple[int, list[float]]:
     """How many searches finished, and how long each refusal took. Calls are single tries, to see refusals."""
     nodes = [Node(address, user) for address in user.nodes]
+    described = loaded.described
     end = time.monotonic() + seconds
     finished, refusals = [], []
 
     def keep_asking(flooder: int) -> None:
-        random = Random(flooder)
+        random = Random()
         scan = flooder % 2 == 0
         while (start := time.monotonic()) < end:
-            search = (LOOSE if scan else VETOED).varied(random).search()
+            analyst = Analyst(described, random)
+            search = (analyst.dense() if scan else analyst.standard()).search()
             request = {
                 "op": "search",
-                "dataset": dataset,
+                "dataset": loaded.dataset,
                 "search": search,
                 "output": "count",
                 "skims": not scan,
@@ -63,13 +67,11 @@ def run(options: Namespace) -> None:
         ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool,
     ):
         db = loaded.connect()
-        pool.submit(flood, Config.read(loaded.config), loaded.dataset, 1, 0).result()  # Starts the process.
+        pool.submit(flood, Config.read(loaded.config), loaded, 1, 0).result()  # Starts the process.
 
         @contextmanager
         def flooding() -> Iterator[None]:
-            flooded = pool.submit(
-                flood, db.add_user("flooder"), loaded.dataset, options.flooders, options.seconds
-            )
+            flooded = pool.submit(flood, db.add_user("flooder"), loaded, options.flooders, options.seconds)
             yield
             finished, refusals = flooded.result()
             db.remove_user("flooder")

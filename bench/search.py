@@ -75,7 +75,7 @@ def run(options: Namespace) -> None:
             if "polars" in rivals and not options.rows and not cuts.vetoes:
                 counters[PolarsByHand.name] = PolarsByHand(events).count
             if "loop" in rivals and not options.rows:
-                counters[loop.name] = partial(_count_by_loop, loop, loop.faster_way(cuts.selection()))
+                counters[loop.name] = partial(_count_by_loop, loop, loop.fastest(cuts.selection()).way)
             timings = _contest(CASES[name], options, clusters, peers, counters)
             print(f"\n{name}: all agree, last on {timings.last_answer}")
             timings.show(len(events))

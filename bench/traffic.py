@@ -23,6 +23,6 @@ def run(options: Namespace) -> None:
     print()
     p99s = [1000 * report.p99(observatory.seconds_of_small(outcomes)) for outcomes in phases]
     report.at_most("searches of under a million pairs, p99", p99s, options.target_ms, "ms")
-    if "reactor" in options.kinds:
+    if "reactor" in options.kinds or options.standard_alone:
         p99s = [1000 * report.p99(observatory.seconds_of(outcomes, "reactor")) for outcomes in phases]
         report.at_most("standard search with vetoes, p99", p99s, options.target_ms, "ms")

@@ -1,7 +1,7 @@
 """Standard, off-time and low-threshold searches of the whole history, one at a time; here or on any cluster.
 
-Each answer is compared with the C++ loop's on many stretches, and juno's standard search with the truth
-throughout. The first turn is shown apart: it is cold if the nodes have just started with an empty page cache.
+Each is drawn afresh, and compared with the C++ loop on many stretches. The first of each kind is shown apart:
+it is cold if the nodes have just started with an empty page cache.
 """
 
 import time
@@ -11,50 +11,52 @@ from random import Random
 import numpy as np
 from corrow import Snapshot
 
-from bench.harness import history, report, setup
+from bench.harness import analysts, history, report, setup
 from bench.harness.answers import times_of
 from bench.harness.audit import Audit
-from bench.harness.mix import Form, forms_for
-from bench.harness.searches import Cuts
-from bench.harness.selection import Span
+from bench.harness.drawn import KINDS, Analyst
+from bench.harness.selection import Selection, Span
 
-# The kind in the analysts' traffic, and a target in seconds.
-CASES = {"standard": ("reactor", 0.25), "off-time": ("off-time", 5), "low-threshold": ("low-threshold", 60)}
+_TARGET_SECONDS = {"standard": 0.25, "off-time": 5, "low-threshold": 60}
 
 
 def add_arguments(parser: ArgumentParser) -> None:
     history.add_arguments(parser, remote=True)
     setup.add_detector(parser)
-    parser.add_argument("--searches", nargs="+", choices=CASES, default=list(CASES), help="which to time")
+    kinds = [kind for kind in KINDS if kind != "burst"]
+    parser.add_argument("--searches", nargs="+", choices=kinds, default=list(_TARGET_SECONDS), help="to time")
     parser.add_argument("--turns", type=int, default=3, help="after the first")
+    parser.add_argument("--output", choices=["rows", "counts"], default="rows", help="to ask for")
 
 
-def ask(name: str, form: Form, snapshot: Snapshot, audit: Audit, scope: Span) -> float:
-    cuts, selection = (form, form.selection()) if isinstance(form, Cuts) else (None, form)
+def ask(name: str, selection: Selection, snapshot: Snapshot, audit: Audit, scope: Span, output: str) -> float:
     start = time.perf_counter()
-    pairs, kept = 0, [np.empty((0, 2), np.int64)]
-    for times in map(times_of, snapshot.stream(**form.search())):
-        pairs += len(times)
-        kept.append(times if cuts else audit.stretches.within(times))
-    seconds = time.perf_counter() - start
-    found = np.concatenate(kept)
-    rows = audit.check_stretches(found, selection, scope)
-    planted = audit.check_truth(found, cuts, scope) if cuts else 0
-    report.note(
-        f"  {name}", f"{seconds:.3f} s, {pairs:,} pairs; {rows:,} as the loop, {planted:,} as the truth"
-    )
+    if output == "counts":
+        bins = analysts.counts(snapshot, selection.search(), audit.stretches)
+        seconds, pairs = time.perf_counter() - start, sum(bins)
+        checked = audit.check_counts(bins[1::2], selection, scope)
+    else:
+        pairs, kept = 0, [np.empty((0, 2 if selection.delayed else 1), np.int64)]
+        for times in map(times_of, snapshot.stream(**selection.search())):
+            pairs += len(times)
+            kept.append(audit.stretches.within(times))
+        seconds = time.perf_counter() - start
+        checked = audit.check_stretches(np.concatenate(kept), selection, scope)
+    report.note(f"  {name}", f"{seconds:.3f} s, {pairs:,} pairs; {checked:,} compared with the C++ loop")
     return seconds
 
 
 def run(options: Namespace) -> None:
     random = Random()
     with history.anywhere(options) as loaded, loaded.connect() as db:
-        audit, forms, snapshot = Audit(loaded), forms_for(loaded), db.snapshot()
+        audit, snapshot, scope = Audit(loaded), db.snapshot(), (loaded.start, loaded.end)
         print(f"{sum(run['rows'] for run in db.runs()):,} entries", flush=True)
         for name in options.searches:
-            kind, target = CASES[name]
-            turns = [random.choice(forms[kind]) for _ in range(1 + options.turns)]
-            first, *later = [ask(name, form, snapshot, audit, (loaded.start, loaded.end)) for form in turns]
+            turns = (KINDS[name](Analyst(loaded.described, random)) for _ in range(1 + options.turns))
+            first, *later = [
+                ask(name, turn, snapshot, audit, scope, options.output) for turn in turns if turn
+            ]
+            target = _TARGET_SECONDS.get(name, 5)
             report.at_most(f"{name}, first", [first], max(5, target), "s")
             if later:
                 report.at_most(f"{name}, later", later, target, "s")

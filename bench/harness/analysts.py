@@ -32,7 +32,12 @@ class Outcome:
     seconds: float  # From when the request was due to its last row, or to its refusal.
     pairs: int = 0
     times: Times | None = None  # None if refused. Just those in the stretches, unless the truth judges all.
+    counts: list[int] | None = None  # In each span of the stretches, if they were asked for in place of rows.
     fetch_seconds: float | None = None
+
+    @property
+    def refused(self) -> bool:
+        return self.times is None and self.counts is None
 
 
 def send(
@@ -94,7 +99,11 @@ def _ask(
     due: float,
 ) -> Outcome:
     try:
-        batches = first_rows(db.snapshot() if request.latest else named, request.search)
+        snapshot = db.snapshot() if request.latest else named
+        if request.counted:
+            bins = counts(snapshot, request.search, stretches)
+            return Outcome(request, time.monotonic() - due, sum(bins), counts=bins[1::2])
+        batches = first_rows(snapshot, request.search)
         outcome = Outcome(request, time.monotonic() - due, sum(map(len, batches)))
         if request.records and outcome.pairs:
             wanted = pa.Table.from_batches(batches).slice(0, request.records)
@@ -123,6 +132,12 @@ def _ask(
         times = times[prompts < prompts[-1]]
     outcome.times = times if request.cuts else stretches.within(times)
     return outcome
+
+
+def counts(snapshot: corrow.Snapshot, search: Search, stretches: Stretches) -> list[int]:
+    """Before the first span of the stretches, in it, between it and the next, and so on."""
+    axis = {"of": "prompt.time", "edges": [edge for span in stretches.spans() for edge in span]}
+    return list(snapshot.histogram_table(axis, **search)["count"].to_pylist())
 
 
 def first_rows(snapshot: corrow.Snapshot, search: Search) -> list[pa.RecordBatch]:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from bench.harness.answers import Times, check_against_truth, require
 from bench.harness.detector import SECOND, START
-from bench.harness.event_loop import EventLoop, generated
+from bench.harness.event_loop import GeneralLoop, generated
 from bench.harness.history import History
 from bench.harness.searches import Cuts
 from bench.harness.selection import Selection, Span
@@ -60,14 +60,24 @@ class Audit:
         # How time is cut into runs changes no event, so runs of one step give any stretch.
         grid = replace(detector, run_seconds=_STEP, raw_bytes=0)
         runs = sorted({step + k for step in steps for k in (0, 1, 2)} - {0})
-        self.loop = EventLoop(generated(grid, _ranges(runs)))
+        self._loop = GeneralLoop(generated(grid, _ranges(runs)))
 
     def check_stretches(self, found: Times, selection: Selection, scope: Span) -> int:
         """The loop must give the same rows where the stretches and the scope overlap. Returns how many."""
-        expected = self.stretches.within(self.loop.times(replace(selection, times=scope)))
+        expected = self._expected(selection, scope)
         agree = np.array_equal(self.stretches.within(found), expected)
         require(agree, f"{selection.search()} agrees with the C++ loop in {scope}")
         return len(expected)
+
+    def check_counts(self, found: list[int], selection: Selection, scope: Span) -> int:
+        """The same for the number of rows in each of the stretches' spans."""
+        prompts = self._expected(selection, scope)[:, 0]
+        expected = np.diff(np.searchsorted(prompts, self.stretches.spans()))[:, 0].tolist()
+        require(found == expected, f"{selection.search()} counts {expected} in {scope}, not {found}")
+        return len(prompts)
+
+    def _expected(self, selection: Selection, scope: Span) -> Times:
+        return self.stretches.within(self._loop.times(replace(selection, times=scope)))
 
     def check_truth(self, found: Times, cuts: Cuts, scope: Span) -> int:
         """Returns how many planted pairs it found."""

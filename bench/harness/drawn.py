@@ -145,8 +145,8 @@ class Analyst:
             )
             return replace(base, prompt=Cut(*terms))
 
-        changes: list[Callable[[float], Selection]] = [
-            lambda factor: replace(base, window=(start, start + round((end - start) * factor)))
+        changes: list[Callable[[float], Selection]] = [  # A longer window could run into the next shift's.
+            lambda factor: replace(base, window=(start, start + round((end - start) * factor / 1.2)))
         ]
         changes += [threshold] * any(isinstance(term, Range) for term in base.prompt.terms)
         changes += [lambda factor: replace(base, distance=round(base.distance * factor, 2))] * bool(

@@ -53,7 +53,7 @@ def add_arguments(parser: ArgumentParser, remote: bool = False) -> None:
 
 @contextmanager
 def local(options: Namespace) -> Iterator[tuple[LocalCluster, History]]:
-    with setup.cluster(options) as cluster:
+    with setup.cluster(options, setup.cache(options.entries, options.nodes)) as cluster:
         history = _described(options, cluster.config)
         history.detector.load(history.config, history.runs, history.dataset)
         yield cluster, history

@@ -1,6 +1,6 @@
 """What 400 analysts ask, and when. docs/benchmarks.md describes the mix."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from random import Random
 
@@ -23,23 +23,18 @@ SHARES = {
 }
 _SCRIPTED_USERS = 10
 _SURE_HZ = 500  # No detector's rate drifts below it.
+_SWEEP_STEPS = 12, 48
 
-Form = Selection | Cuts  # The generator's truth can judge the whole answer to `Cuts`.
-
-
-def forms_for(history: History) -> dict[str, list[Form]]:
-    """The selections that the analysts have, of each kind. The same seed gives the same."""
-    analyst = Analyst(history.described, Random(history.detector.seed))
-    standards = [analyst.standard() for _ in range(6)]
-    return {
-        "reactor": [VETOED] if history.detector.detector == "juno" else [*standards],
-        "low-threshold": [analyst.low_threshold(), analyst.bi_po(), analyst.bi_po(), analyst.bi_po()],
-        "off-time": [analyst.off_time() for _ in range(3)],
-        "muon followers": [analyst.muon_followers() for _ in range(3)],
-        "singles": [analyst.singles() for _ in range(3)],
-        "calibration": [analyst.capture_peak()],
-        "big fetch": [Selection(Cut(Range("energy", 0, 10**6)))],
-    }
+Draw = Callable[[Analyst], Selection]
+DRAWS: dict[str, list[Draw]] = {
+    "reactor": [Analyst.standard],
+    "low-threshold": [Analyst.low_threshold, Analyst.bi_po, Analyst.bi_po, Analyst.bi_po],
+    "off-time": [Analyst.off_time, Analyst.shifts],
+    "muon followers": [Analyst.muon_followers, Analyst.muon_followers, Analyst.lithium],
+    "singles": [Analyst.singles],
+    "calibration": [Analyst.capture_peak],
+    "big fetch": [lambda _: Selection(Cut(Range("energy", 0, 10**6)))],
+}
 
 
 @dataclass(frozen=True)
@@ -53,44 +48,60 @@ class Request:
     cuts: Cuts | None  # If the generator's truth can judge the whole answer.
     latest: bool  # Otherwise on a named snapshot.
     records: int  # How many to fetch afterwards.
+    counted: bool = False  # Otherwise it asks for the rows.
 
 
 class Mix:
     def __init__(self, history: History, stretches: Sequence[Span], seed: int, users: int) -> None:
         self._history = history
         self._stretches = stretches
-        self._forms = forms_for(history)
         self._random = Random(seed)
         self._users = users
+        self._scripts: dict[tuple[int, str], list[Selection]] = {}  # What a user has yet to ask, of a kind.
 
-    def requests(self, rate: float, seconds: float, kinds: Sequence[str], whole: bool) -> list[Request]:
-        """Poisson arrivals, never the same twice. With `whole`, every search covers the whole history."""
+    def requests(
+        self, rate: float, seconds: float, kinds: Sequence[str], whole: bool, fresh: bool
+    ) -> list[Request]:
+        """Poisson arrivals. With `whole`, all cover the whole history. With `fresh`, none is like another."""
         random = self._random
         requests: list[Request] = []
         at = 0.0
         while (at := at + random.expovariate(rate)) < seconds:
-            if requests and random.random() < 0.1:
+            if requests and not fresh and random.random() < 0.1:
                 requests.append(replace(random.choice(requests), at=at))
             else:
                 kind = random.choices(kinds, [SHARES[kind] for kind in kinds])[0]
-                form = random.choice(self._forms[kind]) if kind in self._forms else None
-                requests.append(self._request(at, kind, form, whole))
+                requests.append(self.request(kind, whole, fresh, at))
         return requests
 
-    def each_form(self, kind: str) -> list[Request]:
-        forms: Sequence[Form | None] = self._forms.get(kind) or [None]
-        return [self._request(0, kind, form, whole=True) for form in forms]
-
-    def _request(self, at: float, kind: str, form: Form | None, whole: bool) -> Request:
-        random = self._random
-        user = random.randrange(min(_SCRIPTED_USERS, self._users) if random.random() < 0.5 else self._users)
+    def request(self, kind: str, whole: bool = True, fresh: bool = True, at: float = 0) -> Request:
+        random, history = self._random, self._history
+        busy = random.random() < 0.5
+        user = random.randrange(min(_SCRIPTED_USERS, self._users) if busy else self._users)
+        cuts, selection = None, None
+        if kind == "reactor" and history.detector.detector == "juno" and random.random() < 0.1:
+            cuts = VETOED.varied(random)
+            selection = cuts.selection()
+        elif kind in DRAWS:
+            selection = self._scripted(user, kind) if busy and not fresh else self._drawn(kind)
         scope, restriction = self._scope(kind, whole)
-        form = form.varied(random) if isinstance(form, Cuts) else form
-        cuts, selection = (form, form.selection()) if isinstance(form, Cuts) else (None, form)
-        search = (form.search() if form else self._picks()) | restriction
+        search = (selection.search() if selection else self._picks()) | restriction
         records = 200_000 if kind == "big fetch" else random.randint(10, 90) * (random.random() < 1 / 15)
-        fetches = records if self._history.detector.raw_bytes else 0
+        fetches = records if history.detector.raw_bytes else 0
         return Request(at, user, kind, search, scope, selection, cuts, random.random() < 0.5, fetches)
+
+    def _analyst(self) -> Analyst:
+        return Analyst(self._history.described, self._random)
+
+    def _drawn(self, kind: str) -> Selection:
+        return self._random.choice(DRAWS[kind])(self._analyst())
+
+    def _scripted(self, user: int, kind: str) -> Selection:
+        if not self._scripts.get((user, kind)):
+            base = self._drawn(kind)
+            steps = self._random.randint(*_SWEEP_STEPS)
+            self._scripts[user, kind] = self._analyst().sweep(base, steps) if base.delayed else [base]
+        return self._scripts[user, kind].pop(0)
 
     def _scope(self, kind: str, whole: bool) -> tuple[Span, Search]:
         """A scope that overlaps a stretch which is checked, and the search's keys for it."""

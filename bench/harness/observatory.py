@@ -4,7 +4,7 @@ import os
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
 
@@ -14,7 +14,7 @@ from bench.harness.audit import Audit
 from bench.harness.daq import Daq
 from bench.harness.detector import FULL_RECORD_BYTES
 from bench.harness.history import History
-from bench.harness.mix import SHARES, Mix
+from bench.harness.mix import SHARES, Mix, Request
 
 Disturbance = Callable[[], AbstractContextManager[object]]
 
@@ -26,6 +26,17 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--processes", type=int, default=8, help="that the users share")
     parser.add_argument("--kinds", nargs="+", choices=SHARES, default=list(SHARES), help="of search")
     parser.add_argument("--whole-history", action="store_true", help="in every search, not in a third")
+    parser.add_argument(
+        "--standard-alone",
+        action="store_true",
+        help="only standard searches of the whole history, no two alike",
+    )
+    parser.add_argument(
+        "--output",
+        choices=["rows", "times", "counts"],
+        default="rows",
+        help="the last two spare the client's network",
+    )
     parser.add_argument("--live-raw-bytes", type=int, default=FULL_RECORD_BYTES, help="in the live run")
     parser.add_argument("--no-ingest", action="store_true", help="leave out the live run")
 
@@ -34,6 +45,7 @@ class Observatory:
     def __init__(self, history: History, options: Namespace) -> None:
         self._history = history
         self._options = options
+        self._kinds = ["reactor"] if options.standard_alone else options.kinds
         self._audit = Audit(history)
         self._mix = Mix(history, self._audit.stretches.spans(), int.from_bytes(os.urandom(4)), options.users)
         self._db = history.connect()
@@ -46,22 +58,21 @@ class Observatory:
             list(pool.map(self._db.remove_user, self._names))
 
     def warm_up(self) -> None:
-        """Each of the analysts' selections over the whole history. The times show what a cold start costs."""
-        firsts = {kind: self._mix.each_form(kind) for kind in self._options.kinds}
-        self._audit.loop.compile(
-            filter(None, (request.selection for each in firsts.values() for request in each))
-        )
-        for kind, requests in firsts.items():
-            searches = [
-                partial(analysts.first_rows, self._db.snapshot(), request.search) for request in requests
-            ]
-            times = (report.number(1000 * report.timed(search)[0]) for search in searches)
-            report.note(f"  first {kind} searches", f"{'; '.join(times)} ms")
+        """Counts a few searches of each kind, one at a time. The times show what a cold start costs."""
+        for kind in self._kinds:
+            searches = [self._mix.request(kind).search for _ in range(4 if kind == "reactor" else 1)]
+            seconds = (report.timed(partial(self._db.snapshot().count, **search))[0] for search in searches)
+            report.note(
+                f"  first {kind} searches", f"{'; '.join(report.number(1000 * s) for s in seconds)} ms"
+            )
 
     def phase(self, title: str, disturbance: Disturbance = nullcontext) -> list[Outcome]:
         """Runs the traffic for `--seconds`, prints the latencies, and checks the answers."""
-        options = self._options
-        requests = self._mix.requests(options.rate, options.seconds, options.kinds, options.whole_history)
+        options, alone = self._options, self._options.standard_alone
+        drawn = self._mix.requests(
+            options.rate, options.seconds, self._kinds, alone or options.whole_history, alone
+        )
+        requests = [_with_output(request, options.output) for request in drawn]
         print(f"\n{title}: {len(requests)} searches in {options.seconds:g} s", flush=True)
 
         @contextmanager
@@ -77,13 +88,18 @@ class Observatory:
         outcomes = analysts.send(
             self._history, self._audit.stretches, self._users, requests, options.processes, meanwhile
         )
-        for kind in options.kinds:
+        for kind in self._kinds:
             if seconds := seconds_of(outcomes, kind):
                 report.latencies(f"  {kind}", seconds)
         report.latencies("  all of under a million pairs", seconds_of_small(outcomes))
         if fetches := [outcome.fetch_seconds for outcome in outcomes if outcome.fetch_seconds]:
             report.latencies("  fetches", fetches)
-        self._check([outcome for outcome in outcomes if outcome.times is not None], len(outcomes))
+        worst = [0.0] * 10
+        for outcome in outcomes:
+            tenth = int(10 * outcome.request.at / options.seconds)
+            worst[tenth] = max(worst[tenth], outcome.seconds)
+        report.note("  the worst in each tenth of the time", f"{'; '.join(map(report.number, worst))} s")
+        self._check([outcome for outcome in outcomes if not outcome.refused], len(outcomes))
         return outcomes
 
     def _daq(self) -> Daq:
@@ -98,9 +114,10 @@ class Observatory:
     def _check(self, answered: Sequence[Outcome], asked: int) -> None:
         def compared(outcome: Outcome) -> tuple[int, int]:
             request, times, audit = outcome.request, outcome.times, self._audit
-            assert times is not None
             if not request.selection:  # Picks were checked on arrival.
                 return 0, 0
+            if times is None:
+                return audit.check_counts(outcome.counts or [], request.selection, request.scope), 0
             rows = audit.check_stretches(times, request.selection, request.scope)
             return rows, audit.check_truth(times, request.cuts, request.scope) if request.cuts else 0
 
@@ -108,6 +125,16 @@ class Observatory:
             rows, planted = map(sum, zip((0, 0), *pool.map(compared, answered), strict=True))
         checked = f"{rows:,} rows compared with the C++ loop, {planted:,} with the truth"
         report.note("  answers", f"{len(answered)} right ({checked}), {asked - len(answered)} refused")
+
+
+def _with_output(request: Request, output: str) -> Request:
+    """Picks, and searches whose records are fetched, need their rows."""
+    if output == "rows" or request.records or not request.selection:
+        return request
+    if output == "counts":
+        return replace(request, counted=True)
+    columns = ["prompt_time", "delayed_time"] if request.selection.delayed else ["prompt_time"]
+    return replace(request, search=request.search | {"columns": columns})
 
 
 def seconds_of(outcomes: Sequence[Outcome], kind: str, latest: bool | None = None) -> list[float]:
@@ -129,9 +156,6 @@ def judge_slowdown(quiet: Sequence[Outcome], disturbed: Sequence[Outcome]) -> No
 
 @contextmanager
 def warmed_up(history: History, options: Namespace) -> Iterator[Observatory]:
-    observatory = Observatory(history, options)
-    try:
+    with closing(Observatory(history, options)) as observatory:
         observatory.warm_up()
         yield observatory
-    finally:
-        observatory.close()

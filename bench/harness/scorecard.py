@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from statistics import geometric_mean, mean, median
 
 from bench.harness.report import number
@@ -86,6 +87,10 @@ def _crowded(score: Score) -> Figures:
     return [(score.kinds[name].cost / min(kind.cost, 1e9), name) for name, kind in before.items()]
 
 
+def _traffic(dirty: bool, score: Score) -> Figures:
+    return _named("traffic")(score) if score.dirty == dirty else []
+
+
 def _load(score: Score) -> Figures:
     return [(score.figures["load"] / score.baseline.figures["load"], "")] if score.baseline else []
 
@@ -97,6 +102,19 @@ _ROWS = [
     _Row("Every other kind: gain on the better loop", _of_kinds("gain", False), "x", True, 2),
     _Row("  cost by its roofline", _of_kinds("by_roofline", False), "x"),
     _Row("Dense, or in a burst: cost by --baseline's, no skims", _crowded, "x", False, 1),
+    _Row(
+        "Rows in place of a count: more for each pair",
+        _named("scattered rows", "dense rows"),
+        " us",
+        False,
+        0.3,
+    ),
+    _Row("Other outputs: cost by the count's", _named("cut flow", "histogram", "live time"), "x", False, 2),
+    _Row("Many at once: cost by one search's", _named("sweep of 100", "10,000 shifts"), "x", False, 5),
+    _Row("Mixed traffic, under a million pairs: p99", partial(_traffic, False), " s", False, 0.1),
+    _Row("  on the dirtiest detectors", partial(_traffic, True), " s", False, 0.25),
+    _Row("With half the memory: cost of the standard search", _named("half of the memory"), "x", False, 3),
+    _Row("  with a quarter", _named("a quarter of the memory"), "x"),
     _Row("Index on disk, an entry a copy", _named("disk"), " B", False, 36),
     _Row("Load, million entries a CPU second", _named("load"), "", True),
     _Row("  speed by --baseline's", _load, "x", True, 0.8),

@@ -41,6 +41,7 @@ class Veto:
     after: After | None = None  # Makes its events the class `neutron`.
     # The other two ways mean the same for a veto anywhere, on events that can't be members, without shifts.
     written: Literal["veto", "class", "near"] = "veto"
+    on: bool = True  # If not, the loop passes over it and need not be compiled again.
 
     def search(self) -> Search:
         start, end = self.window

@@ -57,9 +57,14 @@ def machine(options: Namespace) -> Iterator[Path]:
         yield Path(folder)
 
 
+def cache(entries: float, nodes: int, bytes_an_entry: float = 10) -> dict[str, float]:
+    return {"cache_bytes": int(bytes_an_entry * entries / nodes)}
+
+
 @contextmanager
-def cluster(options: Namespace) -> Iterator[LocalCluster]:
-    with machine(options) as folder, LocalCluster.up(folder, options.nodes, settings(options)) as started:
+def cluster(options: Namespace, defaults: dict[str, float] | None = None) -> Iterator[LocalCluster]:
+    chosen = (defaults or {}) | settings(options)
+    with machine(options) as folder, LocalCluster.up(folder, options.nodes, chosen) as started:
         yield started
 
 

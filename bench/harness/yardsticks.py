@@ -24,12 +24,8 @@ class Expected:
 
     count: int
     all_events: float
-    skim: float | None  # None if it lacks events that the search needs.
+    loop: float  # The better of the two.
     roofline: float
-
-    @property
-    def loop(self) -> float:
-        return min(self.all_events, self.skim or self.all_events)
 
 
 class Yardsticks:
@@ -50,13 +46,16 @@ class Yardsticks:
     def skim_serves(self, selection: Selection) -> bool:
         return all(any(map(self._within_skim, cut.terms)) for cut in selection.cuts())
 
+    def loop_for(self, selection: Selection) -> EventLoop:
+        return self.skim if self.skim_serves(selection) else self.all_events
+
     def expect(self, selection: Selection, bandwidth: float) -> Expected:
-        seconds, count = self.all_events.timed(selection)
-        skim = None
+        best = whole = self.loop_for(selection).fastest(selection)
         if self.skim_serves(selection):
-            skim, again = self.skim.timed(selection)
-            require(again == count, f"the skim gives the same count for {json.dumps(selection.search())}")
-        return Expected(count, seconds, skim, self._bytes(selection, count) / bandwidth)
+            whole = self.all_events.fastest(selection, [best.way])
+            require(whole.pairs == best.pairs, f"the loops agree on {json.dumps(selection.search())}")
+        roofline = self._bytes(selection, best.pairs) / bandwidth
+        return Expected(best.pairs, whole.cpu_seconds, min(best, whole).cpu_seconds, roofline)
 
     def _within_skim(self, term: Term) -> bool:
         if isinstance(term, Either):

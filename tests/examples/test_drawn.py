@@ -1,16 +1,19 @@
 """Drawn searches on drawn detectors: the C++ loop against the brute-force reference, and the benchmark."""
 
+import json
+import re
 import subprocess
 import sys
 from random import Random
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from bench.harness.answers import times_of
 from bench.harness.detector import Detector
 from bench.harness.drawn import KINDS, Analyst
-from bench.harness.event_loop import WAYS, columns_of
+from bench.harness.event_loop import WAYS, GeneralLoop, columns_of
 from bench.harness.searches import CHECKOUT
 from bench.harness.yardsticks import Yardsticks
 from tests import reference
@@ -34,18 +37,39 @@ def test_the_loop_finds_the_pairs_of_the_reference(name):
     assert 0 < loop.count(standard) < len(reference.search(events, standard.search() | {"vetoes": []}))
     for selection in selections:
         expected = times_of(reference.search(events, selection.search()))
-        for peer in [loop, skim] if yardsticks.skim_serves(selection) else [loop]:
+        for peer in [loop, GeneralLoop(loop.columns), *[skim] * yardsticks.skim_serves(selection)]:
             for way in WAYS:
                 assert np.array_equal(peer.times(selection, way), expected), selection
                 assert peer.count(selection, way) == len(expected), selection
 
 
-def test_the_benchmark_measures_every_target_that_needs_no_baseline_or_shower():
-    options = "detectors --detectors 8 --entries 4e6 --searches 1 --nodes 5"
-    output = subprocess.check_output(
-        [sys.executable, "-m", "bench", *options.split()], cwd=CHECKOUT, text=True
-    )
+def test_analysts_differ_in_their_limits_and_forms():
+    described, random = Detector("4").describe(RUNS), Random(1)
+    searches = [json.dumps(Analyst(described, random).standard().search()) for _ in range(100)]
+    assert len({re.sub(r"[\d.]+", "", search) for search in searches}) == 100
+    for form in (" or ", "not ", "**2", "rho", '"near"', '"with"', "line_distance", '"around": "delayed"'):
+        assert sum(form in search for search in searches) > 0, form
+
+
+def bench(options):
+    return subprocess.check_output([sys.executable, "-m", "bench", *options.split()], cwd=CHECKOUT, text=True)
+
+
+def test_the_benchmark_measures_every_target_that_needs_no_baseline(tmp_path):
+    output = bench(f"detectors --detectors 8 --entries 4e6 --searches 1 --nodes 5 --keep {tmp_path}")
     table = output.partition("Of 1 detectors")[2].splitlines()
     judged = [line.split(":")[0] for line in table if " met " in line or " MISSED " in line]
-    assert judged[:2] == ["Standard search", "Every other kind"]
-    assert len(judged) == 3
+    assert judged[:3] == ["Standard search", "Every other kind", "Rows in place of a count"]
+    assert len(judged) == 8 and "0 refused" in output
+    assert float(table[-1].split()[-1]) > 0
+    kept = [json.loads(line) for line in (tmp_path / "8" / "searches.jsonl").read_text().splitlines()]
+    assert {line["kind"] for line in kept} == set(KINDS) - {"burst"}
+    assert pq.read_metadata(tmp_path / "8" / "events.parquet").num_rows > 3.9e6
+
+
+def test_the_audit_checks_counts_of_drawn_searches():
+    options = (
+        "--entries 1e6 --run-seconds 500 --nodes 5 --rate 10 --seconds 2 --users 4 --processes 1 --phases 1"
+    )
+    output = bench(f"traffic --detector 1 --standard-alone --output counts --no-ingest {options}")
+    assert re.search(r"\d+ right \([1-9][\d,]* rows compared .* 0 refused", output)
