@@ -37,3 +37,28 @@ Two rows of a new column replaced a run of 1,000 events. Columns must now be nam
 cover the next. For events the bound is half, not a tenth: one file out of three is a likely mistake, and the run would keep its whole
 declared live time. A dry run reports such a run instead of failing, since the client also rehearses parts of a run, and since
 seeing the change is its purpose.
+
+## Events that their times can't tell apart
+
+Two modules trigger on one tick, a new file lists them in the other order, and under `event = row` each got the other's record.
+
+| Option | |
+|---|---|
+| Refuse every tie | Refuses most runs of a coarse clock, even with the DAQ's own numbers. |
+| Refuse ties under `row` | Right, but a recalibration of such a run would always need `trust_numbers`, which lifts every check. |
+| The same, unless an unchanged column differs between the two | Chosen. |
+
+"Tie" includes any stored gap up to the largest change of a gap that did not break: corrections of that size can reorder the rows. Each event is held against
+all earlier ones up to the first that is alike, since modules 1, 2, 1 differ pair by pair and may still have swapped. Only events within a sixteenth of the
+mean gap of a neighbour have their columns compared, about one in eight; the others count as alike, which errs toward refusing.
+A column that rises with the numbers tells nothing: the first version
+believed a copy of `row`. A file's own numbers are its word, and are doubted only where tied events have taken each other's values.
+
+## The same question in a fetch
+
+A saved result, fetched on a snapshot that was numbered afresh, got 86 wrong records of 88. Equal times as the test would refuse every correction of time, and
+the gaps' test above needs more than the one or two events of a small table. So an event passes if no other is nearer to the table's time. A result also names its
+snapshot, which knows its records even if `columns` left the addresses out: the same length and checksum excuse any shift, and another record forbids a tie.
+
+A time settles rounded numbers too. Without one, the old bound (exact numbers look so round once in a million) let a few rounded numbers through. Now any
+table whose numbers could all be rounded is refused. The price: a lone exact number between 2^24 and 2^25 is refused every second time, until a time or `trust_numbers` is given.

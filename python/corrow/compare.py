@@ -6,9 +6,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from corrow.atomic import PathLike
 from corrow.errors import InputError
+from corrow.fetch import ADDRESS, same_records
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.saved import save_table
@@ -74,7 +76,7 @@ def compare(
     old, new = before.take(both["before"]), after.take(both["after"])
     differs = np.zeros(len(both), bool)
     for name in set(before.column_names) & set(after.column_names):
-        differs |= ~_same(old[name], new[name]).to_numpy()
+        differs |= ~_same(old[name], new[name])
     gained, only_later = _unmatched(later, both["after"], earlier.origin, runs, hidden)
     lost, only_earlier = _unmatched(earlier, both["before"], later.origin, runs, hidden)
     return Comparison(
@@ -115,9 +117,14 @@ def _unmatched(
     return rows.filter(covered), rows.filter(~covered)
 
 
-def _same(old: pa.ChunkedArray, new: pa.ChunkedArray) -> pa.ChunkedArray:
+def _same(old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray[np.bool_]:
     """NaN and null count as equal to themselves."""
+    if old.type == ADDRESS:
+        return same_records(old, new)
     if old.type != new.type:
-        old, new = old.cast(pa.float64(), safe=False), new.cast(pa.float64(), safe=False)
+        whole = pa.types.is_integer(old.type) and pa.types.is_integer(new.type)
+        old, new = (
+            each.cast(pa.decimal128(20) if whole else pa.float64(), safe=False) for each in (old, new)
+        )
     both_missing = pc.and_(old.is_null(nan_is_null=True), new.is_null(nan_is_null=True))
-    return pc.or_(pc.equal(old, new).fill_null(False), both_missing)
+    return np.asarray(pc.or_(pc.equal(old, new).fill_null(False), both_missing))

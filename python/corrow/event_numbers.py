@@ -1,6 +1,7 @@
 """The run and event numbers in a table or file that any program may have written."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from corrow.errors import InputError
 from corrow.sources import ReadOptions, Source, WidenedError, open_events, rereadable
+from corrow.sources.faults import ColumnsError
 from corrow.sources.source import refuse_repeats
 
 SCHEMA = pa.schema({"run": pa.uint32(), "event": pa.uint64()})
@@ -19,16 +21,20 @@ ADVICE = (
 )
 _FLOATS: list[type[np.floating[Any]]] = [np.float32, np.float64]
 _SAMPLE = 256
-_UNLIKELY = 1e-6  # That exact numbers all look rounded.
 
 
 def read(events: Any) -> list[pa.Table]:
-    """A table of `run` and `event` for each member that `events` names, row for row. Nothing else is read."""
+    """For each member that `events` names, row for row: `run`, `event`, and `time`, which may be null."""
     events, options = rereadable(events), _JustNumbers([], "raw", ["run", "event"], (), None)
     while True:
         try:
             found = [_members(source) for source in open_events(events, options)]
         except WidenedError:
+            continue
+        except ColumnsError as error:  # What can't be read as times says nothing of them.
+            if not (unread := error.causes.keys() & options.inputs() - set(options.skip)):
+                raise
+            options = replace(options, skip=[*options.skip, *unread])
             continue
         if not found or any(each.keys() != found[0].keys() for each in found):
             raise InputError("to fetch from several tables, give one or more that name the same members")
@@ -52,13 +58,17 @@ def rounding_hint(numbers: NDArray[np.uint64]) -> str:
 
 
 class _JustNumbers(ReadOptions):
+    def inputs(self) -> set[str]:
+        """These may be dates in text."""
+        return {f"{prefix}time" for prefix in _PREFIXES}
+
     def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
         names = list(names)
         chosen: list[str] = []
         for prefix in _PREFIXES:
             run, event = f"{prefix}run", f"{prefix}event"
             if run in names and event in names:
-                chosen += [run, event]
+                chosen += [run, event, f"{prefix}time"]
             elif event in names or (prefix and run in names):
                 has, lacks = (event, run) if event in names else (run, event)
                 raise InputError(f"it has `{has}` but no `{lacks}`, and it takes both to name an event")
@@ -67,7 +77,7 @@ class _JustNumbers(ReadOptions):
                 "a fetch needs the columns `run` and `event`, bare or after `prompt_` and `delayed_`, "
                 f"but it has only {', '.join(names) or 'none'}"
             )
-        refuse_repeats(chosen := [name for name in names if name in chosen])
+        refuse_repeats(chosen := [name for name in names if name in chosen and name not in self.skip])
         return chosen
 
 
@@ -80,10 +90,23 @@ def _members(source: Source) -> dict[str, pa.Table]:
                 for field in SCHEMA
             ],
             schema=SCHEMA,
-        )
+        ).append_column("time", _times(table, f"{prefix}time"))
         for prefix in _PREFIXES
         if f"{prefix}event" in table.column_names
     }
+
+
+def _times(table: pa.Table, name: str) -> pa.Array | pa.ChunkedArray:
+    if name not in table.column_names:
+        return pa.nulls(len(table), pa.int64())
+    column = table[name]
+    if pa.types.is_timestamp(column.type):
+        return column.cast(pa.timestamp("ns", column.type.tz)).cast(pa.int64())
+    if pa.types.is_integer(column.type):
+        return column.cast(pa.int64(), safe=False)
+    values = column.cast(pa.float64()).to_numpy()
+    usable = np.abs(values) < 2.0**63
+    return pa.array(np.where(usable, values, 0).astype(np.int64), mask=~usable)
 
 
 def _exact(column: pa.ChunkedArray, kind: pa.DataType, what: str) -> pa.ChunkedArray:
@@ -108,12 +131,10 @@ def _refuse_rounded(values: NDArray[np.floating[Any]], what: str) -> None:
             f"{what} is {values.dtype}, which is exact only up to 2**{bits}, "
             f"so {largest:.0f} may have lost digits. {ADVICE}"
         )
-    if how := rounded_by(values):
-        raise InputError(f"{what} has lost digits: it has only numbers that {how} gives. {ADVICE}")
 
 
-def rounded_by(values: NDArray[Any], even_by_design: bool = False) -> str:
-    """The rounding, if any, that leaves so many of the numbers alone that they must have been through it."""
+def rounded_by(values: NDArray[Any]) -> str:
+    """The rounding, if any, that leaves all the numbers alone, and would have made others into them."""
     sample = np.unique(values[:: sample_step(len(values))])
     sample = sample[sample > 0].astype(np.float64 if sample.max(initial=0) < 2**53 else np.uint64)
     wide = sample.astype(np.float64)
@@ -131,7 +152,7 @@ def rounded_by(values: NDArray[Any], even_by_design: bool = False) -> str:
         step = 10 ** np.maximum(np.floor(np.log10(wide)) + 1 - digits, 0)
         roundings[f"printing {digits} digits"] = (sample % step.astype(sample.dtype) == 0, step)
     for how, (unchanged, step) in roundings.items():
-        if unchanged.all() and np.prod(np.minimum((1 + even_by_design) / step, 1)) < _UNLIKELY:
+        if unchanged.all() and (step > 1).any():
             return how
     return ""
 

@@ -50,10 +50,19 @@ def fields(addresses: pa.Array) -> NDArray[np.void]:
     return np.frombuffer(addresses.buffers()[1], _LAYOUT, len(addresses), addresses.offset * _LAYOUT.itemsize)
 
 
+def fields_or_zeros(addresses: pa.Array) -> NDArray[np.void]:
+    return fields(addresses.fill_null(bytes(_LAYOUT.itemsize)) if addresses.null_count else addresses)
+
+
 def lengths(addresses: pa.Array) -> NDArray[np.int64]:
     """The length of each record; 0 for a null address."""
-    present = addresses.fill_null(bytes(_LAYOUT.itemsize)) if addresses.null_count else addresses
-    return fields(present)["length"].astype(np.int64)
+    return fields_or_zeros(addresses)["length"].astype(np.int64)
+
+
+def same_records(these: pa.ChunkedArray, those: pa.ChunkedArray) -> NDArray[np.bool_]:
+    """Row for row, by length and checksum: a record that is uploaded again gets another address."""
+    one, other = (fields_or_zeros(as_addresses(each))[["length", "checksum"]] for each in (these, those))
+    return np.asarray((one == other) & (these.is_null().to_numpy() == those.is_null().to_numpy()))
 
 
 def chunks(addresses: pa.Array) -> Iterator[pa.Array]:

@@ -11,9 +11,11 @@ from corrow.wire import Json
 def to_hist(found: Json) -> Any:
     """A `hist.Hist`. With a weight, each bin has the sum of the weights and its variance."""
     hist = require("hist", "plot")
+    from corrow.hist_arithmetic import Hist
+
     axes = [hist.axis.Variable(axis["edges"], label=_label(axis)) for axis in found["axes"]]
-    histogram = hist.Hist(*axes, storage=hist.storage.Weight() if "sums" in found else hist.storage.Int64())
-    view = histogram.view(flow=True)
+    histogram = Hist(*axes, storage=hist.storage.Weight() if "sums" in found else hist.storage.Double())
+    view: Any = histogram.view(flow=True)
     if "sums" in found:
         view.value.flat[:] = [*map(float, found["sums"])]
         view.variance.flat[:] = [*map(float, found["squares"])]

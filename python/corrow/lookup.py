@@ -1,6 +1,7 @@
 """The times and addresses that a fetch needs, from the index."""
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 from corrow import event_numbers, members
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.fetch import ADDRESS
+from corrow.fetch import ADDRESS, same_records
 from corrow.members import Members, Reach
 from corrow.query import Query
 from corrow.saved import no_rows
@@ -19,6 +20,8 @@ EVENTS = event_numbers.SCHEMA.append(pa.field("time", pa.int64())).append(pa.fie
 _WINDOWS_PER_SEARCH = 20_000
 _EVENTS_PER_SEARCH = 200_000
 _MOST_NAMED = 3
+_FARTHEST = 2**59  # Nanoseconds between a table's time and the snapshot's, beyond which all are alike.
+_TRUST = "If the numbers are right, say trust_numbers=True (--trust-numbers)"
 
 
 class Lookup:
@@ -45,25 +48,78 @@ class Lookup:
         nearest = members.neighbours(self._times(wanted.own), self._with_times(wanted.earlier))
         return nearest.select(["run", "event", "time"])
 
+    def verified(self, events: pa.Table) -> pa.Table:
+        """Each of them once, with its time and address here. Fails if a number may be another event's.
+
+        `events` say by their `time`, which may be null, and any `address`, which events they mean.
+        """
+        named = members.distinct(events)
+        timed = named["time"].is_valid().to_numpy()
+        if not timed.all():
+            self.refuse_rounded(named.filter(~timed))
+        found = self._located(named.select(["run", "event"]))
+        if timed.any():
+            self._refuse_renumbered(named.filter(timed), found.filter(timed))
+        return found
+
     def refuse_rounded(self, events: pa.Table) -> None:
-        """Round integers have been floats on the way, unless the events beside them are as round."""
+        """Round integers may have been floats on the way, unless the events beside them are as round."""
         numbers = events["event"].to_numpy()
-        if not (how := event_numbers.rounded_by(numbers, even_by_design=True)):
+        if not (how := event_numbers.rounded_by(numbers)):
             return
         step = event_numbers.sample_step(len(numbers))
         runs, sample = events["run"].to_numpy()[::step], numbers[::step]
         picks = [
-            (run, max(int(event) - 2**bit, 0))
+            (run, min(max(int(event) + sign * 2**bit, 0), 2**64 - 1))
             for run, event in zip(runs, sample, strict=True)
             for bit in range(16)
+            for sign in (-1, 1)
         ]
         beside = self._found([{"events": picks}])["event"].to_numpy()
         if not event_numbers.rounded_by(np.concatenate([sample, beside])):
             raise InputError(
-                f"the event numbers have lost digits: the table has only numbers that {how} gives, and the "
-                f"snapshot has others between them. {event_numbers.ADVICE}. "
-                "If these are the very events that you mean, pick them with a search's `events`"
+                f"the event numbers may have lost digits: the table has only numbers that {how} gives, "
+                f"and the snapshot has others between them. {event_numbers.ADVICE}. "
+                f"A column of the events' times would settle it. {_TRUST}"
             )
+
+    def _refuse_renumbered(self, named: pa.Table, found: pa.Table) -> None:
+        """A reprocessing may correct times, or replace records. But it may number the events afresh too.
+
+        So an event is the one meant if it has the same record, or else if no other is nearer to the time.
+        Where the record is known to differ, none may be as near.
+        """
+        stored = found["time"].to_numpy()
+        given = np.clip(named["time"].to_numpy(), stored - _FARTHEST, stored + _FARTHEST)
+        differs = kept = np.zeros(len(named), bool)
+        if "address" in named.column_names:
+            same, had = (
+                same_records(named["address"], found["address"]),
+                named["address"].is_valid().to_numpy(),
+            )
+            differs, kept = had & ~same, had & same
+        reach = np.abs(stored - given) - ~differs
+        doubtful = np.flatnonzero(~kept & (reach >= 0))
+        for first in range(0, len(doubtful), _WINDOWS_PER_SEARCH):
+            rows = doubtful[first : first + _WINDOWS_PER_SEARCH]
+            windows = np.stack([given[rows] - reach[rows], given[rows] + reach[rows] + 1], axis=1)
+            rivals = -differs[rows].astype(np.int64)  # Such a window holds the event itself.
+            query = Query(self._connect(), self._snapshot_id, {"times": windows, "columns": ["prompt_time"]})
+            with closing(query.batches(limited=False, hints=False)) as batches:
+                for batch in batches:
+                    rivals += np.diff(np.searchsorted(batch[0].to_numpy(), windows))[:, 0]
+                    if (rivals > 0).any():
+                        raise self._renumbered(named, found, int(rows[np.argmax(rivals > 0)]))
+
+    def _renumbered(self, named: pa.Table, found: pa.Table, row: int) -> InputError:
+        meant, there = named.slice(row, 1).to_pylist()[0], found["time"][row].as_py()
+        how = "has another record" if there == meant["time"] else f"is at {there} ns"
+        return InputError(
+            f"the table's numbers may be those of other events in snapshot {self._snapshot_id}: run "
+            f"{meant['run']}, event {meant['event']} was at {meant['time']} ns, but there it {how}, "
+            "and another event fits that time as well or better. "
+            f"Name the snapshot that the table came from. {_TRUST}"
+        )
 
     def _times(self, events: pa.Table) -> NDArray[np.int64]:
         timed = events if "time" in events.column_names else self._located(members.distinct(events))

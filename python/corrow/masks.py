@@ -11,25 +11,48 @@ from corrow.sources.memory import to_arrow
 
 
 def filtered(table: pa.Table, mask: Any) -> pa.Table:
-    """The rows for which `mask` is true, in their order. A null counts as false."""
+    """The rows for which `mask` is true, in their order."""
     if isinstance(mask, str):
         raise InputError("a mask has a bool for each row; a cut in words goes in the search's `where`")
     try:
-        if isinstance(mask, pc.Expression):
-            return table.filter(mask)
-        column = to_arrow(_in_row_order(mask))
+        column = _evaluated(mask, table) if isinstance(mask, pc.Expression) else to_arrow(mask)
     except (InputError, TypeError, ValueError, pa.ArrowException) as error:
         raise InputError(f"can't filter by this mask: {error}") from None
     if len(column) != len(table):
         raise InputError(f"the mask has {len(column):,} values, but the result has {len(table):,} rows")
-    if len(column) and column.type != pa.bool_():
+    if not len(table):
+        return table
+    if column.null_count:
+        raise InputError(
+            f"the mask is null in {column.null_count:,} of {len(table):,} rows, as a test of a near column "
+            "is where there is no event. Say whether to keep those rows: mask.fillna(True) or "
+            "mask.fillna(False) in pandas, fill_null or coalesce in Arrow, fill_none in awkward"
+        )
+    if column.type != pa.bool_():
         raise InputError(f"a mask has a bool for each row, but this holds {column.type}")
-    return table.filter(column) if len(table) else table
+    return table.filter(column.take(_row_order(mask.index, table)) if hasattr(mask, "sort_index") else column)
 
 
-def _in_row_order(mask: Any) -> Any:
-    """A mask from a sorted data frame still has the rows' numbers as its index, and pandas goes by those."""
-    if hasattr(mask, "sort_index") and mask.index.name is None and mask.index.dtype.kind in "iu":
-        ordered = mask.sort_index()
-        return ordered if np.array_equal(ordered.index, np.arange(len(mask))) else mask
-    return mask
+def _evaluated(expression: pc.Expression, table: pa.Table) -> pa.ChunkedArray:
+    from pyarrow import dataset
+
+    return dataset.dataset(table).to_table(columns={"mask": expression})["mask"]
+
+
+def _row_order(index: Any, table: pa.Table) -> Any:
+    """Where each row's value is in a pandas mask. One from a sorted data frame shows that by its index."""
+    rows = np.arange(len(table))
+    if all(name in table.column_names for name in index.names):
+        if all(
+            index.get_level_values(name).to_series().reset_index(drop=True).equals(table[name].to_pandas())
+            for name in index.names
+        ):
+            return rows
+    elif index.dtype.kind in "iu" and np.array_equal(np.sort(index), rows):
+        return np.argsort(index.to_numpy())
+    elif index.is_monotonic_increasing and not any(index.names):
+        return rows
+    raise InputError(
+        "the mask's index shows no sure order of the result's rows. Keep the index that to_pandas() gave; "
+        "or if the mask is in the rows' order, give mask.to_numpy()"
+    )

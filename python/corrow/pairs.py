@@ -57,7 +57,7 @@ class Pairs:
         return db
 
     def filter(self, mask: Any) -> Self:
-        """The rows for which `mask` is true: a column of bools, or an Arrow expression."""
+        """The rows for which `mask` is true: a column of bools, or an Arrow expression. None may be null."""
         from corrow.masks import filtered
 
         # An earlier part may be filtered too, so no record is left to it any more.
@@ -140,7 +140,7 @@ class Pairs:
 
     def _members(self) -> "Members":
         from corrow import event_numbers
-        from corrow.lookup import EVENTS
+        from corrow.lookup import EVENTS, Lookup
         from corrow.members import Members
 
         numbers = self.origin.columns_for("a fetch", ["run", "event"], self.table.column_names)
@@ -155,7 +155,9 @@ class Pairs:
                     return pa.concat_tables(
                         rows.select(list(each)).rename_columns(schema.names) for each in named
                     )
-            return pa.concat_tables(event_numbers.read(rows.select(numbers)))
+            retyped = pa.concat_tables(event_numbers.read(rows.select(numbers))).select(["run", "event"])
+            Lookup(lambda: self._db, self.origin.snapshot).refuse_rounded(retyped)
+            return retyped
 
         types = {field.name: field.type for field in self.table.schema}
         own = events(self.table)

@@ -46,13 +46,16 @@ class Query:
         }
         self._request |= {"skims": self.search.pop("skims", True), "search": self.search, "options": options}
         if "tables" in self.search:
-            self.search["tables"], packed = tables.prepared(self.search["tables"])
+            self.search["tables"], packed = tables.prepared(self.search["tables"], self._event_columns)
             self._request["search"] = self.search | {"tables": packed}
 
     def vary(self, changes: list[Json]) -> None:
         """Makes it a sweep: the report's `sweep` then has one for the search with each of these changes."""
         self._request["sweep"] = [
-            own | {"tables": tables.prepared(own["tables"])[1]} if "tables" in own else own for own in changes
+            own | {"tables": tables.prepared(own["tables"], self._event_columns)[1]}
+            if "tables" in own
+            else own
+            for own in changes
         ]
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
@@ -87,6 +90,11 @@ class Query:
         for _ in self.batches(limited=False):
             pass
         return self.report
+
+    def _event_columns(self) -> list[str]:
+        nothing = Query(self._db, self._request["snapshot"], {"runs": []})
+        list(nothing.batches(limited=False, hints=False))
+        return [name.removeprefix("prompt_") for name in nothing.schema.names]
 
 
 def _nothing_in_scope(report: Json) -> bool:

@@ -1,19 +1,38 @@
 """The raw records of a table's events, as a stream or as a file."""
 
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 
-from corrow import fetch, times
+from corrow import event_numbers, fetch, saved, times
 from corrow.atomic import PathLike
 from corrow.connection import Connection
+from corrow.errors import InputError
 from corrow.lookup import EVENTS, Lookup
 from corrow.members import Members
-from corrow.origin import Origin
+from corrow.origin import ORIGIN_KEY, Origin
 from corrow.saved import no_rows, save_records_file
 
 SCHEMA = EVENTS.set(3, pa.field("raw", pa.binary()))
+
+
+def named_in(
+    db: Connection, snapshot_id: str, events: Any, part: Sequence[int] | None, trust_numbers: bool
+) -> Members:
+    """Of any table or file. A result's own snapshot, while it lasts, knows which records it means."""
+    named = Members.of(event_numbers.read(events), part)
+    own = named.own
+    if trust_numbers:
+        return Members(own.drop_columns("time"), named.earlier.drop_columns("time"))
+    origin = _origin_of(events)
+    if origin and origin.dataset == db.dataset and origin.snapshot != snapshot_id:
+        with suppress(InputError):
+            own = Lookup(lambda: db, origin.snapshot).verified(own)
+    return Members(Lookup(lambda: db, snapshot_id).verified(own), named.earlier.drop_columns("time"))
 
 
 def fetch_records(
@@ -42,6 +61,15 @@ def save_records(db: Connection, origin: Origin, members: Members, around: objec
     if addresses.null_count:
         warnings.warn(f"{addresses.null_count:,} of the events have no raw record", stacklevel=3)
     return int(events.num_rows)
+
+
+def _origin_of(events: Any) -> Origin | None:
+    if isinstance(events, str | Path):
+        return (
+            saved.read_origin(events) if Path(events).is_file() and saved.names_its_origin(events) else None
+        )
+    text = (events.schema.metadata or {}).get(ORIGIN_KEY.encode()) if isinstance(events, pa.Table) else None
+    return Origin.from_json(text) if text else None
 
 
 def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

@@ -130,24 +130,35 @@ class Snapshot:
         return int(query.report["count"])
 
     def fetch(
-        self, events: Any, around: Around | None = None, *, part: Sequence[int] | None = None
+        self,
+        events: Any,
+        around: Around | None = None,
+        *,
+        part: Sequence[int] | None = None,
+        trust_numbers: bool = False,
     ) -> Iterator[pa.RecordBatch]:
         """As `Result.fetch`, for any table or file that `Database.load` could read.
 
         It needs `run` and `event`, bare or after `prompt_` and `delayed_`. `part=(3, 200)` is as
-        `Result.part`.
+        `Result.part`. Numbers that may be other events' are refused, unless `trust_numbers`.
         """
         from corrow.records import fetch_records
 
-        return fetch_records(self.db, *self._named_in(events, part), around)
+        return fetch_records(self.db, *self._named_in(events, part, trust_numbers), around)
 
     def save_records(
-        self, path: PathLike, events: Any, around: Around | None = None, *, part: Sequence[int] | None = None
+        self,
+        path: PathLike,
+        events: Any,
+        around: Around | None = None,
+        *,
+        part: Sequence[int] | None = None,
+        trust_numbers: bool = False,
     ) -> int:
         """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""
         from corrow.records import save_records
 
-        return save_records(self.db, *self._named_in(events, part), around, path)
+        return save_records(self.db, *self._named_in(events, part, trust_numbers), around, path)
 
     def count(self, /, **search: Any) -> int:
         return int(self._query(search, "count").finish()["count"])
@@ -243,15 +254,13 @@ class Snapshot:
         query = self._query_with_options(search, output)
         return query, summaries.table(query.finish(), output, search)
 
-    def _named_in(self, events: Any, part: Sequence[int] | None) -> "tuple[Origin, Members]":
-        from corrow import event_numbers
-        from corrow.lookup import Lookup
-        from corrow.members import Members
+    def _named_in(
+        self, events: Any, part: Sequence[int] | None, trust_numbers: bool
+    ) -> "tuple[Origin, Members]":
+        from corrow.records import named_in
 
-        named = event_numbers.read(events.table if isinstance(events, Pairs) else events)
-        for each in named:
-            Lookup(lambda: self.db, self.id).refuse_rounded(each)
-        members = Members.of(named, part)
+        table = events.table if isinstance(events, Pairs) else events
+        members = named_in(self.db, self.id, table, part, trust_numbers)
         steps = ["table", *([f"part {part[0]}/{part[1]}"] if part else [])]
         return Origin(self.db.dataset, self.id, {}, self.watermark, None, steps=steps), members
 

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from corrow import summaries
 from corrow.errors import InputError
+from corrow.placeholders import filled
 from corrow.query import Query
 from corrow.wire import Json
 
@@ -47,11 +48,15 @@ def _expanded(search: Json) -> list[Json]:
             "or a list of changes"
         )
     blanks = dict.fromkeys(sweep, "")
-    open_keys = {key: value for key, value in rest.items() if _filled(value, blanks) is not value}
+    open_keys = {key: value for key, value in rest.items() if _has_names({key: value}, blanks)}
     for name in sweep:
-        if _filled(open_keys, {name: ""}) is open_keys:
+        if not _has_names(open_keys, {name: ""}):
             raise InputError(f"sweep.{name}: the search has no {{{name}}} for these values to stand in")
-    return [rest | _filled(open_keys, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
+    return [rest | filled(open_keys, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
+
+
+def _has_names(keys: Json, point: Json) -> bool:
+    return filled(keys, point) is not keys
 
 
 def _points(sweep: Json) -> Iterable[tuple[Any, ...]]:
@@ -182,19 +187,3 @@ def _steps(name: str, values: Any) -> list[Any]:
             )  # In decimals, so that 0.1 + 0.2 is 0.3.
             return [kind(Decimal(str(first)) + Decimal(str(step)) * index) for index in range(count)]
     raise InputError(f"sweep.{name}: give a list of values, or the numbers `from`, `step` and `count`")
-
-
-def _filled(value: Any, point: Json) -> Any:
-    """`value` itself, unless some text in it has a name of `point` in braces."""
-    if isinstance(value, str):
-        if value[1:-1] in point and value[0] + value[-1] == "{}":
-            return point[value[1:-1]]
-        text = re.sub(r"\{(\w+)\}", lambda name: str(point.get(name[1], name[0])), value)
-        return value if text == value else text
-    if not isinstance(value, dict | list):
-        return value
-    items = list(value.values()) if isinstance(value, dict) else value
-    filled = [_filled(item, point) for item in items]
-    if all(new is old for new, old in zip(filled, items, strict=True)):
-        return value
-    return dict(zip(value, filled, strict=True)) if isinstance(value, dict) else filled

@@ -1,112 +1,206 @@
-"""Lookup tables in CSV and Parquet files, with a row for each run or each cell.
-
-The command line starts without NumPy, so none is used here.
-"""
+"""Lookup tables in files, with a row for each key or each cell. They are read as a load reads its files."""
 
 import math
-from collections import Counter
-from itertools import product
-from pathlib import Path
+import re
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 import pyarrow as pa
 
 from corrow.errors import InputError
+from corrow.sources import ReadOptions, WidenedError, open_events
+from corrow.sources.columns import STANDARD
+from corrow.sources.faults import ColumnsError, try_each
+from corrow.sources.source import identifier, refuse_repeats
+from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
+_END = re.compile(r"(\w+)_(low|high|first|last)(?:_(um|mm|cm|m|km|ps|ns|us|ms|s|min|h|d|[kMGT]?eV))?")
 
-def read_table(name: str, table: Json) -> Json:
-    """The same table with its content in place of `file` and `column`."""
+
+def read_table(name: str, table: Json, event_columns: Callable[[], Collection[str]]) -> Json:
+    """The same table with its content in place of `file`, `column` and `decimal`."""
     rest = dict(table)
-    path, column = rest.pop("file"), rest.pop("column", None)
+    path, column, decimal = rest.pop("file"), rest.pop("column", None), rest.pop("decimal", None)
+    if given := rest.keys() & {"values", "runs", "edges"}:
+        raise InputError(f"{path}: the file gives the `{given.pop()}`, so leave that key out")
+    by = [rest["by"]] if isinstance(rest.get("by"), str) else list(rest.get("by") or ())
+    file = _File(
+        path, ReadOptions.of((), decimal=decimal).decimal, [name, *by, *([column] if column else [])]
+    )
     try:
-        if given := rest.keys() & {"values", "runs", "edges"}:
-            raise InputError(f"the file gives the `{given.pop()}`, so leave that key out")
-        return rest | _content(_read(Path(path)), name, rest.get("by"), column)
-    except (InputError, OSError, TypeError, pa.ArrowException) as error:
-        raise InputError(f"tables.{name}: {path}: {error}") from None
+        return rest | _content(file, _Layout.of(file, name, by, column, event_columns))
+    except InputError as error:
+        cause = str(error).removeprefix(f"{path}: ")
+        cause = cause.replace("give --decimal ,", 'give the table `decimal = ","`,')
+        raise InputError(f"{path}: {cause}") from None
 
 
-def _read(path: Path) -> pa.Table:
-    if not path.is_file():
-        raise InputError("there is no such file")
-    if path.suffix.lower() == ".csv":
-        from pyarrow import csv
+@dataclass(frozen=True)
+class _Chosen(ReadOptions):
+    """Reads just `wanted`, and notes what else the file has."""
 
-        rows = csv.read_csv(path)
-    elif path.suffix.lower() == ".parquet":
-        from pyarrow import parquet
+    wanted: Collection[str] = ()
+    spelt: Collection[str] = ()
+    found: list[str] = field(default_factory=list)
 
-        rows = parquet.ParquetFile(path).read()
-    else:
-        raise InputError("a table's file must end in .csv or .parquet")
-    rows = rows.rename_columns([name.strip() for name in rows.column_names])
-    if len(set(rows.column_names)) < rows.num_columns or not rows.num_rows:
-        raise InputError("it must have rows, and a name of its own for each column")
-    return rows
+    def inputs(self) -> set[str]:
+        """At first those that headings match in any case; and then those whose text is dates."""
+        return {name for name in self.wanted if name.startswith("time_")} if self.found else set(self.spelt)
 
-
-def _content(rows: pa.Table, name: str, by: Any, column: str | None) -> Json:
-    # Those that pandas writes for its index are no data.
-    names = [each for each in rows.column_names if each and not each.startswith("__index_level_")]
-    if by is None:
-        by = [each.removesuffix("_low") for each in names if each.endswith("_low")] or "run"
-    axes = [by] if isinstance(by, str) else list(by)
-    by_run = axes == ["run"] and "run_low" not in names
-    keys = ["run"] if by_run else [f"{axis}_{end}" for axis in axes for end in ("low", "high")]
-    if missing := [key for key in [*keys, column] if key is not None and key not in names]:
-        raise InputError(f"it has no column `{missing[0]}`, only {', '.join(names)}")
-    others = [each for each in names if each not in keys]
-    column = column or next((each for each in (name, "value") if each in others), None)
-    if column is None and len(others) != 1:
-        raise InputError(f"name the column of values with `column`. It has {', '.join(names)}")
-    values = _numbers(rows, column or others[0], complete=False)
-    if by_run:
-        if not pa.types.is_integer(rows["run"].type):
-            raise InputError(f"`run` holds {rows['run'].type}, and not whole numbers")
-        return {"by": "run", "runs": _numbers(rows, "run"), "values": values}
-    return {"by": by, **_cells(rows, axes, values)}
+    def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
+        # Those that pandas writes for its index are no data.
+        names = [name for name in names if not name.startswith("__index_level_")]
+        self.found[:] = map(identifier, names)
+        refuse_repeats(self.found)
+        if not self.wanted:
+            raise InputError("only the headings are wanted")
+        return [name for name in names if identifier(name) in self.wanted]
 
 
-def _cells(rows: pa.Table, axes: list[str], values: list[Any]) -> Json:
-    all_edges, cells = [], [0] * len(values)
-    for axis in axes:
-        lows, highs = _numbers(rows, f"{axis}_low"), _numbers(rows, f"{axis}_high")
-        edges = sorted({*lows, *highs})
-        index = {edge: number for number, edge in enumerate(edges)}
-        for low, high in sorted(set(zip(lows, highs, strict=True))):
-            if index[high] != index[low] + 1:
-                raise InputError(f"the bin of {axis} from {low} to {high} is reversed, or overlaps another")
-        cells = [cell * (len(edges) - 1) + index[low] for cell, low in zip(cells, lows, strict=True)]
-        all_edges.append(edges)
-    shape = [len(edges) - 1 for edges in all_edges]
-    by_cell = dict(zip(cells, values, strict=True))
-    if not len(values) == len(by_cell) == math.prod(shape):
-        counts = Counter(cells)
-        cell, corner = next(
-            each for each in enumerate(product(*(edges[:-1] for edges in all_edges))) if counts[each[0]] != 1
+class _File:
+    def __init__(self, path: Any, decimal: str | None, spelt: list[str]) -> None:
+        self._path, self._decimal, self._spelt = path, decimal, [*map(identifier, map(str, spelt))]
+
+    def names(self) -> list[str]:
+        options = _Chosen([], "raw", None, (), self._decimal, spelt=self._spelt)
+        try:
+            open_events(self._path, options)
+        except InputError:
+            if not options.found:
+                raise
+        return options.found
+
+    def read(self, names: Iterable[str]) -> tuple[pa.Table, dict[str, str]]:
+        """Those of the columns that can be read, and for each other one the cause."""
+        wanted = set(names)
+        unread: dict[str, str] = {}
+        options = _Chosen([], "raw", None, (), self._decimal, wanted=wanted, spelt=self._spelt)
+        while wanted:
+            options.found.clear()
+            try:
+                sources = open_events(self._path, options)
+                parts = [pa.Table.from_batches(each.batches(), each.schema) for each in sources]
+                return pa.concat_tables(parts), unread
+            except WidenedError:
+                continue
+            except ColumnsError as error:
+                causes = {identifier(name): cause for name, cause in error.causes.items()}
+                if not wanted & causes.keys():
+                    raise
+                unread |= causes
+                wanted.difference_update(causes)
+        return pa.table({}), unread
+
+    def holds_integers(self, name: str) -> bool:
+        return any(map(pa.types.is_integer, self.read([name])[0].schema.types))
+
+
+@dataclass
+class _Layout:
+    """Which columns have what. A key that is no range has one column for both its ends."""
+
+    keys: dict[str, tuple[str, str]]
+    bins: dict[str, tuple[str, str]]
+    values: str
+
+    @staticmethod
+    def of(
+        file: _File,
+        name: str,
+        by: list[str],
+        column: str | None,
+        event_columns: Callable[[], Collection[str]],
+    ) -> "_Layout":
+        """A column that says what a row is for always counts, or one run's values would serve all."""
+        names = file.names()
+        ends = {(end[1], end[2]): each for each in names if (end := _END.fullmatch(each))}
+        bins, ranges = (
+            {
+                axis: (ends[axis, low], ends[axis, high])
+                for axis, end in ends
+                if end == low and (axis, high) in ends
+            }
+            for low, high in [("low", "high"), ("first", "last")]
         )
-        place = ", ".join(f"{axis} = {edge}" for axis, edge in zip(axes, corner, strict=True))
-        raise InputError(
-            f"it has {counts[cell]} rows for the cell from {place}. Give it one, with NaN for no value"
+        value = (
+            identifier(column) if column else next((each for each in (name, "value") if each in names), None)
         )
-    return {"edges": all_edges, "values": nested([by_cell[cell] for cell in range(len(values))], shape)}
+
+        def is_of_events(axis: str) -> bool:
+            return axis in [*by, *STANDARD, "r", "rho"] or axis in event_columns()
+
+        # Such as `scale_low` and `scale_high`, for an error band.
+        bins, ranges = (
+            {
+                axis: own
+                for axis, own in each.items()
+                if axis not in (name, value) and (not by or is_of_events(axis))
+            }
+            for each in (bins, ranges)
+        )
+        keys = {each: (each, each) for each in names if each in ("run", *by) and each not in bins} | ranges
+        taken = {each for own in (*keys.values(), *bins.values()) for each in own}
+        others = [each for each in names if each not in taken and each != value]
+        for each in () if by or (value is None and len(others) == 1) else list(others):
+            if each not in STANDARD and file.holds_integers(each) and each in event_columns():
+                keys[each] = each, each
+                others.remove(each)
+        lacking = [f"`{axis}`, nor `{axis}_low` and `{axis}_high`" for axis in by if axis not in keys | bins]
+        lacking += [f"`{value}`"] if value and value not in names else []
+        lacking += [] if by or keys or bins else ["`run`"]
+        if lacking:
+            raise InputError(f"it has no column {'; and no '.join(lacking)}, only {', '.join(names)}")
+        if value is None and len(others) != 1:
+            raise InputError(f"name the column of values with `column`. It has {', '.join(names)}")
+        keys, bins = ({axis: each[axis] for axis in [*by, *each] if axis in each} for each in (keys, bins))
+        return _Layout(keys, bins, value or others[0])
 
 
-def nested(values: list[Any], shape: list[int]) -> list[Any]:
-    """Lists of lists, of which the innermost hold `values` in order."""
-    for length in reversed(shape[1:]):
-        values = [values[start : start + length] for start in range(0, len(values), max(length, 1))]
-    return values
+def _content(file: _File, layout: _Layout) -> Json:
+    keys = {each for own in layout.keys.values() for each in own}
+    edges = {each for own in layout.bins.values() for each in own}
+    names = [*sorted(keys), *sorted(edges), layout.values]
+    rows, unread = file.read(names)
+    columns, causes = try_each(
+        (name for name in names if name not in unread),
+        lambda name: _numbers(rows[name], complete=name != layout.values, whole=name in keys),
+    )
+    causes |= unread
+    if causes:
+        raise InputError("; ".join(f"`{name}`: {cause}" for name, cause in causes.items()))
+    if not columns[layout.values]:
+        raise InputError("it must have rows")
+
+    def ends_of(each: Mapping[str, tuple[str, str]]) -> dict[str, Ends]:
+        return {axis: (columns[low], columns[high]) for axis, (low, high) in each.items()}
+
+    content = from_rows(ends_of(layout.keys), ends_of(layout.bins), columns[layout.values])
+    for own, (low, high) in zip(content.get("edges", ()), layout.bins.values(), strict=True):
+        if (unit := _unit(low)) != _unit(high):
+            raise InputError(f"`{low}` and `{high}` must have the same unit")
+        own[:] = [f"{edge} {unit}" for edge in own] if unit else own
+    return content
 
 
-def _numbers(rows: pa.Table, name: str, *, complete: bool = True) -> list[Any]:
+def _unit(heading: str) -> str | None:
+    end = _END.fullmatch(heading)
+    return end[3] if end else None
+
+
+def _numbers(column: pa.ChunkedArray, *, complete: bool, whole: bool) -> list[Any]:
     """Dates and times become nanoseconds since 1970."""
-    column = rows[name]
-    if pa.types.is_timestamp(column.type) or pa.types.is_date(column.type):
+    if pa.types.is_timestamp(column.type):
         column = column.cast(pa.timestamp("ns", "UTC")).cast(pa.int64())
-    if not (pa.types.is_integer(column.type) or pa.types.is_floating(column.type)):
-        raise InputError(f"`{name}` holds {column.type}, and not numbers")
-    if complete and (row := column.is_null(nan_is_null=True).index(True).as_py()) >= 0:
-        raise InputError(f"`{name}` has no value in row {row}, counting from 0")
-    return list(column.to_pylist())
+    if pa.types.is_decimal(column.type) or column.type == pa.bool_():
+        column = column.cast(pa.float64())
+    values = list(column.to_pylist())
+    for row, value in enumerate(values if complete else ()):
+        if value is None or math.isnan(value):
+            raise InputError(f"it has no value in row {row}, counting from 0")
+        if math.isinf(value):
+            raise InputError(f"it is infinite in row {row}: give an edge that lies beyond every event")
+        if whole and value != int(value):
+            raise InputError(f"it holds fractions such as {value}, and not whole numbers")
+    return [*map(int, values)] if whole else values

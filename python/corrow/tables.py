@@ -1,29 +1,40 @@
 """A search's lookup tables, from however they are given to how they are kept and sent."""
 
 import math
+import operator
 import os
+import re
 from array import array
 from base64 import b64encode
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import suppress
 from itertools import chain
 from typing import Any
 
 from corrow.errors import InputError
-from corrow.table_files import nested, read_table
+from corrow.table_rows import nested
+from corrow.table_series import from_series
 from corrow.wire import Json
 
 _SEQUENCES = (list, tuple)
+_RANGE = re.compile(r"\s*(-?[0-9]+)\s*(?:-\s*(-?[0-9]+)\s*)?")
+EventColumns = Callable[[], Collection[str]]  # Asked only if a file has columns that may be keys.
 
 
-def prepared(tables: Any) -> tuple[Any, Any]:
+def prepared(tables: Any, event_columns: EventColumns) -> tuple[Any, Any]:
     """The tables with their content in plain lists, for a result to keep; and packed, for a request.
 
     What is malformed in a way that the cluster will name is left as it is.
     """
     if not isinstance(tables, Mapping):
         return tables, tables
-    both = {name: _prepared(name, table) for name, table in tables.items()}
-    return {name: kept for name, (kept, _) in both.items()}, {name: sent for name, (_, sent) in both.items()}
+    kept, sent = {}, {}
+    for name, table in tables.items():
+        try:
+            kept[name], sent[name] = _prepared(name, table, event_columns)
+        except (InputError, TypeError, ValueError, OverflowError) as error:
+            raise InputError(f"tables.{name}: {error}") from None
+    return kept, sent
 
 
 def with_files(tables: Json, files: Mapping[str, str]) -> Json:
@@ -35,7 +46,7 @@ def with_files(tables: Json, files: Mapping[str, str]) -> Json:
     return changed
 
 
-def _prepared(name: str, table: Any) -> tuple[Any, Any]:
+def _prepared(name: str, table: Any, event_columns: EventColumns) -> tuple[Any, Any]:
     if isinstance(table, str | os.PathLike):
         table = {"file": table}
     if not isinstance(table, Mapping):
@@ -44,47 +55,112 @@ def _prepared(name: str, table: Any) -> tuple[Any, Any]:
     if isinstance(table.get("values"), str | os.PathLike):
         table["file"] = table.pop("values")
     if "file" in table:
-        table = read_table(name, table)
+        from corrow.table_files import read_table  # It takes long to import.
+
+        table = read_table(name, table, event_columns)
+    elif hasattr(table.get("values"), "sort_index"):
+        table = from_series(table)
     values = table.get("values")
-    if "edges" in table:
-        return _by_edges(table)
     if "runs" in table:
-        return _by_run(name, table, _listed(table.pop("runs")), _listed(values))
-    if hasattr(values, "to_dict") and hasattr(values, "index"):  # A pandas Series, which may repeat a run.
-        return _by_run(name, table, _listed(values.index), _listed(values))
+        runs, values = _listed(table.pop("runs")), _listed(values)
+        if len(runs) != len(values):
+            raise InputError(
+                f"it has {len(values)} values, and must have {len(runs)}: one for each of `runs`"
+            )
+        return _by_keys(table, runs, values)
     if isinstance(values, Mapping):
-        return _by_run(name, table, list(values), list(values.values()))
-    return table, table
+        if isinstance(next(iter(values.values()), None), Mapping):
+            values = dict(_flattened(values, ()))
+        return _by_keys(table, list(values), list(values.values()))
+    return _by_edges(table) if "edges" in table else (table, table)
 
 
-def _by_run(name: str, table: Json, runs: Any, values: Any) -> tuple[Json, Json]:
-    try:
-        numbers, floats = _run_numbers(runs), _floats(values)
-    except (TypeError, ValueError, OverflowError) as error:
-        raise InputError(f"tables.{name}: give each run's number a number: {error}") from None
-    sent = table | {"runs": _packed(numbers), "values": _packed(floats)}
-    return table | {"values": dict(zip(numbers, _with_nulls(floats), strict=False))}, sent
+def _flattened(values: Mapping[Any, Any], outer: tuple[Any, ...]) -> Iterator[tuple[tuple[Any, ...], Any]]:
+    for key, value in values.items():
+        yield from (
+            _flattened(value, (*outer, key)) if isinstance(value, Mapping) else [((*outer, key), value)]
+        )
+
+
+def _by_keys(table: Json, keys: list[Any], values: list[Any]) -> tuple[Json, Json]:
+    by = [table["by"]] if isinstance(table.get("by"), str) else list(table.get("by") or ())
+    axes = _axes(table)
+    if len(by) <= len(axes):
+        raise InputError("`by` must name the table's keys, and after them whatever has `edges`")
+    floats = _cell_values(values, axes)
+    if floats is None:
+        raise InputError("give each key a number" + (" for each bin, in lists inside lists" if axes else ""))
+    kept = nested(_with_nulls(floats), [len(keys), *(len(axis) - 1 for axis in axes)])
+    sent = table | {"values": _packed(floats)}
+    if by == ["run"]:
+        with suppress(
+            TypeError, ValueError, OverflowError
+        ):  # Single runs are the usual keys, and the quickest.
+            runs = _run_numbers(keys)
+            by_run = {"by": "run"}
+            return table | by_run | {"values": dict(zip(runs, kept, strict=True))}, sent | by_run | {
+                "runs": _packed(runs)
+            }
+    rows = [_ranges(key, by[: len(by) - len(axes)]) for key in keys]
+    texts = [
+        ", ".join(str(first) if first == last else f"{first}-{last}" for first, last in row) for row in rows
+    ]
+    ends = array("q", chain.from_iterable(chain.from_iterable(rows)))
+    return table | {"values": dict(zip(texts, kept, strict=True))}, sent | {"keys": _packed(ends)}
+
+
+def _ranges(key: Any, by: list[str]) -> list[tuple[int, int]]:
+    """The first and last value of each part. The keys of TOML and JSON are text, as in "4100-4200, 1"."""
+    parts = key.split(",") if isinstance(key, str) else key if isinstance(key, tuple) else [key]
+    with suppress(TypeError):
+        if len(parts) == len(by):
+            return [*map(_range, parts)]
+    raise InputError(
+        f'a key has a whole number, or a range such as "1-5", for each of {", ".join(by)}; not {key!r}'
+    )
+
+
+def _range(part: Any) -> tuple[int, int]:
+    if isinstance(part, str) and (ends := _RANGE.fullmatch(part)):
+        return int(ends[1]), int(ends[2] or ends[1])
+    if isinstance(part, range) and part.step == 1:
+        return part.start, part.stop - 1
+    number = operator.index(part)
+    return number, number
 
 
 def _by_edges(table: Json) -> tuple[Json, Json]:
-    edges, values = _listed(table["edges"]), _listed(table.get("values"))
-    if not edges or not isinstance(edges, _SEQUENCES):
+    axes = _axes(table)
+    floats = _cell_values([table.get("values")], axes) if axes else None
+    if floats is None:
         return table, table
-    axes = [*map(_listed, edges)] if isinstance(_listed(edges[0]), _SEQUENCES) else [edges]
-    flat = [values]
+    kept = nested(_with_nulls(floats), [len(axis) - 1 for axis in axes])
+    return table | {"values": kept}, table | {"values": _packed(floats)}
+
+
+def _axes(table: Json) -> list[Any]:
+    """The edges of each. Makes them plain lists in `table` too."""
+    edges = _listed(table.get("edges"))
+    if not edges or not isinstance(edges, _SEQUENCES):
+        return []
+    if not isinstance(_listed(edges[0]), _SEQUENCES):
+        table["edges"] = list(edges)
+        return [edges]
+    table["edges"] = [list(_listed(axis)) for axis in edges]
+    return list(table["edges"])
+
+
+def _cell_values(grids: list[Any], axes: list[Any]) -> "array[float] | None":
+    """One grid after another. None unless each has a number for each bin."""
     try:
         for axis in axes:
-            flat = [*map(_listed, flat)]
-            if any(len(part) != len(axis) - 1 for part in flat):
-                return table, table
-            flat = list(chain.from_iterable(flat))
-        floats = _floats(flat)
+            grids = [*map(_listed, grids)]
+            if any(len(part) != len(axis) - 1 for part in grids):
+                return None
+            grids = list(chain.from_iterable(grids))
+        return _floats(grids)
     except TypeError:
-        return table, table
-    table["edges"] = list(edges) if axes[0] is edges else [*map(list, axes)]
-    return table | {"values": nested(_with_nulls(floats), [len(axis) - 1 for axis in axes])}, table | {
-        "values": _packed(floats)
-    }
+        return None
 
 
 def _listed(values: Any) -> Any:
@@ -96,10 +172,10 @@ def _listed(values: Any) -> Any:
     return list(values) if isinstance(values, range) else values
 
 
-def _run_numbers(runs: Any) -> "array[int]":
+def _run_numbers(runs: list[Any]) -> "array[int]":
     try:
         return array("I", runs)
-    except TypeError:  # The keys of TOML and JSON are text.
+    except TypeError:
         return array("I", [int(run) if isinstance(run, str) else run for run in runs])
 
 
@@ -115,7 +191,7 @@ def _with_nulls(floats: "array[float]") -> list[Any]:
     if math.isfinite(sum(values)):
         return values
     if math.inf in values or -math.inf in values:
-        raise InputError("tables: a value is infinite. Give a number, or NaN for none")
+        raise InputError("a value is infinite. Give a number, or NaN for none")
     return [None if math.isnan(value) else value for value in values]
 
 

@@ -96,7 +96,7 @@ class Compiler {
       case kShiftRight:
         return bits(node, operands);
       case kLookup:
-        return table_value(node.table, operands);
+        return table_value(node, operands);
       default:
         return on_reals(node.op, operands);
     }
@@ -146,21 +146,28 @@ class Compiler {
   }
 
   // Cells are numbered in floats, so that NaN stands for none.
-  Operand table_value(const std::shared_ptr<const Lookup>& table, const std::vector<Operand>& place) {
-    auto bin = [&](uint32_t axis) {
-      if (table->axes[axis].whole.empty() || place[axis].real())
-        return emitter_.consult(kernels_.find_bin(Rep::kReal), table, axis, place[axis], Rep::kReal);
-      Operand value = place[axis];
-      if (const Bounds fits = Bounds::of(Type::kInt64); !value.bounds.within(fits))
-        value =
-            arithmetic(Op::kMax, arithmetic(Op::kMin, value, Operand::of(fits.high)), Operand::of(fits.low));
-      return emitter_.consult(kernels_.find_bin(Rep::kInt), table, axis, value, Rep::kInt);
+  Operand table_value(const Node& lookup, const std::vector<Operand>& place) {
+    const std::shared_ptr<const Lookup>& table = lookup.table;
+    const size_t keys = table->keys.size();
+    auto as_int64 = [&](const Operand& value) {
+      const Bounds fits = Bounds::of(Type::kInt64);
+      if (value.bounds.within(fits)) return value;
+      return arithmetic(Op::kMax, arithmetic(Op::kMin, value, Operand::of(fits.high)), Operand::of(fits.low));
     };
-    Operand cell =
-        table->axes.empty() ? emitter_.consult(kernels_.find_run(), table, 0, place[0], Rep::kInt) : bin(0);
-    for (uint32_t axis = 1; axis < table->axes.size(); ++axis) {
-      const Operand before = on_reals(Op::kMultiply, {cell, Operand::of(table->axes[axis].bins())});
-      cell = on_reals(Op::kAdd, {before, bin(axis)});
+    auto index_at = [&](uint32_t at) {
+      if (at < keys && place[at].real())
+        lookup.operands[at]->span.refuse(
+            "this is a float, so a table needs `edges` for it. A key is an integer.");
+      if (at < keys) return emitter_.consult(kernels_.find_key(), table, at, as_int64(place[at]), Rep::kInt);
+      const uint32_t axis = at - keys;
+      if (table->axes[axis].whole.empty() || place[at].real())
+        return emitter_.consult(kernels_.find_bin(Rep::kReal), table, axis, place[at], Rep::kReal);
+      return emitter_.consult(kernels_.find_bin(Rep::kInt), table, axis, as_int64(place[at]), Rep::kInt);
+    };
+    Operand cell = index_at(0);
+    for (uint32_t at = 1; at < place.size(); ++at) {
+      const size_t length = at < keys ? table->keys[at].size() : table->axes[at - keys].bins();
+      cell = on_reals(Op::kAdd, {on_reals(Op::kMultiply, {cell, Operand::of(length)}), index_at(at)});
     }
     return emitter_.consult(kernels_.table_value(), table, 0, cell, Rep::kReal);
   }

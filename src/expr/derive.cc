@@ -188,7 +188,13 @@ bool Derivation::states_time_unit() const {
       steps_, [](const Step& step) { return step.name == "time" && step.value.root().kind != kPlain; });
 }
 
-bool Derivation::numbers_events() const { return std::ranges::any_of(steps_, &Step::numbers_rows); }
+bool Derivation::numbers_events() const {
+  std::set<std::string> needed = {"event"};
+  for (const Step& step : steps_ | std::views::reverse)
+    if (needed.erase(step.name) > 0)
+      for (const Input& input : step.value.inputs()) needed.insert(input.name);
+  return needed.contains("row");
+}
 
 std::vector<std::string> Derivation::notes() const {
   std::vector<std::string> notes;

@@ -81,19 +81,20 @@ void order_exactly(const Step& step, const Frame& frame) {
 }
 
 // A chunk is nearly always of one run.
-void find_runs(const Step& step, const Frame& frame) {
-  const std::vector<uint32_t>& runs = step.table->runs;
+void find_keys(const Step& step, const Frame& frame) {
+  const Keys& keys = step.table->keys[step.input];
+  auto index_of = [&](int64_t key) -> double {
+    const size_t index = keys.find(key);
+    return index < keys.size() ? static_cast<double>(index) : NAN;
+  };
   const auto* wanted = frame.read<int64_t>(step.operands[0]);
   auto* out = frame.write<double>(step.out);
   int64_t differing = 0;
   for (size_t i = 0; i < frame.rows; ++i) differing |= wanted[i] ^ wanted[0];
-  for (size_t first = 0, end = 0; first < frame.rows; first = end) {
-    const int64_t run = wanted[first];
-    for (end = differing == 0 ? frame.rows : first; end < frame.rows && wanted[end] == run;) ++end;
-    const auto found = std::ranges::lower_bound(runs, run);
-    const bool is_listed = found != runs.end() && *found == run;
-    std::fill(out + first, out + end, is_listed ? static_cast<double>(found - runs.begin()) : NAN);
-  }
+  if (differing == 0 && frame.rows > 0)
+    std::fill_n(out, frame.rows, index_of(wanted[0]));
+  else
+    map_rows(out, frame.rows, index_of, wanted);
 }
 
 void find_whole_bins(const Step& step, const Frame& frame) {
@@ -280,7 +281,7 @@ class TargetKernels final : public Kernels {
     });
   }
 
-  Kernel find_run() const override { return find_runs; }
+  Kernel find_key() const override { return find_keys; }
 
   Kernel find_bin(Rep rep) const override { return rep == Rep::kInt ? find_whole_bins : find_real_bins; }
 

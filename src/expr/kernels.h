@@ -23,8 +23,8 @@ class Kernels {
   // kR, kRho or kDistance, from the kReal values of Input::supplied().
   virtual Kernel length(Source source) const = 0;
   // These read the step's table. The first two give an index as a kReal, or NaN for none: that of a kInt
-  // among the runs, and that of a kReal's or kInt's bin. The last gives the value at such an index.
-  virtual Kernel find_run() const = 0;
+  // among the keys, and that of a kReal's or kInt's bin. The last gives the value at such an index.
+  virtual Kernel find_key() const = 0;
   virtual Kernel find_bin(Rep rep) const = 0;
   virtual Kernel table_value() const = 0;
 

@@ -5,23 +5,44 @@
 
 namespace corrow::expr {
 
-// A table of numbers, by run or by bins. Outside it, the value is NaN.
-struct Lookup {
-  // Either `its_runs`, which ascend, or `its_axes`. The last axis varies fastest in `its_values`,
-  // which are one or more.
-  Lookup(std::string its_name, std::vector<uint32_t> its_runs, std::vector<Edges> its_axes,
-         std::vector<double> its_values);
+// The values of an integer that a table tells apart, as ranges that ascend and don't overlap.
+struct Keys {
+  std::vector<int64_t> first;
+  std::vector<int64_t> last;  // Included.
 
-  std::string name;  // For messages. It says nothing of the content.
-  std::vector<uint32_t> runs;
-  std::vector<Edges> axes;
-  std::vector<double> values;
-  Range range{kInfinity, -kInfinity};  // Of the values that are numbers.
-  bool has_nan = false;
+  size_t size() const { return first.size(); }
+  // The range that holds `key`; size() if none does.
+  size_t find(int64_t key) const {
+    // Most are consecutive numbers.
+    const uint64_t guess = static_cast<uint64_t>(key) - static_cast<uint64_t>(first.front());
+    if (guess < size() && first[guess] == key) return guess;
+    const size_t index = std::ranges::lower_bound(last, key) - last.begin();
+    return index < size() && first[index] <= key ? index : size();
+  }
 };
 
-// The value of `table` at `place`: the run, or a value for each axis.
+// A table of numbers, by keys and by bins. Outside it, the value is NaN.
+struct Lookup {
+  // `its_values` are one or more: for each combination of keys, each bin. The last axis varies fastest.
+  // `its_listed` says which combinations the table has; if it is empty, all.
+  Lookup(std::string its_name, std::vector<Keys> its_keys, std::vector<Edges> its_axes,
+         std::vector<double> its_values, std::vector<bool> its_listed = {});
+
+  std::string name;  // For messages. It says nothing of the content.
+  std::vector<Keys> keys;
+  std::vector<Edges> axes;
+  std::vector<double> values;
+  std::vector<bool> listed;
+  Range range{kInfinity, -kInfinity};  // Of the values that are numbers.
+  bool has_nan = false;                // Among those that are listed.
+};
+
+// The value of `table` at `place`: a value for each key, and then for each axis.
 Expression look_up(std::shared_ptr<const Lookup> table, const std::vector<Expression>& place, Span span);
+
+// For a node of kLookup with keys: a cut that passes where the table lacks them. The key at `sure`, if there
+// is one, is known to lie in some range.
+Expression lacks_keys(const Node& lookup, size_t sure);
 
 bool has_lookup(const Node& node);
 

@@ -1,12 +1,30 @@
 #include "load/inheritance.h"
 
+#include <cmath>
 #include <ranges>
 
+#include "load/close_events.h"
 #include "snapshots/events.h"
 #include "snapshots/run_table.h"
 #include "writing/event_numbers.h"
 
 namespace corrow::dataset {
+namespace {
+
+constexpr size_t kMostToldApart = 256;  // In a larger crowd the rest count as alike.
+
+// What TimeWitness::Event::alike is for `row`. `stored` has kNoWatermark for the events that are not stored.
+double gap_to_alike(const CloseEvents& close, std::span<const Nanos> stored, size_t row) {
+  if (row == 0) return 0;
+  for (size_t other = row; other-- > 0;) {
+    if (row - other <= kMostToldApart && close.are_distinct(row, other)) continue;
+    if (stored[other] == kNoWatermark) return 0;
+    return static_cast<double>(std::abs(static_cast<long double>(stored[row]) - stored[other]));
+  }
+  return INFINITY;
+}
+
+}  // namespace
 
 Inheritance::Inheritance(ObjectReader& reader, std::span<const Sequence> versions)
     : reader_(reader), versions_(versions) {
@@ -20,15 +38,23 @@ void Inheritance::fill_addresses(Table& events) {
   size_t unknown = events.rows;
   for (size_t version = 0; version < versions_.size() && unknown > 0; ++version) {
     std::vector<Nanos> stored(events.rows, kNoWatermark);
-    numbers.take_addresses(reader_, versions_[version], addresses, stored);
+    CloseEvents close(events);
+    numbers.take_each(reader_, versions_[version], events.rows,
+                      [&](uint32_t row, const Table& old, uint32_t at) {
+                        addresses[row] = old.columns.back().values<Address>()[at];
+                        stored[row] = times_of(old)[at];
+                        close.compare(row, old, at);
+                      });
     std::vector<TimeWitness::Event> found;
-    for (const auto rows :
-         std::views::zip(numbers_of(events), stored, times_of(events)) | std::views::chunk(kEventsAtOnce)) {
+    for (const auto rows : std::views::iota(size_t{0}, events.rows) | std::views::chunk(kEventsAtOnce)) {
       found.clear();
-      for (const auto [number, before, now] : rows) {
-        if (before == kNoWatermark) continue;
-        found.push_back({number, before, now});
-        counts_.moved_events += before != now;
+      for (const size_t row : rows) {
+        if (stored[row] == kNoWatermark) continue;
+        found.push_back(
+            {numbers_of(events)[row], stored[row], times_of(events)[row], gap_to_alike(close, stored, row)});
+        counts_.moved_events += stored[row] != times_of(events)[row];
+        if (row > 0 && stored[row - 1] == stored[row] && close.have_traded(row, row - 1))
+          counts_.traded = found.back();
       }
       witnesses_[version].add(found);
       unknown -= found.size();
@@ -41,6 +67,7 @@ Inherited Inheritance::result() const {
   Inherited result = counts_;
   for (const TimeWitness& witness : witnesses_) {
     if (!result.suspect) result.suspect = witness.suspect();
+    if (!result.too_close) result.too_close = witness.too_close();
   }
   return result;
 }

@@ -11,6 +11,8 @@ struct Inherited {
   uint64_t unknown_events = 0;  // No version has their numbers.
   uint64_t moved_events = 0;    // They have another time.
   std::optional<TimeWitness::Event> suspect;
+  std::optional<TimeWitness::Event> traded;     // Its columns are those of another event of the same time.
+  std::optional<TimeWitness::Event> too_close;  // Nothing would show if it had changed places with another.
 };
 
 // Gives each event of a run the raw record that the first of `versions` with its number has.

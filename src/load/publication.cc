@@ -206,7 +206,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     if (saved == nullptr) continue;
     const auto replaced = version_of(transaction.unguarded(), saved->id);
     const Replacement replacement(candidate.run, candidate.version, *replaced, has_raw_);
-    replacement.check_same_events(request_.consent);
+    replacement.check_same_events(request_.consent, request_.numbers_events);
     const std::optional<std::string> objection = replacement.objection(request_.consent);
     if (write && objection) fail(Fault::kInput, "{}", *objection);
     if (!write) plan.report.back()["changes"] = replacement.report();

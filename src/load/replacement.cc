@@ -62,13 +62,30 @@ Json Replacement::report() const {
   return report;
 }
 
-void Replacement::check_same_events(const Consent& consent) const {
-  if (!run_.inherited || !run_.inherited->suspect || consent.trust_numbers) return;
-  const TimeWitness::Event& event = *run_.inherited->suspect;
-  fail(Fault::kInput,
-       "the events of run {} would get other events' raw records, as their times show: event {} was at {} "
-       "and would be at {}; {}",
-       run_.number, event.number, event.stored, event.given, kHowToKeepRecords);
+void Replacement::check_same_events(const Consent& consent, bool numbered_by_row) const {
+  if (!run_.inherited || consent.trust_numbers) return;
+  if (const auto& event = run_.inherited->suspect)
+    fail(Fault::kInput,
+         "the events of run {} would get other events' raw records, as their times show: event {} was at {} "
+         "and would be at {}; {}",
+         run_.number, event->number, event->stored, event->given, kHowToKeepRecords);
+  if (const auto& event = run_.inherited->traded)
+    fail(
+        Fault::kInput,
+        "the events of run {} would get other events' raw records: event {} has the columns of another event "
+        "of the same time, {}; {}",
+        run_.number, event->number, event->stored, kHowToKeepRecords);
+  if (const auto& event = run_.inherited->too_close; event && numbered_by_row)
+    fail(Fault::kInput,
+         "the events of run {} are numbered by row, and could get other events' raw records: event {} {}, "
+         "and no "
+         "unchanged column tells the two apart; include 'raw', or if the rows are in the order in which they "
+         "were loaded, say 'trust_numbers' (--trust-numbers)",
+         run_.number, event->number,
+         event->alike == 0
+             ? "has the same time as another"
+             : std::format("is only {} ns from another, which is within the corrections of time",
+                           event->alike));
 }
 
 std::optional<std::string> Replacement::objection(const Consent& consent) const {

@@ -20,8 +20,8 @@ class Replacement {
 
   // The key "changes" of a run in a dry run's answer.
   Json report() const;
-  // Throws kInput if events would take the raw records of others.
-  void check_same_events(const Consent& consent) const;
+  // Throws kInput if events would take the raw records of others; or if numbered by row, could unnoticed.
+  void check_same_events(const Consent& consent, bool numbered_by_row) const;
   // What it would drop without consent, if anything.
   std::optional<std::string> objection(const Consent& consent) const;
 

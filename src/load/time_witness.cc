@@ -46,6 +46,8 @@ void TimeWitness::add(std::span<const Event> events) {
 void TimeWitness::compare_gaps(const Event& earlier, const Event& later) {
   ++gaps_;
   const double before = gap(earlier.stored, later.stored);
+  if (const double alike = std::max(std::abs(before), later.alike); !closest_ || alike < closest_->alike)
+    closest_.emplace(later).alike = alike;
   if (before == 0) return;  // The stored times can't tell them apart.
   const double after = gap(earlier.given, later.given);
   const double change = std::abs(after - before);
@@ -55,7 +57,10 @@ void TimeWitness::compare_gaps(const Event& earlier, const Event& later) {
     crossed_by_ = change;
     crossed_ = blamed;
   }
-  if (2 * change <= std::max({mean_gap_, before, after})) return;
+  if (2 * change <= std::max({mean_gap_, before, after})) {
+    largest_change_ = std::max(largest_change_, change);
+    return;
+  }
   if (last_break_ && gaps_ - *last_break_ <= kCloseBreaks && !broken_twice_) broken_twice_ = blamed;
   last_break_ = gaps_;
 }
@@ -75,6 +80,10 @@ bool TimeWitness::moved_onto_stored_times(std::span<const Event> events) const {
     if (!std::ranges::binary_search(stored, event.given)) return false;
   }
   return true;
+}
+
+std::optional<TimeWitness::Event> TimeWitness::too_close() const {
+  return closest_ && closest_->alike <= largest_change_ ? closest_ : std::nullopt;
 }
 
 std::optional<TimeWitness::Event> TimeWitness::suspect() const {

@@ -20,6 +20,8 @@ class TimeWitness {
     uint64_t number = 0;
     Nanos stored = 0;
     Nanos given = 0;
+    double alike =
+        0;  // No earlier event that its other columns can't tell from it was stored nearer than this.
   };
 
   // `version` are the segments of one stored version. They outlive this.
@@ -29,6 +31,8 @@ class TimeWitness {
   void add(std::span<const Event> events);
   // One that is likely not the stored event of its number.
   std::optional<Event> suspect() const;
+  // One that was stored as close to an event like it as the corrections are large, or at the same time.
+  std::optional<Event> too_close() const;
 
  private:
   void compare_gaps(const Event& earlier, const Event& later);
@@ -45,6 +49,8 @@ class TimeWitness {
   std::optional<Event> broken_twice_;
   std::optional<Event> crossed_;  // Of the two that changed their order by the most.
   double crossed_by_ = 0;
+  std::optional<Event> closest_;  // To an event like it, by its `alike`.
+  double largest_change_ = 0;     // Of a gap that did not break.
   std::optional<Event> moved_;
   bool all_onto_stored_ = true;
 };

@@ -73,20 +73,19 @@ std::optional<uint64_t> EventNumbers::find_any(ObjectReader& source,
   return shared;
 }
 
-void EventNumbers::take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments,
-                                  std::span<Address> to, std::span<Nanos> times) {
+void EventNumbers::take_each(ObjectReader& source, std::span<const SegmentInfo> segments, size_t rows,
+                             const Take& take) {
   std::vector<SegmentInfo> nearest_first(std::from_range, segments);
   std::ranges::stable_sort(nearest_first, {}, [this](const SegmentInfo& segment) {
     const Nanos start = std::max(first_time_, segment.first_time);
     const Nanos end = std::min(last_time_, segment.last_time);
     return start <= end ? 0 : static_cast<uint64_t>(start) - static_cast<uint64_t>(end);
   });
-  std::vector<bool> taken(to.size());
+  std::vector<bool> taken(rows);
   for (const SegmentInfo& segment : nearest_first) {
     if (!meets(segment)) continue;
     match(source, {&segment, 1}, [&](uint32_t row, const Table& stored, uint32_t stored_row) {
-      to[row] = stored.columns.back().values<Address>()[stored_row];
-      times[row] = times_of(stored)[stored_row];
+      take(row, stored, stored_row);
       taken[row] = true;
     });
     std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.value]; });

@@ -2,6 +2,7 @@
 
 #include <hwy/base.h>
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -23,10 +24,10 @@ class EventNumbers {
   // A number that the segments hold too, if there is one.
   std::optional<uint64_t> find_any(ObjectReader& source, std::span<const SegmentInfo> segments) const;
 
-  // Gives each row the address and time that the segments hold for its event, if they hold the event, and
-  // then forgets that row. It tries the segments nearest in time first, and so seldom reads the others.
-  void take_addresses(ObjectReader& source, std::span<const SegmentInfo> segments, std::span<Address> to,
-                      std::span<Nanos> times);
+  // Calls `take` for each row whose event the segments hold, and then forgets that row. It tries the segments
+  // nearest in time first, and so seldom reads the others.
+  using Take = std::function<void(uint32_t row, const Table& stored, uint32_t stored_row)>;
+  void take_each(ObjectReader& source, std::span<const SegmentInfo> segments, size_t rows, const Take& take);
 
  private:
   // Calls found(row, stored, stored_row) for each event that the segments hold too. Reads only the segments

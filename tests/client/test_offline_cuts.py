@@ -133,7 +133,7 @@ def test_every_kind_of_mask_keeps_the_same_rows(db, stored, capfd):
         frame.sort_values("dt")["dt"] > 10,
         result.to_awkward()["dt"] > 10,
         pc.greater(result.table["dt"], 10),
-        pa.array(np.ones(len(keep), bool), mask=~keep),
+        frame.set_index("prompt_event")["dt"] > 10,
         pc.field("dt") > 10,
     ]:
         reference.assert_same(result.filter(mask).table, result.table.filter(keep))
@@ -147,6 +147,11 @@ def test_every_kind_of_mask_keeps_the_same_rows(db, stored, capfd):
         ("dt > 10 ns", "`where`"),
         (pc.field("psd") > 1, "psd"),
         (True, "can't filter"),
+        (pa.array(keep, mask=~keep), "is null in"),
+        (np.ma.array(keep, mask=~keep), "is null in"),
+        (frame["dt"].astype("Int64").where(keep) > 10, "is null in"),
+        (pc.if_else(pc.field("dt") > 10, True, pa.scalar(None, pa.bool_())), "is null in"),
+        (frame.set_index("prompt_event").sort_values("dt")["dt"] > 10, "no sure order"),
     ]:
         with pytest.raises(corrow.InputError, match=cause):
             result.filter(mask)
@@ -219,6 +224,7 @@ def test_any_table_of_runs_and_events_will_do(db):
         frame.astype("float32"),
         frame.astype("category"),
         frame.to_records(),
+        frame.assign(time="late"),
         [frame[:1], frame[1:]],
         frame.add_prefix("delayed_").assign(run=9),
         snapshot.stream(events=frame.to_numpy()),
@@ -298,7 +304,7 @@ def test_numbers_that_lost_digits_are_refused_though_they_name_other_events(db, 
     for table, cause in [
         (first.astype("float32"), r"float32, which is exact only up to 2\*\*24"),
         (first.astype("float32").astype("float64"), "lost digits.* float32"),
-        (tmp_path / "float32.csv", "float32.csv: `prompt_event` has lost digits"),
+        (tmp_path / "float32.csv", "lost digits.* printing a float32"),
         (second.astype("float64"), r"float64, which is exact only up to 2\*\*53"),
         (first.astype("float32").astype("int64"), "lost digits.* float32 gives, and the snapshot has others"),
         (second.astype("float64").astype("int64"), "lost digits.* the snapshot has others"),

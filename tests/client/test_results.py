@@ -83,9 +83,26 @@ def test_other_libraries_get_exact_times_and_nulls(db, tmp_path):
     with uproot.open(tmp_path / "a.root") as file:
         assert file.classname_of("pairs") == "TTree"
         assert file["pairs"]["prompt_time"].array().tolist() == times
-        assert file["pairs"]["last_gap"].array().tolist()[:2] == [2**63 - 1, 7_800_000]
+        np.testing.assert_array_equal(file["pairs"]["last_gap"].array(library="np"), np.array(gaps, float))
     assert corrow.read_result(tmp_path / "a.root").table.equals(result.table)
     assert pa.Table.from_batches(result.fetch())["raw"].null_count == 20
+
+
+def test_no_number_stands_for_a_null_in_a_tree(db, tmp_path):
+    def near(**columns):
+        return {"near": {"last": NEAR["last"] | {"columns": columns}}}
+
+    snapshot = db.load([events(1).append_column("hits", pa.array([3] * 30)), events(2)])
+    result = snapshot.search(**SEARCH, **near(low="energy < 1", number="event"))
+    result.save(tmp_path / "a.root")
+    assert corrow.read_result(tmp_path / "a.root").table.equals(result.table)
+    with uproot.open(tmp_path / "a.root") as file:
+        for name in ["last_low", "last_number", "prompt_hits"]:
+            nulls = result.table[name].is_null().to_numpy()
+            assert nulls.any() and (np.isnan(file["pairs"][name].array(library="np")) == nulls).all()
+    with pytest.raises(corrow.InputError, match="can't hold `last_when`"):
+        snapshot.save(tmp_path / "b.root", **SEARCH, **near(when="time"))
+    assert not (tmp_path / "b.root").exists()
 
 
 @pytest.mark.parametrize(("around", "offsets"), [(None, [0, 1]), ("2 ms", [0, 1, 2]), (2 * MS - 1, [0, 1])])

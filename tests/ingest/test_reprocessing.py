@@ -162,3 +162,54 @@ def test_a_dry_run_shows_what_would_change(db, cli, tmp_path):
     assert db.snapshot() == first
     cli(*meant)
     assert db.snapshot().count() == 3
+
+
+TIED = np.repeat(RANDOM[:100], 3)
+BY_ROW = ["run = 1", "event = row"]
+
+
+def modules(times, order, *, raw=False, **more):
+    """Modules that trigger together. Each record names its module."""
+    module = np.resize(order, len(times))
+    return (
+        {"time": times, "module": module} | ({"raw": [b"%d" % each for each in module]} if raw else {}) | more
+    )
+
+
+@pytest.mark.parametrize("steps", [BY_ROW, ["run = 1", "n = row + 1", "event = 2 * n"]])
+def test_rows_of_one_time_keep_their_records_only_if_a_column_tells_them_apart(db, steps):
+    db.load(modules(TIED, [1, 2, 3], raw=True, energy=np.arange(300.0)), set=steps)
+    new = {"energy": np.arange(300.0) + 0.5}
+    for wrong in [
+        modules(TIED, [2, 1, 3], **new),
+        modules(TIED, [3, 2, 1], **new),
+        modules(TIED, [7], **new),
+    ]:
+        for dry_run in [True, False]:
+            with pytest.raises(corrow.InputError, match="other events' raw records"):
+                db.reprocess(wrong, set=steps, dry_run=dry_run)
+    result = db.reprocess(modules(TIED + 5, [1, 2, 3], **new), set=steps).search(prompt="module == 2")
+    assert pa.Table.from_batches(result.fetch())["raw"].to_pylist() == [b"2"] * 100
+
+
+def test_rows_that_are_alike_and_not_next_to_each_other_could_have_changed_places(db):
+    db.load(modules(TIED, [1, 2, 1], raw=True), set=BY_ROW)
+    with pytest.raises(corrow.InputError, match="has the same time as another"):
+        db.reprocess(modules(TIED + 5, [1, 2, 1]), set=BY_ROW)
+    assert db.reprocess(modules(TIED + 5, [1, 2, 1]), set=BY_ROW, trust_numbers=True).runs == {1: 2}
+
+
+def test_rows_that_are_closer_than_the_corrections_could_have_changed_places(db):
+    times = np.sort(np.r_[PULSED[:-1], PULSED[500] + 100])
+    db.load(modules(times, [1], raw=True), set=BY_ROW)
+    with pytest.raises(corrow.InputError, match="event 501 is only 100 ns from another"):
+        db.reprocess(modules(np.sort(times + JITTER), [1]), set=BY_ROW)
+    assert db.reprocess(modules(times + SECOND + JITTER // 10, [1]), set=BY_ROW).runs == {1: 2}
+
+
+def test_a_files_own_numbers_are_believed_unless_tied_events_have_traded_columns(db):
+    numbered = {"run": np.ones(300, int), "event": np.arange(300)}
+    db.load(modules(TIED, [1, 2, 3], raw=True, **numbered))
+    with pytest.raises(corrow.InputError, match="has the columns of another event of the same time"):
+        db.reprocess(modules(TIED, [2, 3, 1], **numbered))
+    assert db.reprocess(modules(TIED, [7], **numbered)).runs == {1: 2}

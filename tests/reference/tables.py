@@ -15,15 +15,31 @@ def edges_passed(edges, values):
         return sum((~(values < limit).astype(bool)).astype(int) for limit in limits)
 
 
+def holds(key, values):
+    """`key` is as in a search file: a number or a range for each of `values`, with commas between."""
+    ranges = [re.fullmatch(r"(-?\d+)(?:-(-?\d+))?", part.strip()) for part in str(key).split(",")]
+    return all(
+        int(ends[1]) <= value <= int(ends[2] or ends[1]) for ends, value in zip(ranges, values, strict=True)
+    )
+
+
 def look_up(table, rows):
-    if "edges" not in table:
-        values = {int(run): value for run, value in table["values"].items()}
-        found = np.array([values.get(run) for run in rows.name("run")], dtype=float)
+    by = [table["by"]] if isinstance(table["by"], str) else table["by"]
+    edges = table.get("edges", [])
+    edges = edges if not edges or isinstance(edges[0], list) else [edges]
+    keys, axes = by[: len(by) - len(edges)], by[len(by) - len(edges) :]
+    bins = [edges_passed(each, evaluate(axis, rows)) for axis, each in zip(axes, edges, strict=True)]
+
+    def at_bins(values):
+        grid = np.array(values, dtype=float)
+        return np.pad(grid, 1, constant_values=np.nan)[tuple(bins)] if bins else grid
+
+    if keys:
+        own = list(zip(*(rows.name(key).tolist() for key in keys), strict=True))
+        found = np.full(len(own), np.nan)
+        for key, values in table["values"].items():
+            held = {each: holds(key, each) for each in set(own)}
+            found = np.where(np.array([held[each] for each in own], bool), at_bins(values), found)
     else:
-        by = [table["by"]] if isinstance(table["by"], str) else table["by"]
-        edges = table["edges"] if isinstance(table["edges"][0], list) else [table["edges"]]
-        framed = np.pad(np.array(table["values"], dtype=float), 1, constant_values=np.nan)
-        found = framed[
-            tuple(edges_passed(each, evaluate(axis, rows)) for axis, each in zip(by, edges, strict=True))
-        ]
+        found = at_bins(table["values"])
     return found * constant(f"1 {table.get('unit', '')}")

@@ -66,7 +66,7 @@ def test_a_table_is_the_same_from_any_source(snapshot, tmp_path):
 
 
 def test_the_wire_takes_plain_lists_too(snapshot, monkeypatch):
-    monkeypatch.setattr("corrow.tables.prepared", lambda tables: (tables, tables))
+    monkeypatch.setattr("corrow.tables.prepared", lambda tables, _: (tables, tables))
     listed = {"by": "run", "runs": [2, 1, 3], "values": [0.5, 2, 1]}
     for scale in [SCALE, listed]:
         assert energies(snapshot, **CALIBRATED | {"tables": {"scale": scale, "shape": SHAPE}}) == EXPECTED
@@ -128,8 +128,22 @@ def test_a_table_needs_just_the_runs_in_reach(snapshot):
     assert snapshot.count(**only(1, 2), runs=[1], window=[0, MS]) == 5
     with pytest.raises(InputError, match=r"tables.scale: there is no value for run 2, nor for 1 more"):
         snapshot.count(**only(1))
+    pairs = only(1) | {"runs": [1], "window": [0, MS]}
+    assert snapshot.count(**pairs, where="prompt.scale > 0", define={"e": "scale"}) == 5
+    look = {"window": ["prompt", "prompt + 1 ms"]}
+    for use in [
+        {"delayed": "scale > 0"},
+        {"where": "delayed.scale > 0"},
+        {"define": {"e": "scale"}},
+        {"vetoes": [look | {"events": "scale > 5"}]},
+        {"vetoes": [look | {"where": "scale > 5"}]},
+        {"near": {"n": look | {"columns": {"k": "scale"}}}},
+        {"classes": {"c": {"with": "scale > 0", "window": [0, MS]}}, "prompt": "c"},
+    ]:
+        with pytest.raises(InputError, match=r"run 2\. It is out of scope, but so close"):
+            snapshot.search(**pairs | use)
     with pytest.raises(InputError, match=r"run 2\. It is out of scope, but so close"):
-        snapshot.count(**only(1), runs=[1], window=[0, MS])
+        snapshot.histogram({"of": "delayed.scale", "edges": [0, 2]}, **pairs)
 
 
 def test_bad_definitions_name_their_cause(snapshot):
@@ -156,7 +170,10 @@ def test_bad_definitions_name_their_cause(snapshot):
         (shape(unit="furlong"), "no unit"),
         ({"tables": {"gain": {"by": "psd", "values": {1: 1}}}}, "edges"),
         ({"tables": {"scale": {"by": "run", "values": {}}}}, "lists no run"),
-        ({"tables": {"scale": {"by": "run", "values": {"one": 1}}}}, "tables.scale: give each run"),
+        (
+            {"tables": {"scale": {"by": "run", "values": {"one": 1}}}},
+            "tables.scale: a key has a whole number",
+        ),
         ({"tables": {"scale": {"by": "run", "runs": [1, 1], "values": [1, 2]}}}, "run 1 is listed twice"),
         (
             {"tables": {"scale": {"by": "run", "runs": [1, 2], "values": [1]}}},
@@ -176,10 +193,10 @@ def test_bad_files_name_their_cause(snapshot, tmp_path):
         ("number,scale\n1,1\n", "no column `run`, only number, scale"),
         ("run,a,b\n1,1,1\n", "name the column of values"),
         ("run,a\n1.5,1\n", "not whole numbers"),
-        ("run,a\n1,1\n,2\n", "`run` has no value in row 1"),
-        ("run,a\n1,high\n", "`a` holds string"),
+        ("run,a\n1,1\n,2\n", "`run`: it has no value in row 1"),
+        ("run,a\n1,high\n", "`a`: it holds text"),
         ("run,a\n", "must have rows"),
-        ("run,a\n1,2,3\n", "Expected 2 columns"),
+        ("run,a\n1,2,3\n", "have 3 cells, and the row above them has 2"),
         ("z_low,z_high,a\n0,2,1\n1,3,1\n", "from 0 to 2 is reversed, or overlaps"),
         ("z_low,z_high,a\n0,1,1\n2,3,1\n", "0 rows for the cell from z = 1"),
     ]:

@@ -54,6 +54,11 @@ def register(commands: Commands) -> None:
         "--part", type=_part, metavar="K/N", help="one job's share of N, counted from 0; no record is in two"
     )
     parser.add_argument(
+        "--trust-numbers",
+        action="store_true",
+        help="go by `run` and `event`, even if they seem to be others'",
+    )
+    parser.add_argument(
         "-o", "--output", metavar="FILE", required=True, help="a .parquet, .root or .arrow file"
     )
 
@@ -74,7 +79,7 @@ def search(options: Options) -> None:
     if options.output and summary:
         _refuse_to_overwrite(options.file, options.output)
     if not options.output:
-        import_arrow_without_numpy()
+        _import_arrow(options)
     arguments, own_snapshot = _read_search(options)
     arguments |= given
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
@@ -95,7 +100,7 @@ def sweep(options: Options) -> None:
     if options.output:
         _refuse_to_overwrite(options.file, options.output)
     else:
-        import_arrow_without_numpy()
+        _import_arrow(options)
     from corrow.display import summary_cells, text_table
 
     arguments, own_snapshot = _read_search(options)
@@ -145,7 +150,9 @@ def fetch(options: Options) -> None:
         options.dataset = options.dataset or read_origin(file).dataset
     if options.snapshot is not None:
         snapshot = connect(options).snapshot(options.snapshot)
-        records = snapshot.save_records(options.output, file, around, part=options.part)
+        records = snapshot.save_records(
+            options.output, file, around, part=options.part, trust_numbers=options.trust_numbers
+        )
     elif is_result:
         result = read_result(file, connect(options))
         records = (result.part(*options.part) if options.part else result).save_records(
@@ -229,6 +236,14 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
     )
     parser.add_argument("--per", metavar="TIME", help='for --live-time: a row for each such time, as "1 h"')
     return answer
+
+
+def _import_arrow(options: Options) -> None:
+    """The readers of a table's file need NumPy."""
+    path = Path(options.file)
+    is_text = path.suffix.lower() not in (".parquet", ".arrow", ".root", ".csv") and path.is_file()
+    if not options.table and not (is_text and b"tables" in path.read_bytes().lower()):
+        import_arrow_without_numpy()
 
 
 def _read_options(options: Options) -> tuple[str | None, dict[str, Any]]:

@@ -52,7 +52,7 @@ def read_draft(draft: Path, addresses: pa.Array) -> Iterator[pa.Array]:
             raise EOFError
 
         for chunk in fetch.chunks(addresses):
-            wanted = fetch.fields(chunk.fill_null(bytes(fetch.ADDRESS.byte_width)))[["length", "checksum"]]
+            wanted = fetch.fields_or_zeros(chunk)[["length", "checksum"]]
             yield pa.array([find(*fields) if fields[0] else b"" for fields in wanted.tolist()], pa.binary())
 
 

@@ -1,9 +1,10 @@
 """A flat ROOT TTree, such as `pairs` or `records`, for a C++ macro. The origin is the string `corrow`.
 
-A TTree has no nulls: they become NaN in floats, the type's largest value in integers, false, an address of
-zeros, and an empty record. An integer 0 would pass for a measurement, such as a muon at the very same time.
+A TTree has no nulls. A null acts as NaN in a search, so a column that may have one becomes a double, and the
+string `corrow_types` keeps its type. A null address is zeros, and a null record is empty.
 """
 
+import json
 from collections.abc import Callable, Iterator
 from itertools import chain
 from pathlib import Path
@@ -18,24 +19,32 @@ from corrow.fetch import ADDRESS, record_bytes
 from corrow.origin import ORIGIN_KEY, Origin
 from corrow.sources.root import open_root
 
+_TYPES_KEY = "corrow_types"
+
 
 def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
     uproot = require("uproot", "root")
     first = next(tables)
     has_records = "raw" in first.column_names
-    output = Origin.from_json(origin()).output
+    said = Origin.from_json(origin())
+    output, doubles = said.output, _for_doubles(first, said)
     with (
         draft.open("r+b") as sink,
         uproot.recreate(sink, compression=None if has_records else uproot.ZLIB(1)) as file,
     ):
         types = {field.name: _branch_type(field.type) for field in first.schema}
+        types |= dict.fromkeys(doubles, np.dtype(np.float64))
         tree = file.mktree("records" if has_records else "pairs" if output == "rows" else output, types)
         for table in chain([first], tables):
             # uproot copies a basket several times, which is slow once malloc takes fresh pages for each.
             for batch in (table if has_records else table.combine_chunks()).to_batches():
                 if batch.num_rows:
-                    tree.extend({name: _branch(batch[name]) for name in batch.schema.names})
+                    tree.extend(
+                        {name: _branch(name, batch[name], name in doubles) for name in batch.schema.names}
+                    )
         file[ORIGIN_KEY] = origin()
+        if doubles:
+            file[_TYPES_KEY] = json.dumps({name: str(first[name].type) for name in doubles})
 
 
 def read_draft(draft: Path, _addresses: pa.Array) -> Iterator[pa.Array]:
@@ -59,13 +68,48 @@ def read_table(path: Path) -> pa.Table:
         if "records" in file:
             raise InputError(f"{path} holds fetched records, not pairs: give the file that the search saved")
         branches = file["pairs"].arrays(library="np")
-        nears = Origin.from_json(str(file[ORIGIN_KEY])).search.get("near") or {}
-    for name, near in nears.items():
-        for column in branches.keys() & {f"{name}_{key}" for key in near.get("columns") or ()}:
-            branches[column] = _with_nulls(branches[column], branches.get(f"{name}_count"))
+        nears = _near_columns(Origin.from_json(str(file[ORIGIN_KEY])))
+        types = json.loads(str(file[_TYPES_KEY])) if _TYPES_KEY in file else {}
+    for name, kind in types.items():
+        branches[name] = pa.array(branches[name], from_pandas=True).cast(pa.type_for_alias(kind))
+    for name in branches.keys() & nears.keys() - types.keys():
+        branches[name] = _with_nulls(branches[name], branches.get(f"{nears[name]}_count"))
     return pa.table(
-        {name: _addresses(values) if values.ndim == 2 else values for name, values in branches.items()}
+        {
+            name: _addresses(values) if getattr(values, "ndim", 1) == 2 else values
+            for name, values in branches.items()
+        }
     )
+
+
+def _near_columns(origin: Origin) -> dict[str, str]:
+    """Those that are null where no event is picked, each with its near."""
+    nears = origin.search.get("near") or {}
+    return {f"{name}_{key}": name for name, near in nears.items() for key in near.get("columns") or ()}
+
+
+def _for_doubles(first: pa.Table, origin: Origin) -> list[str]:
+    """The columns of integers or bools that may have a null, as far as a double can hold them."""
+    nears = _near_columns(origin)
+    return [
+        name
+        for name, column in zip(first.column_names, first.columns, strict=True)
+        if _lacks_nan(column.type)
+        and (name in nears or column.null_count)
+        and _as_doubles(column) is not None
+    ]
+
+
+def _lacks_nan(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_integer(kind) or kind == pa.bool_())
+
+
+def _as_doubles(column: Any) -> Any:
+    """None if that would lose digits."""
+    try:
+        return column.cast(pa.float64())
+    except pa.ArrowInvalid:
+        return None
 
 
 def _branch_type(kind: pa.DataType) -> Any:
@@ -78,7 +122,7 @@ def _branch_type(kind: pa.DataType) -> Any:
     return pa.nulls(0, kind).to_numpy(zero_copy_only=False).dtype
 
 
-def _branch(column: pa.Array) -> Any:
+def _branch(name: str, column: pa.Array, as_double: bool) -> Any:
     if column.type == pa.binary():
         awkward = require("awkward", "root")
         offsets, data = record_bytes(column)
@@ -89,15 +133,17 @@ def _branch(column: pa.Array) -> Any:
     if column.type == ADDRESS:
         filled, width = column.fill_null(bytes(ADDRESS.byte_width)), ADDRESS.byte_width
         return np.frombuffer(filled.buffers()[1], (np.uint8, width), len(filled), filled.offset * width)
-    if column.null_count and not pa.types.is_floating(column.type):
-        column = column.fill_null(
-            False if column.type == pa.bool_() else np.iinfo(_branch_type(column.type)).max
+    numbers = _as_doubles(column) if as_double else column
+    if numbers is None or (numbers.null_count and _lacks_nan(numbers.type)):
+        raise InputError(
+            f"a TTree has no nulls, so it can't hold `{name}`, which has nulls among its integers. "
+            "Save a .parquet file, or leave it out of `columns`. For a near's time, keep `dt(prompt)` instead"
         )
-    return column.to_numpy(zero_copy_only=False)
+    return numbers.to_numpy(zero_copy_only=False)
 
 
 def _with_nulls(near: Any, count: Any) -> Any:
-    """If the search's `columns` left out the count, only an integer's nulls can be told from its values."""
+    """Until 0.4.0, a null integer was written as the largest of its type."""
     if count is not None:
         return np.ma.array(near, mask=count == 0)
     return np.ma.masked_equal(near, np.iinfo(near.dtype).max) if near.dtype.kind in "iu" else near

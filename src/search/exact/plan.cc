@@ -301,6 +301,7 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
   if (variants.is_null()) check_names(*this);
   Planner planner(*this);
   planner.plan_search();
+  plan_key_checks(*this);
   if (!request.skims || search().events) return;
   if (request.output == SearchOutput::kLiveTime)
     role_lists = std::make_unique<RoleLists>(*this);

@@ -74,6 +74,13 @@ struct NearPlan {
   expr::Subject place = expr::Subject::kPrompt;
 };
 
+// The events of `role` are those whose keys `table` lacks. None may lie within `reach` of a prompt in scope.
+struct KeyCheck {
+  expr::Expression table;
+  size_t role = 0;
+  Offsets reach;
+};
+
 class RoleLists;
 class Shortlists;
 
@@ -122,6 +129,7 @@ struct Plan {
   std::vector<VetoPlan> vetoes;
   std::vector<LookSpec> wider_vetoes;  // Empty if the vetoes themselves serve.
   std::vector<NearPlan> near;
+  std::vector<KeyCheck> key_checks;
   Schema near_schema;  // For each near, its count, its outputs and its sums.
 
   std::vector<Offsets> stretches;              // The window; with shifts, Shifts::stretches().

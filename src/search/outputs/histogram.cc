@@ -16,7 +16,10 @@ bool reads_near(const expr::Program& program) {
 
 class Axis {
  public:
-  Axis(const AxisSpec& spec, const Plan& plan) : spec_(spec), program_(plan.compile(spec.of)) {}
+  Axis(const AxisSpec& spec, const Plan& plan)
+      : spec_(spec),
+        program_(plan.compile(spec.of)),
+        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {}
 
   // The underflow, the bins and the overflow.
   size_t cells() const { return spec_.edges.bins() + 2; }
@@ -36,6 +39,20 @@ class Axis {
     place_among(spec_.edges.whole, column.values<int64_t>());
   }
 
+  // `counts` are of all cells, and this axis moves on every `stride` of them. Edges that miss nearly every
+  // pair were not meant in mm or ns.
+  void check_unit(std::span<const int64_t> counts, size_t stride) const {
+    constexpr int64_t kMostMissedForEach = 100;
+    if (!doubted_) return;
+    int64_t inside = 0;
+    int64_t outside = 0;
+    for (const auto [cell, count] : std::views::enumerate(counts)) {
+      const size_t own = cell / stride % cells();
+      (own == 0 || own == cells() - 1 ? outside : inside) += count;
+    }
+    if (outside > kMostMissedForEach * inside) spec_.bare->refuse();
+  }
+
   Json describe() const {
     const auto& [real, whole] = spec_.edges;
     return {{"of", spec_.of.text()},
@@ -46,6 +63,7 @@ class Axis {
  private:
   const AxisSpec& spec_;
   expr::Program program_;
+  bool doubted_;
 };
 
 // For each cell, the sum of the weights and that of their squares. They are exact, so a tally adds them up to
@@ -179,7 +197,10 @@ class Histogram : public Output {
     std::vector<int64_t> counts(cells_);
     for (const auto& [key, count] : total)
       if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_) counts[key - kFirstOutputKey] = count;
-    for (const Axis& axis : axes_) report["histogram"]["axes"].push_back(axis.describe());
+    for (size_t stride = cells_; const Axis& axis : axes_) {
+      axis.check_unit(counts, stride /= axis.cells());
+      report["histogram"]["axes"].push_back(axis.describe());
+    }
     report["histogram"]["counts"] = counts;
     if (weight_) WeightSums(cells_, total).report(report["histogram"]);
   }

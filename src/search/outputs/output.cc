@@ -1,5 +1,6 @@
 #include "search/outputs/output.h"
 
+#include "search/exact/name_check.h"
 #include "search/exact/pairs.h"
 #include "search/exact/prompt_rows.h"
 
@@ -42,6 +43,7 @@ std::vector<ScopePart> Output::scope_used(const Plan& plan, const Timeline::Segm
 }
 
 Page Output::run(const Slice& slice, const PageLimits& limits, Reader& reader) const {
+  check_keys(slice, reader);
   return find_pairs(slice, limits, reader, *this);
 }
 

@@ -8,7 +8,9 @@
 #include <format>
 #include <ranges>
 
+#include "base/error.h"
 #include "expr/suggest.h"
+#include "search/spec/keyed_table.h"
 #include "search/spec/scope.h"
 
 namespace corrow {
@@ -65,13 +67,13 @@ std::vector<Number> even_limits(const Number& low, const Number& high, uint64_t 
 
 // Base64 of little-endian values, which is far quicker to read than a long list.
 template <class T>
-std::vector<T> unpacked(const SpecEntry& entry) {
+std::vector<T> unpacked(const SpecEntry& entry, size_t most = kMaxBins) {
   std::string bytes;
   if (!absl::Base64Unescape(entry.json().get_ref<const std::string&>(), &bytes) ||
       bytes.size() % sizeof(T) != 0)
     entry.refuse(std::format("this must be a list, or base64 of numbers of {} bytes each.", sizeof(T)));
   std::vector<T> values(bytes.size() / sizeof(T));
-  if (values.size() > kMaxBins) entry.refuse(std::format("this is over the limit of {} entries.", kMaxBins));
+  if (values.size() > most) entry.refuse(std::format("this is over the limit of {} entries.", most));
   std::ranges::copy(std::as_bytes(std::span(bytes)), std::as_writable_bytes(std::span(values)).begin());
   return values;
 }
@@ -113,50 +115,88 @@ std::vector<double> read_values(const SpecEntry& entry, const std::vector<size_t
   return values;
 }
 
-expr::Lookup read_by_run(const std::string& name, const SpecEntry& table) {
-  std::vector<uint32_t> runs;
-  std::vector<double> values;
-  if (const SpecEntry listed = table["runs"]; listed.given()) {
-    if (listed.json().is_string())
-      runs = unpacked<uint32_t>(listed);
-    else
-      for (const SpecEntry& run : listed.items(kMaxBins)) runs.push_back(run.whole(0, UINT32_MAX));
-    values = read_values(table["values"], {runs.size()}, "of `runs`");
-  } else {
-    if (!table["values"].json().is_object())
-      table["values"].refuse_sort("a value for each run, such as { 4100 = 1.012, 4101 = 0.998 }");
-    for (const auto& [key, value] : table["values"].members(kMaxBins)) {
-      const std::optional<uint32_t> run = run_number(key);
-      if (!run) value.refuse("this key must be a run's number.");
-      runs.push_back(*run);
-      values.push_back(read_value(value));
-    }
+// Takes the rows of a table by run from the keys of its `values`, and puts those in `values`.
+KeyRows read_runs_of_values(const SpecEntry& entry, std::vector<double>& values) {
+  if (!entry.json().is_object())
+    entry.refuse_sort("a value for each key, such as { 4100 = 1.012, 4101 = 0.998 }");
+  KeyRows rows;
+  for (const auto& [key, value] : entry.members(kMaxBins)) {
+    const std::optional<uint32_t> run = run_number(key);
+    if (!run) value.refuse("this key must be a run's number.");
+    rows.insert(rows.end(), 2, *run);
+    values.push_back(read_value(value));
   }
-  if (runs.empty()) table.refuse("this lists no run.");
-  if (!std::ranges::is_sorted(runs))
-    std::ranges::sort(std::views::zip(runs, values), {},
-                      [](const auto& entry) { return std::get<0>(entry); });
-  if (const auto twice = std::ranges::adjacent_find(runs); twice != runs.end())
-    table.refuse(std::format("run {} is listed twice.", *twice));
-  return {name, std::move(runs), {}, std::move(values)};
+  return rows;
 }
 
-expr::Lookup read_by_edges(const std::string& name, const SpecEntry& table,
-                           const std::vector<expr::Expression>& place) {
+KeyRows read_runs(const SpecEntry& listed) {
+  KeyRows rows;
+  if (listed.json().is_string())
+    for (const uint32_t run : unpacked<uint32_t>(listed)) rows.insert(rows.end(), 2, run);
+  else
+    for (const SpecEntry& run : listed.items(kMaxBins)) rows.insert(rows.end(), 2, run.whole(0, UINT32_MAX));
+  return rows;
+}
+
+KeyRows read_keys(const SpecEntry& listed, size_t keys) {
+  const size_t most = 2 * keys * kMaxBins;
+  KeyRows rows;
+  if (listed.json().is_string()) {
+    rows = unpacked<int64_t>(listed, most);
+  } else {
+    for (const SpecEntry& end : listed.items(most)) {
+      if (!end.json().is_number_integer()) end.refuse_sort("a whole number");
+      rows.push_back(end.json().get<int64_t>());
+    }
+  }
+  if (rows.size() % (2 * keys) != 0)
+    listed.refuse(std::format("each row needs a first and a last value for each of {} keys.", keys));
+  return rows;
+}
+
+// Bins are for the last of `by`, and those before them are keys.
+std::vector<SpecEntry> lists_of_edges(const SpecEntry& table, size_t by) {
   const SpecEntry edges = table["edges"];
-  if (table["runs"].given()) table["runs"].refuse("give `runs` or `edges`, but not both.");
-  if (!edges.given()) edges.refuse(R"(this is missing. Only a table with by = "run" needs no edges.)");
+  if (!edges.given()) return {};
   const Json& listed = edges.list(kMaxBins + 1);
-  const bool is_flat = place.size() == 1 && (listed.empty() || !listed.front().is_array());
-  if (!is_flat && listed.size() != place.size())
-    edges.refuse_sort(std::format("{} lists of edges, one for each of `by`", place.size()));
+  std::vector<SpecEntry> lists;
+  if (listed.empty() || !listed.front().is_array())
+    lists = {edges};
+  else
+    lists = edges.items(kMaxAxes);
+  const bool has_keys = table["keys"].given() || table["runs"].given();
+  if (has_keys && lists.size() >= by)
+    edges.refuse("this leaves none of `by` for the keys. Name the keys first, and then what has bins.");
+  if (!has_keys && lists.size() != by)
+    edges.refuse_sort(std::format("{} lists of edges, one for each of `by`", by));
+  return lists;
+}
+
+expr::Lookup read_lookup(const std::string& name, const SpecEntry& table,
+                         std::span<const expr::Expression> place, std::vector<BareEdges>& bare) {
+  const std::vector<SpecEntry> lists = lists_of_edges(table, place.size());
+  const auto keys = place.first(place.size() - lists.size());
   std::vector<Edges> axes;
   std::vector<size_t> shape;
-  for (const expr::Expression& value : place) {
-    axes.push_back(read_edges(is_flat ? edges : edges.item(axes.size()), value.root().kind));
+  for (const auto& [list, value] : std::views::zip(lists, place.last(lists.size()))) {
+    axes.push_back(read_edges(list, value.root().kind));
     shape.push_back(axes.back().bins());
+    if (auto doubt = bare_edges(list, value, axes.back())) bare.push_back(*std::move(doubt));
   }
-  return {name, {}, std::move(axes), read_values(table["values"], shape, "bin")};
+  if (keys.empty()) return {name, {}, std::move(axes), read_values(table["values"], shape, "bin")};
+
+  KeyRows rows;
+  std::vector<double> values;
+  if (table["keys"].given() || (table["runs"].given() && keys.size() == 1)) {
+    rows = table["keys"].given() ? read_keys(table["keys"], keys.size()) : read_runs(table["runs"]);
+    shape.insert(shape.begin(), rows.size() / (2 * keys.size()));
+    values = read_values(table["values"], shape, axes.empty() ? "key" : "key and bin");
+  } else if (keys.size() == 1) {
+    rows = read_runs_of_values(table["values"], values);
+  } else {
+    table.refuse("give `edges` for each of `by`, or `values` for each combination of keys.");
+  }
+  return keyed_table(name, table, keys, rows, std::move(axes), values);
 }
 
 }  // namespace
@@ -180,8 +220,39 @@ Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind) {
   return edges;
 }
 
+std::optional<BareEdges> bare_edges(const SpecEntry& list, const expr::Expression& of, const Edges& edges) {
+  // Numbers that would make edges in metres or seconds, and hardly in the units that they are taken to be in.
+  constexpr double kFewMillimetres = 1000;
+  constexpr double kFewNanoseconds = 1'000'000;
+  const expr::Node& root = of.root();
+  if ((root.kind != expr::kLength && root.kind != expr::kTime) ||
+      !std::ranges::all_of(list.json(), &Json::is_number))
+    return std::nullopt;
+  const bool is_date =
+      root.op == expr::Op::kInput && root.input.source == expr::Source::kColumn && root.input.name == "time";
+  const expr::Range range{edges.real.front(), edges.real.back()};
+  const double few = root.kind == expr::kLength ? kFewMillimetres : kFewNanoseconds;
+  if (!is_date && std::max(-range.low, range.high) >= few) return std::nullopt;
+  return BareEdges{list.place(), std::string(of.text()), root.kind == expr::kLength, is_date, range};
+}
+
+bool BareEdges::meet_events(const Timeline& timeline) const {
+  return is_date && (timeline.segments.empty() ||
+                     (range.low <= static_cast<double>(timeline.segments.back().stored.last_time) &&
+                      range.high >= static_cast<double>(timeline.segments.front().stored.first_time)));
+}
+
+void BareEdges::refuse() const {
+  fail(Fault::kInput,
+       "{0}: these edges have no unit, so {1} would go from {2} to {3} {4}, {5}. Give each its unit, as in "
+       "\"{3} "
+       "{6}\" or \"{3} {4}\". In a table's file, put it in the headings: `NAME_low ({6})`.",
+       place, expr::quote(of), range.low, range.high, is_length ? "mm" : "ns",
+       is_date ? "which is outside the times of all events" : "which is hardly meant", is_length ? "m" : "s");
+}
+
 std::vector<SpecEntry> table_axes(const SpecEntry& table) {
-  table.allow({"by", "edges", "runs", "values", "unit"});
+  table.allow({"by", "edges", "keys", "runs", "values", "unit"});
   const SpecEntry by = table["by"];
   if (by.json().is_string()) return {by};
   if (!by.json().is_array() || by.json().empty()) by.refuse_sort(R"("run", or a list such as ["r", "z"])");
@@ -193,10 +264,9 @@ expr::Expression read_table(const std::string& name, const SpecEntry& table, con
   std::vector<expr::Expression> place;
   for (const SpecEntry& axis : table_axes(table))
     place.push_back(expr::parse_value(axis.expression(), scope));
-  const bool by_run = place.size() == 1 && place[0].text() == "run" && !table["edges"].given();
-  search.tables.push_back(
-      std::make_shared<expr::Lookup>(by_run ? read_by_run(name, table) : read_by_edges(name, table, place)));
-  expr::Expression value = look_up(search.tables.back(), place, place[0].root().span);
+  auto lookup = std::make_shared<expr::Lookup>(read_lookup(name, table, place, search.bare_edges));
+  expr::Expression value = look_up(std::move(lookup), place, place[0].root().span);
+  search.tables.push_back(value);
   const SpecEntry unit = table["unit"];
   if (!unit.given()) return value;
   if (!expr::find_unit(unit.text()))

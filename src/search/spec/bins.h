@@ -12,6 +12,10 @@ inline constexpr size_t kMaxBins = 1 << 20;  // Of a histogram, and cells of a t
 // A histogram's axis, from its `edges`, or its `bins` and `range`.
 expr::Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind);
 
+// Nullopt unless the unit of `edges`, which were read from `list`, is in doubt.
+std::optional<BareEdges> bare_edges(const SpecEntry& list, const expr::Expression& of,
+                                    const expr::Edges& edges);
+
 // The expressions that a table is `by`.
 std::vector<SpecEntry> table_axes(const SpecEntry& table);
 // What the table's name stands for. Adds the table to `search`.

@@ -135,6 +135,7 @@ class SearchReader {
       axis.allow({"of", "bins", "range", "edges"});
       expr::Expression of = expr::parse_value(axis["of"].expression(), scope(Context::kPair));
       axes.push_back({of, read_axis_edges(axis, of.root().kind)});
+      axes.back().bare = bare_edges(axis[axis["edges"].given() ? "edges" : "range"], of, axes.back().edges);
       bins *= axes.back().edges.bins();
     }
     if (axes.empty())

@@ -88,6 +88,19 @@ struct EventId {
   auto operator<=>(const EventId&) const = default;
 };
 
+// Edges of a length or a time, in numbers without a unit that may be meant as metres or seconds.
+struct BareEdges {
+  std::string place;
+  std::string of;
+  bool is_length = false;
+  bool is_date = false;  // They are of `time` itself. Others are in doubt for being so small.
+  expr::Range range;
+
+  // Whether the snapshot's times show that they are meant as they are.
+  bool meet_events(const Timeline& timeline) const;
+  [[noreturn]] void refuse() const;
+};
+
 class Shifts;
 
 struct SearchSpec {
@@ -108,9 +121,10 @@ struct SearchSpec {
   std::optional<std::vector<EventId>> events;  // Ascending and distinct.
   Nanos gap_margin = 0;
 
-  std::vector<std::string> columns;  // Of the rows: distinct, or empty for all.
-  std::vector<NamedValue> defined;   // On kEvent. The rows have each for each member.
-  std::vector<std::shared_ptr<const expr::Lookup>> tables;
+  std::vector<std::string> columns;      // Of the rows: distinct, or empty for all.
+  std::vector<NamedValue> defined;       // On kEvent. The rows have each for each member.
+  std::vector<expr::Expression> tables;  // Each is a kLookup, on kEvent.
+  std::vector<BareEdges> bare_edges;     // Of the tables.
   std::vector<std::string> warnings;
 
   // `prompt`, `delayed` and `where` as one cut on kPrompt, kDelayed and near outputs.
@@ -124,6 +138,7 @@ enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExpla
 struct AxisSpec {
   expr::Expression of;  // Sees what the search's `where` sees.
   expr::Edges edges;    // In ns, mm or MeV.
+  std::optional<BareEdges> bare;
 };
 
 // The pairs whose chance of being vetoed gives the live time. Both members lie at one point.

@@ -1,0 +1,56 @@
+"""Histograms that can be added, subtracted, multiplied and divided, with a weight or without.
+
+The library does that only between two of one storage, and for weighted ones only adds. Between two storages
+it changes nothing, without a word.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import hist
+import numpy as np
+
+# The value and the variance, from those of two independent operands.
+_RULES: dict[str, Callable[[Any, Any, Any, Any], tuple[Any, Any]]] = {
+    "add": lambda a, da, b, db: (a + b, da + db),
+    "sub": lambda a, da, b, db: (a - b, da + db),
+    "mul": lambda a, da, b, db: (a * b, da * b**2 + db * a**2),
+    "truediv": lambda a, da, b, db: (a / b, (da + db * (a / b) ** 2) / b**2),
+}
+
+
+class Hist(hist.Hist, family=None):
+    """Where one of two operands has a weight, so has the result, and their variances are carried along."""
+
+
+def _combined(operation: str, left: Any, right: Any) -> Hist:
+    if [axis.edges.tolist() for axis in left.axes] != [axis.edges.tolist() for axis in right.axes]:
+        raise ValueError("these histograms have different bins")
+    result = Hist(*left.axes, storage=hist.storage.Weight())
+    view: Any = result.view(flow=True)
+    with np.errstate(divide="ignore", invalid="ignore"):
+        view.value, view.variance = _RULES[operation](*_moments(left), *_moments(right))
+    return result
+
+
+def _moments(histogram: Any) -> tuple[Any, Any]:
+    """Counts that were scaled no longer know their variance."""
+    variances = histogram.variances(flow=True)
+    return histogram.values(flow=True).astype(float), np.nan if variances is None else variances
+
+
+def _operator(form: str, operation: str) -> Callable[[Any, Any], Any]:
+    name = f"__{form}{operation}__"
+
+    def apply(self: Any, other: Any) -> Any:
+        storage = getattr(other, "storage_type", None)
+        if storage is None or storage is self.storage_type is hist.storage.Double:
+            return getattr(hist.Hist, name, lambda *_: NotImplemented)(self, other)
+        return _combined(operation, other, self) if form == "r" else _combined(operation, self, other)
+
+    return apply
+
+
+for _operation in _RULES:
+    for _form in ("", "r", "i"):
+        setattr(Hist, f"__{_form}{_operation}__", _operator(_form, _operation))

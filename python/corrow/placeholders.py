@@ -1,0 +1,62 @@
+"""Putting a sweep's values in the place of their names."""
+
+import re
+from typing import Any
+
+from corrow.wire import Json
+
+# Keys whose text is no expression. Inside a table, only `by` is one.
+_PLAIN_KEYS = ("good_runs", "runs", "times", "per", "columns", "tables")
+_NUMBER = re.compile(r"[-+]?(?:[0-9][\w.]*|\.[0-9]\w*)(?:(?<=[eE])[-+][0-9]+)?(?:\s+[^\W\d]+)?")
+_NAME = re.compile(r"[\w.]+")
+_WORDS = r"\b(?:and|or|not)"
+_ENDS_WITH_OPERAND = re.compile(rf"(?!.*{_WORDS}\s*$).*[\w.)`]\s*", re.S)
+_STARTS_WITH_OPERATOR = re.compile(r"\s*(?:[*/%<>=&|,.)]|!=|(?:and|or)\b)")
+
+
+def filled(search: Json, point: Json) -> Json:
+    """`search` itself, unless some text in it has a name of `point` in braces."""
+    made: Json = _filled(search, point, ())
+    return made
+
+
+def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:
+    if isinstance(value, str):
+        if value[1:-1] in point and value[0] + value[-1] == "{}":
+            return point[value[1:-1]]
+        plain = (keys[0] in _PLAIN_KEYS and keys[-1] != "by") or keys == ("vetoes", "name")
+        text = re.sub(r"\{(\w+)\}", lambda name: _put(name, point, plain), value)
+        return value if text == value else text
+    if isinstance(value, dict):
+        items = list(value.values())
+        made = [_filled(item, point, (*keys, key)) for key, item in value.items()]
+    elif isinstance(value, list | tuple):
+        items = list(value)
+        made = [_filled(item, point, keys) for item in items]
+    else:
+        return value
+    if all(new is old for new, old in zip(made, items, strict=True)):
+        return value
+    return dict(zip(value, made, strict=True)) if isinstance(value, dict) else made
+
+
+def _put(name: re.Match[str], point: Json, plain: bool) -> str:
+    if name[1] not in point:
+        return name[0]
+    value = point[name[1]]
+    text = str(value).lower() if isinstance(value, bool) else str(value)
+    before, after = name.string[: name.start()], name.string[name.end() :]
+    return f"({text})" if not plain and _needs_parentheses(text.strip(), before, after) else text
+
+
+def _needs_parentheses(text: str, before: str, after: str) -> bool:
+    """Whether the operators around a whole value could tear it apart.
+
+    What is no whole value, such as `<=`, `and not muon` or a part of a name, goes in as it is.
+    """
+    if _NAME.fullmatch(text) or _ENDS_WITH_OPERAND.fullmatch(before) or re.match(r"[\w.]", after):
+        return False
+    if _NUMBER.fullmatch(text):  # Only a power binds more tightly than a sign or a unit.
+        return after.lstrip().startswith("**")
+    is_list = before.rstrip().endswith(("(", ",")) and after.lstrip().startswith((")", ","))
+    return not is_list and bool(_ENDS_WITH_OPERAND.fullmatch(text)) and not _STARTS_WITH_OPERATOR.match(text)

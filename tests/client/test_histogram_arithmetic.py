@@ -1,0 +1,48 @@
+"""Sums, differences, products and ratios of the histograms that a search gives."""
+
+import operator
+import pickle
+
+import hist
+import numpy as np
+import pytest
+
+from tests.client.samples import T0
+
+AXIS = {"of": "prompt.energy", "bins": 3, "range": [1, 4]}
+COUNTS = np.array([4.0, 2, 0])
+
+
+@pytest.fixture
+def snapshot(db):
+    return db.load(
+        {"time": T0 + np.arange(6), "energy": [1.5] * 4 + [2.5] * 2}, set=["run = 1", "event = row"]
+    )
+
+
+@pytest.mark.parametrize("name", ["add", "sub", "mul", "truediv", "iadd", "isub", "imul", "itruediv"])
+def test_every_operation_on_every_two_kinds_is_that_on_their_values(snapshot, name):
+    def counted_here():
+        return hist.Hist(hist.axis.Variable([1, 2, 3, 4]), storage=hist.storage.Int64()).fill([1.5, 2.5, 2.5])
+
+    apply = getattr(operator, name)
+    kinds = [lambda: snapshot.histogram(AXIS), lambda: snapshot.histogram(AXIS, weight="0.25")]
+    cases = [(left, right) for left in kinds for right in [*kinds, counted_here]]
+    cases += [] if name.startswith("i") else [(counted_here, right) for right in kinds]
+    for left, right in cases:
+        with np.errstate(invalid="ignore"):
+            expected = apply(left().values().astype(float), right().values())
+        np.testing.assert_array_equal(apply(left(), right()).values(), expected)
+
+
+def test_variances_are_carried_along(snapshot):
+    on, off = snapshot.histogram(AXIS), snapshot.histogram(AXIS, weight="0.25")
+    assert (on.sum(), on.variances().tolist()) == (6, COUNTS.tolist())
+    assert (on * 0.25).values().tolist() == (0.25 * on).values().tolist() == (COUNTS / 4).tolist()
+    assert (on / 8).values().tolist() == (off / 2).values().tolist() == (COUNTS / 8).tolist()
+    assert pickle.loads(pickle.dumps(on - off)).variances().tolist() == (COUNTS * 17 / 16).tolist()
+    assert (on[::2j] - off[::2j]).values().tolist() == [4.5]
+    assert sum([on, off, on]).values().tolist() == (COUNTS * 2.25).tolist()
+    assert (off / on).variances()[:2].tolist() == (2 / 16 / COUNTS[:2]).tolist()
+    with pytest.raises(ValueError, match="different bins"):
+        on - snapshot.histogram(AXIS | {"range": [0, 3]}, weight="1")

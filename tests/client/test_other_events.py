@@ -1,0 +1,96 @@
+"""A table's event numbers fetch the records that it means, or none."""
+
+import corrow
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.client.samples import MS, T0
+
+BY_ROW = ["run = 1", "event = row"]
+NUMBERS = ["prompt_run", "prompt_event"]
+TIMES = T0 + np.cumsum(np.random.default_rng(0).integers(MS, 9 * MS, 40))
+NAMES = np.arange(40)
+
+
+def events(times, names, edition=0):
+    """Each record has its event's name."""
+    return {"time": times, "name": names, "raw": [b"%d;%d" % (name, edition) for name in names]}
+
+
+def fetched(snapshot, table, **options):
+    return [
+        int(raw.split(b";")[0])
+        for batch in snapshot.fetch(table, **options)
+        for raw in batch["raw"].to_pylist()
+    ]
+
+
+@pytest.fixture
+def forms(db, tmp_path):
+    """Events 10 and 11: in the forms that name their snapshot, and in those that only have their times."""
+    search = {"prompt": "name == 10 or name == 11"}
+    snapshot = db.load(events(TIMES, NAMES), set=BY_ROW)
+    result, bare = snapshot.search(**search), snapshot.search(**search, columns=NUMBERS)
+    files = [tmp_path / f"bare.{suffix}" for suffix in ["parquet", "arrow", "root", "csv"]]
+    for file in files:
+        bare.save(file)
+    frame = result.to_pandas()[[*NUMBERS, "prompt_time"]]
+    dated = frame.astype({"prompt_time": "datetime64[ns]"})
+    dated.to_csv(tmp_path / "dated.csv")
+    return [result, result.table, bare, *files], [frame, frame.astype(float), dated, tmp_path / "dated.csv"]
+
+
+@pytest.mark.parametrize("shift", [0, 7, 18_000 * MS])
+@pytest.mark.parametrize("edition", [0, 1])
+def test_a_snapshot_with_other_numbers_is_refused(db, forms, shift, edition):
+    renumbered = db.reprocess(events(np.r_[T0, TIMES] + shift, np.r_[99, NAMES], edition), set=BY_ROW)
+    for table in [*forms[0], *forms[1]]:
+        with pytest.raises(corrow.InputError, match=r"other events in snapshot .* event 10 was at"):
+            renumbered.fetch(table)
+        assert fetched(renumbered, table, trust_numbers=True) == [9, 10]
+
+
+def test_corrected_times_and_new_records_are_still_the_same_events(db, forms):
+    named, timed = forms
+    rewritten = db.reprocess(events(TIMES + 7, NAMES, edition=1), set=BY_ROW)
+    moved = db.reprocess(events(TIMES + 18_000 * MS, NAMES), set=BY_ROW)
+    for snapshot, tables in [(rewritten, named + timed), (moved, named)]:
+        for table in tables:
+            assert fetched(snapshot, table) == [10, 11]
+
+
+def test_events_of_one_time_that_changed_places_are_refused(db, cli, tmp_path):
+    times = np.repeat(TIMES[:20], 2)
+    db.load(events(times, NAMES), set=BY_ROW).save(tmp_path / "pairs.parquet", prompt="name == 10")
+    assert fetched(db.reprocess(events(times + 1, NAMES), set=BY_ROW), tmp_path / "pairs.parquet") == [10]
+    db.reprocess(events(times, NAMES ^ 1), set=BY_ROW)
+    command = ["fetch", "pairs.parquet", "--snapshot", "latest", "-o", "raw.parquet"]
+    assert "has another record" in cli(*command, status=2).stderr
+    cli(*command, "--trust-numbers")
+    assert pq.read_table(tmp_path / "raw.parquet")["raw"].to_pylist() == [b"11;0"]
+
+
+def test_even_one_rounded_number_is_refused(db):
+    snapshot = db.load(events(TIMES, NAMES) | {"event": 2**26 + NAMES}, set="run = 1")
+
+    def table(name, meant=None):
+        times = {} if meant is None else {"time": [TIMES[meant]]}
+        return {"run": [1], "event": [2**26 + name]} | times
+
+    assert int(np.float32(2**26 + 9)) == 2**26 + 8
+    for rounded, cause in [(table(8), "lost digits"), (table(8, meant=9), "other events")]:
+        with pytest.raises(corrow.InputError, match=cause):
+            snapshot.fetch(rounded)
+    assert fetched(snapshot, table(9)) == [9]
+    assert fetched(snapshot, table(8, meant=8)) == fetched(snapshot, table(8), trust_numbers=True) == [8]
+
+
+def test_records_that_are_uploaded_again_have_not_changed(db):
+    masks = np.full(40, 2**60)
+    before = db.load(events(TIMES, NAMES) | {"mask": masks}, set=BY_ROW)
+    again = events(TIMES, NAMES) | {"mask": (masks + (NAMES == 3)).astype(np.uint64)}
+    again["raw"][5:8] = [b"5;1", None, b""]
+    changed = before.compare(db.reprocess(pa.table(again), set=BY_ROW), prompt="true").changed
+    assert changed["prompt_name"].to_pylist() == [3, 5, 6, 7]

@@ -1,0 +1,43 @@
+"""A sweep's value is one value wherever it stands."""
+
+import pytest
+from corrow import sweeps
+
+
+@pytest.mark.parametrize(
+    ("text", "value", "expected"),
+    [
+        ("energy > {a}**2", -2, "energy > (-2)**2"),
+        ("energy > {a} ** 2", -1e-07, "energy > (-1e-07) ** 2"),
+        ("rho**2 < {a}**2", "2 m", "rho**2 < (2 m)**2"),
+        ("energy > {a}**2", 2, "energy > 2**2"),
+        ("z > {a} m", -2, "z > -2 m"),
+        ("z > {a}", "-2 m", "z > -2 m"),
+        ("energy > 2 * {a}", "1 + 2", "energy > 2 * (1 + 2)"),
+        ("energy > 9 - {a}", "x-1", "energy > 9 - (x-1)"),
+        ("{a} and good", "x > 0 m or y > 0 m", "(x > 0 m or y > 0 m) and good"),
+        ("good and not {a}", "muon or noise", "good and not (muon or noise)"),
+        ("{a} == 1", "not good", "(not good) == 1"),
+        ("good == {a}", True, "good == true"),
+        ("energy {a} 2", "<=", "energy <= 2"),
+        ("energy > 1 {a}", "and not muon", "energy > 1 and not muon"),
+        ("energy > 1{a}", "", "energy > 1"),
+        ("{a} energy > 1", "good and", "good and energy > 1"),
+        ("{a} muon", "not", "not muon"),
+        ("{a}.energy > 1", "prompt", "prompt.energy > 1"),
+        ("energy > 1e{a}", -3, "energy > 1e-3"),
+        ("max({a}) > 1", "x, y", "max(x, y) > 1"),
+    ],
+)
+def test_in_an_expression(text, value, expected):
+    assert sweeps.listed({"prompt": text, "sweep": {"a": [value]}}, {}) == [{"prompt": expected}]
+
+
+def test_other_text_stays_as_it_is():
+    def search(a, whole):
+        veto = {"name": f"after {a}", "events": f"not {whole}", "window": ["-1 ms", 0]}
+        tables = {"k": f"{a}/k.csv", "j": {"by": [f"2 * {whole}"]}}
+        return {"runs": [f"{a} "], "vetoes": [veto], "tables": tables}
+
+    assert sweeps.listed(search("{a}", "{a}") | {"sweep": {"a": ["1-3"]}}, {}) == [search("1-3", "(1-3)")]
+    assert sweeps.listed({"window": (0, "{a} ms"), "sweep": {"a": [2]}}, {}) == [{"window": [0, "2 ms"]}]
