@@ -14,11 +14,11 @@ from corrow.local.node import end_all
 
 
 @contextmanager
-def running_cluster(folder, nodes, settings):
+def running_cluster(folder, nodes, settings, disks=None):
     """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""
     cluster = LocalCluster(folder)
     try:
-        cluster.configure(nodes, settings)
+        cluster.configure(nodes, settings, disks)
         cluster.start()
         yield cluster
     finally:
@@ -50,10 +50,10 @@ def db(cluster, dataset):
 
 @pytest.fixture
 def make_cluster(tmp_path_factory):
-    """`make_cluster(nodes=5, **settings)` starts a cluster that lasts for this test."""
+    """`make_cluster(nodes=5, disks=None, **settings)` starts a cluster that lasts for this test."""
     with ExitStack() as clusters:
-        yield lambda nodes=5, **settings: clusters.enter_context(
-            running_cluster(tmp_path_factory.mktemp("cluster"), nodes, settings)
+        yield lambda nodes=5, disks=None, **settings: clusters.enter_context(
+            running_cluster(tmp_path_factory.mktemp("cluster"), nodes, settings, disks)
         )
 
 

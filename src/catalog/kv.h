@@ -39,6 +39,7 @@ class Kv {
   struct Lineage {
     uint64_t id = 0;
     bool restored = false;
+    uint64_t declaration = 0;  // Names a start without voters that were declared lost, and may have had more.
   };
 
   // The most guards, and the most changes, in one commit; and the most bytes in it.

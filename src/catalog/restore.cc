@@ -17,10 +17,32 @@ std::shared_ptr<const Lineage> if_restored(std::shared_ptr<const Lineage> lineag
 }
 
 bool is_agreed(const Lineage::Restore& restore, NodeId node) {
-  return std::ranges::contains(restore.nodes_agreed(), node);
+  return restore.all_nodes_agreed() || std::ranges::contains(restore.nodes_agreed(), node);
 }
 
 std::string name_of(const Lineage& lineage) { return std::format("{:016x}", lineage.id()); }
+
+// If a disk among the remaining voters was old, the last commits are gone from the catalog, and nothing in it
+// shows that. The disks do. What has been agreed stays so, unless the recovery has doubts.
+void note_declaration(Transaction& transaction, uint64_t declaration) {
+  Lineage record = *transaction.get<Lineage>(kKey);
+  if (declaration == 0 || std::ranges::contains(record.declarations(), declaration)) return;
+  record.add_declarations(declaration);
+  const bool first = !record.has_restore();
+  Lineage::Restore& restore = *record.mutable_restore();
+  if (first) {
+    restore.set_users_agreed(true);
+    restore.set_all_nodes_agreed(true);
+  }
+  if (first || restore.recovered()) restore.set_after_declaration(true);
+  restore.clear_recovered();
+  restore.clear_recoverer();
+  restore.clear_progress();
+  restore.clear_doubts_agreed();
+  restore.clear_unheard();
+  restore.clear_late();
+  transaction.put(kKey, std::move(record));
+}
 
 }  // namespace
 
@@ -28,10 +50,11 @@ RestoreReview::RestoreReview(Catalog& catalog, Kv::Lineage lineage) : catalog_(c
   bool noticed = false;
   catalog.transact([&](Transaction& transaction) {
     const auto stored = transaction.get<Lineage>(kKey);
-    if (stored && stored->id() == lineage.id) return;
+    if (stored && stored->id() == lineage.id) return note_declaration(transaction, lineage.declaration);
     Lineage record;
     record.set_id(lineage.id);
     if (stored) record.set_epoch(stored->epoch());
+    if (lineage.declaration != 0) record.add_declarations(lineage.declaration);
     // A backup of stored format 1 or 2 may have no such record.
     noticed = stored || lineage.restored;
     if (noticed) record.mutable_restore()->set_revision(transaction.unguarded().revision());
@@ -57,6 +80,8 @@ void RestoreReview::agree(const Json& request) {
     if (!stored || name_of(*stored) != id)
       fail(Fault::kConflict, "{:.40?} is not the catalog's latest restore; run `corrow catalog review`", id);
     if (!nodes.empty()) require_recovered(transaction.unguarded());
+    if (!nodes.empty() && stored->restore().late() > 0)
+      fail(Fault::kRetry, "disks that the recovery had to do without are back, and are being read");
     Lineage record = *stored;
     Lineage::Restore& restore = *record.mutable_restore();
     if (users) restore.set_users_agreed(true);
@@ -80,12 +105,15 @@ Json RestoreReview::status(const std::vector<NodeId>& running) const {
   std::erase_if(nodes, [&](NodeId node) { return is_agreed(lineage->restore(), node); });
   const bool users = !lineage->restore().users_agreed();
   const bool recovered = lineage->restore().recovered();
-  if (recovered && !users && nodes.empty()) return nullptr;
+  const bool late = lineage->restore().late() > 0;
+  if (recovered && !late && !users && nodes.empty()) return nullptr;
+  const std::string& progress = lineage->restore().progress();
   const Json recovery = {{"doubts", std::vector<std::string>(std::from_range, lineage->restore().doubts())}};
   return {{"id", name_of(*lineage)},
           {"users", users},
           {"nodes", nodes},
-          {"recovery", recovered ? Json() : recovery}};
+          {"recovery", recovered ? Json() : recovery},
+          {"progress", recovered && !late ? Json() : Json(progress)}};
 }
 
 std::shared_ptr<const Lineage> pending_recovery(const CatalogView& view) {
@@ -96,8 +124,13 @@ std::shared_ptr<const Lineage> pending_recovery(const CatalogView& view) {
 void require_recovered(const CatalogView& view) {
   if (!pending_recovery(view)) return;
   fail(Fault::kRetry,
-       "the catalog was restored from a backup, and is recovering what the disks hold beyond it; if this "
+       "the catalog was restored, or lost voters, and is recovering what the disks hold beyond it; if this "
        "lasts, an administrator should run `corrow catalog review`");
+}
+
+void require_recovered(Transaction& transaction) {
+  transaction.get<Lineage>(kKey);
+  require_recovered(transaction.unguarded());
 }
 
 Lineage get_recovery(Transaction& transaction) {
@@ -107,6 +140,15 @@ Lineage get_recovery(Transaction& transaction) {
 
 void put_recovery(Transaction& transaction, Lineage lineage) { transaction.put(kKey, std::move(lineage)); }
 
+std::shared_ptr<const Lineage> last_restore(const CatalogView& view) {
+  return if_restored(view.get<Lineage>(kKey));
+}
+
+void edit_restore(Transaction& transaction, const std::function<bool(Lineage::Restore&)>& edit) {
+  Lineage lineage = *transaction.get<Lineage>(kKey);
+  if (edit(*lineage.mutable_restore())) transaction.put(kKey, std::move(lineage));
+}
+
 uint32_t epoch_of(const CatalogView& view) {
   const auto lineage = view.get<Lineage>(kKey);
   return lineage ? lineage->epoch() : 0;
@@ -114,7 +156,9 @@ uint32_t epoch_of(const CatalogView& view) {
 
 bool disk_awaits_review(const CatalogView& view, NodeId node) {
   const auto lineage = if_restored(view.get<Lineage>(kKey));
-  return lineage && !is_agreed(lineage->restore(), node);
+  if (!lineage) return false;
+  const Lineage::Restore& restore = lineage->restore();
+  return !restore.recovered() || restore.late() > 0 || !is_agreed(restore, node);
 }
 
 bool account_awaits_review(const CatalogView& view, const Record& account) {

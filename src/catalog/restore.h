@@ -28,9 +28,15 @@ class RestoreReview {
 std::shared_ptr<const proto::Lineage> pending_recovery(const CatalogView& view);
 // Throws kRetry while it is pending.
 void require_recovered(const CatalogView& view);
-// The same record. Throws kRetry unless it is pending; the transaction commits only if it still is.
+// The transaction also commits only if none has begun since.
+void require_recovered(Transaction& transaction);
+// The pending one's record. Throws kRetry unless it is pending; the transaction commits only if it still is.
 proto::Lineage get_recovery(Transaction& transaction);
 void put_recovery(Transaction& transaction, proto::Lineage lineage);
+// Null if the catalog was never restored.
+std::shared_ptr<const proto::Lineage> last_restore(const CatalogView& view);
+// Only for a restored catalog. It writes the copy that `edit` has changed if that returns true.
+void edit_restore(Transaction& transaction, const std::function<bool(proto::Lineage::Restore&)>& edit);
 uint32_t epoch_of(const CatalogView& view);
 
 // The node must delete no file.

@@ -8,6 +8,7 @@
 #include "repair/repairer.h"
 #include "repair/salvage.h"
 #include "repair/sweeper.h"
+#include "repair/witness.h"
 #include "store/erasure.h"
 #include "volumes/reader.h"
 #include "volumes/writer.h"
@@ -85,6 +86,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
   state_->inspector.take_inventory();
   state_->keeper.report();
+  cluster::keep_witnesses(state_->context);
   state_->membership.come_up();
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
@@ -93,6 +95,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   state_->upkeep = run_periodically("storage", kTick, [state = state_.get()](const std::stop_token& stop) {
     state->repairer.tick(stop);
     state->inspector.tick(stop);
+    cluster::keep_witnesses(state->context);
     state->sweeper.tick(stop);
     state->keeper.tidy();
     state->recoder.tick(stop);

@@ -66,7 +66,7 @@ void Datasets::add_operations(Api& api) {
   const auto change = [&](const char* name, auto run) {
     write(api.actions, name, [run, &context](const Caller&, const Json& request) {
       Json answer = run(context, request);
-      dataset::if_disks_allow([&] { note_changes(context, dataset::dataset_of(request)); });
+      note_changes(context, dataset::dataset_of(request));
       return answer;
     });
   };
@@ -74,9 +74,7 @@ void Datasets::add_operations(Api& api) {
   change("open_run", &dataset::open_run);
   change("close_run", &dataset::close_run);
   change("tag", [&state](dataset::Context& shared, const Json& request) {
-    dataset::pb::Note note;
-    *note.add_tags() = state.snapshots.tag(request);
-    dataset::if_disks_allow([&] { keep_note(shared, note); });
+    note_tag(shared, state.snapshots.tag(request));
     return Json::object();
   });
   write(api.actions, "trim", std::bind_front(&dataset::Loads::trim, &state.loads));

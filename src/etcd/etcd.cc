@@ -171,7 +171,9 @@ Kv::Lineage Etcd::lineage() {
   state_->client.call([&](Link& member, Context&) {
     const Report report = survey(state_->transport, {member.node})[member.node];
     if (!report.running()) fail(Fault::kRetry, "node {} does not say that it runs a member", member.node);
-    lineage = {.id = state_->client.origin(), .restored = report.generation() > 0};
+    lineage = {.id = state_->client.origin(),
+               .restored = report.generation() > 0,
+               .declaration = report.declaration()};
   });
   return lineage;
 }

@@ -130,7 +130,12 @@ void Member::start(const Order& order) {
   if (order.kind() == Order::RESTORE && without_backup_) to_run.set_kind(Order::FOUND);
   const auto command = member_command(options_, directory_, data_, to_run);
   if (order.kind() == Order::JOIN || order.kind() == Order::FOUND) drop_backup();
-  if (order.kind() != Order::RESUME) erase_disk(order);
+  if (order.kind() != Order::RESUME) {
+    erase_disk(order);
+  } else if (order.declaration() != 0) {
+    declaration_ = order.declaration();
+    save_marks();
+  }
   if (order.kind() == Order::RESTORE) take_backup();
   if (to_run.kind() == Order::RESTORE) {
     if (!Process(restore_command(options_, directory_, data_, order, taken_backup_), {}).wait())
@@ -181,6 +186,7 @@ void Member::erase_disk(const Order& order) {
   fs::remove_all(discarded);
   if (fs::exists(data_)) fs::rename(data_, discarded);
   generation_ = order.generation();
+  declaration_ = 0;
   save_marks();
   fs::remove_all(discarded);
 }
@@ -201,6 +207,7 @@ void Member::load_marks() {
          marks.at("cluster").get<std::string>(), options_.cluster_id);
   }
   generation_ = marks.at("generation");
+  declaration_ = marks.value("declaration", uint64_t{0});
   founded_ = marks.at("founded");
 }
 
@@ -208,6 +215,7 @@ void Member::save_marks() const {
   const Json marks = {{"version", kMarksVersion},
                       {"cluster", options_.cluster_id},
                       {"generation", generation_},
+                      {"declaration", declaration_},
                       {"founded", founded_}};
   write_file(marks_, sealed("", marks.dump()));
 }
@@ -229,6 +237,7 @@ Report Member::make_report() {
   report.set_can_defragment(disk_.free_bytes() > 2 * status_.bytes_in_use() + kRoomForLog &&
                             Clock::now() > no_defragmenting_until_);
   report.set_generation(generation_);
+  report.set_declaration(declaration_);
   report.set_founded(founded_);
   if (backup_checksum_) report.set_backup(*backup_checksum_);
   report.set_backup_taken(backup_taken_);

@@ -54,6 +54,7 @@ class Member {
   std::mutex mutex_;
   uint64_t ticket_ = random_id();
   uint32_t generation_ = 0;
+  uint64_t declaration_ = 0;
   bool founded_ = false;
   std::optional<uint32_t> backup_checksum_;
   bool backup_taken_ = false;

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "base/hex.h"
-#include "catalog/restore.h"
 
 namespace corrow {
 namespace {
@@ -43,7 +42,7 @@ size_t even_batch_bytes(std::span<const Address> addresses) {
 
 Batch empty_batch() { return {.table = Table::zeros({{"address", Type::kAddress}}), .raw = RawColumn()}; }
 
-Batch read_batch(ObjectReader& reader, Catalog& catalog, std::vector<Address> addresses, size_t bytes,
+Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes,
                  const ReadManner& manner) {
   Batch batch = empty_batch();
   batch.table.rows = addresses.size();
@@ -58,27 +57,19 @@ Batch read_batch(ObjectReader& reader, Catalog& catalog, std::vector<Address> ad
     batch.raw->records.emplace_back(std::string_view(next, address.length));
     next += address.length;
   }
-  // Asked first, since the recovery may end between a failed read and the question.
-  const bool recovering = pending_recovery(catalog.view()) != nullptr;
-  try {
-    reader.read_many(addresses, places, manner);
-  } catch (const Error& error) {
-    if (!recovering || error.fault() != Fault::kInput) throw;
-    fail(Fault::kRetry, "the catalog was restored from a backup, and is still recovering these records");
-  }
+  reader.read_many(addresses, places, manner);
   batch.raw->owner = std::move(buffer);
   return batch;
 }
 
 class Fetch : public Download {
  public:
-  Fetch(std::vector<Address> addresses, bool bulk, ObjectReader& reader, Catalog& catalog,
-        ThreadPool& threads, Admission::Ticket ticket)
+  Fetch(std::vector<Address> addresses, bool bulk, ObjectReader& reader, ThreadPool& threads,
+        Admission::Ticket ticket)
       : addresses_(std::move(addresses)),
         batch_bytes_(even_batch_bytes(addresses_)),
         manner_{bulk, [queued = queued_] { *queued = Clock::now(); }},
         reader_(reader),
-        catalog_(catalog),
         threads_(threads),
         ticket_(std::move(ticket)) {}
 
@@ -105,10 +96,10 @@ class Fetch : public Download {
     while (asked_ < addresses_.size() && bytes < batch_bytes_) {
       bytes += addresses.emplace_back(addresses_[asked_++]).length;
     }
-    ahead_.push_back(threads_.submit([&reader = reader_, &catalog = catalog_,
-                                      addresses = std::move(addresses), bytes, manner = manner_]() mutable {
-      return read_batch(reader, catalog, std::move(addresses), bytes, manner);
-    }));
+    ahead_.push_back(threads_.submit(
+        [&reader = reader_, addresses = std::move(addresses), bytes, manner = manner_]() mutable {
+          return read_batch(reader, std::move(addresses), bytes, manner);
+        }));
   }
 
   const std::vector<Address> addresses_;
@@ -118,7 +109,6 @@ class Fetch : public Download {
       std::make_shared<std::atomic<Clock::time_point>>();
   const ReadManner manner_;
   ObjectReader& reader_;
-  Catalog& catalog_;
   ThreadPool& threads_;
   Admission::Ticket ticket_;
   size_t asked_ = 0;
@@ -132,7 +122,7 @@ void Fetches::add_operations(Api& api) {
   api.downloads["fetch"] = {Role::kRead, [this](const Caller& caller, const Json& request) {
                               const bool bulk = request.value("bulk", false);
                               return std::make_unique<Fetch>(
-                                  parse_addresses(request, seal_), bulk, reader_, catalog_, threads_,
+                                  parse_addresses(request, seal_), bulk, reader_, threads_,
                                   (bulk ? bulk_admission_ : admission_).admit(caller.user));
                             }};
 }

@@ -2,7 +2,6 @@
 
 #include "base/api.h"
 #include "base/threads.h"
-#include "catalog/catalog.h"
 #include "volumes/objects.h"
 #include "worker/admission.h"
 #include "worker/seal.h"
@@ -12,14 +11,12 @@ namespace corrow {
 // The operation `fetch`: raw records by address, in the order asked, read a few batches ahead of the client.
 class Fetches {
  public:
-  Fetches(ObjectReader& reader, Catalog& catalog, Seal seal)
-      : reader_(reader), catalog_(catalog), seal_(seal) {}
+  Fetches(ObjectReader& reader, Seal seal) : reader_(reader), seal_(seal) {}
 
   void add_operations(Api& api);
 
  private:
   ObjectReader& reader_;
-  Catalog& catalog_;
   const Seal seal_;
   Admission admission_{"fetches", {.each_user = 16, .all = 64}};
   // Apart, so that a user's large fetch leaves room for small ones.

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "catalog/restore.h"
 #include "live/compaction.h"
 #include "live/live_steps.h"
 #include "live/resend.h"
+#include "membership/upgrade.h"
 #include "snapshots/events.h"
 #include "snapshots/snapshots.h"
 #include "snapshots/write_limits.h"
@@ -121,6 +123,7 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   if (follows) label.set_follows(*follows);
   *label.mutable_step() = to_record(step);
   label.set_process(process_);
+  if (may_use(context_.catalog.view(), kLevel5)) label.mutable_added()->set_tries_digest(label.id());
   pb::Note note;
   note.set_dataset(batch.who.dataset);
   if (stored.rows.rows == 0) {
@@ -204,6 +207,7 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
   };
   bool committed = false;
   write_and_commit(context_, write, [&](Transaction& transaction) {
+    require_recovered(transaction);
     // Loads go on beside appends: only a run's first batch depends on the other runs.
     const auto table = saved.watermark() ? context_.tables.latest(transaction.unguarded(), batch.who.dataset)
                                          : context_.tables.latest(transaction, batch.who.dataset);

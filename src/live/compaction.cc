@@ -24,14 +24,6 @@ bool is_live(const RunTable& table, const pb::Untidy& job) {
   return table.live && table.live->id == version_id(job);
 }
 
-// What is merged is deleted with its labels, so what replaces it must speak for all batches so far.
-pb::Note describe_so_far(Context& context, const pb::Untidy& job) {
-  pb::Note note;
-  note.set_dataset(job.dataset());
-  *note.add_runs() = describe_run(context.catalog.view(), version_id(job));
-  return note;
-}
-
 void count_merge(Context& context, Transaction& transaction, const pb::Untidy& job) {
   const auto saved = transaction.get<pb::Layout>(key::layout(job.dataset()));
   pb::Layout layout = saved ? *saved : pb::Layout();
@@ -52,7 +44,9 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
   Table all = buffer.take(rows);
   std::vector<EncodedSegment> encoded = encode_segments(all, rows);
   std::exchange(all, {});  // Frees the rows before the write.
-  label_segment(context, encoded.front(), describe_so_far(context, job), first_row);
+  // What is merged is deleted with its labels, so what replaces it must speak for all batches so far.
+  pb::Note so_far = describe_so_far(context.catalog.view(), job.dataset(), version_id(job));
+  label_segment(context, encoded.front(), std::move(so_far), first_row);
   std::vector<SegmentInfo> merged;
   const auto write = [&] { return objects_of(merged = write_segments(context, encoded)); };
   write_and_commit(context, write, [&](Transaction& transaction) {
@@ -77,17 +71,9 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
 
 // Replaces the notes of batches without events, if there are enough of them. False if not.
 bool merge_notes(Context& context, const pb::Untidy& job, bool live) {
-  const std::vector<ObjectId> notes = some_run_notes(context.catalog.view(), version_id(job));
-  if (notes.size() < (live ? kLeastNotesInMerge : 2)) return false;
-  const pb::Note whole = describe_so_far(context, job);
-  ObjectId merged;
-  write_and_commit(
-      context, [&] { return std::vector{merged = write_note(context, whole)}; },
-      [&](Transaction& transaction) {
-        drop_run_notes(transaction, version_id(job), notes);
-        put_run_note(transaction, version_id(job), merged);
-        return true;
-      });
+  if (some_run_notes(context.catalog.view(), version_id(job)).size() < (live ? kLeastNotesInMerge : 2))
+    return false;
+  note_run(context, job.dataset(), version_id(job));
   return true;
 }
 

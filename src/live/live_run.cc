@@ -6,7 +6,6 @@
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
-#include "writing/writing.h"
 
 namespace corrow::dataset {
 namespace {
@@ -47,24 +46,18 @@ void take_over(Transaction& transaction, VersionId id, pb::Version version, cons
 
 // Without this note, a recovery would bring back batches that the fenced writers had stored in vain.
 void note_fences(Context& context, const LiveWriter& who) {
-  pb::Note note;
-  note.set_dataset(who.dataset);
   VersionId id;
+  std::string receipt;
   {
     const CatalogView view = context.catalog.view();
     const auto table = context.tables.latest(view, who.dataset);
     if (!table->is_live(who.run)) return;
     id = table->live->id;
-    if (version_of(view, id)->live().fenced().empty()) return;
-    *note.add_runs() = describe_run(view, id);
+    receipt = key::receipt(who.dataset, hash_bytes(std::format("take over {}", id.write), who.writer));
+    if (version_of(view, id)->live().fenced().empty() || view.find(receipt) != nullptr) return;
   }
-  ObjectId stored;
-  write_and_commit(
-      context, [&] { return std::vector{stored = write_note(context, note)}; },
-      [&](Transaction& transaction) {
-        put_run_note(transaction, id, stored);
-        return true;
-      });
+  note_run(context, who.dataset, id,
+           [&](Transaction& transaction) { put_receipt(transaction, receipt, id.write); });
 }
 
 std::string closing_key(const LiveWriter& who) {
@@ -104,7 +97,7 @@ Json open_run(Context& context, const Json& request) {
     if (version->live().has_span()) watermark = version->live().span().end();
     if (version->live().writer() != who.writer) take_over(transaction, table->live->id, *version, who);
   });
-  if_disks_allow([&] { note_fences(context, who); });
+  note_fences(context, who);
   Json answer = written(context, who.dataset);
   answer["watermark"] = watermark;
   return answer;

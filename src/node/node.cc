@@ -25,7 +25,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       cache_(storage_.reader(), options.cache_bytes, counters),
       worker_(datasets_, cache_, peers, Seal(options.storage.cluster_id), options.cores, counters),
       searches_(catalog_, datasets_, storage_.reader(), peers, worker_, counters),
-      fetches_(storage_.reader(), catalog_, Seal(options.storage.cluster_id)),
+      fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
       monitor_(searches_.running(), counters, peers, directory, [this] { return storage_.disks(); }) {}
 

@@ -38,11 +38,12 @@ void add_note(Evidence& evidence, const pb::Note& note, ObjectId object, const L
     if (limits.allows(note.dataset(), step.revision()))
       evidence.steps[note.dataset()].emplace(step.revision(), step);
   }
-  evidence.tags.append_range(note.tags());
+  if (!limits.revisions) evidence.tags.append_range(note.tags());  // A restart lists those that it kept.
   for (const pb::Note::Run& run : note.runs()) {
     const VersionId id{run.write(), run.run()};
     if (limits.superseded.contains(id)) continue;
     RunEvidence& known = evidence.runs[id];
+    if (!note.dataset().empty()) known.dataset = note.dataset();
     known.states.push_back(run.version());
     for (const pb::Segment& segment : run.segments())
       known.segments.try_emplace(from_record(segment).footer, segment);
@@ -57,12 +58,14 @@ void add_note(Evidence& evidence, const pb::Note& note, ObjectId object, const L
   if (note.has_segment()) batch.segments[note.segment().first_row()] = own_segment(note, object);
 }
 
+// Its packs were synced before its labels. If they can't all be on unread disks, they were swept as unwanted.
 bool is_whole(const FoundBatch& batch, const cluster::Findings& findings) {
   uint64_t rows = 0;
   for (const SegmentInfo& segment : batch.segments | std::views::values) rows += segment.rows;
   return rows == batch.label.added().rows() &&
-         std::ranges::all_of(batch.label.packs(),
-                             [&](const pb::Object& pack) { return findings.has(from_record(pack)); });
+         (!findings.is_complete() || std::ranges::all_of(batch.label.packs(), [&](const pb::Object& pack) {
+           return findings.has(from_record(pack));
+         }));
 }
 
 }  // namespace

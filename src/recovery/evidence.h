@@ -9,11 +9,12 @@ namespace corrow::dataset {
 struct FoundBatch {
   pb::Note::Batch label;
   std::map<uint64_t, SegmentInfo> segments;  // By their first row in the batch.
-  bool whole = false;                        // The disks have all its segments and packs.
+  bool whole = false;                        // All its segments were found, and its packs may be stored.
 };
 
 // What the notes say of one version.
 struct RunEvidence {
+  std::string dataset;                      // Empty if only a restart or a batch tells of it.
   std::vector<pb::Version> states;          // Each was committed once.
   std::map<Address, pb::Segment> segments;  // Each holds committed rows. By their footers.
   std::map<uint64_t, FoundBatch> batches;   // By their ids.

@@ -22,7 +22,7 @@ auto content_of(const pb::Note::Batch& batch) {
 // `seen` lacks the intervals of its pages.
 bool is_same_state(const pb::Version& run, const pb::Version& seen) {
   const auto interval = [](const pb::Interval& on) { return from_record(on); };
-  return content_of(run) == content_of(seen) &&
+  return content_of(run) == content_of(seen) && run.tries_digest() == seen.tries_digest() &&
          std::ranges::equal(run.recorded() | std::views::drop(seen.paged_intervals()), seen.recorded(), {},
                             interval, interval);
 }
@@ -114,7 +114,10 @@ LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidenc
           text_of(watermark_of(state)));
       return last;
     }
-    last.batches.push_back({next.front(), next.size() == 1});
+    const bool only_try = std::ranges::all_of(next, [&](const FoundBatch* other) {
+      return other == next.front() || (label.packs().empty() && other->label.process() == label.process());
+    });
+    last.batches.push_back({next.front(), only_try, trail.furthest() >= label.step().end()});
     add_batch(state, label, label.process());
   }
   if (trail.furthest() > watermark_of(state)) {

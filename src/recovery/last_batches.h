@@ -13,7 +13,8 @@ bool same_history(const pb::Version& a, const pb::Version& b);
 struct LastBatches {
   struct Entry {
     const FoundBatch* batch;
-    bool only_try;  // No other has the same events, at other addresses.
+    bool only_try;   // No other that could have been committed would give other addresses or snapshot ids.
+    bool confirmed;  // A later label shows the run beyond it.
   };
   std::vector<Entry> batches;  // In order.
   std::string doubt;           // Empty unless an acknowledged batch may follow them.

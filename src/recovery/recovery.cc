@@ -10,10 +10,13 @@
 #include "recovery/replay.h"
 #include "repair/relink.h"
 #include "snapshots/snapshot_id.h"
+#include "volumes/volume.h"
 #include "writing/notes.h"
 
 namespace corrow::dataset {
 namespace {
+
+using Restore = proto::Lineage::Restore;
 
 // In upkeep periods. Nodes that are still starting are not worth an administrator's attention.
 constexpr int kShowDoubtsAfter = 6;
@@ -36,76 +39,176 @@ pb::Note describe_restart(Context& context) {
     const auto table = context.tables.latest(view, dataset);
     revisions[dataset] = table->revision;
     if (table->live) *note.add_runs() = describe_run(view, table->live->id);
-    const std::string prefix = key::tags(dataset);
-    view.scan<pb::Tag>(prefix, [&](const std::string& key, const auto& tag) {
-      *note.add_tags() = named_tag(dataset, key.substr(prefix.size()), *tag);
-    });
+    describe_tags(view, dataset, note);
   }
   return note;
+}
+
+std::vector<std::string> doubts_about_witnesses(const cluster::Findings& findings) {
+  std::vector<std::string> doubts;
+  for (const NodeId node : findings.absent)
+    doubts.push_back(std::format("node {} does not answer, so its disks have not been read", node));
+  for (const auto& [node, folder] : findings.unread)
+    doubts.push_back(
+        std::format("node {} has no disk in service at {}, so that one has not been read", node, folder));
+  if (!findings.is_complete()) {
+    doubts.push_back(
+        std::format("nodes {} have disks that are unread or came back empty; that is more than two, so "
+                    "acknowledged writes may be missing without a trace, and `latest` may be an older state",
+                    findings.lacking()));
+  }
+  return doubts;
+}
+
+void note_unheard(Restore& restore, const cluster::Findings& findings) {
+  for (const NodeId node : findings.absent) restore.add_unheard()->set_node(node);
+  for (const auto& [node, folder] : findings.unread) {
+    proto::Lineage::Witness& witness = *restore.add_unheard();
+    witness.set_node(node);
+    witness.set_folder(folder);
+  }
 }
 
 }  // namespace
 
 bool Recovery::upkeep(const std::stop_token& stop) {
   if (!pending_recovery(context_.catalog.view())) return true;
-  if (Clock::now() >= next_attempt_ && salvage_.is_first_node()) attempt(stop);
-  return false;
-}
-
-void Recovery::attempt(const std::stop_token& stop) {
+  if (Clock::now() < next_attempt_ || !salvage_.is_first_node()) return false;
   context_.catalog.transact([&](Transaction& transaction) {
     proto::Lineage lineage = get_recovery(transaction);
     if (lineage.restore().recoverer() == recoverer_) return;
     lineage.mutable_restore()->set_recoverer(recoverer_);
     put_recovery(transaction, std::move(lineage));
   });
-  const auto start = Clock::now();
-  cluster::Findings findings = salvage_.survey(stop);
-  next_attempt_ = Clock::now() + std::min<Duration>(kRest * (Clock::now() - start), 1min);
-  const Reinstatement catalog(context_, salvage_, findings, recoverer_);
-  std::vector<std::string> doubts;
-  for (const NodeId node : findings.absent)
-    doubts.push_back(std::format("node {} does not answer, so its disk has not been read", node));
-  if (!doubts.empty() && !may_go_on(catalog, doubts)) return;
+  attempt(progress_until(stop));
+  return false;
+}
 
-  relink_recodings(context_.catalog, salvage_, findings,
-                   std::bind_front(&Reinstatement::check_turn, &catalog));
+// It shows at most one line in each upkeep period.
+Progress Recovery::progress_until(const std::stop_token& stop) const {
+  const auto shown_at = std::make_shared<Clock::time_point>(Clock::now());
+  return [this, stop, shown_at](const std::string& text) {
+    if (stop.stop_requested()) fail(Fault::kRetry, "the node is stopping");
+    if (Clock::now() - *shown_at < context_.options.upkeep_period) return;
+    context_.catalog.transact([&](Transaction& transaction) {
+      edit_restore(transaction, [&](Restore& restore) {
+        return std::exchange(*restore.mutable_progress(), text) != text;
+      });
+    });
+    *shown_at = Clock::now();
+  };
+}
+
+void Recovery::check_turn(Transaction& transaction) const {
+  if (get_recovery(transaction).restore().recoverer() != recoverer_)
+    fail(Fault::kRetry, "another node has taken the recovery over");
+}
+
+void Recovery::edit(const std::function<bool(Restore&)>& change) const {
+  context_.catalog.transact([&](Transaction& transaction) {
+    check_turn(transaction);
+    edit_restore(transaction, change);
+  });
+}
+
+cluster::Findings Recovery::survey(const Progress& progress) const {
+  return salvage_.survey(
+      [&](size_t volumes) { progress(std::format("listing the disks: {} volumes so far", volumes)); });
+}
+
+void Recovery::attempt(const Progress& progress) {
+  const auto start = Clock::now();
+  cluster::Findings findings = survey(progress);
+  next_attempt_ = Clock::now() + std::min<Duration>(kRest * (Clock::now() - start), 1min);
+  if (!has_witnesses(findings)) return;
+
+  const auto in_turn = std::bind_front(&Recovery::check_turn, this);
+  Reinstatement catalog(context_, salvage_, findings, in_turn, progress);
+  relink_recodings(context_.catalog, salvage_, findings, in_turn);
+  salvage_.reseat(findings, in_turn);
+  catalog.read_unread();
   const Evidence evidence(findings, epoch_of(context_.catalog.view()));
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
   datasets.insert_range(evidence.steps | std::views::keys);
   std::list<Replay> replays;
+  std::vector<std::string> doubts;
   for (const std::string& dataset : datasets)
     doubts.append_range(replays.emplace_back(context_, findings, evidence, catalog, dataset).save_facts());
-  if (!may_go_on(catalog, doubts)) return;
-  for (Replay& replay : replays) replay.save_last_batches(findings.absent.empty());
-  save_tags(catalog, evidence);
-  finish(catalog, evidence.last_epoch + 1);
+  if (!may_go_on(doubts)) return;
+  for (Replay& replay : replays) replay.save_last_batches();
+  if (may_go_on(save_tags(catalog, evidence))) finish(catalog, findings, evidence.last_epoch + 1);
 }
 
-// True if an administrator has agreed to each doubt. It shows the others, once they have stood for a while.
-bool Recovery::may_go_on(const Reinstatement& catalog, const std::vector<std::string>& doubts) {
-  if (std::exchange(doubts_, doubts) != doubts) doubts_since_ = Clock::now();
-  const bool lasting = Clock::now() - doubts_since_ > kShowDoubtsAfter * context_.options.upkeep_period;
-  std::vector<std::string> open;
+// Writes have gone on, so the datasets' history stays. But all that it names becomes readable, if it is
+// there.
+void Recovery::hear_late_witnesses(const Progress& progress) {
+  const auto lineage = last_restore(context_.catalog.view());
+  if (!lineage || lineage->restore().late() == 0 || !salvage_.is_first_node()) return;
+  const auto unchanged = [&](Transaction& transaction) {
+    edit_restore(transaction, [&](const Restore& restore) {
+      if (restore.late() != lineage->restore().late()) fail(Fault::kRetry, "more disks have turned up");
+      return false;
+    });
+  };
+  cluster::Findings findings = survey(progress);
+  // Any other may belong to a recoding that is under way.
+  std::erase_if(findings.maps, [&](const auto& map) {
+    cluster::Stripes stripes;
+    check(stripes.ParseFromString(map.second), "a map with a sound checksum can be parsed");
+    const auto volume = cluster::find_volume(context_.catalog.view(), stripes.volume());
+    return !volume || !volume->code_unknown();
+  });
+  relink_recodings(context_.catalog, salvage_, findings, unchanged);
+  salvage_.reseat(findings, unchanged);
+  Reinstatement catalog(context_, salvage_, findings, unchanged, progress);
+  catalog.read_unread();
   catalog.transact([&](Transaction& transaction) {
-    proto::Lineage lineage = get_recovery(transaction);
-    proto::Lineage::Restore& restore = *lineage.mutable_restore();
+    edit_restore(transaction, [&](Restore& restore) {
+      // Whatever this survey has missed is still owed.
+      restore.clear_unheard();
+      note_unheard(restore, findings);
+      restore.clear_late();
+      return true;
+    });
+  });
+  spdlog::info("the disks that turned up after the recovery have been read");
+}
+
+// Doubts about witnesses are shown once they have stood for a while.
+bool Recovery::has_witnesses(const cluster::Findings& findings) {
+  const bool written_off =
+      findings.is_complete() && last_restore(context_.catalog.view())->restore().after_declaration();
+  const auto unheard = written_off ? std::vector<std::string>() : doubts_about_witnesses(findings);
+  if (std::exchange(unheard_, unheard) != unheard) {
+    unheard_since_ = Clock::now();
+    edit([](Restore& restore) {
+      const bool shown = !restore.doubts().empty();
+      restore.clear_doubts();
+      return shown;
+    });
+  }
+  return may_go_on(unheard,
+                   Clock::now() - unheard_since_ > kShowDoubtsAfter * context_.options.upkeep_period);
+}
+
+// True if an administrator has agreed to each doubt. Otherwise it `shows` the others.
+bool Recovery::may_go_on(const std::vector<std::string>& doubts, bool shows) const {
+  std::vector<std::string> open;
+  edit([&](Restore& restore) {
     open = doubts;
     std::erase_if(open, [&](const std::string& doubt) {
       return std::ranges::contains(restore.doubts_agreed(), doubt);
     });
-    std::vector<std::string> shown = open;
-    std::erase_if(shown, [&](const std::string& doubt) {
-      return !lasting && !std::ranges::contains(restore.doubts(), doubt);
-    });
-    if (std::ranges::equal(shown, restore.doubts())) return;
-    restore.mutable_doubts()->Assign(shown.begin(), shown.end());
-    put_recovery(transaction, std::move(lineage));
+    if (open.empty() || !shows || std::ranges::equal(open, restore.doubts())) return false;
+    restore.mutable_doubts()->Assign(open.begin(), open.end());
+    return true;
   });
   return open.empty();
 }
 
-void Recovery::save_tags(const Reinstatement& catalog, const Evidence& evidence) {
+// Returns a doubt for each that can't come back.
+std::vector<std::string> Recovery::save_tags(const Reinstatement& catalog, const Evidence& evidence) {
+  std::set<std::string> doubts;
   for (const pb::Note::NamedTag& named : evidence.tags) {
     const std::string key = key::tags(named.dataset()) + named.name();
     if (context_.catalog.view().find(key) != nullptr) continue;
@@ -119,23 +222,36 @@ void Recovery::save_tags(const Reinstatement& catalog, const Evidence& evidence)
       tag.set_snapshot(named.snapshot());
       transaction.put(key, std::move(tag));
     });
+    if (context_.catalog.view().find(key) != nullptr) continue;
+    doubts.insert(
+        std::format("dataset '{}': the snapshot of the tag '{}' has not come back; the tag would be dropped",
+                    named.dataset(), named.name()));
   }
+  return {std::from_range, doubts};
 }
 
 // The notes that it read are not in the catalog, and will be deleted. So it writes them anew.
-void Recovery::finish(const Reinstatement& catalog, uint32_t epoch) {
-  const auto edit = [&](const std::function<void(proto::Lineage&)>& change) {
-    catalog.transact([&](Transaction& transaction) {
-      proto::Lineage lineage = get_recovery(transaction);
-      change(lineage);
-      put_recovery(transaction, std::move(lineage));
-    });
-  };
-  edit([&](proto::Lineage& lineage) { lineage.set_epoch(epoch); });
+void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch) {
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
+  catalog.forget_lost_notes(datasets);
+  catalog.transact([&](Transaction& transaction) {
+    proto::Lineage lineage = get_recovery(transaction);
+    lineage.set_epoch(epoch);
+    lineage.mutable_restore()->clear_doubts();
+    lineage.mutable_restore()->set_progress("writing new notes");
+    put_recovery(transaction, std::move(lineage));
+  });
   for (const std::string& dataset : datasets) note_changes(context_, dataset);
   keep_note(context_, describe_restart(context_));
-  edit([](proto::Lineage& lineage) { lineage.mutable_restore()->set_recovered(true); });
+  edit([&](Restore& restore) {
+    restore.set_recovered(true);
+    if (!restore.doubts_agreed().empty()) {
+      restore.clear_all_nodes_agreed();
+      restore.clear_nodes_agreed();
+    }
+    note_unheard(restore, findings);
+    return true;
+  });
   spdlog::info("the restored catalog has recovered what the disks hold");
 }
 

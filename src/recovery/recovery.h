@@ -1,12 +1,14 @@
 #pragma once
 
+#include "catalog.pb.h"
 #include "recovery/evidence.h"
 #include "recovery/reinstatement.h"
 
 namespace corrow::dataset {
 
 // After a restore, puts back in the catalog what the disks hold beyond the backup. It falls to the first node
-// that is up, and any other may start over. See docs/formats/notes.md.
+// that is up, and any other may start over. Disks that it had to do without are read when they turn up. See
+// docs/formats/notes.md.
 class Recovery {
  public:
   Recovery(Context& context, const cluster::Salvage& salvage) : context_(context), salvage_(salvage) {}
@@ -15,17 +17,27 @@ class Recovery {
   bool upkeep(const std::stop_token& stop);
 
  private:
-  void attempt(const std::stop_token& stop);
-  bool may_go_on(const Reinstatement& catalog, const std::vector<std::string>& doubts);
-  void save_tags(const Reinstatement& catalog, const Evidence& evidence);
-  void finish(const Reinstatement& catalog, uint32_t epoch);
+  void attempt(const Progress& progress);
+  void hear_late_witnesses(const Progress& progress);
+  cluster::Findings survey(const Progress& progress) const;
+  Progress progress_until(const std::stop_token& stop) const;
+  void check_turn(Transaction& transaction) const;
+  void edit(const std::function<bool(proto::Lineage::Restore&)>& change) const;
+  bool has_witnesses(const cluster::Findings& findings);
+  bool may_go_on(const std::vector<std::string>& doubts, bool shows = true) const;
+  std::vector<std::string> save_tags(const Reinstatement& catalog, const Evidence& evidence);
+  void finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch);
 
   Context& context_;
   const cluster::Salvage& salvage_;
   const uint64_t recoverer_ = random_id();
   Clock::time_point next_attempt_;
-  std::vector<std::string> doubts_;
-  Clock::time_point doubts_since_;
+  std::vector<std::string> unheard_;  // The doubts about witnesses, as of the last try.
+  Clock::time_point unheard_since_;
+  // Apart from the upkeep, which goes on meanwhile.
+  std::jthread late_ =
+      run_periodically("late witnesses", context_.options.upkeep_period,
+                       [this](const std::stop_token& stop) { hear_late_witnesses(progress_until(stop)); });
 };
 
 }  // namespace corrow::dataset

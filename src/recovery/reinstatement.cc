@@ -3,18 +3,49 @@
 #include <algorithm>
 #include <ranges>
 
-#include "catalog/restore.h"
 #include "live/compaction.h"
 #include "live/live_steps.h"
 #include "snapshots/losses.h"
+#include "volumes/volume.h"
 #include "writing/notes.h"
 #include "writing/writing.h"
 
 namespace corrow::dataset {
 namespace {
 
-// Well within what the catalog takes in one commit.
-constexpr size_t kKeysInCommit = Kv::kMaxOperations / 8;
+constexpr size_t kRunsAtOnce = 1024;
+constexpr unsigned kParallelReads = 16;
+// The records that come with a run's segments, or with a change.
+constexpr size_t kKeysBesides = 4;
+
+// Joins small steps, in order, into as few commits as the catalog takes.
+class Commits {
+ public:
+  Commits(const Reinstatement& catalog, size_t most_keys) : catalog_(catalog), most_keys_(most_keys) {}
+
+  // `step` writes about so many keys and bytes. It may run as late as flush().
+  void add(size_t keys, size_t bytes, std::function<void(Transaction&)> step) {
+    keys += bytes / (Kv::kMaxCommitBytes / Kv::kMaxOperations);
+    if (keys_ + keys > most_keys_) flush();
+    keys_ += keys;
+    steps_.push_back(std::move(step));
+  }
+
+  void flush() {
+    if (steps_.empty()) return;
+    catalog_.transact([&](Transaction& transaction) {
+      for (const auto& step : steps_) step(transaction);
+    });
+    steps_.clear();
+    keys_ = 0;
+  }
+
+ private:
+  const Reinstatement& catalog_;
+  const size_t most_keys_;
+  size_t keys_ = 0;
+  std::vector<std::function<void(Transaction&)>> steps_;
+};
 
 // Segments that give way to others, which start at the same row.
 struct Swap {
@@ -23,11 +54,12 @@ struct Swap {
 };
 
 // Each swap leaves the saved segments without a gap or an overlap. There is at least one.
-std::vector<Swap> plan_swaps(std::span<const pb::Segment> saved, std::span<const pb::Segment> wanted) {
+std::vector<Swap> plan_swaps(std::span<const pb::Segment> saved, std::span<const pb::Segment> wanted,
+                             size_t most_keys) {
   std::vector<Swap> swaps(1);
   while (!saved.empty() || !wanted.empty()) {
     const bool level = !wanted.empty() && (saved.empty() || saved[0].first_row() == wanted[0].first_row());
-    if (level && swaps.back().out.size() + swaps.back().in.size() >= kKeysInCommit) swaps.emplace_back();
+    if (level && swaps.back().out.size() + swaps.back().in.size() >= most_keys) swaps.emplace_back();
     const bool takes_saved =
         !saved.empty() && (wanted.empty() || saved[0].first_row() <= wanted[0].first_row());
     const bool takes_wanted = level || !takes_saved;
@@ -59,88 +91,178 @@ void put_once_live(Transaction& transaction, const std::string& dataset, Version
   put_live_version(transaction, dataset, id, std::move(version));
 }
 
-}  // namespace
-
-void Reinstatement::check_turn(Transaction& transaction) const {
-  if (get_recovery(transaction).restore().recoverer() != recoverer_)
-    fail(Fault::kRetry, "another node has taken the recovery over");
+void put_swap(Transaction& transaction, const RunState& run, const Swap& swap) {
+  for (const pb::Segment& segment : swap.out) {
+    transaction.erase(key::segment(run.id, segment.first_row()));
+    // One beyond the rows is left from a try that was cut short, and may be wanted again.
+    if (segment.first_row() < run.version.rows())
+      release_object(transaction, object_of(from_record(segment)));
+  }
+  for (const pb::Segment& segment : swap.in)
+    transaction.put(key::segment(run.id, segment.first_row()), segment);
 }
+
+void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step) {
+  if (transaction.get<pb::Change>(key::change(dataset, step.revision()))) return;
+  put_change(transaction, dataset, step.revision(), step.change());
+  // A load that was under way at the backup would be taken for abandoned, and its objects released.
+  const std::string key = key::staging(step.change().runs(0).write());
+  const auto staging = transaction.get<pb::Staging>(key);
+  if (!staging || staging->state() != pb::Staging::OPEN) return;
+  transaction.put(key,
+                  published(*staging, std::vector<pb::Change::Run>(std::from_range, step.change().runs())));
+}
+
+// The live index objects that were found on no disk, and that are no segments, no part of a load and no maps.
+std::set<ObjectId> lost_notes(const CatalogView& view, const cluster::Findings& findings) {
+  std::set<ObjectId> lost;
+  cluster::all_volumes(view)([&](uint64_t id, const cluster::VolumePtr& volume) {
+    if (cluster::tier_of(id) != cluster::kIndex) return;
+    for (const uint32_t number : numbers_in(live_objects(*volume))) {
+      if (!findings.has({id, number})) lost.insert({id, number});
+    }
+  });
+  if (lost.empty()) return lost;
+  view.scan<pb::Segment>(key::kSegments, [&](const std::string&, const auto& segment) {
+    lost.erase(object_of(from_record(*segment)));
+  });
+  view.scan<pb::Staged>(key::kStaged, [&](const std::string&, const auto& staged) {
+    for (const pb::Object& object : staged->objects()) lost.erase(from_record(object));
+  });
+  view.scan<cluster::Volume>(cluster::kRecodedPrefix, [&](const std::string&, const auto& volume) {
+    lost.erase({volume->recoding().map().volume(), volume->recoding().map().object()});
+  });
+  return lost;
+}
+
+}  // namespace
 
 void Reinstatement::transact(const std::function<void(Transaction&)>& body) const {
   context_.catalog.transact([&](Transaction& transaction) {
-    check_turn(transaction);
+    check_turn_(transaction);
     body(transaction);
   });
 }
 
 void Reinstatement::adopt(const std::set<ObjectId>& objects) const {
-  salvage_.adopt(findings_, objects, std::bind_front(&Reinstatement::check_turn, this));
+  if (!objects.empty()) salvage_.adopt(findings_, objects, check_turn_);
 }
 
 // What the disks lack is adopted too: reading it then fails, as for any data that is lost.
-void Reinstatement::adopt_contents(VersionId id, std::span<const SegmentInfo> segments) const {
-  adopt({std::from_range, objects_of(segments)});
+void Reinstatement::adopt_contents(const Contents& contents) {
+  std::set<ObjectId> objects;
+  for (const auto& segments : contents | std::views::values) objects.insert_range(objects_of(segments));
+  adopt(objects);
+
+  Commits commits(*this, context_.options.keys_in_recovery_commit);
+  ThreadPool pool(kParallelReads);
+  std::vector<std::pair<VersionId, std::future<std::map<ObjectId, uint64_t>>>> reads;
+  for (const auto& [id, segments] : contents) {
+    for (const SegmentInfo& segment : segments) {
+      if (findings_.has(object_of(segment))) {
+        reads.emplace_back(id, pool.submit([&] { return records_by_pack(context_.reader, segment); }));
+      } else {
+        pb::Unread unread;
+        unread.set_write(id.write);
+        unread.set_run(id.run);
+        commits.add(1, 0,
+                    [id, unread](Transaction& transaction) { transaction.put(key::unread(id), unread); });
+      }
+    }
+  }
   std::set<ObjectId> packs;
-  for (const SegmentInfo& segment : segments) {
-    if (findings_.has(object_of(segment)))
-      packs.insert_range(records_by_pack(context_.reader, segment) | std::views::keys);
+  std::map<std::pair<uint64_t, uint64_t>, std::set<uint32_t>> uses;  // By write and volume.
+  for (auto& [id, read] : reads) {
+    for (const ObjectId& pack : read.get() | std::views::keys) {
+      packs.insert(pack);
+      uses[{id.write, pack.volume}].insert(id.run);
+    }
+    progress_(std::format("reading the index: {} segments so far", ++segments_read_));
   }
   adopt(packs);
-  const std::set<uint64_t> volumes(std::from_range, packs | std::views::transform(&ObjectId::volume));
-  for (const auto some : volumes | std::views::chunk(kKeysInCommit)) {
-    transact([&](Transaction& transaction) {
-      for (const uint64_t volume : some) put_use(transaction, id.write, volume, {id.run});
-    });
+  for (const auto& [use, runs] : uses) {
+    commits.add(1, runs.size() * sizeof(uint32_t),
+                [&](Transaction& transaction) { put_use(transaction, use.first, use.second, runs); });
   }
+  commits.flush();
 }
 
-void Reinstatement::put_run(const std::string& dataset, const RunState& run) const {
-  std::vector<pb::Segment> saved;
-  context_.catalog.view().scan<pb::Segment>(
-      key::segments(run.id), [&](const std::string&, const auto& segment) { saved.push_back(*segment); });
-  const std::vector<Swap> swaps = plan_swaps(saved, run.segments);
-  std::vector<SegmentInfo> added;
-  for (const Swap& swap : swaps) {
-    for (const pb::Segment& segment : swap.in) added.push_back(from_record(segment));
-  }
-  adopt_contents(run.id, added);
-  // The run's notes may be gone from the disks. The recovery ends by writing one that replaces them.
-  for (bool more = watermark_of(run.version).has_value(); more;) {
-    transact([&](Transaction& transaction) {
-      const std::vector<ObjectId> notes = some_run_notes(transaction.unguarded(), run.id);
-      drop_run_notes(transaction, run.id, notes);
-      more = !notes.empty();
-    });
-  }
-  for (const Swap& swap : swaps) {
-    transact([&](Transaction& transaction) {
-      for (const pb::Segment& segment : swap.out) {
-        transaction.erase(key::segment(run.id, segment.first_row()));
-        // One beyond the rows is left from a try that was cut short, and may be wanted again.
-        if (segment.first_row() < run.version.rows())
-          release_object(transaction, object_of(from_record(segment)));
-      }
-      for (const pb::Segment& segment : swap.in)
-        transaction.put(key::segment(run.id, segment.first_row()), segment);
-      if (watermark_of(run.version)) note_moved_rows(transaction, dataset, run.id, context_.options.self);
-      if (&swap != &swaps.back()) return;
-      if (run.version.has_live()) return put_once_live(transaction, dataset, run.id, run.version);
-      transaction.put(key::version(run.id), run.version);
-    });
-  }
-}
-
-void Reinstatement::put_step(const std::string& dataset, const pb::Note::Step& step) const {
-  transact([&](Transaction& transaction) {
-    if (transaction.get<pb::Change>(key::change(dataset, step.revision()))) return;
-    put_change(transaction, dataset, step.revision(), step.change());
-    // A load that was under way at the backup would be taken for abandoned, and its objects released.
-    const std::string key = key::staging(step.change().runs(0).write());
-    const auto staging = transaction.get<pb::Staging>(key);
-    if (!staging || staging->state() != pb::Staging::OPEN) return;
-    transaction.put(key,
-                    published(*staging, std::vector<pb::Change::Run>(std::from_range, step.change().runs())));
+void Reinstatement::read_unread() {
+  std::vector<VersionId> ids;
+  context_.catalog.view().scan<pb::Unread>(key::kUnread, [&](const std::string&, const auto& unread) {
+    ids.push_back({unread->write(), unread->run()});
   });
+  const auto is_found = [&](const SegmentInfo& segment) { return findings_.has(object_of(segment)); };
+  for (const VersionId id : ids) {
+    const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), id);
+    if (std::ranges::none_of(segments, is_found)) continue;
+    adopt_contents({{id, segments}});
+    if (std::ranges::all_of(segments, is_found))
+      transact([&](Transaction& transaction) { transaction.erase(key::unread(id)); });
+  }
+}
+
+// They may be gone from the disks. The recovery ends by writing one that replaces them.
+void Reinstatement::drop_notes(VersionId id) const {
+  while (!some_run_notes(context_.catalog.view(), id).empty()) {
+    transact([&](Transaction& transaction) {
+      drop_run_notes(transaction, id, some_run_notes(transaction.unguarded(), id));
+    });
+  }
+}
+
+void Reinstatement::put_runs(const std::string& dataset, std::span<const RunState> runs) {
+  const size_t most_keys = context_.options.keys_in_recovery_commit;
+  for (const auto some : runs | std::views::chunk(kRunsAtOnce)) {
+    std::map<VersionId, std::vector<Swap>> swaps;
+    Contents added;
+    for (const RunState& run : some) {
+      std::vector<pb::Segment> saved;
+      context_.catalog.view().scan<pb::Segment>(
+          key::segments(run.id), [&](const std::string&, const auto& segment) { saved.push_back(*segment); });
+      for (const Swap& swap : swaps[run.id] = plan_swaps(saved, run.segments, most_keys)) {
+        for (const pb::Segment& segment : swap.in) added[run.id].push_back(from_record(segment));
+      }
+    }
+    adopt_contents(added);
+    Commits commits(*this, most_keys);
+    for (const RunState& run : some) {
+      drop_notes(run.id);
+      for (const Swap& swap : swaps[run.id]) {
+        const bool last = &swap == &swaps[run.id].back();
+        const size_t keys = 2 * swap.out.size() + swap.in.size() + kKeysBesides;
+        commits.add(keys, last ? run.version.ByteSizeLong() : 0, [&, last](Transaction& transaction) {
+          put_swap(transaction, run, swap);
+          if (watermark_of(run.version)) note_moved_rows(transaction, dataset, run.id, context_.options.self);
+          if (!last) return;
+          if (run.version.has_live()) return put_once_live(transaction, dataset, run.id, run.version);
+          transaction.put(key::version(run.id), run.version);
+        });
+      }
+    }
+    commits.flush();
+  }
+}
+
+void Reinstatement::put_steps(const std::string& dataset,
+                              std::span<const pb::Note::Step* const> steps) const {
+  Commits commits(*this, context_.options.keys_in_recovery_commit);
+  for (const pb::Note::Step* step : steps) {
+    commits.add(kKeysBesides, step->ByteSizeLong(),
+                [&dataset, step](Transaction& transaction) { put_step(transaction, dataset, *step); });
+  }
+  commits.flush();
+}
+
+void Reinstatement::forget_lost_notes(const std::set<std::string>& datasets) const {
+  const std::set<ObjectId> lost = lost_notes(context_.catalog.view(), findings_);
+  if (lost.empty()) return;
+  Commits commits(*this, context_.options.keys_in_recovery_commit);
+  for (const std::string& dataset : datasets)
+    commits.add(1, 0, [&](Transaction& transaction) { transaction.erase(key::noted(dataset)); });
+  for (const ObjectId& note : lost)
+    commits.add(1, 0, [&](Transaction& transaction) { release_object(transaction, note); });
+  commits.flush();
 }
 
 }  // namespace corrow::dataset

@@ -12,34 +12,52 @@ struct RunState {
   std::vector<pb::Segment> segments;
 };
 
+// Hears often what a recovery is doing, for a person to read. It may throw to end the try.
+using Progress = std::function<void(const std::string&)>;
+
 // Writes to the catalog for one try of a recovery. After each of its commits the catalog is as sound as a
-// later backup would be, so a try may end anywhere. Every step throws kRetry once another try has begun.
+// later backup would be, so a try may end anywhere.
 class Reinstatement {
  public:
-  // `recoverer` is the number that the catalog has for this try's process.
+  // `check_turn` begins every commit, and throws kRetry once this try may write no more.
   Reinstatement(Context& context, const cluster::Salvage& salvage, const cluster::Findings& findings,
-                uint64_t recoverer)
-      : context_(context), salvage_(salvage), findings_(findings), recoverer_(recoverer) {}
+                cluster::Salvage::Precondition check_turn, Progress progress)
+      : context_(context),
+        salvage_(salvage),
+        findings_(findings),
+        check_turn_(std::move(check_turn)),
+        progress_(std::move(progress)) {}
 
-  void check_turn(Transaction& transaction) const;
   void transact(const std::function<void(Transaction&)>& body) const;
 
   // Makes the segments readable.
   void adopt(const std::set<ObjectId>& objects) const;
 
-  // Saves the version, with the objects that it needs. It has at least the rows that the catalog has of it.
-  void put_run(const std::string& dataset, const RunState& run) const;
+  // Adopts the packs of the segments that an earlier try or recovery could not find, and that this one has.
+  void read_unread();
 
-  // Its runs are saved, and it follows the dataset's latest change.
-  void put_step(const std::string& dataset, const pb::Note::Step& step) const;
+  // Saves the versions, with the objects that they need. Each has at least the rows that the catalog has of
+  // it.
+  void put_runs(const std::string& dataset, std::span<const RunState> runs);
+
+  // Their runs are saved, and they follow the dataset's latest change.
+  void put_steps(const std::string& dataset, std::span<const pb::Note::Step* const> steps) const;
+
+  // Releases the notes that the backup has and the disks have not. Every change then needs a new one.
+  void forget_lost_notes(const std::set<std::string>& datasets) const;
 
  private:
-  void adopt_contents(VersionId id, std::span<const SegmentInfo> segments) const;
+  using Contents = std::map<VersionId, std::vector<SegmentInfo>>;
+
+  void adopt_contents(const Contents& contents);
+  void drop_notes(VersionId id) const;
 
   Context& context_;
   const cluster::Salvage& salvage_;
   const cluster::Findings& findings_;
-  const uint64_t recoverer_;
+  const cluster::Salvage::Precondition check_turn_;
+  const Progress progress_;
+  size_t segments_read_ = 0;
 };
 
 }  // namespace corrow::dataset

@@ -14,6 +14,9 @@
 namespace corrow::dataset {
 namespace {
 
+// Their changes follow them into the catalog once this many runs are gathered.
+constexpr size_t kRunsAtOnce = 1024;
+
 // It was live, and has been compacted. Nodes rely on its segments staying as they are.
 bool is_final(const CatalogView& view, VersionId id) {
   const auto saved = view.get<pb::Version>(key::version(id));
@@ -70,9 +73,9 @@ std::optional<RunState> Replay::best_state(VersionId id) {
   return RunState{id, *std::move(best), *std::move(segments)};
 }
 
-// False if the notes do not describe all its runs.
-bool Replay::save_step(const pb::Note::Step& step) {
-  std::vector<RunState> runs;
+// False, with nothing added, if the notes do not describe all its runs.
+bool Replay::gather_runs(const pb::Note::Step& step, std::map<VersionId, RunState>& runs) {
+  std::map<VersionId, RunState> own;
   for (const pb::Change::Run& run : step.change().runs()) {
     const VersionId id{run.write(), run.run()};
     if (run.version() == 0 || is_final(context_.catalog.view(), id)) continue;
@@ -81,46 +84,74 @@ bool Replay::save_step(const pb::Note::Step& step) {
     if (!state ||
         (run.has_span() && state->version.has_live() && watermark_of(state->version) != run.span().end()))
       return false;
-    runs.push_back(*std::move(state));
+    own.emplace(id, *std::move(state));
   }
-  for (const RunState& run : runs) catalog_.put_run(dataset_, run);
-  catalog_.put_step(dataset_, step);
+  runs.merge(own);
   return true;
 }
 
 void Replay::save_steps() {
   if (!evidence_.steps.contains(dataset_)) return;
+  std::vector<uint64_t> secrets{0};  // By revision, saved or gathered.
+  context_.catalog.view().scan<pb::Change>(
+      key::changes(dataset_),
+      [&](const std::string&, const auto& change) { secrets.push_back(change->secret()); });
+  std::map<VersionId, RunState> runs;
+  std::vector<const pb::Note::Step*> steps;
+  const auto save = [&] {
+    catalog_.put_runs(dataset_, std::vector(std::from_range, std::exchange(runs, {}) | std::views::values));
+    catalog_.put_steps(dataset_, std::exchange(steps, {}));
+  };
   for (const auto& [revision, step] : evidence_.steps.at(dataset_)) {
-    const auto saved = context_.catalog.view().read<pb::Change>(key::change(dataset_, revision));
-    if (saved && saved->secret() == step.change().secret()) continue;
-    const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
-    if (revision == table->revision + 1 && step.parent() == table->secret && save_step(step)) continue;
-    doubts_.insert(
-        std::format("the disks show changes of its runs up to number {}, which do not follow from what the "
-                    "catalog has; it would "
-                    "end at change {}",
-                    evidence_.steps.at(dataset_).rbegin()->first, table->revision));
-    return;
+    if (revision < secrets.size() && secrets[revision] == step.change().secret()) continue;
+    if (revision != secrets.size() || step.parent() != secrets.back() || !gather_runs(step, runs)) {
+      doubts_.insert(
+          std::format("the disks show changes of its runs up to number {}, which do not follow from what the "
+                      "catalog has; it would end at change {}",
+                      evidence_.steps.at(dataset_).rbegin()->first, secrets.size() - 1));
+      break;
+    }
+    secrets.push_back(step.change().secret());
+    steps.push_back(&step);
+    if (runs.size() >= kRunsAtOnce) save();
   }
+  save();
+}
+
+// Runs may have been compacted without any change of the table, also in the history of an earlier restore.
+void Replay::save_compactions() {
+  std::set<VersionId> moved;
+  context_.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
+    if (job->dataset() == dataset_) moved.insert({job->write(), job->run()});
+  });
+  const auto is_found = [&](const SegmentInfo& segment) { return findings_.has(object_of(segment)); };
+  for (const auto& [id, run] : evidence_.runs) {
+    const CatalogView view = context_.catalog.view();
+    if (run.dataset == dataset_ && is_final(view, id) &&
+        !std::ranges::all_of(segments_of(view, id), is_found))
+      moved.insert(id);
+  }
+  std::vector<RunState> runs;
+  for (const VersionId id : moved) {
+    if (auto state = best_state(id)) runs.push_back(*std::move(state));
+  }
+  catalog_.put_runs(dataset_, runs);
 }
 
 std::vector<std::string> Replay::save_facts() {
-  // Runs may have been compacted without any change of the table.
-  std::vector<VersionId> untidy;
-  context_.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
-    if (job->dataset() == dataset_) untidy.push_back({job->write(), job->run()});
-  });
-  for (const VersionId id : untidy) {
-    if (const auto state = best_state(id)) catalog_.put_run(dataset_, *state);
-  }
+  save_compactions();
   save_steps();
   const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
   if (table->live) live_ = best_state(table->live->id);
   if (live_) {
-    catalog_.put_run(dataset_, *live_);
+    catalog_.put_runs(dataset_, {&*live_, 1});
     last_ = find_last_batches(live_->version, evidence_of(live_->id), table->watermark);
     if (!last_.doubt.empty())
       doubts_.insert(std::format("in its live run {}, {}", live_->id.run, last_.doubt));
+  } else if (table->live) {
+    doubts_.insert(std::format(
+        "the segments of its live run {} do not fit together; the run would stay as in this backup",
+        table->live->id.run));
   }
   return {std::from_range, doubts_ | std::views::transform([&](const std::string& doubt) {
                              return std::format("dataset '{}': {}", dataset_, doubt);
@@ -139,9 +170,11 @@ bool Replay::has_new_numbers(const RunState& run, const FoundBatch& batch) const
     append_to(rows, read_rows_in_bulk(context_.reader, segment, 0, segment.rows));
   std::vector<SegmentInfo> before;
   for (const pb::Segment& segment : run.segments) before.push_back(from_record(segment));
+  const auto is_found = [&](const SegmentInfo& segment) { return findings_.has(object_of(segment)); };
   try {
     catalog_.adopt({std::from_range, objects_of(before)});
-    if (!EventNumbers(rows).find_any(context_.reader, before)) return true;
+    if (std::ranges::all_of(before, is_found) && !EventNumbers(rows).find_any(context_.reader, before))
+      return true;
   } catch (const Error& error) {
     if (error.fault() != Fault::kInput) throw;
   }
@@ -151,22 +184,24 @@ bool Replay::has_new_numbers(const RunState& run, const FoundBatch& batch) const
   return false;
 }
 
-void Replay::save_last_batches(bool all_heard) {
+void Replay::save_last_batches() {
   if (!live_) return;
   RunState run = *live_;
   // From the first batch that may not be the very try that was committed, snapshots get other ids.
   std::optional<uint64_t> stand_in;
-  for (const auto& [batch, only_try] : last_.batches) {
-    if (!has_new_numbers(run, *batch)) break;
-    if (!stand_in && !(only_try && all_heard)) stand_in = random_id();
+  for (const auto& [batch, only_try, confirmed] : last_.batches) {
+    if (!confirmed && !has_new_numbers(run, *batch)) break;
+    const bool none_unseen =
+        findings_.is_complete() || (confirmed && batch->label.added().tries_digest() != 0);
+    if (!stand_in && !(only_try && none_unseen)) stand_in = random_id();
     for (const auto& [first_row, segment] : batch->segments)
       run.segments.push_back(to_record(segment, run.version.rows() + first_row));
     add_batch(run.version, batch->label, stand_in.value_or(batch->label.process()));
   }
   // The writer's next batch must not vouch for the time of batches that were given up.
-  if (!all_heard || !doubts_.empty())
+  if (!findings_.is_complete() || !doubts_.empty())
     run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());
-  catalog_.put_run(dataset_, run);
+  catalog_.put_runs(dataset_, {&run, 1});
 }
 
 }  // namespace corrow::dataset

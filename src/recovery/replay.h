@@ -9,7 +9,7 @@ namespace corrow::dataset {
 class Replay {
  public:
   Replay(Context& context, const cluster::Findings& findings, const Evidence& evidence,
-         const Reinstatement& catalog, std::string dataset)
+         Reinstatement& catalog, std::string dataset)
       : context_(context),
         findings_(findings),
         evidence_(evidence),
@@ -19,21 +19,22 @@ class Replay {
   // Saves all that is known to have been committed. Returns what would be given up, for a person to read.
   std::vector<std::string> save_facts();
 
-  // Then saves the live run's last batches. `all_heard` says that every node's disk was listed.
-  void save_last_batches(bool all_heard);
+  // Then saves the live run's last batches.
+  void save_last_batches();
 
  private:
   const RunEvidence& evidence_of(VersionId id) const;
   bool has_rival(const CatalogView& view, VersionId id) const;
   std::optional<RunState> best_state(VersionId id);
-  bool save_step(const pb::Note::Step& step);
+  bool gather_runs(const pb::Note::Step& step, std::map<VersionId, RunState>& runs);
+  void save_compactions();
   void save_steps();
   bool has_new_numbers(const RunState& run, const FoundBatch& batch) const;
 
   Context& context_;
   const cluster::Findings& findings_;
   const Evidence& evidence_;
-  const Reinstatement& catalog_;
+  Reinstatement& catalog_;
   const std::string dataset_;
 
   std::set<std::string> doubts_;

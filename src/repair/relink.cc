@@ -28,6 +28,7 @@ void put_relinked(Transaction& transaction, const Stripes& stripes, const Recodi
   }
   release_stripes(transaction, volume);
   volume.set_data_fragments(1);
+  volume.clear_code_unknown();
   volume.set_sealed(true);
   *volume.mutable_committed() = volume.committed() | stripes.objects();
   *volume.mutable_recoding() = recoding;

@@ -6,6 +6,8 @@
 #include "base/plain.h"
 #include "base/text.h"
 #include "membership/calls.h"
+#include "repair/pack_code.h"
+#include "volumes/holder.h"
 #include "volumes/label.h"
 #include "volumes/pack.h"
 #include "volumes/stripe_map.h"
@@ -19,20 +21,32 @@ constexpr Duration kListTimeout = 60s;
 constexpr Duration kListFor = 2s;
 constexpr size_t kListingBytes = 1 << 20;
 constexpr size_t kVolumesAtOnce = 256;
-
-// 0 unless the pack has a head.
-uint32_t data_fragments_of(const FragmentFile& pack) {
-  PackHead head;
-  const std::span<char> bytes = room_in(std::span(&head, 1));
-  pack.read_blocks(0, bytes);
-  return checksum({bytes.data(), bytes.size()}) == PackHead::kResidue ? head.data_fragments : 0;
-}
+// Enough of each fragment that no wrong code fits by chance.
+constexpr uint32_t kSampleBytes = 256;
 
 NumberSet held_by(const Findings::Volume& found, NodeId node, uint32_t fragment) {
+  NumberSet held;
   for (const Findings::Holding& holding : found.holdings) {
-    if (holding.node == node && holding.fragment == fragment) return holding.objects;
+    if (holding.node == node && holding.fragment == fragment) held = held | holding.objects;
   }
-  return {};
+  return held;
+}
+
+uint32_t fragments_seen(const Findings::Volume& found) {
+  uint32_t count = 1;
+  for (const Findings::Holding& holding : found.holdings) count = std::max(count, holding.fragment + 1);
+  return count;
+}
+
+// An object of which the most holders have a fragment.
+uint32_t commonest_object(const Findings::Volume& found) {
+  std::vector<NumberSet> held(found.holdings.size());  // At i: those that over i of the holders so far have.
+  for (const Findings::Holding& holding : found.holdings) {
+    for (size_t i = held.size() - 1; i > 0; --i) held[i] = held[i] | (held[i - 1] & holding.objects);
+    held[0] = held[0] | holding.objects;
+  }
+  while (is_empty(held.back())) held.pop_back();
+  return held.back().bounds(0);
 }
 
 // The node outside the volume that has the most of `wanted` for the slot, and more than `least`.
@@ -49,29 +63,39 @@ std::optional<NodeId> best_holder(const Findings::Volume& found, const Volume& v
   return best;
 }
 
-// Slots that no disk has anything for go to any other nodes.
-Volume make_volume(const Findings::Volume& found, uint64_t id, const NumberSet& wanted, uint32_t parity,
-                   std::span<const NodeId> nodes) {
+// Without its code a volume gets no parity, so that repair derives nothing from a guess.
+uint32_t width_of(const Findings::Volume& found, uint64_t id, uint32_t parity, size_t nodes) {
+  if (tier_of(id) == kIndex) return std::clamp<uint32_t>(found.holdings.size(), Code().width(), 1 + parity);
+  if (std::max(found.data_fragments, fragments_seen(found)) == 1) return Code().width();
+  if (found.data_fragments == 0) return fragments_seen(found);
+  return std::max(fragments_seen(found), std::min<uint32_t>(found.data_fragments + parity, nodes));
+}
+
+// It has no objects yet. A slot that no disk has anything for stays with its node in `before`, or goes to any
+// other.
+Volume make_volume(const Findings& findings, const Findings::Volume& found, uint64_t id,
+                   const NumberSet& wanted, uint32_t parity, const Volume& before = {}) {
   constexpr NodeId kVacant = ~NodeId{0};
+  std::vector<NodeId> nodes = findings.present;
+  std::ranges::rotate(nodes,
+                      nodes.begin() + static_cast<ptrdiff_t>(id / 2 % std::max<size_t>(nodes.size(), 1)));
+  nodes.append_range(findings.absent);
+  const auto width = std::max<size_t>(width_of(found, id, parity, nodes.size()), before.slots_size());
+  if (nodes.size() < width)
+    fail(Fault::kRetry, "a volume needs {} nodes, and there are {}", width, nodes.size());
+
   Volume volume;
-  volume.set_data_fragments(found.data_fragments);
-  uint32_t width = Code().width();
-  if (found.data_fragments > 1) {
-    width = found.data_fragments + parity;
-    for (const Findings::Holding& holding : found.holdings) width = std::max(width, holding.fragment + 1);
-  } else if (tier_of(id) == kIndex) {
-    width = std::clamp<uint32_t>(found.holdings.size(), width, 1 + parity);
-  }
-  for (uint32_t slot = 0; slot < width; ++slot) volume.add_slots()->set_node(kVacant);
+  volume.set_data_fragments(found.data_fragments > 0 ? found.data_fragments : fragments_seen(found));
+  volume.set_code_unknown(found.data_fragments == 0 && tier_of(id) == kRaw);
+  for (size_t slot = 0; slot < width; ++slot) volume.add_slots()->set_node(kVacant);
   for (auto [index, slot] : std::views::enumerate(*volume.mutable_slots()))
     slot.set_node(best_holder(found, volume, index, wanted, 0).value_or(kVacant));
-  if (nodes.size() < width)
-    fail(Fault::kRetry, "a volume needs {} nodes, and {} answer", width, nodes.size());
-  size_t next = id / 2;
+  const auto is_free = [&](NodeId node) { return !slot_of(volume, node); };
+  for (auto [slot, earlier] : std::views::zip(*volume.mutable_slots(), before.slots())) {
+    if (slot.node() == kVacant && is_free(earlier.node())) slot.set_node(earlier.node());
+  }
   for (Slot& slot : *volume.mutable_slots()) {
-    while (slot.node() == kVacant) {
-      if (const NodeId node = nodes[next++ % nodes.size()]; !slot_of(volume, node)) slot.set_node(node);
-    }
+    if (slot.node() == kVacant) slot.set_node(*std::ranges::find_if(nodes, is_free));
   }
   return volume;
 }
@@ -98,7 +122,7 @@ void add_objects(Volume& volume, const Findings::Volume& found, const NumberSet&
 bool Findings::has(ObjectId object) const {
   if (recoded.contains(object.volume)) return contains(recoded.at(object.volume), object.number);
   const auto volume = volumes.find(object.volume);
-  if (volume == volumes.end()) return false;
+  if (volume == volumes.end() || volume->second.data_fragments == 0) return false;
   std::set<uint32_t> fragments;
   for (const Holding& holding : volume->second.holdings) {
     if (contains(holding.objects, object.number)) fragments.insert(holding.fragment);
@@ -106,16 +130,25 @@ bool Findings::has(ObjectId object) const {
   return fragments.size() >= volume->second.data_fragments;
 }
 
+std::set<NodeId> Findings::lacking() const {
+  std::set<NodeId> nodes = with_new_disks;
+  nodes.insert_range(absent);
+  nodes.insert_range(unread | std::views::keys);
+  return nodes;
+}
+
+bool Findings::is_complete() const { return lacking().size() <= Code().parity; }
+
 void Salvage::serve() {
   context_.peers.serve(std::string(kListMethod), [this](const Bytes& request, const std::stop_token&) {
-    return list_disk(leading_number<uint64_t>(request)).SerializeAsString();
+    return list_disks(leading_number<uint64_t>(request)).SerializeAsString();
   });
 }
 
-void Salvage::list_volume(uint64_t volume, DiskListing& listing) const {
+void Salvage::list_volume(FragmentStore& store, uint64_t volume, DiskListing& listing) const {
   const VolumePtr record = context_.map.volume(volume);
   std::map<uint32_t, std::vector<FragmentId>> fragments;
-  for (const FragmentStore::Entry& entry : context_.store.list(volume)) {
+  for (const FragmentStore::Entry& entry : store.list(volume)) {
     if (entry.finished) fragments[entry.id.index].push_back(entry.id);
   }
   for (const auto& [fragment, ids] : fragments) {
@@ -127,14 +160,15 @@ void Salvage::list_volume(uint64_t volume, DiskListing& listing) const {
       try {
         if (tier_of(volume) == kIndex) {
           // A power cut may have torn it. A pack is synced before anything names it.
-          if (!(record && contains(record->committed(), id.object)) &&
-              !context_.store.verify(id, [](size_t) {}))
+          if (!(record && contains(record->committed(), id.object)) && !store.verify(id, [](size_t) {}))
             continue;
-          FragmentFile file = context_.store.open(id);
+          FragmentFile file = store.open(id);
           if (Bytes label = read_label(file); !label.empty())
             (*holding.mutable_labels())[id.object] = std::move(label);
         } else if (fragment == 0 && objects.empty()) {
-          holding.set_data_fragments(data_fragments_of(context_.store.open(id)));
+          Bytes head(sizeof(PackHead), '\0');
+          store.open(id).read_blocks(0, head);
+          holding.set_data_fragments(data_fragments_in_head(head));
         }
         objects.push_back(id.object);
       } catch (const Error& error) {
@@ -145,7 +179,8 @@ void Salvage::list_volume(uint64_t volume, DiskListing& listing) const {
   }
 }
 
-DiskListing Salvage::list_disk(uint64_t first_volume) const {
+DiskListing Salvage::list_disks(uint64_t first_volume) const {
+  const std::vector<Disks::Store> stores = context_.store.stores();
   const auto deadline = Clock::now() + kListFor;
   const std::set<uint64_t> volumes(std::from_range, context_.store.volumes());
   DiskListing listing;
@@ -154,8 +189,13 @@ DiskListing Salvage::list_disk(uint64_t first_volume) const {
       listing.set_next(*at);
       break;
     }
-    list_volume(*at, listing);
+    for (const Disks::Store& store : stores) list_volume(*store, *at, listing);
   }
+  for (const Disks::Report& disk : context_.store.report()) {
+    if (!disk.device) listing.add_unread(disk.folder);
+    if (disk.is_new) listing.set_has_new_disk(true);
+  }
+  if (stores != context_.store.stores()) fail(Fault::kMissing, "a disk came or went while it was listed");
   return listing;
 }
 
@@ -165,7 +205,32 @@ bool Salvage::is_first_node() const {
                               [&](const auto& node) { return node.second.up && node.first < context_.self; });
 }
 
-Findings Salvage::survey(const std::stop_token& stop) const {
+// `found` has what the heads of its first fragments say. Those of stripes may be heads of the packs within.
+uint32_t Salvage::find_code(uint64_t id, const Findings::Volume& found) const {
+  if (tier_of(id) == kIndex) return 1;
+  if (const VolumePtr record = context_.map.volume(id); record && !record->code_unknown())
+    return record->data_fragments();
+  if (found.data_fragments > 1) return found.data_fragments;
+  if (fragments_seen(found) == 1) return found.holdings.size() > 1 ? 1 : found.data_fragments;
+
+  const uint32_t object = commonest_object(found);
+  std::map<uint32_t, Bytes> starts;
+  for (const Findings::Holding& holding : found.holdings) {
+    if (!contains(holding.objects, object)) continue;
+    const Range range{
+        .id = {id, object, holding.fragment}, .length = kSampleBytes, .purpose = Range::kRepair};
+    const Reply reply =
+        context_.peers
+            .start_call(holding.node, kReadMethod, Bytes(bytes_of(std::span(&range, 1))), kListTimeout)
+            .get();
+    if (!reply) throw reply.error();
+    if (!reply->ends_with(bytes_of(std::span(&kUnreadable, 1))))
+      starts[holding.fragment] = reply->substr(0, kSampleBytes);
+  }
+  return infer_data_fragments(starts);
+}
+
+Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
   Calls calls(context_.peers);
   size_t asked = 0;
   const auto ask = [&](NodeId node, uint64_t first_volume) {
@@ -177,9 +242,8 @@ Findings Salvage::survey(const std::stop_token& stop) const {
     if (!member || !member->removed()) ask(node.id, 0);
   }
   Findings findings;
-  std::map<uint64_t, uint32_t> stated;
   while (asked > 0) {
-    if (stop.stop_requested()) fail(Fault::kRetry, "the node is stopping");
+    progress(findings.volumes.size());
     for (const Calls::Answer& answer : calls.wait(100ms)) {
       --asked;
       const auto node = static_cast<NodeId>(answer.tag);
@@ -188,11 +252,13 @@ Findings Salvage::survey(const std::stop_token& stop) const {
         findings.absent.push_back(node);
         continue;
       }
+      for (const std::string& folder : listing.unread()) findings.unread.emplace(node, folder);
+      if (listing.has_new_disk()) findings.with_new_disks.insert(node);
       for (const DiskListing::Holding& holding : listing.holdings()) {
+        if (is_empty(holding.objects())) continue;
         Findings::Volume& volume = findings.volumes[holding.volume()];
         volume.holdings.push_back({node, holding.fragment(), holding.objects()});
-        if (holding.fragment() > 0) volume.data_fragments = context_.options.raw_data_fragments;
-        if (holding.data_fragments() > 0) stated[holding.volume()] = holding.data_fragments();
+        volume.data_fragments = std::max(volume.data_fragments, holding.data_fragments());
         for (const auto& [number, label] : holding.labels()) {
           if (label.starts_with(kMapMark)) {
             findings.maps.try_emplace({holding.volume(), number}, label.substr(kMapMark.size()));
@@ -209,11 +275,8 @@ Findings Salvage::survey(const std::stop_token& stop) const {
     }
   }
   for (auto& [id, volume] : findings.volumes) {
-    if (const VolumePtr record = context_.map.volume(id)) {
-      volume.data_fragments = record->data_fragments();
-    } else if (stated.contains(id)) {
-      volume.data_fragments = stated[id];
-    }
+    progress(findings.volumes.size());
+    volume.data_fragments = find_code(id, volume);
   }
   std::ranges::sort(findings.present);
   std::ranges::sort(findings.absent);
@@ -221,7 +284,7 @@ Findings Salvage::survey(const std::stop_token& stop) const {
 }
 
 void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
-                    const std::function<void(Transaction&)>& precondition) const {
+                    const Precondition& precondition) const {
   std::map<uint64_t, std::vector<uint32_t>> numbers;
   for (const ObjectId& object : objects) numbers[object.volume].push_back(object.number);
   const Findings::Volume nothing;
@@ -235,11 +298,36 @@ void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
         if (is_empty(added)) continue;
         const Findings::Volume& found = findings.volumes.contains(id) ? findings.volumes.at(id) : nothing;
         Volume volume =
-            record ? *record
-                   : make_volume(found, id, added, context_.options.raw_parity_fragments, findings.present);
+            record ? *record : make_volume(findings, found, id, added, context_.options.raw_parity_fragments);
         add_objects(volume, found, added);
         transaction.put(volume_key(id), std::move(volume));
       }
+    });
+  }
+}
+
+void Salvage::reseat(const Findings& findings, const Precondition& precondition) const {
+  const auto roster = context_.map.roster();
+  for (const auto& [id, found] : findings.volumes) {
+    const auto gains = [&](const Volume& volume) {
+      if (!volume.sealed()) return false;
+      if (volume.code_unknown()) return true;
+      const auto is_found = [&](uint32_t number) { return findings.has({id, number}); };
+      return std::ranges::any_of(numbers_in(roster->stranded(volume)), is_found);
+    };
+    if (const VolumePtr volume = context_.map.volume(id); !volume || !gains(*volume)) continue;
+    context_.catalog.transact([&](Transaction& transaction) {
+      precondition(transaction);
+      edit_volume(transaction, id, [&](Volume& volume) {
+        if (!gains(volume)) return false;
+        const NumberSet live = live_objects(volume);
+        Volume fresh = make_volume(findings, found, id, live, context_.options.raw_parity_fragments, volume);
+        add_objects(fresh, found, live);
+        volume.set_data_fragments(fresh.data_fragments());
+        volume.set_code_unknown(fresh.code_unknown());
+        *volume.mutable_slots() = fresh.slots();
+        return true;
+      });
     });
   }
 }

@@ -152,12 +152,17 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
     return index == fragment_in_slot(volume, slot) && !extent.has_drafts &&
            is_empty(objects_in(extent) - live);
   });
+  // One of another slot may be the last of its kind.
+  const bool keeps_spares =
+      volume.code_unknown() || std::ranges::any_of(volume.slots(), [&](const Slot& each) {
+        return !is_empty(missing_objects(volume, each));
+      });
   uint64_t live_bytes = tidy ? context_.store.size(id) : 0;
   for (const FragmentStore::Entry& entry : tidy ? std::vector<FragmentEntry>() : context_.store.list(id)) {
     if (entry.finished && contains(live, entry.id.object)) {
       const bool own = entry.id.index == fragment_in_slot(volume, slot);
       if (own) live_bytes += entry.size;
-      if (own || is_former(volume, context_.self)) continue;
+      if (own || keeps_spares) continue;
     }
     const bool committed = contains(volume.committed(), entry.id.object);
     const Leftover leftover(entry.id, entry.finished, committed);

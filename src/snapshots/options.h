@@ -23,6 +23,8 @@ struct DatasetOptions {
   Duration upkeep_period = 500ms;
   // A load whose gateway gives no sign of life for this long is abandoned.
   Duration abandon_after = 10min;
+  // Roughly the most keys in one commit of a recovery: well within what the catalog takes.
+  size_t keys_in_recovery_commit = 512;
   // The time by most of the nodes' clocks. It may be slow, and throw kRetry.
   std::function<Nanos()> cluster_clock = wall_clock;
 };

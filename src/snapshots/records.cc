@@ -26,14 +26,17 @@ std::string recorded_pages(VersionId version) {
 std::string recorded_page(VersionId version, uint32_t first_interval) {
   return std::format("{}{:010}", recorded_pages(version), first_interval);
 }
-std::string segments(uint64_t write) { return std::format("segment/{:016x}/", write); }
+std::string segments(uint64_t write) { return std::format("{}{:016x}/", kSegments, write); }
 std::string segments(VersionId version) { return std::format("{}{}/", segments(version.write), version.run); }
 std::string segment(VersionId version, uint64_t first_row) {
   return std::format("{}{:014}", segments(version), first_row);
 }
+std::string unread(VersionId version) {
+  return std::format("{}{:016x}/{}", kUnread, version.write, version.run);
+}
 std::string untidy(VersionId version) { return std::format("{}{:016x}", kUntidy, version.write); }
 std::string staging(uint64_t write) { return std::format("{}{:016x}", kStagings, write); }
-std::string staged(uint64_t write) { return std::format("staged/{:016x}/", write); }
+std::string staged(uint64_t write) { return std::format("{}{:016x}/", kStaged, write); }
 std::string noted(std::string_view dataset) { return std::format("noted/{}", dataset); }
 std::string run_notes(VersionId version) {
   return std::format("note/{:016x}/{}/", version.write, version.run);

@@ -23,7 +23,10 @@ struct VersionId {
 namespace key {
 
 inline constexpr std::string_view kHeads = "dataset/";
+inline constexpr std::string_view kSegments = "segment/";
+inline constexpr std::string_view kStaged = "staged/";
 inline constexpr std::string_view kStagings = "staging/";
+inline constexpr std::string_view kUnread = "unread/";
 inline constexpr std::string_view kUntidy = "untidy/";
 inline constexpr std::string_view kVersions = "version/";
 
@@ -40,6 +43,7 @@ std::string recorded_page(VersionId version, uint32_t first_interval);
 std::string segments(uint64_t write);
 std::string segments(VersionId version);
 std::string segment(VersionId version, uint64_t first_row);
+std::string unread(VersionId version);
 std::string untidy(VersionId version);
 std::string staging(uint64_t write);
 std::string staged(uint64_t write);

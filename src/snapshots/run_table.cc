@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/restore.h"
+
 namespace corrow::dataset {
 namespace {
 
@@ -90,6 +92,7 @@ std::shared_ptr<const RunTable> RunTables::latest(const CatalogView& view, const
 }
 
 std::shared_ptr<const RunTable> RunTables::latest(Transaction& transaction, const std::string& dataset) {
+  require_recovered(transaction);
   transaction.get<pb::Head>(key::head(dataset));
   return latest(transaction.unguarded(), dataset);
 }

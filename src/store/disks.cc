@@ -158,6 +158,7 @@ std::vector<Disks::Report> Disks::report() const {
     reports.back().device = mount->place().device;
     reports.back().space = mount->space();
     reports.back().stored = mount->stored();
+    reports.back().is_new = mount->store().is_new();
     reports.back().volumes = homes[mount.get()];
   }
   return reports;

@@ -31,6 +31,7 @@ class Disks {
     FileSystem::Space space;
     uint64_t stored = 0;
     size_t volumes = 0;
+    bool is_new = false;
   };
 
   // Returns once each disk has answered, or a listed one has timed out. Throws kInput if `own` has another

@@ -36,6 +36,7 @@ FragmentStore::FragmentStore(FileSystem& files, const std::string& directory, co
            directory, name.substr(kOwnerPrefix.size()), owner);
     }
   }
+  new_ = !files_.locate(root_) || files_.locate(new_mark_);
   try {
     make_root();
     require_room(0);
@@ -46,7 +47,14 @@ FragmentStore::FragmentStore(FileSystem& files, const std::string& directory, co
   move_old_volumes();
 }
 
+void FragmentStore::note_caught_up() {
+  files_.remove(new_mark_);
+  sync(*files_.open_directory(root_));
+  new_ = false;
+}
+
 void FragmentStore::make_root() {
+  if (new_) files_.make_directory(new_mark_);
   files_.make_directory(folder_);
   for (const char* each : {"", "/..", "/../..", "/../../..", "/../../../.."})
     sync(*files_.open_directory(folder_ + each));

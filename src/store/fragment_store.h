@@ -58,6 +58,11 @@ class FragmentStore {
   // Notes what the extents hold and how far the scrub has come, for the next start. Throws kRetry.
   void save_summary();
 
+  // The disk was empty when it came into service, so what it lacks proves nothing. That outlasts a restart.
+  bool is_new() const { return new_; }
+  // Throws kRetry.
+  void note_caught_up();
+
   // Throws unless `bytes` more would fit.
   void require_room(uint64_t bytes);
   // Why the disk takes no writes, once one has failed.
@@ -85,9 +90,11 @@ class FragmentStore {
   FileSystem& files_;
   const std::string root_;
   const std::string folder_ = root_ + "/extents";
+  const std::string new_mark_ = root_ + "/new";
   const OnResize on_resize_;
   const Extent::Sync sync_ = [this](File& file) { sync(file); };
   std::atomic<bool> sync_failed_ = false;
+  std::atomic<bool> new_ = false;
   DiskQueue queue_;
 
   std::mutex naming_mutex_;  // Held while files are made or deleted, and taken first.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/plain.h"
+#include "catalog/restore.h"
 
 namespace corrow::cluster {
 namespace {
@@ -14,6 +15,20 @@ bool is_in_stripes(const Want& want) { return want.outcome == kUnreadable && is_
 
 [[noreturn]] void fail_as_gone(FragmentId id) {
   fail(Fault::kRetry, "object {} of volume {:016x} is no longer stored", id.object, id.volume);
+}
+
+[[noreturn]] void fail_as_unread(const Want& unread) {
+  const FragmentId& lost = unread.range.id;
+  if (contains(unread.volume->written_off(), lost.object)) {
+    fail(
+        Fault::kConflict,
+        "object {} of volume {:016x} was lost with its disks, and is written off; leave its run out, or have "
+        "that run reprocessed",
+        lost.object, lost.volume);
+  }
+  fail(Fault::kRetry,
+       "object {} of volume {:016x} is out of reach: too many of its holders are down or lack it",
+       lost.object, lost.volume);
 }
 
 // Keeps this node's copy of the last object open. Any copy will do, since the caller has the checksum.
@@ -76,14 +91,18 @@ void Reader::require_volumes(std::span<Want> wants) {
   const Want* unknown = find_volumes(wants);
   if (unknown) {
     state_.context.catalog.sync();
+    // Asked first, since the recovery may end in between.
+    const bool recovering = pending_recovery(state_.context.catalog.view()) != nullptr;
     unknown = find_volumes(wants);
+    if (unknown && recovering)
+      fail(Fault::kRetry, "the catalog was restored from a backup, and is still recovering these records");
   }
-  if (unknown || std::ranges::any_of(wants, [](const Want& want) {
-        return want.range.id.index >= want.volume->data_fragments();
-      })) {
-    fail(Fault::kInput,
-         "an address names nothing that this cluster stores; take addresses from its searches");
-  }
+  const auto beyond = std::ranges::find_if(wants, [](const Want& want) {
+    return !want.volume || want.range.id.index >= want.volume->data_fragments();
+  });
+  if (beyond == wants.end()) return;
+  if (!unknown && beyond->volume->code_unknown()) fail_as_unread(*beyond);
+  fail(Fault::kInput, "an address names nothing that this cluster stores; take addresses from its searches");
 }
 
 std::shared_ptr<const StripeMap> Reader::map_of(const Volume& recoded) {
@@ -152,18 +171,7 @@ void Reader::read_many(std::span<const Address> addresses, std::span<const std::
     }
     return;
   }
-  const Want& unread = *std::ranges::find(wants, kUnreadable, &Want::outcome);
-  const FragmentId& lost = unread.range.id;
-  if (contains(unread.volume->written_off(), lost.object)) {
-    fail(
-        Fault::kConflict,
-        "object {} of volume {:016x} was lost with its disks, and is written off; leave its run out, or have "
-        "that run reprocessed",
-        lost.object, lost.volume);
-  }
-  fail(Fault::kRetry,
-       "object {} of volume {:016x} is out of reach: too many of its holders are down or lack it",
-       lost.object, lost.volume);
+  fail_as_unread(*std::ranges::find(wants, kUnreadable, &Want::outcome));
 }
 
 std::unique_ptr<ByteSource> Reader::session() { return std::make_unique<Session>(*this, state_); }

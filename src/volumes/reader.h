@@ -24,7 +24,7 @@ class Reader : public ObjectReader {
  private:
   // Returns the first want, if any, that names nothing committed.
   const Want* find_volumes(std::span<Want> wants);
-  // Throws kInput.
+  // Throws kInput, or kRetry if a recovery may yet find them.
   void require_volumes(std::span<Want> wants);
   std::shared_ptr<const StripeMap> map_of(const Volume& recoded);
   // Turns those in recoded volumes into wants of their stripes. Returns the ones that it cut into pieces.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/restore.h"
+#include "membership/upgrade.h"
 #include "volumes/label.h"
 #include "writing/writing.h"
 
@@ -15,6 +16,11 @@ constexpr size_t kNoteBytes = 4 << 20;
 uint64_t noted_revision(const CatalogView& view, const std::string& dataset) {
   const auto noted = view.get<pb::Noted>(key::noted(dataset));
   return noted ? noted->revision() : 0;
+}
+
+bool owes_tags(const CatalogView& view, const std::string& dataset) {
+  const auto noted = view.get<pb::Noted>(key::noted(dataset));
+  return may_use(view, kLevel5) && !(noted && noted->tags());
 }
 
 std::string run_note_key(VersionId id, ObjectId note) {
@@ -67,6 +73,20 @@ pb::Note::Run describe_run(const CatalogView& view, VersionId id) {
   return run;
 }
 
+void describe_tags(const CatalogView& view, const std::string& dataset, pb::Note& note) {
+  const std::string prefix = key::tags(dataset);
+  view.scan<pb::Tag>(prefix, [&](const std::string& key, const auto& tag) {
+    *note.add_tags() = named_tag(dataset, key.substr(prefix.size()), *tag);
+  });
+}
+
+pb::Note describe_so_far(const CatalogView& view, const std::string& dataset, VersionId id) {
+  pb::Note note;
+  note.set_dataset(dataset);
+  *note.add_runs() = describe_run(view, id);
+  return note;
+}
+
 void label_segment(Context& context, EncodedSegment& segment, pb::Note note, uint64_t first_row) {
   *note.mutable_segment() = to_record(segment.info, first_row);
   cluster::append_label(segment.bytes, serialise(context, note));
@@ -97,6 +117,34 @@ void drop_run_notes(Transaction& transaction, VersionId id, std::span<const Obje
   }
 }
 
+void note_run(Context& context, const std::string& dataset, VersionId id,
+              const std::function<void(Transaction&)>& also) {
+  // Listed first, so that the new note covers them all.
+  const std::vector<ObjectId> replaced = some_run_notes(context.catalog.view(), id);
+  const pb::Note note = describe_so_far(context.catalog.view(), dataset, id);
+  ObjectId stored;
+  write_and_commit(
+      context, [&] { return std::vector{stored = write_note(context, note)}; },
+      [&](Transaction& transaction) {
+        drop_run_notes(transaction, id, replaced);
+        put_run_note(transaction, id, stored);
+        also(transaction);
+        return true;
+      });
+}
+
+void note_tag(Context& context, const pb::Note::NamedTag& tag) {
+  note_changes(context, tag.dataset());
+  pb::Note note;
+  {
+    const CatalogView view = context.catalog.view();
+    const auto table = context.tables.latest(view, tag.dataset());
+    if (table->live) note = describe_so_far(view, tag.dataset(), table->live->id);
+  }
+  *note.add_tags() = tag;
+  keep_note(context, note);
+}
+
 void keep_note(Context& context, const pb::Note& note) {
   write_and_commit(
       context, [&] { return std::vector{write_note(context, note)}; }, [](Transaction&) { return true; });
@@ -106,30 +154,24 @@ void note_changes(Context& context, const std::string& dataset, std::optional<ui
                   const Persistence& persistence) {
   if (!revision) revision = latest_revision(context.catalog.view(), dataset);
   const auto noted = [&] { return noted_revision(context.catalog.view(), dataset); };
-  if (noted() >= revision) return;
+  const auto with_tags = [&] { return revision > 0U && owes_tags(context.catalog.view(), dataset); };
+  if (noted() >= revision && !with_tags()) return;
   std::lock_guard lock(context.noting);
-  for (uint64_t from = noted(); from < revision; from = noted()) {
-    const pb::Note note = describe_changes(context.catalog, dataset, from + 1);
+  for (uint64_t from = noted(); from < revision || with_tags(); from = noted()) {
+    pb::Note note = describe_changes(context.catalog, dataset, from + 1);
+    const bool has_tags = with_tags();
+    if (has_tags) describe_tags(context.catalog.view(), dataset, note);
     // A note that another node has overtaken is committed too, since an uncommitted object costs a volume.
     write_and_commit(
         context, [&] { return std::vector{write_note(context, note, persistence)}; },
         [&](Transaction& transaction) {
           const auto saved = transaction.get<pb::Noted>(key::noted(dataset));
-          pb::Noted next;
-          next.set_revision(from + note.steps_size());
-          if (!saved || saved->revision() < next.revision())
-            transaction.put(key::noted(dataset), std::move(next));
+          pb::Noted next = saved ? *saved : pb::Noted();
+          next.set_revision(std::max<uint64_t>(next.revision(), from + note.steps_size()));
+          next.set_tags(next.tags() || has_tags);
+          transaction.put(key::noted(dataset), std::move(next));
           return true;
         });
-  }
-}
-
-void if_disks_allow(const std::function<void()>& write_notes) {
-  try {
-    write_notes();
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kRetry) throw;
-    spdlog::warn("a change is in the catalog, but has no note on the disks: {}", error.what());
   }
 }
 
@@ -140,14 +182,19 @@ void NoteBacklog::upkeep() {
     view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto& head) {
       const std::string dataset = key.substr(key::kHeads.size());
       const std::pair place(dataset, noted_revision(view, dataset));
-      if (place.second < head->revision())
+      if (place.second < head->revision() || owes_tags(view, dataset))
         behind_[place] = before.contains(place) ? before.at(place) : Clock::now();
     });
   }
   for (auto& [place, since] : behind_) {
     if (Clock::now() - since < context_.patience()) continue;
     since = Clock::now();
-    if_disks_allow([&] { note_changes(context_, place.first); });
+    try {
+      note_changes(context_, place.first);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry) throw;
+      spdlog::warn("a change is in the catalog, but has no note on the disks: {}", error.what());
+    }
   }
 }
 

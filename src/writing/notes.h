@@ -9,6 +9,10 @@ namespace corrow::dataset {
 
 // The version must be in the view.
 pb::Note::Run describe_run(const CatalogView& view, VersionId id);
+// A note of just that run.
+pb::Note describe_so_far(const CatalogView& view, const std::string& dataset, VersionId id);
+// Adds all the dataset's tags to the note.
+void describe_tags(const CatalogView& view, const std::string& dataset, pb::Note& note);
 
 // Labels the segment with the note, and with its own place.
 void label_segment(Context& context, EncodedSegment& segment, pb::Note note, uint64_t first_row);
@@ -21,6 +25,13 @@ void put_run_note(Transaction& transaction, VersionId id, ObjectId note);
 // As many as one transaction can drop.
 std::vector<ObjectId> some_run_notes(const CatalogView& view, VersionId id);
 void drop_run_notes(Transaction& transaction, VersionId id, std::span<const ObjectId> notes);
+// Replaces them by a note of the whole run. `also` joins that commit. Throws kRetry.
+void note_run(
+    Context& context, const std::string& dataset, VersionId id,
+    const std::function<void(Transaction&)>& also = [](Transaction&) {});
+
+// The note also has the live run, so that the tag's snapshot comes back just as it was. Throws kRetry.
+void note_tag(Context& context, const pb::Note::NamedTag& tag);
 
 // Stores and commits it. Throws kRetry.
 void keep_note(Context& context, const pb::Note& note);
@@ -29,9 +40,6 @@ void keep_note(Context& context, const pb::Note& note);
 // this node has seen. Cheap if they have. Throws kRetry.
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision = {},
                   const Persistence& persistence = {});
-
-// For a write without events, which must work while the disks are full: logs a kRetry, and returns.
-void if_disks_allow(const std::function<void()>& write_notes);
 
 // Notes the changes that their own nodes have not: those of older formats, and those that a failure cut
 // short.

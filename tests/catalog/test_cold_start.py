@@ -1,6 +1,7 @@
 """Starting when no member runs."""
 
 from tests.catalog import probes
+from tests.catalog.test_backup import events
 
 
 def test_a_commit_on_a_bare_quorum_survives_a_power_cut_and_two_old_disks(make_cluster):
@@ -60,6 +61,10 @@ def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
     probes.command(cluster, "declare-lost", 5, 6)
     probes.commit(cluster, "after")
     assert probes.committed(cluster) == {"before", "after"}
+    with cluster.connect() as db:
+        db.load(events(1))
+        assert db.status()["restore"] is None
+    assert any("recovered what the disks hold" in node.log.read_text() for node in cluster.nodes)
 
     cluster.start()  # They were not lost after all.
     probes.wait_for_voters(cluster, range(7))

@@ -1,9 +1,8 @@
 """The disks supply what a restored catalog lacks."""
 
-import shutil
-
 import numpy as np
 import pytest
+from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
 from tests.extents import extents, volume_of
@@ -24,34 +23,60 @@ def answers(db, name):
     return snapshot.id, result.table, [raw for part in result.fetch() for raw in part["raw"].to_pylist()]
 
 
+def append(db, count, backup):
+    """Writes run 1, and calls `backup` after its fourth batch."""
+    run = db.open_run(1)
+    for number in range(count):
+        run.append(batch(number), until=START + (number + 1) * 5 * 10**6)
+        if number == 3:
+            db.snapshot().tag("early")
+            backup()
+    return run
+
+
+def back_up(cluster):
+    return lambda: probes.command(cluster, "backup", cluster.folder / "backup")
+
+
+def lose_the_catalog(cluster):
+    probes.kill(cluster)
+    for node in cluster.nodes:
+        probes.erase_catalog(node)
+
+
+def restore(cluster, has_backup=True):
+    source = cluster.folder / "backup" if has_backup else "--without-backup"
+    probes.command(cluster, "restore", cluster.folder, source)
+
+
+def doubts(db):
+    return eventually(lambda: db.status()["restore"]["recovery"]["doubts"])
+
+
+def agree_and_expect(db, expected):
+    """Lets the nodes delete what they take to be spare. The answers, by snapshot, must outlast that."""
+    db.action("agree_to_restore", **db.status()["restore"])
+    eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
+    eventually(lambda: any(node["counters"].get("swept_bytes") for node in db.status()["nodes"]))
+    assert {name: answers(db, name) for name in expected} == expected
+
+
 @pytest.mark.parametrize(("nodes", "has_backup"), [(5, True), (12, False)])
-def test_a_catalog_whose_disks_are_gone_loses_no_event(make_cluster, tmp_path, nodes, has_backup):
+def test_a_catalog_whose_disks_are_gone_loses_no_event(make_cluster, nodes, has_backup):
     cluster = make_cluster(nodes, sweep_grace_seconds=1)
     with cluster.connect() as db:
-        run = db.open_run(1)
-        for number in range(60):
-            run.append(batch(number), until=START + (number + 1) * 5 * 10**6)
-            if number == 3:
-                db.snapshot().tag("early")
-                probes.command(cluster, "backup", tmp_path / "backup")
-        run.close()
+        append(db, 60, back_up(cluster)).close()
         db.snapshot().tag("closed")
         db.reprocess({"run": np.full(5, 1), **batch(0, energy=2.0)}, drop_events=True)
         db.open_run(2).append(batch(100), until=START + 10**9)
         expected = {name: answers(db, name) for name in ("early", "closed", "latest")}
         eventually(lambda: any(node["counters"].get("swept_bytes") for node in db.status()["nodes"]))
     assert [len(records) for _, _, records in expected.values()] == [20, 300, 10]
-    probes.kill(cluster)
-    for node in cluster.nodes:
-        shutil.rmtree(node.data / "etcd")
+    lose_the_catalog(cluster)
 
-    probes.command(
-        cluster, "restore", cluster.folder, tmp_path / "backup" if has_backup else "--without-backup"
-    )
+    restore(cluster, has_backup)
     with cluster.connect() as db:
-        db.action("agree_to_restore", **db.status()["restore"])
-        assert {name: answers(db, name) for name in expected} == expected
-        eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
+        agree_and_expect(db, expected)
         run = db.open_run(2)
         assert run.watermark == START + 10**9
         run.append(batch(200), until=START + 2 * 10**9)
@@ -59,30 +84,72 @@ def test_a_catalog_whose_disks_are_gone_loses_no_event(make_cluster, tmp_path, n
 
 
 @pytest.mark.parametrize("has_backup", [True, False])
-def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster, tmp_path, has_backup):
+def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster, has_backup):
     settings = {"sweep_grace_seconds": 1, "raw_data_fragments": 2, "raw_parity_fragments": 2}
     cluster = make_cluster(5, **settings)
     with cluster.connect() as db:
-        run = db.open_run(1)
-        for number in range(8):
-            run.append(batch(number), until=START + (number + 1) * 5 * 10**6)
-            if number == 3:
-                probes.command(cluster, "backup", tmp_path / "backup")
-        expected = answers(db, "latest")
+        append(db, 8, back_up(cluster))
+        expected = {"latest": answers(db, "latest")}
         copies = {path for path in extents(cluster.folder) if volume_of(path) % 2}
         cluster.configure(6, settings)
         cluster.start()
         eventually(lambda: copies.isdisjoint(extents(cluster.folder)))
-        assert answers(db, "latest") == expected
-    probes.kill(cluster)
-    for node in cluster.nodes:
-        shutil.rmtree(node.data / "etcd")
+        assert answers(db, "latest") == expected["latest"]
+    lose_the_catalog(cluster)
 
-    probes.command(
-        cluster, "restore", cluster.folder, tmp_path / "backup" if has_backup else "--without-backup"
-    )
+    restore(cluster, has_backup)
     with cluster.connect() as db:
-        db.action("agree_to_restore", **db.status()["restore"])
-        eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
-        assert answers(db, "latest") == expected
+        agree_and_expect(db, expected)
         assert not list(db.snapshot().losses())
+
+
+@pytest.mark.parametrize("written_off", [False, True])
+def test_raw_disks_that_are_mounted_late_lose_no_record(make_cluster, written_off):
+    cluster = make_cluster(6, disks=1, sweep_grace_seconds=1, raw_data_fragments=2, raw_parity_fragments=2)
+    back_up(cluster)()
+    with cluster.connect() as db:
+        append(db, 6, lambda: None)
+        db.snapshot().tag("all")
+        db.open_run(1).append(batch(6), until=START + 10**9)
+        expected = {name: answers(db, name) for name in ("early", "all")}
+        records = answers(db, "latest")[2]
+    lose_the_catalog(cluster)
+    for node in cluster.nodes:
+        (node.folder / "disk-0").rename(node.folder / "shelf")
+        (node.folder / "disk-0").mkdir()
+
+    restore(cluster)
+    with cluster.connect() as db:
+        shown = eventually(lambda: len(found := doubts(db)) == 7 and "disk-0" in found[0] and found)
+        assert "may be missing without a trace" in shown[-1]
+        if written_off:
+            # A node without a disk for raw records takes no writes, not even the recovery's notes.
+            for node in cluster.nodes:
+                (node.folder / "disk-1/objects").mkdir(parents=True)
+                config = read_toml(node.folder / "node.toml")
+                write_toml(node.folder / "node.toml", config | {"disks": ["disk-0", "disk-1"]})
+            db.action("agree_to_restore", id=db.status()["restore"]["id"], doubts=shown)
+            db.action("agree_to_restore", **db.status()["restore"])
+            assert db.snapshot().count() == 35
+            assert db.status()["redundancy"]["tolerates"] < 0
+        for node in cluster.nodes:
+            (node.folder / "shelf").replace(node.folder / "disk-0")
+        eventually(lambda: len((db.status()["restore"] or {}).get("nodes", [])) == 6)
+        agree_and_expect(db, expected)
+        assert answers(db, "latest")[2] == records
+
+
+def test_the_code_of_packs_is_read_from_them_and_not_from_the_settings(make_cluster):
+    cluster = make_cluster(7, sweep_grace_seconds=1, raw_data_fragments=3, raw_parity_fragments=2)
+    with cluster.connect() as db:
+        append(db, 6, back_up(cluster))
+        expected = {"latest": answers(db, "latest")}
+    lose_the_catalog(cluster)
+    for path in extents(cluster.folder):
+        if volume_of(path) % 2 and path.name.endswith(".0.extent"):
+            path.unlink()
+    cluster.configure(settings={"raw_data_fragments": 2})
+
+    restore(cluster, has_backup=False)
+    with cluster.connect() as db:
+        agree_and_expect(db, expected)

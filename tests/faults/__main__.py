@@ -10,7 +10,7 @@ from collections import Counter
 from pathlib import Path
 from random import Random
 
-from . import checker, planted, report, schedule, statuses, transitions, write_off
+from . import checker, planted, report, restores, schedule, statuses, transitions, write_off
 from .full_runs import FullRuns
 from .harsh import HarshWorkload
 from .workload import Workload
@@ -66,7 +66,7 @@ def convert(arguments):
 def restore(arguments):
     """Lose all of a local cluster's catalog under load, recover it from the disks, and check the record."""
     trial = [arguments.folder, arguments.seed, arguments.nodes, arguments.harsh]
-    return judge(arguments, transitions.restore(*trial))
+    return judge(arguments, restores.run(*trial))
 
 
 def grow(arguments):

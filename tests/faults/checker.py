@@ -118,7 +118,7 @@ class Checker:
                 if not error:
                     yield Violation(DURABLE, call, "acknowledged, though an earlier batch failed")
             elif error and (
-                (call["op"] == "append" and self.was_stopped(call)) or self.outlived_its_catalog(call)
+                (call["op"] == "append" and self.was_stopped(call)) or self.lost_with_its_catalog(call)
             ):
                 continue
             elif error and (error["kind"] != "RetryableError" or call["op"] not in MAY_BE_REFUSED):
@@ -137,15 +137,18 @@ class Checker:
             )
         )
 
-    def outlived_its_catalog(self, call):
-        """A restore may fence the writer that was open, unless it has saved a batch since."""
-        error = call["error"]
-        if call["op"] not in ("append", "resend") or error["kind"] != "ConflictError":
+    def lost_with_its_catalog(self, call):
+        """Its snapshot showed a write, and the whole catalog was lost before that was acknowledged."""
+        name = call["request"].get("snapshot") or call["request"].get("name")
+        shown = next((each for each in self.record.calls if each.get("answer", {}).get("id") == name), None)
+        if not name or not shown or call["error"]["kind"] != "InputError":
             return False
-        saved = [each for each in self.record.answered("open_run", "append") if each["end"] < call["start"]]
-        sound_at = max(each["end" if each["op"] == "open_run" else "start"] for each in saved)
-        return "fenced" in error["message"] and any(
-            sound_at < each["start"] < call["end"] for each in self.record.sent("catalog_lost")
+        return "has no snapshot" in call["error"]["message"] and any(
+            write["start"] < shown["end"]
+            and shown["start"] < loss["start"] < min(write["end"], call["end"])
+            and self.model.may_show(name, write)
+            for loss in self.record.sent("catalog_lost")
+            for write in self.record.sent("append", "open_run", "close_run", *SWAPS)
         )
 
     def was_stopped(self, append):

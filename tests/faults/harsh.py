@@ -69,15 +69,21 @@ class HarshWorkload(Workload):
         table = table.append_column("edition", pa.array(np.zeros(len(table), np.uint32)))
         return table.append_column("raw", pc.if_else(has_record, records, None))
 
+    def open_run(self, db, run):
+        with self.record.call("open_run", run=run) as answer:
+            writer = db.open_run(run)
+            answer["watermark"] = writer.watermark
+        return writer
+
     def write_live(self, rng):
         db, start = self.connect(self.patience), self.detector.start(LOADED_RUNS.stop)
         for count, run in enumerate(itertools.count(FIRST_LIVE_RUN)):
             table = self.events(rng, LOADED_RUNS.stop + count, run, start)
-            with self.record.call("open_run", run=run) as answer:
-                writer = db.open_run(run)
-                answer["watermark"] = writer.watermark
+            catalogs_lost, writer = self.catalogs_lost, self.open_run(db, run)
             ends = (start + BATCH_SPAN * np.arange(rng.integers(30, 4 * RUN_SECONDS))).tolist()
             for since, until in itertools.pairwise(ends):
+                if catalogs_lost != self.catalogs_lost:  # The other workload's writer just goes on.
+                    catalogs_lost, writer = self.catalogs_lost, self.open_run(db, run)
                 batch = before(table, until).filter(pc.field("time") >= since)
                 send = partial(writer.append, batch, until=until)
                 self.write("append", send, batch, run=run, until=until)

@@ -17,12 +17,7 @@ def write_live_runs(workload, rng):
     for run in itertools.count(FIRST_LIVE_RUN):
         live = LiveWriter(workload, rng, run, start)
         for _ in range(rng.integers(10, 120)):
-            try:
-                live.step()
-            except corrow.ConflictError:
-                if live.catalogs_lost == workload.catalogs_lost:
-                    raise
-                live.resume()
+            live.step()
             if workload.stopping.wait(0.05):
                 return
         with workload.record.call("close_run", run=run):
@@ -69,13 +64,7 @@ class LiveWriter:
             case 9:
                 self.spoil_a_pipeline()
 
-    def resume(self):
-        """As the manual asks after a restore."""
-        self.open()
-        self.batches = [batch for batch in self.batches if batch[1] <= (self.writer.watermark or 0)]
-
     def open(self):
-        self.catalogs_lost = self.workload.catalogs_lost
         with self.record.call("open_run", run=self.run) as answer:
             self.writer = self.workload.connect(self.workload.patience).open_run(self.run)
             answer["watermark"] = self.writer.watermark

@@ -106,6 +106,14 @@ class Machine:
         yield
         self.node.resume()
 
+    def unmount(self):
+        """For a stopped node with one disk for raw records."""
+        (self.node.folder / "disk-0").rename(self.node.folder / "disk-shelved")
+        (self.node.folder / "disk-0").mkdir()
+
+    def mount(self):
+        (self.node.folder / "disk-shelved").replace(self.node.folder / "disk-0")
+
     def restore_disk(self):
         self.node.wipe()
         subprocess.run(["cp", "-a", self.node.folder / "old-data", self.node.data], check=True)

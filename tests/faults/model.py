@@ -35,8 +35,10 @@ class Model:
         self.ended = {call["request"]["until"]: call for call in self.batches}  # By the watermark they set.
         self.rewinds = []  # The first batch after each trim. Before it lands, the watermark is at its start.
         for trim in record.sent("trim"):
-            if batch := next((call for call in self.batches if call["start"] > trim["start"]), None):
-                self.rewinds.append(self.ended.setdefault(trim["request"]["at"], batch))
+            # One that failed may have taken it back too, and an earlier batch may have ended at the trim.
+            if batch := next((call for call in record.sent("append") if call["start"] > trim["start"]), None):
+                self.ended.setdefault(trim["request"]["at"], batch)
+                self.rewinds.append(batch)
         for call in record.sent(*SWAPS):
             self._add_swap(record, call)
         self.spans = {key: pc.min_max(table["time"]).as_py() for key, table in self.versions.items()}
@@ -86,6 +88,20 @@ class Model:
         """The live run began after the batch that set the watermark. After a trim it may lie below it."""
         batch = self.ended.get(watermark)
         return run in self.live_runs and batch is not None and run > batch["request"]["run"]
+
+    def may_show(self, snapshot, write):
+        """The snapshot was first seen after the write began. Could it be one that the write has made?"""
+        run, described = write["request"]["run"], self.snapshots.get(snapshot)
+        if write["op"] in SWAPS:
+            made = next(version for call, version in self.swaps[run] if call is write)
+            return not described or described["runs"].get(run) == made
+        if write["op"] == "append":
+            return bool(described) and described["watermark"] >= write["request"]["until"]
+        batches = [call for call in self.batches if call["request"]["run"] == run]
+        earlier = [call["request"]["until"] for call in batches if call["start"] < write["start"]]
+        if write["op"] == "open_run":  # A takeover changes no snapshot.
+            return not earlier and (not described or run in described["runs"])
+        return not described or described["watermark"] >= max(earlier, default=0)
 
     def events(self, snapshot, start, end):
         """The snapshot's events with start <= time < end."""

@@ -1,15 +1,17 @@
 """The checker notices a falsified record. `python -m tests.faults plant` tries it on real bugs."""
 
+import json
 from functools import partial
 
 import numpy as np
 import pyarrow as pa
+import pytest
 
 from tests import reference
 
 from . import arranged
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Checker, without_nulls
-from .record import Record
+from .record import Record, Recorder
 from .workload import Workload
 
 
@@ -142,6 +144,59 @@ def test_each_promise_is_checked(cluster, tmp_path):
 
     workload.run(wait)
     assert_noticed(tmp_path, FALSIFICATIONS)
+
+
+def made_up(folder, *calls):
+    """Each call is an op, a start, an end, a request, and an answer or an error's message."""
+    recorder = Recorder(folder)
+    table = recorder.table(pa.table({"time": [1], "event": [0], "raw": [b"r"]}))
+    with (folder / "history.jsonl").open("w") as history:
+        for op, start, end, request, outcome in calls:
+            line = {"op": op, "start": start, "end": end, "request": request | {"table": table}}
+            error = {"kind": "InputError", "message": outcome}
+            print(
+                json.dumps(line | ({"error": error} if type(outcome) is str else {"answer": outcome})),
+                file=history,
+            )
+    return Checker(Record(folder))
+
+
+@pytest.mark.parametrize(
+    ("acknowledged", "runs", "lost", "excused"),
+    [(9, [[1, 1]], 5, True), (4, [[1, 1]], 5, False), (9, [], 5, False), (9, [[1, 1]], 1.5, False)],
+)
+def test_only_a_snapshot_of_an_unacknowledged_write_may_be_lost(tmp_path, acknowledged, runs, lost, excused):
+    judge = made_up(
+        tmp_path,
+        ("load", 1, acknowledged, {"run": 1}, {"id": "later", "watermark": 2}),
+        ("snapshot", 2, 3, {"name": None}, {"id": "shown", "watermark": 2, "runs": runs}),
+        ("catalog_lost", lost, lost, {}, {}),
+        ("snapshot", 10, 11, {"name": "shown"}, "dataset 'main' has no snapshot shown"),
+        ("audit", 12, 13, {}, {}),
+    )
+    assert [each.promise for each in judge.errors()] == ([] if excused else [HONEST])
+
+
+def test_a_trim_where_a_batch_ended_takes_the_watermark_back(tmp_path):
+    def append(start, run, until):
+        return (
+            "append",
+            start,
+            start + 1,
+            {"run": run, "until": until},
+            {"id": str(until), "watermark": until},
+        )
+
+    trim = ("trim", 6, 7, {"run": 1, "at": 10}, {"id": "trimmed", "watermark": 30})
+    described = (
+        "snapshot",
+        7.2,
+        7.5,
+        {"name": "trimmed"},
+        {"id": "trimmed", "watermark": 30, "runs": [[1, 2]]},
+    )
+    judge = made_up(tmp_path, append(0, 1, 10), append(2, 1, 30), trim, described, append(8, 2, 15))
+    assert not list(judge.watermarks())
 
 
 def refusals(record):

@@ -1,21 +1,17 @@
 """Faults while a cluster changes how its data is stored. Each trial ends with the loss of two machines."""
 
 import itertools
-import shutil
 import time
 from random import Random
 from unittest import mock
 
-from tests.catalog import probes
 from tests.waiting import eventually
 
 from . import checker, large_runs, schedule
-from .faults import power_cut
-from .harsh import HarshWorkload
 from .machines import faulty_cluster
 from .workload import Workload
 
-PATIENCE, FOUNDERS = 180, 7
+PATIENCE = 180
 CLIENTS = [Workload.write_whole_runs, Workload.watch, Workload.read, large_runs.write, large_runs.read]
 
 
@@ -80,56 +76,6 @@ def shorten(folder, seed, episodes=7):
             destroy_two(machines, workload, rng)
 
         workload.run(strike, [Workload.write_whole_runs])
-    return checker.check(folder / "record")
-
-
-def restore(folder, seed, nodes=7, harsh=False, rounds=4):
-    """All of the catalog is lost in a power cut under load, with two whole disks. The power fails again
-    during the recovery. Odd rounds have no backup."""
-    rng = Random(seed)
-    with faulty_cluster(folder / "cluster", nodes, segment_rows=large_runs.SEGMENT_ROWS) as machines:
-        clients = HarshWorkload if harsh else Workload
-        workload = clients(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
-        backup = folder / "backup.db"
-
-        def lose_the_catalog():
-            workload.note("fault", kind="power_cut_and_disks")
-            with power_cut(machines, rng):
-                workload.note("catalog_lost")
-                workload.catalogs_lost += 1
-                for victim in rng.sample(machines, 2):
-                    victim.node.wipe()
-                for machine in machines:
-                    shutil.rmtree(machine.node.data / "etcd", ignore_errors=True)
-                for machine in machines[:FOUNDERS]:
-                    (machine.node.data / "etcd").mkdir(parents=True)
-                    shutil.copy(backup, machine.node.data / "etcd/restore.db")
-
-        def strike():
-            for number in range(rounds):
-                workload.await_batches(30)
-                if number % 2:
-                    backup.write_text("no backup\n")
-                else:
-                    probes.command(machines.cluster, "backup", backup)
-                workload.await_batches(100)
-                lose_the_catalog()
-                with machines.cluster.connect(timeout=PATIENCE) as db:
-                    eventually(lambda: db.status(counters=False).get("restore"), PATIENCE)
-                    time.sleep(rng.uniform(0, 1))
-                    if db.status(counters=False)["restore"]["recovery"]:
-                        workload.note("fault", kind="power_cut")
-                        machines.cut_power(machines)
-                    for machine in machines:
-                        machine.start()
-                    workload.await_batches(1)
-                    machines.recover(PATIENCE)
-                    db.action("agree_to_restore", **db.status(counters=False)["restore"])
-                workload.note("calm")
-            workload.await_batches(100)  # Long enough for the nodes to delete what they take to be spare.
-            destroy_two(machines, workload, rng)
-
-        workload.run(strike, None if harsh else CLIENTS)
     return checker.check(folder / "record")
 
 

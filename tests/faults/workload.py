@@ -242,7 +242,11 @@ class Workload:
         with self.record.call("audit"):
             fetched = set()
             for name in [None, *map(str, rng.choice(self.names, 3) if self.names else [])]:
-                column = self.search(self.describe(db, name), {})["prompt_address"]
+                try:
+                    snapshot = self.describe(db, name)
+                except corrow.InputError:  # It is in the record.
+                    continue
+                column = self.search(snapshot, {})["prompt_address"]
                 if fresh := sorted(set(column.drop_null().to_pylist()) - fetched):
                     self.fetch(db, pa.array(fresh, column.type))
                     fetched.update(fresh)

@@ -60,3 +60,7 @@ def agree(options: Options) -> None:
 def declare_lost(options: Options) -> None:
     """Start a catalog that waits for nodes whose disks are gone for good."""
     connect(options).action("declare_lost", nodes=options.nodes)
+    print(
+        "Writes wait until the disks are searched for the last commits: see `corrow catalog review`.",
+        file=sys.stderr,
+    )

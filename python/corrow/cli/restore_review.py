@@ -91,8 +91,10 @@ def _awaiting(status: Json) -> dict[int, Json]:
 
 
 def _still_working(status: Json) -> str | None:
-    if status["restore"] and status["restore"]["recovery"] == {"doubts": []}:
-        return "the recovery of what the disks hold"
+    restore = status["restore"] or {}
+    recovery, progress = restore.get("recovery"), restore.get("progress")
+    if not recovery["doubts"] if recovery else progress is not None:
+        return "the recovery of what the disks hold" + (f" ({progress})" if progress else "")
     nodes = [node for node, counters in _awaiting(status).items() if not counters.keys() >= set(_COUNTERS)]
     return f"{len(nodes)} nodes to count their files" if nodes else None
 
@@ -108,7 +110,8 @@ def _doubts(review: _Review) -> list[str]:
         "The catalog was restored, and can't recover all that the disks may hold beyond the backup:",
         "\n".join(f"  - {doubt}" for doubt in request["doubts"]),
         "Writes and the latest snapshot wait. The recovery goes on by itself once nothing is in doubt.\n"
-        "Two absent nodes cost nothing that was acknowledged; more may. To go on as things are:\n"
+        "Start those nodes and mount those disks if you can. The disks of any two machines can be spared.\n"
+        "To write the missing ones off, and go on as things are:\n"
         f"    corrow catalog agree {_code(request)}",
     ]
 

@@ -61,11 +61,15 @@ def _catalog(catalog: Json) -> str:
 
 def _restore(restore: Json) -> str:
     effects = ["writes wait for the recovery"] if restore["recovery"] else []
+    if effects and restore.get("progress") and not restore["recovery"]["doubts"]:
+        effects[0] += f" ({restore['progress']})"
     if restore["users"]:
         effects.append("its users are suspended")
     if count := len(restore["nodes"]):
         effects.append(f"nothing is deleted on {count} node{'' if count == 1 else 's'}")
-    return f"RESTORED FROM A BACKUP: {' and '.join(effects)}; run `corrow catalog review`"
+    return (
+        f"RESTORED FROM A BACKUP, or after declare-lost: {' and '.join(effects)}; run `corrow catalog review`"
+    )
 
 
 def _redundancy(redundancy: Json) -> str:

@@ -257,7 +257,7 @@ TEST(LiveRun, AClosedRunIsCompactedThoughItsNodeIsLost) {
   writer.open();
   for (size_t row = 0; row < 10; row += 2) writer.append(part(events, row, row + 2), events[row + 2].time);
   site[0].writer.after_next_segment([] { fail(Fault::kRetry, "the node is being lost"); });
-  writer.close();
+  until_answered([&] { return writer.close(); });
   site[0].datasets.reset();
   ASSERT_TRUE(eventually([&] { return site[1].count_keys("untidy/") == 0; }));
   EXPECT_EQ(site[1].count_keys("segment/"), 1);

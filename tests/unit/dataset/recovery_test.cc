@@ -101,6 +101,26 @@ void expect_whole(Site& site) {
       << site[0].redundancy();
 }
 
+// Once the disks that have turned up are read.
+void agree_to_delete(Site& site) {
+  const std::vector nodes(std::from_range,
+                          std::views::iota(NodeId{0}, static_cast<NodeId>(site.disks.size())));
+  const Json request = {{"id", site[0].review.status({0})["id"]}, {"nodes", nodes}};
+  until_answered([&] { return site[0].act("agree_to_restore", request); });
+}
+
+Address last_record(Site& site) {
+  const Timeline::Segment last = site[0].timeline()->segments.back();
+  return read_rows(site[0].reader(), last.stored, last.rows - 1, 1).find("address")->values<Address>()[0];
+}
+
+// As a client's fetch does.
+void fetch(Site& site, const Address& address) {
+  Bytes record(address.length, '\0');
+  const std::span<char> room = record;
+  site[1].reader().read_many({&address, 1}, {&room, 1}, {});
+}
+
 class RecoveryOnNodes : public testing::TestWithParam<NodeId> {};
 INSTANTIATE_TEST_SUITE_P(CopiedAndCoded, RecoveryOnNodes, testing::Values(5, 12));
 
@@ -114,8 +134,7 @@ TEST_P(RecoveryOnNodes, BringsBackEveryWriteWithItsId) {
   answers.expect_in(site, story.snapshots);
 
   // Nothing that is needed lies among the files that are then deleted, for this catalog or the next.
-  site[0].act("agree_to_restore", site[0].review.status(std::views::iota(NodeId{0}, GetParam()) |
-                                                        std::ranges::to<std::vector>()));
+  agree_to_delete(site);
   ASSERT_TRUE(site.settle());
   ASSERT_TRUE(eventually([&] { return site.total("swept_bytes") > 0; }));
   expect_whole(site);
@@ -128,7 +147,8 @@ TEST_P(RecoveryOnNodes, BringsBackEveryWriteWithItsId) {
 TEST_P(RecoveryOnNodes, WaitsForAbsentNodesAndLosesNothingWithoutTwo) {
   Site site(kOptions, GetParam());
   const Story story(site);
-  const Events all = site[0].read();
+  const Answers answers(site, story.snapshots);
+  const Address record = last_record(site);
   site.restore(story.backup);
   site.start({0, 3});
   const auto doubts = outcome(site);
@@ -136,12 +156,153 @@ TEST_P(RecoveryOnNodes, WaitsForAbsentNodesAndLosesNothingWithoutTwo) {
   EXPECT_THAT([&] { site[1].latest(); }, Fails(Fault::kRetry, "recovering"));
   EXPECT_THAT([&] { site[1].load(make_run(3, 5)); }, Fails(Fault::kRetry, "recovering"));
   EXPECT_EQ(site[1].read("before"), make_run(1, 70) + make_run(5, 10));
+  EXPECT_THAT([&] { fetch(site, record); }, Fails(Fault::kRetry, "still recovering"));
   EXPECT_THAT(agree(site, doubts), IsEmpty());
-  EXPECT_EQ(site[1].read(), all);
+  answers.expect_in(site, story.snapshots);
+  fetch(site, record);
+  EXPECT_THAT([&] { fetch(site, {.volume = 1}); }, Fails(Fault::kInput, "names nothing"));
 }
 
-TEST(Recovery, MayCrashAfterAnyCommit) {
-  Site site(kOptions, 5);
+TEST_P(RecoveryOnNodes, AsksNobodyAboutTwoDisksThatAreEmptyOrOld) {
+  Site site(kOptions, GetParam());
+  site[0].load(make_run(3, 20));
+  const auto old = site.disks[4].image();
+  const Story story(site);
+  const Answers answers(site, story.snapshots);
+  site.stop();
+  site.disks[2].wipe();
+  site.disks[4].restore(old);
+  recover(site, story.backup);
+  answers.expect_in(site, story.snapshots);
+  expect_whole(site);
+}
+
+TEST(Recovery, DoubtsThreeMachinesThatAreEmptyOrAwayAlsoAfterAPowerCut) {
+  for (const std::set<NodeId>& away : {std::set<NodeId>{}, {4}, {3, 4}}) {
+    Site site(kOptions, 7);
+    site[0].load(make_run(1, 20));
+    const Kv::Listing backup = site.kv.list();
+    site[0].reprocess(make_run(1, 20, 5));
+    site.restore(backup);
+    for (const NodeId node : {2, 3, 4}) {
+      if (!away.contains(node)) site.disks[node].wipe();
+    }
+    for (int starts = 0; starts < 2; ++starts) {
+      site.start(away);
+      EXPECT_THAT(outcome(site), testing::Contains(HasSubstr("nodes {2, 3, 4} have disks")));
+      EXPECT_THAT([&] { site[0].latest(); }, Fails(Fault::kRetry, "recovering"));
+      // The next start must come to the same doubts by itself.
+      site.restore(backup);
+      for (MemoryFileSystem& disk : site.disks) disk.cut_power();
+    }
+  }
+}
+
+TEST_P(RecoveryOnNodes, CommitsThatWereLostWithDeclaredVotersComeBackWithoutAReview) {
+  Site site(kOptions, GetParam());
+  const Story story(site);
+  const Answers answers(site, story.snapshots);
+  site.roll_back(story.backup);
+  site.start({1, 2});
+  EXPECT_THAT(outcome(site), IsEmpty());
+  EXPECT_EQ(site[0].review.status({0, 3}), nullptr);
+  answers.expect_in(site, story.snapshots);
+}
+
+TEST(Recovery, AWriteThatIsUnderWayWhenItBeginsDoesNotCommit) {
+  Site site({.upkeep_period = 1h});
+  const Writer writer{site, 1};
+  writer.open();
+  writer.append({{5, 1, 0}}, 10);
+  site[0].writer.after_next_segment([&] { RestoreReview(site[1].catalog, {.id = 1, .declaration = 7}); });
+  EXPECT_THAT([&] { writer.append({{15, 1, 1}}, 20); }, Fails(Fault::kRetry, "recovering"));
+}
+
+TEST(Recovery, ATagOfAnEarlierReleaseGetsANote) {
+  Site site({.upkeep_period = 5ms, .abandon_after = 200ms});
+  pb::Tag tag;
+  tag.set_snapshot(id_of(site[0].load(make_run(1, 5))));
+  site[0].catalog.transact([&](Transaction& transaction) {
+    transaction.put(key::tags("main") + "old", tag);
+    pb::Noted noted;
+    noted.set_revision(1);
+    transaction.put(key::noted("main"), noted);
+  });
+  ASSERT_TRUE(eventually([&] { return site[0].catalog.view().get<pb::Noted>(key::noted("main"))->tags(); }));
+  recover(site, {});
+  EXPECT_EQ(site[1].read("old"), make_run(1, 5));
+}
+
+// With eight machines away, index and records are out of reach, and no code can be told.
+TEST(Recovery, MachinesThatWereWrittenOffBringTheirDataBack) {
+  Site site(kOptions, 12, 100ms);
+  const Kv::Listing backup = site.kv.list();
+  const Events events = make_run(1, 1000);
+  site[0].load(events);
+  // Its note must be heard.
+  const ObjectId note = site[0].writer.written().back();
+  const NodeId holder = cluster::find_volume(site[0].catalog.view(), note.volume)->slots(0).node();
+  std::set<NodeId> away;
+  for (NodeId node = 0; away.size() < 8; ++node) {
+    if (node != holder) away.insert(node);
+  }
+  site.restore(backup);
+  site.start(away);
+  ASSERT_THAT(agree(site, outcome(site)), IsEmpty());
+  EXPECT_THAT([&] { site[0].read(); }, Fails(Fault::kRetry, "out of reach"));
+  bool has_unknown_code = false;
+  cluster::all_volumes(site[0].catalog.view())(
+      [&](uint64_t, const cluster::VolumePtr& volume) { has_unknown_code |= volume->code_unknown(); });
+  EXPECT_TRUE(has_unknown_code);
+
+  site.stop();
+  site.start();
+  agree_to_delete(site);
+  expect_whole(site);
+  EXPECT_EQ(site[0].count_keys("unread/"), 0);
+  ASSERT_TRUE(eventually([&] { return site.total("swept_bytes") > 0; }));
+  EXPECT_EQ(site[1].read(), events);
+}
+
+TEST_P(RecoveryOnNodes, AnEarlierBackupMayFollowARestoreThatDeletedItsNotes) {
+  Site site(kOptions, GetParam(), 100ms);
+  const Story story(site, 24);
+  const Answers answers(site, story.snapshots);
+  for (const Kv::Listing& backup : {Kv::Listing(), story.backup, Kv::Listing()}) {
+    recover(site, backup);
+    agree_to_delete(site);
+    ASSERT_TRUE(site.settle());
+    ASSERT_TRUE(eventually([&] { return site.total("swept_bytes") > 0; }));
+    std::this_thread::sleep_for(1s);  // For every node to sweep.
+    expect_whole(site);
+    answers.expect_in(site, story.snapshots);
+  }
+}
+
+TEST(Recovery, ManyRunsShareTheirCommitsAndItShowsHowFarItIs) {
+  constexpr uint32_t kRuns = 300;
+  Site site;
+  for (uint32_t run = 1; run <= kRuns; ++run) site[0].load(make_run(run, 2));
+  const Answers answers(site, {"latest"});
+  site.restore({});
+  site.kv.commit_time = 10ms;
+  site.start({}, [&] { site.kv.commits_left = INT64_MAX; });
+  EXPECT_TRUE(eventually([&] { return site[0].review.status({})["progress"] != ""; }));
+  EXPECT_THAT(outcome(site), IsEmpty());
+  EXPECT_LT(INT64_MAX - site.kv.commits_left, kRuns / 2);
+  answers.expect_in(site, {"latest"});
+}
+
+// With one key in a commit, each step has its own.
+class RecoveryCommits : public testing::TestWithParam<std::pair<size_t, int64_t>> {};
+INSTANTIATE_TEST_SUITE_P(SmallAndLarge, RecoveryCommits,
+                         testing::Values(std::pair(1, 20), std::pair(512, 10)));
+
+TEST_P(RecoveryCommits, MayCrashAfterAny) {
+  const auto [keys, least_commits] = GetParam();
+  DatasetOptions options = kOptions;
+  options.keys_in_recovery_commit = keys;
+  Site site(options, 5);
   const Story story(site, 24);
   const Answers answers(site, story.snapshots);
   site.stop();
@@ -163,7 +324,7 @@ TEST(Recovery, MayCrashAfterAnyCommit) {
     ASSERT_TRUE(site.settle());
     answers.expect_in(site, story.snapshots);
   }
-  EXPECT_GT(commits, 20);
+  EXPECT_GT(commits, least_commits);
 }
 
 // A live run with one batch, and a backup from before it.
@@ -241,6 +402,68 @@ TEST_F(LastBatches, TwoTriesOfOneBatchGiveItAnotherId) {
   recover(site, backup);
   EXPECT_EQ(site[1].read(), first + one);
   EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
+}
+
+TEST_F(LastBatches, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
+  std::vector<std::string> ids;
+  for (uint64_t event = 1; event <= 8; ++event) {
+    const auto until = static_cast<Nanos>(20 + 10 * event);
+    const Events batch{{until - 1, 1, event, 1, "b"}};
+    store_only(writer, batch, until);
+    ids.push_back(id_of(writer.append(batch, until)));
+  }
+  const Address record = last_record(site);
+  writer.append({}, 200);
+  const Answers answers(site, ids);
+  recover(site, backup);
+  answers.expect_in(site, ids);
+  EXPECT_EQ(last_record(site), record);
+}
+
+TEST_F(LastBatches, ATagShowsWhichOfTwoTriesWasCommitted) {
+  store_only(writer, one, 30);
+  writer.append(one, 30);
+  site[0].act("tag", {{"name", "paper"}});
+  const Address record = last_record(site);
+  recover(site, backup);
+  EXPECT_EQ(site[1].read("paper"), first + one);
+  EXPECT_EQ(last_record(site), record);
+}
+
+TEST_F(LastBatches, ATakeoverIsNotedOnceHoweverOftenItIsAskedFor) {
+  const Writer successor{site, 1, "successor", 1};
+  successor.open();
+  const size_t written = site[1].writer.written().size();
+  EXPECT_EQ(written, 1);
+  successor.open();
+  EXPECT_EQ(site[1].writer.written().size(), written);
+}
+
+TEST_F(LastBatches, NoChangeIsAcknowledgedWithoutItsNote) {
+  const Writer successor{site, 1, "successor"};
+  const std::function<Json()> changes[] = {[&] { return site[0].act("tag", {{"name", "paper"}}); },
+                                           [&] { return successor.open(); },
+                                           [&] { return successor.close(); }};
+  for (const auto& change : changes) {
+    site[0].writer.after_next_segment([] { fail(Fault::kRetry, "the disks are full"); });
+    EXPECT_THAT(change, Fails(Fault::kRetry, "full"));
+    change();
+  }
+  const Answers answers(site, {"paper", "latest"});
+  recover(site, backup);
+  answers.expect_in(site, {"paper", "latest"});
+}
+
+TEST_F(LastBatches, DoubtsAreShownAfterANodeHasBeenWrittenOff) {
+  Site wide(kOptions, 5);
+  const Writer own{wide, 1};
+  own.open();
+  wide[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+  EXPECT_THROW(own.append(other, 30), Error);
+  own.append(one, 30);
+  wide.restore({});
+  wide.start({4});
+  EXPECT_THAT(agree(wide, outcome(wide)), ElementsAre(HasSubstr("different batches follow")));
 }
 
 TEST_F(LastBatches, RivalsAreLeftToTheAdministratorAndNeverComeBackLater) {

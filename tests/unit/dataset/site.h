@@ -327,6 +327,13 @@ class Site {
     lineage_ = {.id = lineage_.id + 1, .restored = true};
   }
 
+  // The same for a catalog that has lost its last commits, and starts because voters were declared lost.
+  void roll_back(const Kv::Listing& earlier) {
+    const Kv::Lineage before = lineage_;
+    restore(earlier);
+    lineage_ = {.id = before.id, .restored = before.restored, .declaration = random_id()};
+  }
+
   Gateway& operator[](size_t node) { return gateways_[node % gateways_.size()]; }
 
   int64_t total(const std::string& counter) {
