@@ -287,7 +287,7 @@ TEST(Recovery, ManyRunsShareTheirCommitsAndItShowsHowFarItIs) {
   site.restore({});
   site.kv.commit_time = 10ms;
   site.start({}, [&] { site.kv.commits_left = INT64_MAX; });
-  EXPECT_TRUE(eventually([&] { return site[0].review.status({})["progress"] != ""; }));
+  EXPECT_TRUE(eventually([&] { return !site[0].review.status({})["progress"].get<std::string>().empty(); }));
   EXPECT_THAT(outcome(site), IsEmpty());
   EXPECT_LT(INT64_MAX - site.kv.commits_left, kRuns / 2);
   answers.expect_in(site, {"latest"});
