@@ -10,6 +10,7 @@ import os
 import shutil
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
@@ -24,7 +25,7 @@ from bench.harness.answers import require
 from bench.harness.asker import Asker
 from bench.harness.detector import Description, Detector
 from bench.harness.drawn import KINDS, Analyst
-from bench.harness.event_loop import generated
+from bench.harness.event_loop import GeneralLoop, generated
 from bench.harness.history import History
 from bench.harness.mix import SHARES
 from bench.harness.observatory import Observatory, seconds_of_small
@@ -67,7 +68,7 @@ def add_arguments(parser: ArgumentParser) -> None:
     option("--rows", nargs="+", choices=ROWS, default=ROWS, metavar="ROW", help="to measure")
     option("--searches", type=int, default=3, help="of each kind; twice as many standard ones")
     option("--give-up", type=float, default=15, metavar="SECONDS", help="on a search")
-    option("--traffic", type=float, metavar="SECONDS", help="by default 1 for each 15 million entries, or 6")
+    option("--traffic", type=float, metavar="SECONDS", help="by default 1 for each 25 million entries, or 6")
     option("--programs", type=Path, metavar="FOLDER", help="time the corrowd in this folder")
     option("--no-skims", action="store_true", help="search with skims=False")
     option("--baseline", type=Path, metavar="FOLDER", help="compare loads, dense and burst with its corrowd")
@@ -118,7 +119,10 @@ class Trial:
             events = generated(detector, [range(run, run + 1) for run in self._runs])
             self._yardsticks = Yardsticks(events, self._described)
             self._outputs = Outputs(self._yardsticks, self._described, rows, self._draw)
-            self._yardsticks.all_events.compile(sum(self._plan.values(), self._cold + self._outputs.forms()))
+            forms = sum(self._plan.values(), self._cold + self._outputs.forms())
+            loops = [self._yardsticks.all_events, *[GeneralLoop(events)] * ("traffic" in rows)]
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(lambda loop: loop.compile(forms), loops))
         self._entries = len(events["time"])
 
     def score(self, scratch: Path) -> Score:
@@ -155,7 +159,7 @@ class Trial:
         return score
 
     def _traffic_p99(self, cluster: LocalCluster) -> float:
-        seconds = self._options.traffic or max(6, round(self._entries / 1.5e7))
+        seconds = self._options.traffic or max(6, round(self._entries / 2.5e7))
         history = History(cluster.config, "main", self._detector, self._runs)
         with closing(Observatory(history, Namespace(seconds=seconds, **vars(_TRAFFIC)))) as busy:
             return report.p99(seconds_of_small(busy.phase("  Mixed traffic")))

@@ -133,6 +133,11 @@ class EventLoop:
 class GeneralLoop(EventLoop):
     """Gives the same answers without being compiled for each form of search, to check thousands of them."""
 
+    def compile(self, selections: Iterable[Selection]) -> None:
+        one_event = GeneralLoop({name: values[:1] for name, values in self.columns.items()})
+        with ThreadPoolExecutor(setup.cores()) as pool:
+            list(pool.map(one_event.count, selections))
+
     def _search(self, selection: Selection, way: int, take: object) -> int:
         masks = {cut: self._mask(cut) for cut in {MUON, *selection.cuts()}}
         source = GeneralSource(selection, self._types, lambda cut: masks[cut].ctypes.data)

@@ -64,9 +64,10 @@ class Outputs:
             "many-shifts": ("10,000 shifts", Snapshot.live_time, _shifted, partial(self._is_live_time, 2)),
         }
         for name, method, request, check in (others[row] for row in self._rows if row in others):
-            answers = asker.ask(method, list(map(request, self._standard)))
-            one = mean(asker.counts(self._standard, list(map(self._count, self._standard))))
-            for selection, (_, answer) in zip(self._standard, answers, strict=True):
+            selections = self._standard[: 1 if method is _swept else None]  # A sweep takes long to check.
+            answers = asker.ask(method, list(map(request, selections)))
+            one = mean(asker.counts(selections, list(map(self._count, selections))))
+            for selection, (_, answer) in zip(selections, answers, strict=True):
                 right = answer is None or check(selection, answer)
                 require(right, f"the {name} of {json.dumps(selection.search())} is not {answer}")
             cost = mean(seconds for seconds, _ in answers)
@@ -92,11 +93,14 @@ class Outputs:
         return {name: 1e6 * (cost - min(counting, 1e9)) / pairs} if pairs >= 1000 else {}
 
     def _narrowed(self, selection: Selection) -> Selection:
-        """To about the first million pairs."""
-        first, last = map(int, self._yardsticks.all_events.columns["time"][[0, -1]])
-        while (pairs := self._count(selection)) > 2 * _MOST_PAIRS:
-            last = first + (last - first) * _MOST_PAIRS // pairs
-            selection = replace(selection, times=(first, last))
+        """To its first one or two million pairs. They may crowd into a burst, so it bisects."""
+        first, late = map(int, self._yardsticks.all_events.columns["time"][[0, -1]])
+        early, pairs = first, self._count(selection)
+        while pairs > 2 * _MOST_PAIRS or (selection.times and pairs < _MOST_PAIRS):
+            middle = (early + late) // 2
+            selection = replace(selection, times=(first, middle))
+            pairs = self._count(selection)
+            early, late = (middle, late) if pairs < _MOST_PAIRS else (early, middle)
         return selection
 
     def _count(self, selection: Selection) -> int:

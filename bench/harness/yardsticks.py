@@ -11,11 +11,12 @@ from bench.harness import setup
 from bench.harness.answers import require
 from bench.harness.cuts import Either, Range, Term, any_bits
 from bench.harness.detector import Description
-from bench.harness.event_loop import Columns, EventLoop
+from bench.harness.event_loop import WAYS, Columns, EventLoop
 from bench.harness.selection import Selection
 
 _TIME_BYTES = 2
 _CACHE_LINE = 64
+_LONGEST_WALK = 10**8  # ns. Over a longer window the loop joins lists, whichever way it is told.
 
 
 @dataclass(frozen=True)
@@ -50,7 +51,8 @@ class Yardsticks:
         return self.skim if self.skim_serves(selection) else self.all_events
 
     def expect(self, selection: Selection, bandwidth: float) -> Expected:
-        best = whole = self.loop_for(selection).fastest(selection)
+        walkable = selection.delayed and selection.reach[1] < _LONGEST_WALK
+        best = whole = self.loop_for(selection).fastest(selection, WAYS if walkable else WAYS[:1])
         if self.skim_serves(selection):
             whole = self.all_events.fastest(selection, [best.way])
             require(whole.pairs == best.pairs, f"the loops agree on {json.dumps(selection.search())}")
