@@ -10,7 +10,7 @@ from statistics import mean
 from typing import Any
 
 import numpy as np
-from corrow import Snapshot
+from corrow import InputError, Snapshot
 
 from bench.harness import report
 from bench.harness.answers import Times, require, times_of
@@ -59,9 +59,9 @@ class Outputs:
         others: dict[str, tuple[str, Callable[..., Any], Callable[[Selection], Search], Check]] = {
             "cut-flow": ("cut flow", Snapshot.cut_flow, Selection.search, self._is_cut_flow),
             "histogram": ("histogram", _histogram, _with_axes, self._is_histogram),
-            "live-time": ("live time", Snapshot.live_time, Selection.search, partial(self._is_live_time, 1)),
+            "live-time": ("live time", _live_time, Selection.search, partial(self._is_live_time, 1)),
             "sweep": ("sweep of 100", _swept, self._as_sweep, self._is_sweep),
-            "many-shifts": ("10,000 shifts", Snapshot.live_time, _shifted, partial(self._is_live_time, 2)),
+            "many-shifts": ("10,000 shifts", _live_time, _shifted, partial(self._is_live_time, 2)),
         }
         for name, method, request, check in (others[row] for row in self._rows if row in others):
             selections = self._standard[: 1 if method is _swept else None]  # A sweep takes long to check.
@@ -191,6 +191,15 @@ def _shifted(selection: Selection) -> Search:
 
 def _histogram(snapshot: Snapshot, axes: list[Search], **search: Any) -> Any:
     return snapshot.histogram_table(axes, **search)
+
+
+def _live_time(snapshot: Snapshot, **search: Any) -> Any:
+    """A refusal misses the target, but does not end the run."""
+    try:
+        return snapshot.live_time(**search)
+    except InputError as error:
+        print(f"  Refused: {error}")
+        return None
 
 
 def _swept(snapshot: Snapshot, searches: list[Search], **shared: Any) -> list[int]:
