@@ -21,7 +21,7 @@ def main() -> int:
         print(f"\nSeed {seed}: {trial.detector}")
         print(f"{len(trial.history):,} entries, {trial.skim_share:.1%} of them in the skim", flush=True)
         for place, programs in enumerate(builds):
-            outcome = trial.run(programs, options.nodes, options.limit)
+            outcome = trial.run(programs, options.nodes, options.cache, options.limit)
             print(f"\n{programs or 'This build'}")
             report.print_detector(trial, outcome)
             ratios[place].append(report.ratios(trial, outcome))
@@ -43,6 +43,7 @@ def _options() -> argparse.Namespace:
     add("--seed", type=int, default=secrets.randbelow(10**9), help="of the first detector; fresh by default")
     add("--programs", type=_programs, nargs="+", metavar="FOLDER", help="builds to use in place of this one")
     add("--nodes", type=_count, default=5)
+    add("--cache", type=_count, default=10, metavar="BYTES", help="for each entry, over all nodes")
     add("--repeats", type=_count, default=6, help="searches in each sweep of cut values")
     add("--limit", type=_count, default=60, help="seconds after which a search is given up")
     return parser.parse_args()

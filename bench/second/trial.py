@@ -23,8 +23,6 @@ from bench.second.meter import Meter
 from bench.second.readout import History, record
 from bench.second.search import Search
 
-_CACHE_BYTES_AN_ENTRY = 4
-
 
 @dataclass(frozen=True)
 class Question:
@@ -85,10 +83,10 @@ class Trial:
                 loops = list(pool.map(Loop, searches, [columns] * len(searches), libraries))
                 self.questions[kind] = list(map(ask, searches, loops))
 
-    def run(self, programs: Path | None, nodes: int, limit: int) -> Outcome:
+    def run(self, programs: Path | None, nodes: int, cache_bytes_an_entry: int, limit: int) -> Outcome:
         """Loads the events into a fresh cluster of `programs`, and asks it every question."""
         outcome = Outcome()
-        with _cluster(programs, nodes, _CACHE_BYTES_AN_ENTRY * len(self.history) // nodes) as cluster:
+        with _cluster(programs, nodes, cache_bytes_an_entry * len(self.history) // nodes) as cluster:
             db = cluster.connect()
             meter = Meter(cluster)
             before, empty_bytes = meter.read(), _disk_bytes(cluster)
