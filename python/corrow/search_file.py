@@ -13,7 +13,7 @@ from corrow.text_files import read_json, read_text, read_toml
 # Tables whose keys the user chose, and so keep their case.
 _NAMED = ("classes", "near", "columns", "sums", "define", "tables", "sweep")
 # The search's own keys whose value is text, and so would pass for a class.
-_TEXT_KEYS = ("prompt", "delayed", "where", "runs", "gap_margin", "good_runs")
+_TEXT_KEYS = ("prompt", "delayed", "where", "runs", "gap_margin", "scope_of", "good_runs")
 
 
 def read_search(path: PathLike) -> dict[str, Any]:

@@ -185,6 +185,7 @@ class Snapshot:
 
         With `per`, a length of time or a list of [start, end], each row has `start` and `end` for `run`.
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
+        Given `max_silence`, no longer stretch without events is live.
         """
         return self._summary(search, "live_time")[1]
 

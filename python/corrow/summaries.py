@@ -6,7 +6,10 @@ from corrow import histograms
 from corrow.wire import Json
 
 OUTPUTS = ("cut_flow", "live_time", "histogram")
-_OPTIONS = {"live_time": ("probes", "seed", "dt", "volume", "per"), "histogram": ("axes", "weight")}
+_OPTIONS = {
+    "live_time": ("probes", "seed", "dt", "volume", "per", "max_silence"),
+    "histogram": ("axes", "weight"),
+}
 
 
 def split_options(arguments: Json, output: str) -> tuple[Json, Json]:

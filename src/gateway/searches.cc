@@ -162,6 +162,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
               .dataset = dataset,
               .snapshot = timeline->snapshot,
               .level = level_in_force(catalog_.view())};
+  request[kLevelKey] = query.level;
   return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
                                   stretch, std::move(unanswered));
 }

@@ -84,4 +84,12 @@ uint32_t SegmentCache::rows_before(const SegmentInfo& segment, Nanos time,
   return rows;
 }
 
+uint64_t SegmentCache::longest_gap(const SegmentInfo& segment, const std::function<uint64_t()>& measure) {
+  const Address key = key_of(segment, INT64_MIN);  // No rows_before() needs to count for this time.
+  if (auto found = find<uint64_t>(key)) return *found;
+  const uint64_t gap = measure();
+  keep(key, std::make_shared<const uint64_t>(gap), sizeof gap, CacheShard::kFinder);
+  return gap;
+}
+
 }  // namespace corrow

@@ -30,6 +30,9 @@ class SegmentCache {
   // every band, and a good-run list asks for the same times in search after search.
   uint32_t rows_before(const SegmentInfo& segment, Nanos time, const std::function<uint32_t()>& count);
 
+  // The longest time between two neighbouring rows of the segment, from `measure` unless it is remembered.
+  uint64_t longest_gap(const SegmentInfo& segment, const std::function<uint64_t()>& measure);
+
   DerivedCache& derived() { return derived_; }
 
   // For searches to add to.

@@ -80,7 +80,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          derivation.states_time_unit(),
                          flag_of(request, "expect_dates"),
                          derivation.numbers_events(),
-                         Consent(request)};
+                         Consent(request),
+                         base != nullptr};
   const bool dry_run = flag_of(request, "dry_run");
   if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
   const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);

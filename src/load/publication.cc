@@ -74,22 +74,20 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
   if (request.live) shares = share_recorded(*request.live, uploaded.runs);
   for (const auto& [index, run] : std::views::enumerate(uploaded.runs)) {
     std::optional<std::vector<Interval>> declared;
+    const RunTable::Entry* old = base.find(run.number);
+    const CatalogView view = context.catalog.view();
+    const auto replaced = old != nullptr ? version_of(view, old->id) : nullptr;
     if (request.live) {
       declared = std::move(shares[index]);
-    } else if (const RunTable::Entry* old = base.find(run.number)) {
-      const CatalogView view = context.catalog.view();
-      const auto replaced = version_of(view, old->id);
-      if (replaced->declared()) {
-        std::vector<Interval> before = recorded_of(view, old->id, *replaced);
-        if (const auto segments = segments_of(view, old->id); !segments.empty()) {
-          before =
-              follow_shift(std::move(before), {segments.front().first_time, segments.back().last_time + 1},
-                           run.events, run.rows);
-        }
-        declared = inherit_recorded(
-            std::move(before), run.events,
-            room_for(view, *context.tables.latest(view, request.dataset), uploaded.runs, index));
+    } else if (replaced && replaced->declared()) {
+      std::vector<Interval> before = recorded_of(view, old->id, *replaced);
+      if (const auto segments = segments_of(view, old->id); !segments.empty()) {
+        before = follow_shift(std::move(before), {segments.front().first_time, segments.back().last_time + 1},
+                              run.events, run.rows);
       }
+      declared = inherit_recorded(
+          std::move(before), run.events,
+          room_for(view, *context.tables.latest(view, request.dataset), uploaded.runs, index));
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
     pb::Version version;
@@ -97,6 +95,8 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     set_schema(version, uploaded.schema);
     for (const Interval& on : recorded) *version.add_recorded() = to_record(on);
     version.set_declared(declared.has_value());
+    if (declared && replaced && (!request.live || request.trims))
+      version.set_carried_over(!is_vouched(*replaced) || (!request.trims && run.rows != replaced->rows()));
     version.set_fields_digest(run.fields_digest);
     version.set_raw_digest(run.raw_digest);
     const Interval span{std::min(run.events.start, recorded.front().start),
@@ -125,7 +125,9 @@ bool Publication::is_current(const Candidate& candidate, const CatalogView& view
   const pb::Version& given = candidate.version;
   return given.rows() == saved->rows() && given.fields_digest() == saved->fields_digest() &&
          (!has_raw_ || given.raw_digest() == saved->raw_digest()) &&
-         (!request_.live || candidate.recorded == recorded_of(view, id, *saved));
+         (!request_.live || candidate.recorded == recorded_of(view, id, *saved)) &&
+         // A reprocessing may do no more than vouch for the recorded time.
+         (!request_.live || !request_.reprocess || request_.trims || is_vouched(*saved));
 }
 
 // Records are inherited by event number, and a row's number changes with every row that comes or goes before

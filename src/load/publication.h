@@ -17,6 +17,7 @@ struct LoadRequest {
   bool expect_dates = false;
   bool numbers_events = false;  // By their rows in the upload.
   Consent consent;
+  bool trims = false;  // `live` is what a trim leaves of the saved recorded time.
 };
 
 // Decides what an upload does to the run table, and makes that one change.

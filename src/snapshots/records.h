@@ -66,6 +66,11 @@ Schema schema_of(const pb::Version& version);
 // `version` is the record that `view` has for `id`.
 std::vector<Interval> recorded_of(const CatalogView& view, VersionId id, const pb::Version& version);
 
+// Whether its recorded time was declared with these very events, so that no silence in it is to be doubted.
+inline bool is_vouched(const pb::Version& version) {
+  return version.declared() && !version.carried_over() && !version.has_live();
+}
+
 // Only for a version that the same view's run table names.
 std::shared_ptr<const pb::Version> version_of(const CatalogView& view, VersionId version);
 // In row order.

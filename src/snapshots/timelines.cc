@@ -31,6 +31,7 @@ std::shared_ptr<const Schema> next_schema(const Timeline& timeline, const pb::Ve
 void add_run(Timeline& timeline, const CatalogView& view, const RunTable::Entry& entry,
              const pb::Version& version, uint64_t rows, Nanos watermark) {
   Timeline::Run run{entry.id.run, entry.version, timeline.rows(), rows, next_schema(timeline, version, rows)};
+  run.vouched = is_vouched(version);
   for (const Interval& on : recorded_of(view, entry.id, version)) {
     if (on.start < watermark) run.recorded.push_back({on.start, std::min(on.end, watermark)});
   }

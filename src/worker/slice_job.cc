@@ -118,7 +118,9 @@ class Job : public std::enable_shared_from_this<Job> {
   // then for each other to wake, so they start afterwards.
   const Search& search() {
     if (!search_) {
-      search_.emplace(Json::parse(call_.query.request), timeline_);
+      Json request = Json::parse(call_.query.request);
+      request[kLevelKey] = call_.query.level;
+      search_.emplace(request, timeline_);
       std::lock_guard lock(mutex_);
       bins_ = budget_.admit_bins(call_.query.user, search_->bins());
       most_runners_ = scheduler_.cores() + 1;

@@ -59,6 +59,10 @@ def test_agrees_with_the_reference_and_the_peers(name, snapshot, events, peers):
 @pytest.mark.parametrize("name", EXAMPLES)
 def test_gives_the_live_time_of_its_vetoes(name, snapshot):
     search = corrow.read_search(CHECKOUT / "examples" / f"{name}.toml")
+    if dt := {"accidentals": "3 s", "juno-isolated": "200 us"}.get(name):
+        with pytest.raises(corrow.InputError, match="--dt"):
+            snapshot.live_time(**search)
+        search["dt"] = dt
     runs = snapshot.live_time(**search).to_pydict()
     assert 0 < sum(runs["live"]) < sum(runs["recorded"])
     assert runs == snapshot.live_time(**search | {"where": "true"}).to_pydict()

@@ -26,14 +26,17 @@ def probes_by_run(table, spec, recorded, dt):
     stretches = [stretch for run in recorded.values() for stretch in run]
     all_recorded = np.concatenate([np.arange(start, end) for start, end in stretches])
     after_gaps = np.array(sorted({start for start, _ in stretches} - {end for _, end in stretches}))
+    scoped = {}
     for run, own in recorded.items():
         probes = np.concatenate([np.arange(start, end) for start, end in own])
         since_gap = probes - after_gaps[np.searchsorted(after_gaps, probes, "right") - 1]
-        scoped = in_scope(spec, np.full(len(probes), run), None, probes)
-        probes = probes[scoped & (since_gap >= constant(spec.get("gap_margin", 0)))]
+        chosen = in_scope(spec, np.full(len(probes), run), None, probes)
+        scoped[run] = probes[chosen & (since_gap >= constant(spec.get("gap_margin", 0)))]
+    for_delayed = np.concatenate(list(scoped.values())) if spec.get("scope_of") == "both" else all_recorded
+    for run, probes in scoped.items():
         counts = np.zeros(len(probes), dtype=int)
         for shift in shifts_of(spec):
-            live = np.isin(probes + shift + dt, all_recorded)
+            live = np.isin(probes + shift + dt, for_delayed)
             for place, veto in itertools.product(places_of(spec), spec.get("vetoes", [])):
                 times = probes + shift * (place == "delayed")
                 live &= ~_vetoed(events, veto, {"prompt": times, "delayed": times + dt})

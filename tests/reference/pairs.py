@@ -101,6 +101,10 @@ class Pairs:
             return {"prompt": prompts}
         start, end = (events.time[prompts] + constant(each) for each in spec["window"])
         candidates = events.passing(spec.get("delayed"))
+        if spec.get("scope_of") == "both":
+            candidates = candidates[
+                in_scope(spec, events.columns["run"][candidates], None, events.time[candidates])
+            ]
         found = [
             np.stack([prompts[i], delayed, np.full(len(i), shift)])[:, delayed > prompts[i]]
             for shift in shifts_of(spec)

@@ -44,7 +44,7 @@ def draw_exact(searches):
     """A search whose vetoes all blind the whole detector, and its probes' `dt`."""
     spec = searches.draw() | {"gap_margin": searches.pick(0, 0, 1, 4, 200)}
     for key in ["prompt", "delayed", "where"]:  # test_cuts_in_live_time.py has those that cost time.
-        if re.search("run|time|event|class|one_|two_", spec.get(key, "")):
+        if re.search("run|time|dt|event|class|one_|two_", spec.get(key, "")):
             del spec[key]
     for veto in spec.get("vetoes", []):
         veto["where"] = searches.event_test()
@@ -60,7 +60,7 @@ def test_whole_detector_vetoes_cost_exactly_their_nanoseconds(make_cluster):
         )
         for number in range(60):
             spec, dt = draw_exact(Searches(f"{seed} {number}", sample))
-            rows = snapshot.live_time(**spec).to_pylist()
+            rows = snapshot.live_time(**spec, dt=dt).to_pylist()
             got = {row["run"]: (row["recorded"], row["live"]) for row in rows if row["recorded"]}
             expected = {run: v for run, v in live_time(sample.table, spec, recorded, dt).items() if v[0]}
             assert got == expected, f"seed {seed}: {json.dumps(spec)}"
@@ -77,9 +77,11 @@ def test_shifts_and_intervals_count_exactly_their_nanoseconds(make_cluster, segm
             searches = Searches(f"shifts {seed} {number}", sample)
             spec, dt = draw_exact(searches)
             spec |= {"shifts": searches.shifts()} if "window" in spec and number % 4 else {}
+            spec |= {"scope_of": "both" if number % 3 == 0 else "prompt"}
             context = f"seed {seed}: {json.dumps(spec)}"
             got = {
-                row["run"]: (row["recorded"], row["live"]) for row in snapshot.live_time(**spec).to_pylist()
+                row["run"]: (row["recorded"], row["live"])
+                for row in snapshot.live_time(**spec, dt=dt).to_pylist()
             }
             assert got == {
                 run: v for run, v in live_time(sample.table, spec, recorded, dt).items() if v[0]
@@ -91,7 +93,7 @@ def test_shifts_and_intervals_count_exactly_their_nanoseconds(make_cluster, segm
             starts = range(probes.min() // step * step, probes.max() + 1, step) if len(probes) else []
             alerts = np.sort(EPOCH + rng.integers(-20, 900, (12, 2))).tolist()
             for per, intervals in [(step, [[start, start + step] for start in starts]), (alerts, alerts)]:
-                rows = snapshot.live_time(**spec, per=per).to_pylist()
+                rows = snapshot.live_time(**spec, dt=dt, per=per).to_pylist()
                 assert [[row["start"], row["end"]] for row in rows] == intervals, context
                 inside = [(start <= probes) & (probes < end) for start, end in intervals]
                 assert [row["live"] for row in rows] == [counts[each].sum() for each in inside], context

@@ -18,7 +18,8 @@ from .random_searches import Searches
 def draw_shifted(searches):
     while "window" not in (spec := searches.draw()):
         pass
-    return spec | {"shifts": searches.shifts()}
+    spec |= {"shifts": searches.shifts()}
+    return spec | ({"scope_of": "both"} if "events" not in spec and len(spec) % 2 else {})
 
 
 @pytest.mark.parametrize("segment_rows", [1, 7, 4_194_304])

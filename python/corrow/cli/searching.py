@@ -235,6 +235,12 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
         "--volume", metavar="CUT", help="for --live-time: where pairs occur, if no cut says so"
     )
     parser.add_argument("--per", metavar="TIME", help='for --live-time: a row for each such time, as "1 h"')
+    parser.add_argument(
+        "--dt", metavar="TIME", help="for --live-time: the pairs' mean dt, if a veto depends on it"
+    )
+    parser.add_argument(
+        "--max-silence", metavar="TIME", help="for --live-time: no longer stretch without events is live"
+    )
     return answer
 
 
@@ -250,11 +256,12 @@ def _read_options(options: Options) -> tuple[str | None, dict[str, Any]]:
     """The summary that is asked for, if any, and its options."""
     if options.volume is not None and not options.live_time:
         raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
-    if options.per is not None and not options.live_time:
-        raise InputError("--per goes only with --live-time")
     if options.weight is not None and not options.histogram:
         raise InputError("--weight goes only with --histogram")
-    given = {key: value for key in ("volume", "per") if (value := getattr(options, key)) is not None}
+    keys = ("volume", "per", "dt", "max_silence")
+    given = {key: value for key in keys if (value := getattr(options, key)) is not None}
+    if given and not options.live_time:
+        raise InputError(f"--{next(iter(given)).replace('_', '-')} goes only with --live-time")
     if options.histogram:
         given |= {"axes": [_axis(*words) for words in options.histogram], "weight": options.weight}
     return next(

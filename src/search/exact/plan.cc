@@ -10,6 +10,7 @@
 #include "search/shortlists/shortlists.h"
 #include "search/spec/look_sides.h"
 #include "search/spec/reach.h"
+#include "search/spec/scope.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -299,6 +300,9 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
                                : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
   position_columns = find_position(schema());
   if (variants.is_null()) check_names(*this);
+  if (search().window && search().scope_of == SearchSpec::ScopeOf::kBoth &&
+      request.output != SearchOutput::kLiveTime)
+    request.search.delayed = Expression::all_of({search().delayed, time_lies_in(scope.all_times(*timeline))});
   Planner planner(*this);
   planner.plan_search();
   plan_key_checks(*this);

@@ -23,7 +23,7 @@ LiveCells::LiveCells(const Plan& plan, const TimeSet& allowed)
     const Timeline::Run& run = plan.timeline->runs[index];
     TimeSet times = common_times(common_times(run.recorded, plan.scope.times_in(run)), allowed);
     if (!times.empty())
-      cells_.push_back({index, run.number, seeded_random(probes.seed, run.number), std::move(times)});
+      cells_.push_back({index, run.number, index, seeded_random(probes.seed, run.number), std::move(times)});
   }
   uint64_t fewest = kFewestProbes;
   if (plan.request.per) {
@@ -63,7 +63,7 @@ void LiveCells::cut_at_intervals() {
       for (; start < end; start = until) {
         if (start >= until) {
           until = *std::ranges::upper_bound(edges, start);
-          cells_.push_back({cells_.size(), run.run, seeded_random(run.seed, until)});
+          cells_.push_back({cells_.size(), run.run, run.run_index, seeded_random(run.seed, until)});
         }
         cells_.back().times.push_back({start, std::min(end, until)});
       }

@@ -12,6 +12,7 @@ class LiveCells {
   struct Cell {
     size_t index = 0;  // The same in a request with a narrowed scope.
     uint32_t run = 0;
+    size_t run_index = 0;  // In the timeline.
     uint64_t seed = 0;
     TimeSet times;  // Not empty.
     Nanos total = 0;

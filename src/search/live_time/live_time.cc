@@ -2,15 +2,24 @@
 //
 // Each row owns the time from its own to the next row's, and the first row also all before it. So slices tile
 // time as they tile rows, and the sums are the same however the rows are split.
+//
+// What can't be counted is not live, and what is not live is not counted. Where the cuts or the events show
+// that a count would cover something else, the live time is refused.
 #include <algorithm>
 #include <cmath>
 #include <ranges>
 
 #include "index/segment_rows.h"
+#include "search/exact/prompt_rows.h"
 #include "search/live_time/live_cells.h"
 #include "search/live_time/place_check.h"
 #include "search/live_time/probe_times.h"
 #include "search/live_time/probes.h"
+#include "search/live_time/recorded_check.h"
+#include "search/live_time/run_check.h"
+#include "search/live_time/run_cuts.h"
+#include "search/live_time/silences.h"
+#include "search/live_time/vetoes.h"
 #include "search/outputs/output.h"
 #include "search/spec/reach.h"
 #include "search/spec/shifts.h"
@@ -29,7 +38,22 @@ constexpr size_t kProbesAtOnce = 1 << 15;
 // What is tallied for each cell.
 enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 
-uint64_t key_of(const Cell& cell, Sum sum) { return kFirstOutputKey + cell.index * kSums + sum; }
+// Where the keys of the trial with the greatest `dt` start, and those of the RunCheck.
+constexpr uint64_t kFirstFarKey = 2 * kFirstOutputKey;
+constexpr uint64_t kFirstRunCheckKey = 3 * kFirstOutputKey;
+
+// By this share the live times of the least and the greatest `dt` may differ. Pairs that are spread evenly
+// between them then have their rate within half of it.
+constexpr double kMostDtDifference = 0.02;
+
+// The live time for probes of one `dt`.
+struct Trial {
+  Nanos dt;
+  uint64_t first_key;
+  TimeSet delayed_times;  // At which a probe could pass in the delayed event's place, vetoes aside.
+
+  uint64_t key(const Cell& cell, Sum sum) const { return first_key + cell.index * kSums + sum; }
+};
 
 struct PlacedLook {
   const Look* look;
@@ -43,13 +67,8 @@ bool reads_position(const expr::Program& condition) {
   });
 }
 
-// The times of the probes whose delayed event is recorded, in that event's place.
-TimeSet delayed_is_recorded(const Plan& plan) {
-  const Nanos dt = plan.request.probes.dt;
-  if (dt == 0 && !plan.search().shifts) return {kAllTime};
-  TimeSet times;
-  for (const Timeline::Run& run : plan.timeline->runs)
-    for (const auto& [start, end] : run.recorded) extend(times, {shifted(start, -dt), shifted(end, -dt)});
+TimeSet moved(TimeSet times, Nanos by) {
+  for (Interval& each : times) each = {shifted(each.start, by), shifted(each.end, by)};
   return times;
 }
 
@@ -76,7 +95,7 @@ class LiveTime : public Output {
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
         cells_(plan, probe_times(plan, Subject::kPrompt)),
-        delayed_times_(common_times(delayed_is_recorded(plan), probe_times(plan, Subject::kDelayed))),
+        checks_(plan.request.level >= kLevel5),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     if (plan.search().events)
@@ -87,6 +106,8 @@ class LiveTime : public Output {
             Fault::kInput,
             R"(live time: under all shifts, run {} comes to over 292 years. Ask for it in parts, with per = "1 d".)",
             cell.run);
+    plan_trials();
+    if (checks_) plan_checks();
     bool needs_position = false;
     for (const auto& [veto, varied] : std::views::zip(plan.vetoes, varied_)) {
       std::vector<expr::Program> conditions;
@@ -107,18 +128,20 @@ class LiveTime : public Output {
     sample_end_ = plan.request.probes.sample_end.value_or(end_of_sample());
   }
 
-  size_t bins() const override { return cells_.all().size() * kSums + cells_.rows(); }
+  size_t bins() const override { return cells_.all().size() * kSums * trials_.size() + cells_.rows(); }
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
     const Interval owned = owned_by(segment);
-    return !plan.vetoes.empty() && std::ranges::any_of(cells_.within(owned), [&](const Cell& cell) {
-      return !common_times({&owned, 1}, cell.times).empty();
-    });
+    if (checks_ && may_hold_prompts(plan, segment)) return true;
+    return (checks_ || needs_events()) && std::ranges::any_of(cells_.within(owned), [&](const Cell& cell) {
+             return !common_times({&owned, 1}, cell.times).empty();
+           });
   }
 
   // Whole runs, since a probe's place depends on all of its run's time.
-  std::vector<ScopePart> scope_used(const Plan& /*plan*/, const Timeline::Segment& segment) const override {
+  std::vector<ScopePart> scope_used(const Plan& plan, const Timeline::Segment& segment) const override {
     std::vector<ScopePart> parts;
+    if (checks_ && may_hold_prompts(plan, segment)) parts = Output::scope_used(plan, segment);
     for (const Cell& cell : cells_.within(owned_by(segment)))
       parts.push_back({cell.run, {cell.times.front().start, cell.times.back().end}});
     return parts;
@@ -132,31 +155,20 @@ class LiveTime : public Output {
     Page page;
     Interval owned{.end = first_owned(slice.from.prompt, reader)};
     for (uint64_t row = slice.from.prompt; row < slice.end && !page.resume;) {
-      row = std::min(row + kRowsPerStep, slice.end);
+      const RowRange rows{row, std::min(row + kRowsPerStep, slice.end)};
+      row = rows.end;
       owned = {owned.end, first_owned(row, reader)};
-      measure(owned, reader, page);
+      step(rows, owned, reader, page);
       if (row < slice.end && Clock::now() >= limits.until) page.resume = Cursor{row};
     }
     return page;
   }
 
   void report(const Tally& total, Json& report) const override {
+    if (run_check_) run_check_->conclude(total);
     if (place_check_) place_check_->conclude(total);
-    std::optional<BothPlaces> unvetoed;  // If no node had anything to do.
-    if (plan_.vetoes.empty() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, delayed_times_);
-    std::vector<LiveCells::Figures> figures;
-    for (const Cell& cell : cells_.all()) {
-      Nanos live = unvetoed ? unvetoed->total(cell.times) : total.at(key_of(cell, kExactlyLive));
-      double error = 0;
-      if (!probed_.empty()) {
-        int64_t tried = total.at(key_of(cell, kProbesTried)), vetoed = total.at(key_of(cell, kProbesVetoed));
-        // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
-        double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
-        error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
-        if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
-      }
-      figures.push_back({recorded_in(cell), live, static_cast<long double>(error) * error});
-    }
+    const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
+    if (trials_.size() > 1) require_alike(figures, figures_of(trials_.back(), total));
     report["live_time"] = cells_.report(figures);
   }
 
@@ -167,6 +179,77 @@ class LiveTime : public Output {
     Nanos shift;
     const Cell* cell;
   };
+
+  bool needs_events() const { return !plan_.vetoes.empty() || plan_.request.probes.max_silence; }
+
+  void plan_trials() {
+    TimeSet allowed = recorded_time(*plan_.timeline);
+    unrecorded_ = times_without({&kAllTime, 1}, allowed);
+    if (plan_.search().scope_of == SearchSpec::ScopeOf::kBoth) {
+      const TimeSet in_scope = plan_.scope.all_times(*plan_.timeline);
+      allowed = common_times(allowed, in_scope);
+      unrecorded_ = common_times(unrecorded_, in_scope);
+    }
+    const TimeSet passing = probe_times(plan_, Subject::kDelayed);
+    const auto [least, greatest] = plan_.request.probes.dt;
+    trials_.push_back({least, kFirstOutputKey, common_times(moved(allowed, -least), passing)});
+    if (greatest > least)
+      trials_.push_back({greatest, kFirstFarKey, common_times(moved(allowed, -greatest), passing)});
+  }
+
+  void plan_checks() {
+    std::vector<uint32_t> runs;
+    for (const Cell& cell : cells_.all())
+      if (runs.empty() || runs.back() != cell.run) runs.push_back(cell.run);
+    refuse_changing_parts(plan_, with_fixed_columns(plan_.search().pair_cut(), plan_.search()), runs);
+    refuse_shifts_out_of_scope(plan_, cells_, trials_.front().delayed_times);
+    run_check_.emplace(plan_, cells_, kFirstRunCheckKey);
+  }
+
+  std::vector<LiveCells::Figures> figures_of(const Trial& trial, const Tally& total) const {
+    std::optional<BothPlaces> unvetoed;  // If no node had anything to measure.
+    if (!needs_events() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, trial.delayed_times);
+    const Trial& probed = is_probed(trial) ? trial : trials_.front();
+    std::vector<LiveCells::Figures> figures;
+    for (const Cell& cell : cells_.all()) {
+      Nanos live = unvetoed ? unvetoed->total(cell.times) : total.at(trial.key(cell, kExactlyLive));
+      double error = 0;
+      if (!probed_.empty()) {
+        int64_t tried = total.at(probed.key(cell, kProbesTried));
+        int64_t vetoed = total.at(probed.key(cell, kProbesVetoed));
+        // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
+        double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
+        error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
+        if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
+      }
+      figures.push_back({recorded_in(cell), live, static_cast<long double>(error) * error});
+    }
+    return figures;
+  }
+
+  // If not, the share that the first trial's probes lose serves for it.
+  bool is_probed(const Trial& trial) const {
+    return &trial == &trials_.front()
+               ? !probed_.empty()
+               : std::ranges::any_of(probed_, [](const PlacedLook& each) { return !ignores_dt(*each.look); });
+  }
+
+  void require_alike(std::span<const LiveCells::Figures> near,
+                     std::span<const LiveCells::Figures> far) const {
+    long double least = 0, greatest = 0;
+    for (const auto& [one, other] : std::views::zip(near, far)) {
+      least += static_cast<long double>(one.live);
+      greatest += static_cast<long double>(other.live);
+    }
+    if (std::abs(least - greatest) <= kMostDtDifference * std::max(least, greatest)) return;
+    fail(Fault::kInput,
+         "live time: it is {:.4g} s for a pair whose `dt` is {} ns, but {:.4g} s if that is {} ns, so the "
+         "rate "
+         "depends on how the pairs' `dt` is spread. Give their mean as the option `dt` (--dt): the capture "
+         "time "
+         "for true pairs, and the middle of the window for accidentals.",
+         least / 1e9, trials_.front().dt, greatest / 1e9, trials_.back().dt);
+  }
 
   Wide recorded_in(const Cell& cell) const {
     return Wide{cell.total} * (shifts_ ? std::ssize(shifts_->all()) : 1);
@@ -204,23 +287,42 @@ class LiveTime : public Output {
     return time_of_row(reader.cache(), segment.stored, row - segment.first_row);
   }
 
-  void measure(Interval owned, Reader& reader, Page& page) const {
+  void step(RowRange rows, Interval owned, Reader& reader, Page& page) const {
+    if (checks_) refuse_unrecorded_prompts(reader, rows);
     const std::span<const Cell> cells = cells_.within(owned);
     TimeSet times;
     for (const Cell& cell : cells)
       for (const Interval& each : common_times({&owned, 1}, cell.times)) extend(times, each);
+    // Rows that tie with the next own no time.
+    const Interval own_times{owned.start, shifted(owned.end, 1)};
+    TimeSet events;
+    for (const Cell& cell : cells_.within(own_times))
+      for (const Interval& each : common_times({&own_times, 1}, cell.times)) extend(events, each);
+    if (run_check_) {
+      run_check_->count(rows, Subject::kPrompt, events, reader, page);
+      run_check_->count(rows, Subject::kDelayed, common_times(events, trials_.front().delayed_times), reader,
+                        page);
+    }
     if (times.empty()) return;
+    if (checks_) refuse_unrecorded_delayed(reader, times, unrecorded_);
+    if (checks_ && !plan_.request.probes.max_silence) refuse_silences(reader, rows, owned, cells);
     const Interval sample{kAllTime.start, sample_end_};
     if (place_check_) place_check_->count(common_times({&sample, 1}, times), reader, page);
-    const TimeSet live = unvetoed(times, Subject::kPrompt, reader);
-    const BothPlaces places(
-        shifts_, unvetoed(common_times(reached_from(times), delayed_times_), Subject::kDelayed, reader));
+    if (!needs_events()) return;
+    for (const Trial& trial : trials_) measure(trial, owned, times, reader, page);
+  }
+
+  void measure(const Trial& trial, Interval owned, const TimeSet& times, Reader& reader, Page& page) const {
+    const std::span<const Cell> cells = cells_.within(owned);
+    const TimeSet live = unvetoed(trial, times, Subject::kPrompt, reader);
+    const BothPlaces places(shifts_, unvetoed(trial, common_times(reached_from(times), trial.delayed_times),
+                                              Subject::kDelayed, reader));
 
     std::vector<Placed> placed;
     for (const Cell& cell : cells) {
       const TimeSet own = common_times(cell.times, live);
-      page.count(key_of(cell, kExactlyLive), places.total(own));
-      if (probed_.empty()) continue;
+      page.count(trial.key(cell, kExactlyLive), places.total(own));
+      if (!is_probed(trial)) continue;
       const size_t before = placed.size();
       auto stretch = own.begin();
       for (const Placed& probe : place_probes(cell, owned)) {
@@ -228,9 +330,9 @@ class LiveTime : public Output {
         if (stretch != own.end() && probe.time >= stretch->start && places.allow(probe.time, probe.shift))
           placed.push_back(probe);
       }
-      page.count(key_of(cell, kProbesTried), static_cast<int64_t>(placed.size() - before));
+      page.count(trial.key(cell, kProbesTried), static_cast<int64_t>(placed.size() - before));
     }
-    for (auto batch : placed | std::views::chunk(kProbesAtOnce)) count_vetoed(batch, reader, page);
+    for (auto batch : placed | std::views::chunk(kProbesAtOnce)) count_vetoed(trial, batch, reader, page);
   }
 
   // Holds those times under every shift.
@@ -241,11 +343,15 @@ class LiveTime : public Output {
     return reached;
   }
 
-  TimeSet unvetoed(const TimeSet& times, Subject place, Reader& reader) const {
+  TimeSet unvetoed(const Trial& trial, const TimeSet& times, Subject place, Reader& reader) const {
     TimeSet live = times;
     for (const PlacedLook& each : exact_)
       if (each.place == place && !live.empty())
-        live = times_without(live, vetoed_times(reader, *each.look, times));
+        live = times_without(live, vetoed_times(reader, *each.look, trial.dt, times));
+    if (const std::optional<Nanos> longest = plan_.request.probes.max_silence) {
+      const Nanos later = place == Subject::kDelayed ? trial.dt : 0;
+      live = times_without(live, moved(silences_over(reader, *longest, moved(times, later)), -later));
+    }
     return live;
   }
 
@@ -273,13 +379,14 @@ class LiveTime : public Output {
     return placed;
   }
 
-  void count_vetoed(std::span<const Placed> placed, Reader& reader, Page& page) const {
+  void count_vetoed(const Trial& trial, std::span<const Placed> placed, Reader& reader, Page& page) const {
     std::vector<ProbeVolume::Point> points;
     if (volume_)
       points = volume_->draw(std::vector(std::from_range, placed | std::views::transform(&Placed::seed)));
-    Probes at_prompt(plan_, {std::from_range, placed | std::views::transform(&Placed::time)}, points);
-    auto moved = [](const Placed& probe) { return shifted(probe.time, probe.shift); };
-    Probes at_delayed(plan_, {std::from_range, placed | std::views::transform(moved)}, points);
+    Probes at_prompt(plan_, trial.dt, {std::from_range, placed | std::views::transform(&Placed::time)},
+                     points);
+    auto later = [](const Placed& probe) { return shifted(probe.time, probe.shift); };
+    Probes at_delayed(plan_, trial.dt, {std::from_range, placed | std::views::transform(later)}, points);
     auto in = [&](Subject place) -> Probes& { return place == Subject::kPrompt ? at_prompt : at_delayed; };
 
     std::vector<uint8_t> vetoed(placed.size());
@@ -305,7 +412,7 @@ class LiveTime : public Output {
     }
     for (size_t first = 0, end = 0; first < placed.size(); first = end) {
       while (end < placed.size() && placed[end].cell == placed[first].cell) ++end;
-      const uint64_t key = key_of(*placed[first].cell, kProbesVetoed);
+      const uint64_t key = trial.key(*placed[first].cell, kProbesVetoed);
       page.count(key, sets.count(0, first, end));
       for (size_t variant = 0; variant < variants_; ++variant)
         page.count(key_for(variant, key), sets.count(1 + variant, first, end));
@@ -315,9 +422,12 @@ class LiveTime : public Output {
   const Plan& plan_;
   const Shifts* shifts_;
   const LiveCells cells_;
-  const TimeSet delayed_times_;  // At which a probe could pass in the delayed event's place, vetoes aside.
-  const size_t variants_;        // That the plan stands for. They differ only in vetoes that are probed.
+  const bool checks_;      // Whether all nodes hold the live time against the events.
+  const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
+  std::vector<Trial> trials_;  // For the least `dt`, and for the greatest if that is another.
+  TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
+  std::optional<RunCheck> run_check_;
   std::vector<PlacedLook> exact_;
   std::vector<PlacedLook> probed_;
   std::optional<ProbeVolume> volume_;

@@ -6,6 +6,9 @@
 #include <numeric>
 #include <ranges>
 
+#include "search/live_time/run_cuts.h"
+#include "search/live_time/vetoes.h"
+
 namespace corrow {
 namespace {
 
@@ -35,7 +38,7 @@ bool is_monotonic(const Node& node) {
 class Stretches {
  public:
   Stretches(const Plan& plan, const Expression& cut)
-      : dt_(plan.request.probes.dt), cut_(cut.relaxed(std::bind_front(&Stretches::keep, this))) {
+      : dt_(plan.request.probes.dt.low), cut_(cut.relaxed(std::bind_front(&Stretches::keep, this))) {
     if (!reads(cut_, "run")) return;
     for (const Timeline::Run& run : plan.timeline->runs) {
       if (run.recorded.empty()) continue;
@@ -59,7 +62,8 @@ class Stretches {
   // Whether the test is about when the pair lies, and nothing else. Notes where its outcome changes.
   bool keep(const Expression& test) {
     const std::vector<Input> inputs = test.inputs();
-    if (inputs.empty() || !std::ranges::all_of(inputs, [](const Input& input) {
+    if (inputs.empty()) return true;
+    if (!std::ranges::all_of(inputs, [](const Input& input) {
           return input.source == expr::Source::kColumn &&
                  (input.name == "event" || std::ranges::contains(kWhen, input.name, &Field::name));
         }))
@@ -143,20 +147,29 @@ class Stretches {
   const Expression cut_;                          // Last, since making it fills `starts_`.
 };
 
+TimeSet times_passing(const Plan& plan, const Expression& written) {
+  if (plan.request.level < kLevel5) return Stretches(plan, written).passing();
+  const Expression cut = with_fixed_columns(written, plan.search());
+  TimeSet delayed = runs_shut_out(plan, cut, Subject::kDelayed);
+  const Nanos dt = plan.request.probes.dt.low;
+  for (Interval& each : delayed) each = {shifted(each.start, -dt), shifted(each.end, -dt)};
+  return times_without(
+      times_without(Stretches(plan, cut).passing(), runs_shut_out(plan, cut, Subject::kPrompt)), delayed);
+}
+
 }  // namespace
 
 TimeSet probe_times(const Plan& plan, Subject place) {
   const SearchSpec& search = plan.search();
   if (!search.shifts)
-    return place == Subject::kPrompt ? Stretches(plan, search.pair_cut()).passing() : TimeSet{kAllTime};
+    return place == Subject::kPrompt ? times_passing(plan, search.pair_cut()) : TimeSet{kAllTime};
   if (place == Subject::kDelayed)
-    return Stretches(plan, search.delayed.with_subject(Subject::kEvent, place)).passing();
+    return times_passing(plan, search.delayed.with_subject(Subject::kEvent, place));
   if (std::ranges::contains(search.where.inputs(), Input::column("run", Subject::kDelayed)))
     fail(Fault::kInput,
          "live time: with `shifts`, `where` can't use `delayed.run`. Put the cut on `run` in `delayed`.");
-  return Stretches(plan,
-                   Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where}))
-      .passing();
+  return times_passing(
+      plan, Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where}));
 }
 
 }  // namespace corrow

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "search/live_time/cut_parts.h"
 #include "search/live_time/table_cuts.h"
 
 namespace corrow {
@@ -38,9 +39,9 @@ double edge(const Expression& cut, const std::string& axis, double direction) {
   };
   if (passes_beyond(kFarthest))
     fail(Fault::kInput,
-         "live time: a veto depends on where a pair lies, and no cut limits its {}. Add a cut such as `r < "
-         "17.2 m` "
-         "to `prompt`, or give it as the option `volume`.",
+         "live time: a veto depends on where a pair lies, and no cut limits its {}. Add a cut on position "
+         "that keeps "
+         "within the detector to `prompt`, or give it as the option `volume`.",
          axis);
   double within = -kFarthest, without = kFarthest;
   while (without - within > 1e-3) {
@@ -64,15 +65,20 @@ Expression volume_cut(const SearchRequest& request) {
   using enum expr::Subject;
   if (!is_about_position(request.probes.volume))
     fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
-  const Expression of_members = request.search.pair_cut().relaxed([](const Expression& test) {
-    if (test.uses(kPrompt) && test.uses(kDelayed)) return false;
-    if (is_about_place_and_time(test))
-      test.root().span.refuse(
-          "live time: a veto depends on where a pair lies, and the place that this cut allows changes with "
-          "the "
-          "run or the time. Leave it out here, and give its usual place as the option `volume`.");
-    return is_about_position(test);
-  });
+  auto is_of_one = [](const Expression& test) { return test.uses(kPrompt) != test.uses(kDelayed); };
+  auto places = [&](const Expression& test) { return is_of_one(test) && is_about_position(test); };
+  const Expression cut = request.search.pair_cut();
+  for (const Expression& clause : clauses_of(cut)) {
+    const std::vector<Expression> tests = tests_in(clause);
+    const bool changes = std::ranges::any_of(tests, depends_on_when);
+    for (const Expression& test : tests)
+      if ((is_of_one(test) && is_about_place_and_time(test)) ||
+          (changes && places(test) && !test.root().implicit))
+        test.root().span.refuse(
+            "live time: a veto depends on where a pair lies, and the place that this cut allows changes with "
+            "the run or the time. Ask apart for the runs of each volume, with that volume alone as the cut.");
+  }
+  const Expression of_members = cut.relaxed(places);
   return Expression::all_of(
       {request.probes.volume, of_members.with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
 }

@@ -17,14 +17,12 @@ std::span<const Input> inputs_of(const Look& look) {
   return look.condition.program ? look.condition.program->inputs() : std::span<const Input>();
 }
 
-Nanos member_offset(const Plan& plan, Subject member) {
-  return member == Subject::kDelayed ? plan.request.probes.dt : 0;
-}
+Nanos member_offset(Nanos dt, Subject member) { return member == Subject::kDelayed ? dt : 0; }
 
 // The look's window, measured from a probe's prompt.
-Offsets offsets_of(const Plan& plan, const Look& look) {
-  return {look.from.offset + member_offset(plan, look.from.anchor),
-          look.to.offset + member_offset(plan, look.to.anchor)};
+Offsets offsets_of(Nanos dt, const Look& look) {
+  return {look.from.offset + member_offset(dt, look.from.anchor),
+          look.to.offset + member_offset(dt, look.to.anchor)};
 }
 
 }  // namespace
@@ -32,6 +30,13 @@ Offsets offsets_of(const Plan& plan, const Look& look) {
 bool depends_on_pair(const Look& look) {
   return std::ranges::any_of(inputs_of(look),
                              [](const Input& input) { return input.subject != Subject::kEvent; });
+}
+
+bool ignores_dt(const Look& look) {
+  return look.from.anchor != Subject::kDelayed && look.to.anchor != Subject::kDelayed &&
+         std::ranges::none_of(inputs_of(look), [](const Input& input) {
+           return input.subject == Subject::kDelayed && input.name == "time";
+         });
 }
 
 void require_probes_suffice(std::string_view veto, const expr::Program& condition) {
@@ -47,8 +52,8 @@ void require_probes_suffice(std::string_view veto, const expr::Program& conditio
            veto, input.name);
 }
 
-TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times) {
-  Offsets window = offsets_of(reader.plan(), look);
+TimeSet vetoed_times(Reader& reader, const Look& look, Nanos dt, const TimeSet& times) {
+  Offsets window = offsets_of(dt, look);
   if (window.low > window.high) return {};
   std::vector<Interval> reached;
   for (const Interval& each : times)
@@ -68,7 +73,7 @@ TimeSet vetoed_times(Reader& reader, const Look& look, const TimeSet& times) {
 
 void Probes::for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
                             const std::function<void(const Events&, const Matches&)>& visit) {
-  Offsets window = offsets_of(plan_, look);
+  Offsets window = offsets_of(dt_, look);
   Windows windows;
   for (Nanos time : times_) {
     windows.start.push_back(shifted(time, window.low));
@@ -115,7 +120,7 @@ Indices Probes::select(const expr::Program& condition, const Events& events, con
 // In the type that conditions are compiled for.
 const Column& Probes::column_for(const Input& input) {
   const bool is_time = input.name == "time";
-  const Nanos offset = is_time ? member_offset(plan_, input.subject) : 0;
+  const Nanos offset = is_time ? member_offset(dt_, input.subject) : 0;
   const auto [entry, added] = columns_.try_emplace({input.name, offset});
   Column& column = entry->second;
   if (!added) return column;

@@ -7,6 +7,7 @@
 
 #include "expr/analysis.h"
 #include "expr/suggest.h"
+#include "search/live_time/cut_parts.h"
 
 namespace corrow {
 namespace {
@@ -134,10 +135,29 @@ class CutReader {
         cut.root().span.refuse(std::format("live time: this is over the limit of {} vetoes.", kMostVetoes));
       const bool whole = veto->from.offset == sight.look.from.offset;
       search_.vetoes.push_back(*std::move(veto));
+      vetoing_.emplace_back(&sight, cut);
       if (!whole) return;
       known_ = with(std::move(known_), sight.none);
     }
     for (const Sight* sight : open) require_tag(cut, cut, true, *sight, with(known_, sight->crowd));
+  }
+
+  // On time, an event that drops one member mostly drops the other with it. Off time it doesn't, so the
+  // shifted pairs would have members that no pair on time has.
+  void require_both_places() const {
+    for (const auto& [sight, cut] : vetoing_) {
+      const bool is_class = sight->none.begin()->first.source == Source::kClass;
+      if (is_class && std::ranges::any_of(vetoing_ | std::views::keys, [&](const Sight* other) {
+            return other->look.name == sight->look.name && other->look.place != sight->look.place;
+          }))
+        continue;
+      cut.root().span.refuse(std::format(
+          "live time: with `shifts`, {0} drops a pair at the time of one member only, so the rate would not "
+          "be "
+          "that of the accidentals on time. Move the `{1}`, `window` and `where` of {0} into `vetoes`, which "
+          "are tried at both.",
+          expr::quote(sight->look.name), is_class ? "with" : "events"));
+    }
   }
 
  private:
@@ -168,6 +188,7 @@ class CutReader {
   SearchSpec& search_;
   Assumptions known_;  // Of the pairs that pass the cuts.
   std::vector<Sight> sights_;
+  std::vector<std::pair<const Sight*, Expression>> vetoing_;  // With the cut that made each a veto.
 };
 
 // The values that the members' columns have in the pairs that pass `cut`.
@@ -208,10 +229,20 @@ void spell_out_vetoes(SearchSpec& search) {
   const Assumptions members = members_passing(cut);
   CutReader reader(search, members);
   for (const Expression& part : cut.conjuncts()) reader.read(part);
+  if (search.shifts) reader.require_both_places();
   for (LookSpec& veto : search.vetoes)
     for (const Input& input : veto.where.inputs())
       if (std::optional<expr::Number> value = only_value(input, members))
         veto.where = veto.where.with_value(input, *value);
+}
+
+Expression with_fixed_columns(Expression cut, const SearchSpec& search) {
+  const std::vector<Input> inputs = cut.inputs();
+  if (std::ranges::none_of(inputs, is_run_or_time)) return cut;
+  const Assumptions members = members_passing(search.pair_cut());
+  for (const Input& input : inputs | std::views::filter(is_users_column))
+    if (std::optional<expr::Number> value = only_value(input, members)) cut = cut.with_value(input, *value);
+  return cut;
 }
 
 }  // namespace corrow

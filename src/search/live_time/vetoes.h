@@ -9,6 +9,10 @@ namespace corrow {
 //
 // A cut that asks for another event is a tag, and costs no time. Throws kInput for a cut on a class or a near
 // that is neither a tag nor a veto of every pair.
+// With shifts it also does so for one that would not hold in both places.
 void spell_out_vetoes(SearchSpec& search);
+
+// A cut on the search's pairs, with a number for each column of the user's whose value the search fixes.
+expr::Expression with_fixed_columns(expr::Expression cut, const SearchSpec& search);
 
 }  // namespace corrow

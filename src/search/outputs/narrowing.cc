@@ -14,8 +14,9 @@ constexpr size_t kShortScope = 64;
 bool narrowing_pays(const Plan& plan) {
   const SearchSpec& search = plan.search();
   auto size = [](const auto& list) { return list ? list->size() : 0; };
-  // The cells of `per` are numbered through the whole scope.
-  return !plan.request.per && size(search.runs) + size(search.times) + size(search.events) > kShortScope;
+  // The cells of `per` are numbered through the whole scope, and a delayed event may lie anywhere in it.
+  return !plan.request.per && search.scope_of != SearchSpec::ScopeOf::kBoth &&
+         size(search.runs) + size(search.times) + size(search.events) > kShortScope;
 }
 
 Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> slices) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 #include <regex>
 
 #include "base/error.h"
@@ -203,6 +204,26 @@ void read_scope(const SpecEntry& search, SearchSpec& spec) {
     if (spec.gap_margin < 0)
       margin.refuse("this is negative. Give the time to leave out after each gap, such as \"1.2 s\".");
   }
+  if (search["scope_of"].given())
+    spec.scope_of = static_cast<SearchSpec::ScopeOf>(search["scope_of"].choice({"prompt", "both"}));
+  if (spec.scope_of == SearchSpec::ScopeOf::kBoth && spec.events)
+    search["scope_of"].refuse("`events` picks prompts only. Leave one of the two out.");
+}
+
+expr::Expression time_lies_in(const TimeSet& times) {
+  using expr::Expression;
+  if (times.empty()) return Expression::any_of({});
+  std::vector<expr::Number> edges;
+  std::vector<double> inside;
+  for (const auto& [start, end] : times) {
+    edges.insert(edges.end(), {expr::Number::of(expr::Wide{start}), expr::Number::of(expr::Wide{end})});
+    inside.insert(inside.end(), {1, 0});
+  }
+  inside.pop_back();
+  auto table = std::make_shared<expr::Lookup>("scope", std::vector<expr::Keys>(),
+                                              std::vector{expr::Edges::of(edges)}, std::move(inside));
+  const Expression value = look_up(std::move(table), {expr::parse_value({"scope", "time"}, {})}, {});
+  return Expression::of(expr::Op::kLess, {Expression::of(expr::Number::of(0.0)), value});
 }
 
 PerSpec read_per(const SpecEntry& entry) {
@@ -220,15 +241,22 @@ PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline) {
 }
 
 std::vector<TimeSet> PromptScope::by_run(const Timeline& timeline) const {
-  bool all_times = times == TimeSet{kAllTime};
-  std::vector<Interval> spans = all_times ? std::vector<Interval>() : run_spans(timeline);
+  bool any_time = times == TimeSet{kAllTime};
+  std::vector<Interval> spans = any_time ? std::vector<Interval>() : run_spans(timeline);
 
   std::vector<TimeSet> scope(timeline.runs.size());
   for (size_t i = 0; i < scope.size(); ++i) {
     if (holds(runs, timeline.runs[i].number))
-      scope[i] = all_times ? times : common_times({&spans[i], 1}, times);
+      scope[i] = any_time ? times : common_times({&spans[i], 1}, times);
   }
   return scope;
+}
+
+TimeSet PromptScope::all_times(const Timeline& timeline) const {
+  TimeSet in_runs;
+  for (const auto& [run, span] : std::views::zip(timeline.runs, run_spans(timeline)))
+    if (holds(runs, run.number)) extend(in_runs, span);
+  return common_times(in_runs, times);
 }
 
 }  // namespace corrow

@@ -4,8 +4,12 @@
 
 namespace corrow {
 
-// Reads the keys of `search` that restrict the prompt: runs, times, events and gap_margin. Throws kInput.
+// Reads the keys of `search` that restrict the prompt: runs, times, events, gap_margin and scope_of. Throws
+// kInput.
 void read_scope(const SpecEntry& search, SearchSpec& spec);
+
+// The cut on one event that passes just those in `times`.
+expr::Expression time_lies_in(const TimeSet& times);
 
 // Reads live time's option `per`. Throws kInput.
 PerSpec read_per(const SpecEntry& entry);

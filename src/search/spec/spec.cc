@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "expr/suggest.h"
+#include "search/live_time/probe_dt.h"
 #include "search/live_time/table_cuts.h"
 #include "search/live_time/vetoes.h"
 #include "search/spec/bins.h"
@@ -62,11 +63,16 @@ void name_steps_apart(SearchSpec& search) {
   }
 }
 
-Nanos read_probe_dt(const SpecEntry& options, const SearchSpec& search) {
-  const Offsets window = search.window.value_or(Offsets{});
-  const Nanos dt = options["dt"].given() ? options["dt"].offset() : window.low;
-  if (dt < window.low || dt > window.high) options["dt"].refuse("this must lie in the search's window.");
-  return dt;
+Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const SearchRequest& request) {
+  const bool follows_cuts = request.level >= kLevel5 && request.output == SearchOutput::kLiveTime;
+  const Offsets possible = follows_cuts ? possible_dt(search) : search.window.value_or(Offsets{});
+  if (!options["dt"].given()) return {possible.low, follows_cuts ? possible.high : possible.low};
+  const Nanos dt = options["dt"].offset();
+  if (dt < possible.low || dt > possible.high)
+    options["dt"].refuse(
+        std::format("this must lie in the search's window, and pass its cuts: from {} to {} ns.",
+                    possible.low, possible.high));
+  return {dt, dt};
 }
 
 // Rewrites a search as it was read into the one that is planned.
@@ -146,14 +152,19 @@ class SearchReader {
                                request.weight ? " with a weight" : ""));
   }
 
-  ProbeSpec read_probes(const SpecEntry& options) {
+  ProbeSpec read_probes(const SpecEntry& options, const SearchRequest& request) {
     ProbeSpec probes{.volume = options["volume"].cut(scope(Context::kEvent))};
     if (options["probes"].given()) probes.count = options["probes"].whole(1, kMaxProbes);
     if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
     probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
     if (SpecEntry end = options[kSampleEndKey]; end.json().is_number_integer())
       probes.sample_end = end.json().get<Nanos>();
-    probes.dt = read_probe_dt(options, spec_);
+    probes.dt = read_probe_dt(options, spec_, request);
+    if (const SpecEntry longest = options["max_silence"]; longest.given()) {
+      longest.require_level(request.level, kLevel5);
+      probes.max_silence = longest.offset();
+      if (*probes.max_silence <= 0) longest.refuse(R"(this must be above 0, such as "10 s".)");
+    }
     return probes;
   }
 
@@ -163,7 +174,7 @@ class SearchReader {
  private:
   static SpecEntry checked(const SpecEntry& search) {
     search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
-                  "events", "gap_margin", "columns", "define", "tables", "shifts"});
+                  "events", "gap_margin", "columns", "define", "tables", "shifts", "scope_of"});
     return search;
   }
 
@@ -306,6 +317,7 @@ class SearchReader {
 SearchRequest read_request(const Json& json, const SpecEntry& search, SearchReader& reader) {
   SpecEntry entry(json, "");
   SearchRequest request;
+  if (entry[kLevelKey].given()) request.level = entry[kLevelKey].whole(0, UINT8_MAX);
   if (entry["output"].given())
     request.output = static_cast<SearchOutput>(
         entry["output"].choice({"rows", "count", "cut_flow", "histogram", "live_time", "explain"}));
@@ -316,14 +328,15 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   SpecEntry options = entry["options"];
   // The gateway has checked the options of a request that it narrowed.
   if (options.given() && !json.contains(kVariantsKey))
-    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per"});
+    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per", "max_silence"});
   if (request.output == SearchOutput::kHistogram) reader.read_histogram(options, request);
-  request.probes = reader.read_probes(options);
+  request.probes = reader.read_probes(options, request);
   if (options["per"].given()) {
     if (request.output != SearchOutput::kLiveTime) options["per"].refuse("this goes only with live time.");
     request.per = read_per(options["per"]);
   }
   request.search = reader.spec();
+  search["scope_of"].require_level(request.level, kLevel5);
   read_scope(search, request.search);
   complete(request.search, request.output);
   return request;
@@ -362,7 +375,7 @@ VariantReader::~VariantReader() = default;
 
 Variant VariantReader::vary(const std::function<const Json&(const std::string& key)>& value_of) {
   Variant variant{state_->reader.varied(state_->search, value_of)};
-  variant.dt = read_probe_dt(state_->options, variant.search);
+  variant.dt = read_probe_dt(state_->options, variant.search, first_);
   complete(variant.search, first_.output);
   return variant;
 }
@@ -374,6 +387,7 @@ SearchRequest VariantReader::request_for(const Variant& variant) const {
   request.search.times = std::move(scope.times);
   request.search.events = std::move(scope.events);
   request.search.gap_margin = scope.gap_margin;
+  request.search.scope_of = scope.scope_of;
   request.probes.dt = variant.dt;
   return request;
 }

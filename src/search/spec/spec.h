@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "base/release.h"
 #include "base/time_set.h"
 #include "expr/expression.h"
 #include "expr/lookup.h"
@@ -25,6 +26,7 @@ inline constexpr Nanos kMaxOffset = Nanos{1} << 60;
 struct Offsets {
   Nanos low = 0;
   Nanos high = 0;
+  bool operator==(const Offsets&) const = default;
 };
 
 // An event is in the class if it passes `events`, and `at_least` other events pass `with`, have
@@ -120,6 +122,9 @@ struct SearchSpec {
   std::optional<std::vector<Interval>> times;  // Ascending and disjoint.
   std::optional<std::vector<EventId>> events;  // Ascending and distinct.
   Nanos gap_margin = 0;
+  // Whom they restrict, if the search says so. Given kBoth, they hold for the delayed event too.
+  enum class ScopeOf : uint8_t { kPrompt, kBoth };
+  std::optional<ScopeOf> scope_of;
 
   std::vector<std::string> columns;      // Of the rows: distinct, or empty for all.
   std::vector<NamedValue> defined;       // On kEvent. The rows have each for each member.
@@ -145,7 +150,8 @@ struct AxisSpec {
 struct ProbeSpec {
   uint64_t count = 100'000;  // Over the whole scope.
   uint64_t seed = 0;
-  Nanos dt = 0;                        // Within the search's window; by default its start.
+  Offsets dt;  // What the search allows, or just what was asked for. The answer is that of the least.
+  std::optional<Nanos> max_silence;    // No longer stretch without events is live.
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
   std::optional<Nanos> sample_end;     // Likewise, where the whole scope's sample of events ends.
@@ -166,11 +172,14 @@ struct SearchRequest {
   std::optional<expr::Expression> weight;  // Likewise. It sees what an axis sees.
   ProbeSpec probes;
   std::optional<PerSpec> per;
-  bool stands_for_several = false;  // Its pairs are those of a sweep's searches, and perhaps more.
+  bool stands_for_several = false;     // Its pairs are those of a sweep's searches, and perhaps more.
+  Level level = this_release().level;  // Query::level, by which all nodes must plan.
 };
 
 // The key by which a narrowed request keeps the columns of the whole. It is not for users to give.
 inline constexpr const char* kVariantsKey = "variants";
+// The key that holds SearchRequest::level. Each node sets it.
+inline constexpr const char* kLevelKey = "level";
 // The options, of a narrowed request only, that hold ProbeSpec::scope_time and ProbeSpec::sample_end.
 inline constexpr const char* kScopeTimeKey = "scope_time";
 inline constexpr const char* kSampleEndKey = "sample_end";
@@ -190,6 +199,8 @@ struct PromptScope {
   }
   // For each of `timeline.runs`, those of its times that lie within the run; or kAllTime, if `times` is that.
   std::vector<TimeSet> by_run(const Timeline& timeline) const;
+  // Those of `times` that lie within one of `runs`.
+  TimeSet all_times(const Timeline& timeline) const;
 };
 
 // Throws kInput if a run named by a single number, or in `events`, is not in the snapshot.

@@ -10,7 +10,7 @@ namespace corrow {
 // One search of a sweep.
 struct Variant {
   SearchSpec search;  // Without its scope.
-  Nanos dt = 0;       // Of its probes.
+  Offsets dt;         // Of its probes.
 };
 
 // Reads searches that differ only in kCutKeys. What they share is read once.

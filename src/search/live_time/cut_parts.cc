@@ -1,0 +1,72 @@
+#include "search/live_time/cut_parts.h"
+
+#include <algorithm>
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Input;
+using expr::Node;
+using expr::Op;
+using expr::Source;
+
+void add_clauses(const Expression& cut, bool outcome, std::vector<Expression>& clauses) {
+  const Op op = cut.root().op;
+  if (op != Op::kNot && op != (outcome ? Op::kAnd : Op::kOr))
+    return clauses.push_back(outcome ? cut : cut.negated());
+  for (const expr::NodePtr& operand : cut.root().operands)
+    add_clauses(Expression(operand), outcome != (op == Op::kNot), clauses);
+}
+
+}  // namespace
+
+bool is_position(const Input& input) {
+  return input.source == Source::kColumn && (input.name == "x" || input.name == "y" || input.name == "z");
+}
+
+bool is_run_or_time(const Input& input) {
+  return input.source == Source::kColumn && (input.name == "run" || input.name == "time");
+}
+
+bool is_users_column(const Input& input) {
+  return input.source == Source::kColumn && expr::column_kind(input.name).unknown;
+}
+
+Expression expression_of(const Input& input) {
+  return Expression(std::make_shared<Node>(Node{.op = Op::kInput, .input = input}));
+}
+
+std::vector<Expression> clauses_of(const Expression& cut) {
+  std::vector<Expression> clauses;
+  add_clauses(cut, true, clauses);
+  return clauses;
+}
+
+std::vector<Expression> tests_in(const Expression& cut) {
+  std::vector<Expression> tests;
+  cut.relaxed([&](const Expression& test) {
+    tests.push_back(test);
+    return true;
+  });
+  return tests;
+}
+
+bool depends_on_when(const Expression& test) {
+  std::vector<Input> inputs = test.inputs();
+  std::erase_if(inputs, std::not_fn(is_run_or_time));
+  return std::ranges::contains(inputs, "run", &Input::name) || inputs.size() == 1;
+}
+
+Expression with_parts_replaced(const Expression& whole,
+                               const std::function<std::optional<Expression>(const Expression&)>& replace) {
+  if (std::optional<Expression> other = replace(whole)) return *std::move(other);
+  if (whole.root().op == Op::kBracketed)
+    return with_parts_replaced(Expression(whole.root().operands[0]), replace);
+  auto copy = std::make_shared<Node>(whole.root());
+  for (expr::NodePtr& operand : copy->operands)
+    operand = with_parts_replaced(Expression(operand), replace).shared_root();
+  return Expression(copy);
+}
+
+}  // namespace corrow

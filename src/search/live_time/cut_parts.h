@@ -1,0 +1,27 @@
+#pragma once
+
+#include "expr/expression.h"
+
+// Taking a cut apart by what it is about.
+namespace corrow {
+
+bool is_position(const expr::Input& input);
+bool is_run_or_time(const expr::Input& input);
+bool is_users_column(const expr::Input& input);
+
+expr::Expression expression_of(const expr::Input& input);
+
+// Cuts that all hold just if `cut` does. Unlike conjuncts(), this also parts `not (a or b)`.
+std::vector<expr::Expression> clauses_of(const expr::Expression& cut);
+// The operands of its `and`, `or` and `not` that are none of them.
+std::vector<expr::Expression> tests_in(const expr::Expression& cut);
+
+// Whether it depends on the run or the time at which a pair lies. How far apart its members are is neither.
+bool depends_on_when(const expr::Expression& test);
+
+// The same expression with what `replace` gives for each outermost part for which it gives anything.
+expr::Expression with_parts_replaced(
+    const expr::Expression& whole,
+    const std::function<std::optional<expr::Expression>(const expr::Expression& part)>& replace);
+
+}  // namespace corrow

@@ -1,0 +1,114 @@
+#include "search/live_time/run_check.h"
+
+#include <algorithm>
+
+#include "search/live_time/cut_parts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Input;
+using expr::Op;
+using expr::Subject;
+
+constexpr double kSampleEvents = 1024;  // Of each run.
+constexpr double kMissing = 50;
+constexpr int64_t kByChance = 3;  // So many passes in a sample say nothing of the share.
+constexpr ChunkLimits kFirstChunk{1024, kWindowChunk.blocks_kept, kWindowChunk.blocks_seen};
+
+bool is_measured(const Input& input) { return input.name == "energy" || is_position(input); }
+
+// Passes what the member's cut does, and what fails it only by a number's plain limit.
+Expression near_misses(const SearchSpec& search, Subject member) {
+  const Expression own = search.pair_cut()
+                             .relaxed([&](const Expression& test) {
+                               return std::ranges::all_of(test.inputs(), [&](const Input& input) {
+                                 return input.source == expr::Source::kColumn && input.subject == member;
+                               });
+                             })
+                             .with_subject(member, Subject::kEvent);
+  std::vector parts{
+      own.relaxed([](const Expression& test) { return !std::ranges::all_of(test.inputs(), is_measured); })};
+  for (const Input& input : own.inputs())
+    if (is_measured(input)) parts.push_back(Expression::of(Op::kIsNan, {expression_of(input)}).negated());
+  return Expression::any_of({own, Expression::all_of(parts)});
+}
+
+}  // namespace
+
+RunCheck::RunCheck(const Plan& plan, const LiveCells& cells, uint64_t first_key)
+    : plan_(plan), first_key_(first_key) {
+  for (Subject member : {Subject::kPrompt, Subject::kDelayed})
+    if (const Expression cut = near_misses(plan.search(), member); !cut.inputs().empty())
+      cuts_.emplace(member, plan.compile(cut));
+  if (cuts_.empty()) return;
+  double wanted = 0;  // Nanoseconds.
+  for (const LiveCells::Cell& cell : cells.all()) {
+    const Timeline::Run& run = plan.timeline->runs[cell.run_index];
+    if (!sample_ends_.contains(cell.run_index))
+      wanted = kSampleEvents * static_cast<double>(total_time(run.recorded)) /
+               static_cast<double>(std::max<uint64_t>(run.rows, 1));
+    Nanos& sample_end = sample_ends_.try_emplace(cell.run_index, kAllTime.start).first->second;
+    for (auto each = cell.times.begin(); each != cell.times.end() && wanted > 0; ++each) {
+      const auto length = static_cast<double>(each->end - each->start);
+      sample_end = wanted < length ? each->start + static_cast<Nanos>(wanted) : each->end;
+      wanted -= length;
+    }
+  }
+}
+
+void RunCheck::count(RowRange rows, Subject member, const TimeSet& times, Reader& reader, Page& page) const {
+  const size_t run = plan_.timeline->segments[plan_.timeline->segment_of(rows.first)].run;
+  if (!cuts_.contains(member) || !sample_ends_.contains(run)) return;
+  const expr::Program& cut = cuts_.at(member);
+  const Nanos sample_end = sample_ends_.at(run);
+  std::array<int64_t, kSums> sums{};
+  for (Scan scan(reader, plan_.sample_role, times, rows);
+       !scan.done() && (sums[kPassed] == 0 || scan.time() < sample_end);) {
+    const Reader::Scope scope(reader);
+    const Tuples events(Subject::kEvent, scan.next(sums[kTried] == 0 ? kFirstChunk : kWindowChunk));
+    if (events.size() == 0) continue;
+    std::vector<uint8_t> passed(events.size());
+    cut.test(events.bind(cut), passed);
+    for (const auto [time, passes] : std::views::zip(events[Subject::kEvent].times(), passed)) {
+      if (time >= sample_end && sums[kPassed] > 0) break;
+      if (!holds(times, time)) continue;
+      sums[kSampled] += time < sample_end;
+      sums[kPassedInSample] += time < sample_end && passes;
+      sums[kTried] += 1;
+      sums[kPassed] += passes;
+    }
+  }
+  for (Sum sum : {kSampled, kPassedInSample, kTried, kPassed}) page.count(key(run, member, sum), sums[sum]);
+}
+
+void RunCheck::conclude(const Tally& total) const {
+  for (Subject member : cuts_ | std::views::keys) {
+    std::vector<double> shares;
+    for (size_t run : sample_ends_ | std::views::keys)
+      if (total.at(key(run, member, kPassed)) > 0)
+        shares.push_back(static_cast<double>(total.at(key(run, member, kPassedInSample)) - kByChance) /
+                         static_cast<double>(total.at(key(run, member, kSampled)) + 1));
+    if (shares.empty()) continue;
+    const auto median = shares.begin() + (std::ssize(shares) - 1) / 2;
+    std::ranges::nth_element(shares, median);
+    std::vector<uint32_t> barren;
+    for (size_t run : sample_ends_ | std::views::keys)
+      if (total.at(key(run, member, kPassed)) == 0 &&
+          *median * static_cast<double>(total.at(key(run, member, kTried))) >= kMissing)
+        barren.push_back(plan_.timeline->runs[run].number);
+    if (barren.empty()) continue;
+    constexpr size_t kMostNamed = 20;
+    fail(Fault::kInput,
+         "live time: no event of {} {:n}{} could pass the cuts on the {}, though {:.2g}% of a usual run's "
+         "can. If a module was off or a column is NaN there, that time is not live: leave it out of `runs`, "
+         "or "
+         "cut on `run`. If the rate there is truly 0, ask for those runs apart from the others.",
+         barren.size() > 1 ? "the runs" : "run", barren | std::views::take(kMostNamed),
+         barren.size() > kMostNamed ? std::format(" and {} more", barren.size() - kMostNamed) : "",
+         member == Subject::kPrompt ? "prompt" : "delayed event", 100 * *median);
+  }
+}
+
+}  // namespace corrow

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "search/exact/scan.h"
+#include "search/live_time/live_cells.h"
+#include "search/outputs/output.h"
+
+namespace corrow {
+
+// Only the data can show that no event of a run could pass a member's cut: its module was off, or a column is
+// NaN throughout. This looks for a run in which none does, though the other runs' events say that many
+// should. Plain limits on energy and position are left out, since what they select may truly come and go.
+class RunCheck {
+ public:
+  // Takes the keys of a Tally from `first_key` on.
+  RunCheck(const Plan& plan, const LiveCells& cells, uint64_t first_key);
+
+  // Looks at those of `rows`, which lie in one segment, whose times are given for that member.
+  void count(RowRange rows, expr::Subject member, const TimeSet& times, Reader& reader, Page& page) const;
+  // Throws kInput if there is such a run.
+  void conclude(const Tally& total) const;
+
+ private:
+  // The last two depend on how the rows are split, unless kPassed is 0.
+  enum Sum : uint8_t { kSampled, kPassedInSample, kTried, kPassed, kSums };
+
+  uint64_t key(size_t run, expr::Subject member, Sum sum) const {
+    return first_key_ + (run * 2 + (member == expr::Subject::kDelayed)) * kSums + sum;
+  }
+
+  const Plan& plan_;
+  uint64_t first_key_;
+  std::map<expr::Subject, expr::Program> cuts_;
+  std::map<size_t, Nanos> sample_ends_;  // By index of the run.
+};
+
+}  // namespace corrow

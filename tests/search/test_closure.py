@@ -1,0 +1,333 @@
+"""On a stream of known steady rate, a count over its live time gives that rate, or the live time is refused.
+
+Each seed draws a flaw of the data, and searches made of a selection, a way to shut a run out, and a veto.
+What is refused must name its cause, and give the rate once its way on is taken. Nothing else may be refused.
+"""
+
+import itertools
+import json
+import re
+from dataclasses import dataclass, field
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow import InputError
+
+from .harness import seeds
+from .random_events import EPOCH, MS, SECOND
+
+RUNS = [1, 2, 3]
+SECONDS = 100  # Of each run.
+RADIUS = 3000
+SINGLES, PAIRS, MUONS = 200, 100, 2  # A second. The first two are for each of the modules 1 and 2.
+LATEST = 2 * MS  # A pair's dt is spread evenly up to this.
+SINGLE, PROMPT, DELAYED, MUON = (f"energy == {kind}" for kind in (1, 2, 3, 4))
+BAD = 2  # The run that has the flaw.
+
+
+def start(run):
+    return EPOCH + run * SECONDS * SECOND
+
+
+def steady_run(rng, run):
+    def kind(energy, hertz):
+        count = rng.poisson(hertz * SECONDS)
+        place = rng.normal(size=(3, count))
+        place *= RADIUS * rng.random(count) ** (1 / 3) / np.linalg.norm(place, axis=0)
+        columns = {"time": start(run) + rng.integers(SECONDS * SECOND, size=count), "psd": rng.random(count)}
+        columns |= {"energy": np.full(count, float(energy)), "module": rng.integers(1, 3, count)}
+        return columns | dict(zip("xyz", place, strict=True)) | {"rfit": np.linalg.norm(place, axis=0)}
+
+    prompts = kind(2, 2 * PAIRS)
+    later = prompts["time"] + rng.integers(1, LATEST, len(prompts["time"]))
+    kinds = [kind(1, 2 * SINGLES), prompts, prompts | {"time": later, "energy": prompts["energy"] + 1}]
+    kinds.append(kind(4, MUONS))
+    events = {name: np.concatenate([each[name] for each in kinds]) for name in prompts}
+    events = rows(events, np.argsort(events["time"]))
+    events |= {"run": np.full(len(events["time"]), run), "event": np.arange(len(events["time"]))}
+    return rows(events, events["time"] < start(run + 1))
+
+
+def rows(events, keep):
+    return {name: values[keep] for name, values in events.items()}
+
+
+@dataclass
+class Part:
+    """Of a search. Its `refusal` is a pattern, and comes with the part to use in its place."""
+
+    keys: dict = field(default_factory=dict)
+    cuts: tuple = ()  # On each member.
+    share: float = 1  # Of the rate.
+    refusal: str | None = None
+    way_on: "Part | None" = None
+
+
+def store(db, rng, flaw):
+    """Returns the snapshot, and the flaw as a part of each search."""
+    first, events, last = (steady_run(rng, run) for run in RUNS)
+    db.load(pa.table(first))
+    since, until = start(BAD) + np.sort(rng.choice(np.arange(10, 100, 20), 2, replace=False)) * SECOND
+    since, until = int(since), int(until if flaw != "lacks its end" else start(BAD + 1))
+    since = max(since, until - 40 * SECOND)
+    kept = (events["time"] < since) | (events["time"] >= until)
+    around = {"times": [[start(1), since], [until, start(4)]], "scope_of": "both"}
+    silent = Part(
+        refusal="no event for", way_on=Part(around if rng.random() < 0.5 else {"max_silence": "1 s"})
+    )
+    without_run = Part(refusal="no event of run 2", way_on=Part({"runs": [1, 3], "scope_of": "both"}))
+    part = Part()
+    if flaw in ["none", "stray time"]:
+        db.load(pa.table(events))
+    elif flaw == "declared pause":
+        db.load(pa.table(rows(events, kept)), live=[[start(BAD), since], [until, start(BAD + 1)]])
+    elif flaw == "undeclared pause":
+        db.load(pa.table(rows(events, kept)))
+        part = silent
+    elif flaw == "writer's pause":
+        with db.open_run(BAD) as writer:
+            for batch_start in range(start(BAD), start(BAD + 1), 10 * SECOND):
+                batch = kept & ((events["time"] - batch_start) // (10 * SECOND) == 0)
+                writer.append(pa.table(rows(events, batch)), until=batch_start + 10 * SECOND)
+        part = silent
+    elif flaw in ["lacks its middle", "lacks its end"]:
+        db.load(pa.table(events), live=[[start(BAD), start(BAD + 1)]])
+        db.reprocess(pa.table(rows(events, kept)))
+        part = silent
+    elif flaw == "events outside":
+        db.load(pa.table(events), live=[[start(BAD), since], [until, start(BAD + 1)]])
+        part = Part(refusal="outside the run's recorded time", way_on=Part(around))
+    elif flaw == "NaN column":
+        db.load(pa.table(events | {"psd": events["psd"] * np.nan}))
+        part = without_run
+    elif flaw == "module off":
+        db.load(pa.table(rows(events, events["module"] == 1)))
+        part = without_run
+    if flaw == "stray time":
+        last["time"][-1] += 1000 * SECOND
+        part = Part(
+            refusal="no event for", way_on=Part({"times": [[start(1), start(4)]], "scope_of": "both"})
+        )
+    return db.load(pa.table(last)), part
+
+
+FLAWS = ["none", "declared pause", "undeclared pause", "writer's pause", "lacks its middle", "lacks its end"]
+FLAWS += ["events outside", "NaN column", "module off", "stray time"]
+
+
+def by_run_and_module(bad, good=1.0):
+    edges = [[1, 2, 3, 4], [1, 2, 3]]
+    return {
+        "tables": {"k": {"by": ["run", "module"], "edges": edges, "values": [[good, bad], *[[good] * 2] * 2]}}
+    }
+
+
+def by_run(bad):
+    return {"tables": {"k": {"by": "run", "values": {1: bad, 2: 1.0, 3: 1.0}}}}
+
+
+# Each shuts run 1 out for module 2, and so must give what the others give.
+WITHOUT_RUN_1 = [
+    Part(cuts=("run != 1",)),
+    Part(cuts=("not (module == 2 and run == 1)",)),
+    Part(cuts=("module != 2 or run > 1",)),
+    Part(cuts=("run * 10 + module != 12",)),
+    Part(cuts=(f"module == 1 or time >= {start(2)} ns",)),
+    Part(by_run_and_module(0), ("k > 0",)),
+    Part(by_run_and_module(0), ("energy * k > 0.5",)),
+    Part(by_run_and_module(None), ("energy * k > 0.5",)),
+    Part(by_run(0), ("energy * k > 0.5",)),
+    Part(by_run(None), ("energy * k > 0.5",)),
+]
+
+INSIDE = "r < 3 m"
+AFTER_MUON = {"events": MUON, "window": ["prompt - 0.2 s", "prompt"]}
+NEAR_MUON = {"vetoes": [AFTER_MUON | {"where": "distance(prompt) < 3 m"}]}
+VETO = Part({"vetoes": [AFTER_MUON]})
+AS_NEAR = {"near": {"mu": AFTER_MUON}, "where": "mu_count == 0"}
+VETOES = [
+    Part(),
+    VETO,
+    Part({"vetoes": [{"events": MUON, "around": "either", "window": ["-0.2 s", "0 s"]}]}),
+    Part({"classes": {"after": {"with": MUON, "window": ["-0.2 s", "0 s"]}}}, ("not after",)),
+    Part(AS_NEAR),
+    Part(NEAR_MUON, (INSIDE,)),
+    Part(NEAR_MUON, ("r < 2.5 m",), (2.5 / 3) ** 3),
+    *(
+        Part(
+            NEAR_MUON,
+            (cut,),
+            refusal="beyond the detector",
+            way_on=Part(NEAR_MUON | {"volume": INSIDE}, (cut,)),
+        )
+        for cut in ["r < 17.2 m", "r < 3.3 m", "rho < 3 m and abs(z) < 3 m"]
+    ),
+    Part(
+        NEAR_MUON,
+        (INSIDE, "rfit < 2.5 m"),
+        refusal="stands for a place",
+        way_on=Part(NEAR_MUON | {"volume": "r < 2.5 m"}, (INSIDE, "rfit < 2.5 m"), (2.5 / 3) ** 3),
+    ),
+    Part(
+        NEAR_MUON,
+        ("r < 2 m or (run > 1 and r < 3 m)",),
+        refusal="changes with the run",
+        way_on=Part(NEAR_MUON, (INSIDE, "run > 1")),
+    ),
+]
+
+
+def search_of(members, *parts):
+    """`members` are the cuts that say which kinds of event pair."""
+    search = {"where": " and ".join(part.keys["where"] for part in parts if "where" in part.keys)}
+    for part in parts:
+        search = part.keys | search
+    cuts = [f"({cut})" for part in parts for cut in part.cuts]
+    return search | {member: " and ".join([kind, *cuts]) for member, kind in members.items()}
+
+
+def assert_closes(snapshot, members, rate, *parts):
+    """A part with a refusal is replaced by its way on, once it has been the cause of one."""
+    search = search_of(members, *parts)
+    context = json.dumps(search)
+    try:
+        runs = snapshot.live_time(**search).to_pydict()
+    except InputError as error:
+        blamed = [part for part in parts if part.refusal and re.search(part.refusal, str(error))]
+        assert blamed, f"{error}\n{context}"
+        return assert_closes(
+            snapshot, members, rate, *(part.way_on if part is blamed[0] else part for part in parts)
+        )
+    assert not any(part.refusal for part in parts), context
+    count = snapshot.count(**{key: search[key] for key in search.keys() - {"volume", "dt", "max_silence"}})
+    expected = rate * np.prod(
+        [part.share ** len(members) if "shifts" in search else part.share for part in parts]
+    )
+    assert count > 1000, context
+    # Shifted pairs share their events, so their number varies as that of the events does.
+    spread = max(count**-0.5, 0.015 if "shifts" in search else 0)
+    assert count / sum(runs["live"]) * SECOND == pytest.approx(expected, rel=0.01 + 4 * spread), context
+    return count, sum(runs["live"])
+
+
+def pick(rng, options):
+    return options[rng.integers(len(options))]
+
+
+SINGLES_ONLY = {"prompt": SINGLE}
+TRUE_PAIRS = {"prompt": PROMPT, "delayed": DELAYED}
+SELECTED = Part(cuts=("module == 2", "psd < 0.8"))
+SAME_POINT = "distance < 1 um"
+
+
+@pytest.mark.parametrize("flaw", FLAWS)
+def test_count_over_live_time_is_the_rate(make_cluster, flaw):
+    cluster = make_cluster(segment_rows=30_000)
+    for seed in seeds(1):
+        rng = np.random.default_rng([seed, FLAWS.index(flaw)])
+        snapshot, flawed = store(cluster.connect(f"seed-{seed}"), rng, flaw)
+        for veto in VETOES:
+            shut_out = pick(rng, [Part(), *WITHOUT_RUN_1])
+            assert_closes(snapshot, SINGLES_ONLY, 0.8 * SINGLES, SELECTED, flawed, shut_out, veto)
+            pairs = Part({"window": [0, LATEST], "where": SAME_POINT})
+            assert_closes(snapshot, TRUE_PAIRS, 0.8 * PAIRS, SELECTED, pairs, flawed, shut_out, veto)
+
+
+@pytest.fixture
+def sound(db):
+    return store(db, np.random.default_rng(0), "none")[0]
+
+
+def test_every_way_to_shut_a_modules_run_out_gives_the_same(sound):
+    for veto in VETOES[:6]:
+        found = {
+            assert_closes(sound, SINGLES_ONLY, 0.8 * SINGLES, SELECTED, way, veto) for way in WITHOUT_RUN_1
+        }
+        assert len(found) == 1
+
+
+def test_modules_with_different_runs_have_no_one_live_time(sound):
+    vast = Part(by_run_and_module(9999, 0.5), ("energy > k",))
+    with pytest.raises(InputError, match="no event of run 1"):
+        sound.live_time(**search_of(SINGLES_ONLY, SELECTED, vast))
+    for way in [*WITHOUT_RUN_1[1:-2], vast]:
+        with pytest.raises(InputError, match="one module at a time"):
+            sound.live_time(**search_of(SINGLES_ONLY, way))
+    assert_closes(sound, SINGLES_ONLY, 2 * SINGLES, WITHOUT_RUN_1[1], Part({"runs": [2, 3]}))
+    assert_closes(sound, SINGLES_ONLY, 2 * SINGLES, Part(by_run_and_module(1.1), ("energy * k > 0.5",)))
+
+
+def test_the_probes_dt_is_the_pairs(sound):
+    """Of singles, which pair only by chance. A muon between the members drops the pair."""
+    members = {"prompt": SINGLE, "delayed": SINGLE}
+    between = {"vetoes": [{"events": MUON, "window": ["prompt", "delayed"]}]}
+    late = [
+        {"window": [0, 202 * MS], "where": cut}
+        for cut in ["dt >= 0.2 s", "delayed.time - prompt.time >= 0.2 s"]
+    ]
+    with pytest.warns(UserWarning, match="spans both"):
+        found = {
+            assert_closes(sound, members, (2 * SINGLES) ** 2 * 0.002, Part(between | window))
+            for window in [{"window": [200 * MS, 202 * MS]}, *late]
+        }
+    assert len(found) == 1
+    wide = between | {"window": [0, 100 * MS]}
+    spanned = Part(wide, refusal="--dt", way_on=Part(wide | {"dt": "50 ms"}))
+    assert_closes(sound, members, (2 * SINGLES) ** 2 * 0.1 / 10**2, spanned, Part(cuts=("psd < 0.1",)))
+    with pytest.raises(InputError, match="pass its cuts"):
+        sound.live_time(**late[0], dt="1 ms")
+
+
+def test_shifts_give_the_rate_of_accidentals(db):
+    """Run 2 is bad: it has five times the singles. After each muon there are more of them too."""
+    rng = np.random.default_rng(0)
+    for run in RUNS:
+        events = steady_run(rng, run)
+        muons = events["time"][events["energy"] == 4]
+        extra = np.repeat(muons, 100) + rng.integers(100 * MS, size=100 * len(muons))
+        if run == BAD:
+            extra = np.append(extra, start(run) + rng.integers(SECONDS * SECOND, size=8 * SINGLES * SECONDS))
+        extra = extra[extra < start(run + 1)]
+        more = rows(events, rng.choice(np.flatnonzero(events["energy"] == 1), len(extra))) | {"time": extra}
+        events = {name: np.append(events[name], more[name]) for name in events}
+        snapshot = db.load(pa.table(events | {"event": np.arange(len(events["time"]))}))
+    members = {"prompt": SINGLE, "delayed": SINGLE}
+    shifted = Part({"window": [0, MS], "shifts": {"from": "2 s", "step": "2 s", "count": 20}})
+    scopes = [{"runs": [1, 3]}, {"times": [[start(1), start(2)], [start(3), start(4)]]}]
+    scopes = [Part(scope, refusal="scope_of", way_on=Part(scope | {"scope_of": "both"})) for scope in scopes]
+    vetoes = [*VETOES[1:4], Part(AS_NEAR, refusal="one member only", way_on=VETO)]
+    for scope, veto in itertools.product([*scopes, Part(cuts=("run != 2",))], vetoes):
+        assert_closes(snapshot, members, (2 * SINGLES) ** 2 / 1000, shifted, scope, veto)
+    with pytest.raises(InputError, match="one member only"):
+        snapshot.live_time(**shifted.keys, **VETOES[3].keys, prompt="not after")
+
+
+def test_too_few_events_do_not_show_the_volume(sound):
+    alert = {"times": [[start(1), start(1) + 20 * MS]], "prompt": INSIDE} | NEAR_MUON
+    with pytest.raises(InputError, match="too few"):
+        sound.live_time(**alert)
+    assert len(sound.live_time(**alert, volume=INSIDE)) == 1
+
+
+def test_a_burst_makes_no_silences_of_the_usual_gaps(db):
+    rng = np.random.default_rng(0)
+    time = np.append(
+        rng.integers(1000 * SECOND, size=1000), 500 * SECOND + rng.integers(SECOND, size=100_000)
+    )
+    snapshot = db.load({"time": EPOCH + time, "run": [1] * len(time), "event": range(len(time))})
+    assert snapshot.live_time()["live"].to_pylist() == [np.ptp(time) + 1]
+
+
+def test_a_silence_is_live_once_it_is_declared_with_the_events(db):
+    time = EPOCH + np.append(np.arange(500), np.arange(1500, 2000)) * MS
+    events = {"time": time, "run": [1] * 1000, "event": range(1000)}
+    whole = [[int(time[0]), int(time[-1]) + 1]]
+    db.load(events)
+    with pytest.raises(InputError, match=f"from {time[499] + 1} to {time[500]}"):
+        db.trim(1, whole[0][1] - MS).live_time()
+    assert db.revert(1, version=1).live_time(max_silence="2 s")["live"].to_pylist() == [1999 * MS + 1]
+    assert db.snapshot().live_time(max_silence="1 s")["live"].to_pylist() == [998 * MS + 2]
+    assert db.reprocess(events, live=whole).live_time()["live"].to_pylist() == [1999 * MS + 1]
+    assert len(db.reprocess(events | {"energy": [1.0] * 1000}).live_time()) == 1
+    assert len(db.trim(1, whole[0][1] - MS).live_time()) == 1
