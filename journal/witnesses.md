@@ -29,7 +29,8 @@ a guessed code, and packs that are known only from a segment that was away. Each
 them. A volume without slots would have said "unknown" more plainly, but the reader, the status, the sweeper and 0.4.0 all assume slots.
 
 The code is not in any fragment but the first. Putting it in every frame would not help data that is stored already. Rebuilding the head for each
-possible code does, and needs just as many fragments as reading the pack.
+possible code does, and needs just as many fragments as reading the pack. Packs of 0.3.0 have no head, and are told by their parity. At first any code that fitted
+was taken, and a repeated test lost a volume: a small pack has empty fragments, which fit every code.
 
 ## Which try was committed
 

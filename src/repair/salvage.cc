@@ -227,7 +227,7 @@ uint32_t Salvage::find_code(uint64_t id, const Findings::Volume& found) const {
     if (!reply->ends_with(bytes_of(std::span(&kUnreadable, 1))))
       starts[holding.fragment] = reply->substr(0, kSampleBytes);
   }
-  return infer_data_fragments(starts);
+  return infer_data_fragments(starts, context_.options.raw_data_fragments);
 }
 
 Findings Salvage::survey(const std::function<void(size_t)>& progress) const {

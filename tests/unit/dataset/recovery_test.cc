@@ -239,12 +239,27 @@ TEST(Recovery, MachinesThatWereWrittenOffBringTheirDataBack) {
   const Kv::Listing backup = site.kv.list();
   const Events events = make_run(1, 1000);
   site[0].load(events);
-  // Its note must be heard.
-  const ObjectId note = site[0].writer.written().back();
-  const NodeId holder = cluster::find_volume(site[0].catalog.view(), note.volume)->slots(0).node();
-  std::set<NodeId> away;
-  for (NodeId node = 0; away.size() < 8; ++node) {
-    if (node != holder) away.insert(node);
+  const auto nodes_of = [&](uint64_t id) {
+    const cluster::VolumePtr volume = cluster::find_volume(site[0].catalog.view(), id);
+    return std::vector(std::from_range, volume->slots() | std::views::transform(&cluster::Slot::node));
+  };
+  // The heads of packs and one segment must be away, and the load's note must not.
+  const std::vector<ObjectId> written = site[0].writer.written();
+  std::vector<NodeId> next_away;
+  for (const ObjectId& object : written) {
+    if (cluster::tier_of(object.volume) == cluster::kRaw)
+      next_away.push_back(nodes_of(object.volume).front());
+  }
+  next_away.append_range(std::views::iota(NodeId{0}, NodeId{12}));
+  const std::vector<NodeId> with_note = nodes_of(written.back().volume);
+  const NodeId holder = with_note[with_note.front() == next_away.front() ? 1 : 0];
+  const ObjectId segment = *std::ranges::find_if(written, [&](const ObjectId& object) {
+    return cluster::tier_of(object.volume) == cluster::kIndex &&
+           !std::ranges::contains(nodes_of(object.volume), holder);
+  });
+  std::set<NodeId> away(std::from_range, nodes_of(segment.volume));
+  for (const NodeId node : next_away) {
+    if (node != holder && away.size() < 8) away.insert(node);
   }
   site.restore(backup);
   site.start(away);
@@ -254,6 +269,7 @@ TEST(Recovery, MachinesThatWereWrittenOffBringTheirDataBack) {
   cluster::all_volumes(site[0].catalog.view())(
       [&](uint64_t, const cluster::VolumePtr& volume) { has_unknown_code |= volume->code_unknown(); });
   EXPECT_TRUE(has_unknown_code);
+  EXPECT_EQ(site[0].count_keys("unread/"), 1);
 
   site.stop();
   site.start();
@@ -406,7 +422,7 @@ TEST_F(LastBatches, TwoTriesOfOneBatchGiveItAnotherId) {
 
 TEST_F(LastBatches, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
   std::vector<std::string> ids;
-  for (uint64_t event = 1; event <= 8; ++event) {
+  for (uint64_t event = 1; event <= 6; ++event) {  // Too few to be merged.
     const auto until = static_cast<Nanos>(20 + 10 * event);
     const Events batch{{until - 1, 1, event, 1, "b"}};
     store_only(writer, batch, until);
