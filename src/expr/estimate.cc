@@ -1,6 +1,7 @@
 #include "expr/estimate.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <functional>
 
@@ -8,6 +9,8 @@
 
 namespace corrow::expr {
 namespace {
+
+constexpr Range kNoNumber{kInfinity, -kInfinity};
 
 // Below 2^53 integer arithmetic is float arithmetic, and rounding keeps order, so limits worked out in
 // float64 hold as they are. Above, an exact integer may lie a rounding or two outside.
@@ -36,6 +39,16 @@ Estimate at_corners(const Estimate& left, const Estimate& right, Function functi
     }
   }
   return {widened(range), left.nan || right.nan};
+}
+
+Estimate minus(const Estimate& left, const Estimate& right) { return at_corners(left, right, std::minus()); }
+
+Estimate times(const Estimate& left, const Estimate& right) {
+  // Where 0 meets infinity there is NaN, and the numbers beside it are 0.
+  Estimate product = at_corners(left, right, [](double x, double y) { return x == 0 || y == 0 ? 0 : x * y; });
+  product.nan |= (holds_zero(left.range) && !is_finite(right.range)) ||
+                 (holds_zero(right.range) && !is_finite(left.range));
+  return product;
 }
 
 Estimate compare(Op op, const Estimate& left, const Estimate& right) {
@@ -77,7 +90,9 @@ Estimate mask(Op op, const Estimate& left, const Estimate& right) {
   auto combine = [&](auto a, auto b) { return op == Op::kBitAnd ? a & b : a | b; };
   auto is_point = [](const Range& r) { return r.low == r.high && std::abs(r.low) < kExactInFloat; };
   const Range &a = left.range, &b = right.range;
-  Estimate result{.nan = left.nan || right.nan, .bits = combine(left.bits, right.bits)};
+  Estimate result{.nan = left.nan || right.nan,
+                  .ones = combine(left.ones, right.ones),
+                  .bits = combine(left.bits, right.bits)};
   if (is_point(a) && is_point(b)) {
     auto value = static_cast<double>(combine(static_cast<int64_t>(a.low), static_cast<int64_t>(b.low)));
     result.range = {value, value};
@@ -86,6 +101,7 @@ Estimate mask(Op op, const Estimate& left, const Estimate& right) {
   if (result.bits >= 0) result.range = {0, widened({0, static_cast<double>(result.bits)}).high};
   for (const Range& side : {a, b})
     if (op == Op::kBitAnd && side.low >= 0) result.range = {0, std::min(result.range.high, side.high)};
+  if (result.range.low >= 0) result.range.low = static_cast<double>(std::bit_floor(result.ones));
   return result;
 }
 
@@ -96,15 +112,9 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
     case Op::kAdd:
       return at_corners(left, right, std::plus());
     case Op::kSubtract:
-      return at_corners(left, right, std::minus());
-    case Op::kMultiply: {
-      if (is_same_input(*node.operands[0], *node.operands[1])) return square(left);
-      // Where 0 meets infinity there is NaN, and the numbers beside it are 0.
-      Estimate product =
-          at_corners(left, right, [](double x, double y) { return x == 0 || y == 0 ? 0 : x * y; });
-      product.nan |= (holds_zero(a) && !is_finite(b)) || (holds_zero(b) && !is_finite(a));
-      return product;
-    }
+      return minus(left, right);
+    case Op::kMultiply:
+      return is_same_input(*node.operands[0], *node.operands[1]) ? square(left) : times(left, right);
     case Op::kDivide:
       return holds_zero(b) ? Estimate{} : at_corners(left, right, std::divides());
     case Op::kPower:
@@ -138,18 +148,78 @@ Estimate estimate_input(const Input& input, const Assumptions& assumptions) {
   Range hull = assumed->second.hull();
   return {{std::max(possible.range.low, hull.low), std::min(possible.range.high, hull.high)},
           possible.nan && assumed->second.nan,
+          0,
           static_cast<int64_t>(assumed->second.bits)};
 }
 
 // One operand that is `decisive` decides: false for `and`, true for `or`.
-Estimate estimate_list(const Node& node, bool decisive, const Assumptions& assumptions) {
+Estimate estimate_list(std::span<const Estimate> operands, bool decisive) {
   bool can_decide = false;
-  for (const NodePtr& operand : node.operands) {
-    Estimate value = estimate(*operand, assumptions);
+  for (const Estimate& value : operands) {
     if (!value.can_be(!decisive)) return truth(decisive, !decisive);
     can_decide |= value.can_be(decisive);
   }
   return decisive ? truth(can_decide, true) : truth(true, can_decide);
+}
+
+Estimate squared_length(const Estimate& x, const Estimate& y, const Estimate& z) {
+  const Range a = magnitude(x).range, b = magnitude(y).range, c = magnitude(z).range;
+  return {
+      {a.low * a.low + b.low * b.low + c.low * c.low, a.high * a.high + b.high * b.high + c.high * c.high},
+      x.nan || y.nan || z.nan};
+}
+
+// Step by step as in kernels.cc, since rounding keeps order.
+Estimate line_distance(std::span<const Estimate> of) {
+  const Estimate unknown{{0, kInfinity}};
+  if (!std::ranges::all_of(of, &Estimate::has_numbers)) return {kNoNumber};
+  if (!std::ranges::all_of(of, is_finite, &Estimate::range)) return unknown;
+  const Estimate dx = minus(of[0], of[3]), dy = minus(of[1], of[4]), dz = minus(of[2], of[5]);
+  const Estimate &ux = of[6], &uy = of[7], &uz = of[8];
+  const Estimate across =
+      squared_length(minus(times(dy, uz), times(dz, uy)), minus(times(dz, ux), times(dx, uz)),
+                     minus(times(dx, uy), times(dy, ux)));
+  const Estimate along = squared_length(ux, uy, uz);
+  if (along.range.low == 0 || !is_finite(along.range) || !is_finite(across.range)) return unknown;
+  return {widened({std::sqrt(across.range.low) / std::sqrt(along.range.high),
+                   std::sqrt(across.range.high) / std::sqrt(along.range.low)}),
+          across.nan};
+}
+
+Estimate estimate_number(const Number& number) {
+  const Range point{number.real, number.real};
+  if (!number.integer) return {point, false};
+  return {widened(point), false, static_cast<uint64_t>(number.whole()), number.whole()};
+}
+
+// Of a node that is neither a number nor an input.
+Estimate combine(const Node& node, std::span<const Estimate> operands) {
+  switch (node.op) {
+    case Op::kAnd:
+    case Op::kOr:
+      return estimate_list(operands, node.op == Op::kOr);
+    case Op::kNot:
+      return truth(operands[0].can_be(false), operands[0].can_be(true));
+    case Op::kIsNan:
+      return truth(operands[0].nan, operands[0].has_numbers());
+    case Op::kLess:
+    case Op::kLessEqual:
+    case Op::kEqual:
+    case Op::kNotEqual:
+      return compare(node.op, operands[0], operands[1]);
+    case Op::kBracketed:
+      return truth(operands[0].can_be(true) && operands[1].can_be(true),
+                   operands[0].can_be(false) && operands[2].can_be(false));
+    case Op::kLookup:
+      return {node.table->range};
+    case Op::kLineDistance:
+      return line_distance(operands);
+    default: {
+      const Estimate &left = operands.front(), &right = operands.back();
+      if (left.has_numbers() && right.has_numbers()) return arithmetic(node, left, right);
+      return node.op == Op::kPower ? Estimate{} : Estimate{kNoNumber};  // NaN to the power of 0 is 1.
+    }
+  }
 }
 
 }  // namespace
@@ -170,43 +240,41 @@ Estimate possible_values(const Input& input) {
 }
 
 Estimate estimate(const Node& node, const Assumptions& assumptions) {
-  auto operand = [&](size_t i) { return estimate(*node.operands[i], assumptions); };
-  switch (node.op) {
-    case Op::kNumber: {
-      Range point{node.number.real, node.number.real};
-      return node.number.integer ? Estimate{widened(point), false, node.number.whole()}
-                                 : Estimate{point, false};
-    }
-    case Op::kInput:
-      return estimate_input(node.input, assumptions);
-    case Op::kAnd:
-    case Op::kOr:
-      return estimate_list(node, node.op == Op::kOr, assumptions);
-    case Op::kNot: {
-      Estimate value = operand(0);
-      return truth(value.can_be(false), value.can_be(true));
-    }
-    case Op::kIsNan: {
-      Estimate value = operand(0);
-      return truth(value.nan, value.has_numbers());
-    }
-    case Op::kLess:
-    case Op::kLessEqual:
-    case Op::kEqual:
-    case Op::kNotEqual:
-      return compare(node.op, operand(0), operand(1));
-    case Op::kBracketed:
-      return operand(0);
-    case Op::kLookup:
-      return {node.table->range};
-    case Op::kLineDistance:
-      return {{0, kInfinity}};
-    default: {
-      Estimate left = operand(0);
-      Estimate right = node.operands.size() > 1 ? operand(1) : left;
-      return left.has_numbers() && right.has_numbers() ? arithmetic(node, left, right) : Estimate{};
-    }
+  if (node.op == Op::kNumber) return estimate_number(node.number);
+  if (node.op == Op::kInput) return estimate_input(node.input, assumptions);
+  if (node.op == Op::kBracketed) return estimate(*node.operands[0], assumptions);
+  absl::InlinedVector<Estimate, 4> operands;
+  for (const NodePtr& operand : node.operands) operands.push_back(estimate(*operand, assumptions));
+  return combine(node, operands);
+}
+
+Estimator::Estimator(Expression expression) : expression_(std::move(expression)) { add(expression_.root()); }
+
+void Estimator::add(const Node& node) {
+  if (node.op == Op::kNumber) return steps_.push_back({.constant = estimate_number(node.number)});
+  if (node.op == Op::kInput) {
+    const size_t index = std::ranges::find(inputs_, node.input) - inputs_.begin();
+    if (index == inputs_.size()) inputs_.push_back(node.input);
+    return steps_.push_back({.input = index});
   }
+  for (const NodePtr& operand : node.operands) add(*operand);
+  steps_.push_back({&node});
+}
+
+Estimate Estimator::run(std::span<const Estimate> inputs) const {
+  thread_local std::vector<Estimate> room;
+  if (room.size() < steps_.size()) room.resize(steps_.size());
+  Estimate* top = room.data();
+  for (const Step& step : steps_) {
+    if (step.node) {
+      top -= step.node->operands.size();
+      *top = combine(*step.node, {top, step.node->operands.size()});
+    } else {
+      *top = step.input ? inputs[*step.input] : step.constant;
+    }
+    ++top;
+  }
+  return top[-1];
 }
 
 }  // namespace corrow::expr

@@ -1,5 +1,10 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+
 #include "expr/analysis.h"
 
 namespace corrow::expr {
@@ -8,7 +13,8 @@ namespace corrow::expr {
 struct Estimate {
   Range range;  // low > high if it is never a number.
   bool nan = true;
-  Wide bits = -1;  // If it is an integer, it has no other bit.
+  uint64_t ones = 0;  // If it is an integer, it has these bits,
+  Wide bits = -1;     // and none but these.
 
   bool has_numbers() const { return range.low <= range.high; }
   bool can_be(bool truth) const { return range.low <= truth && truth <= range.high; }
@@ -19,5 +25,36 @@ Estimate possible_values(const Input& input);
 
 // Right whether the columns are integers, worked on exactly, or floats, rounded at each step.
 Estimate estimate(const Node& node, const Assumptions& assumptions);
+
+// The same estimates of one expression, made ready to be worked out for many rows. Safe to use from many
+// threads.
+class Estimator {
+ public:
+  explicit Estimator(Expression expression);
+
+  // As they are written: `distance` is one input.
+  const std::vector<Input>& inputs() const { return inputs_; }
+  // `value_of(index)` estimates each of inputs(). It may use any estimator itself.
+  template <class ValueOf>
+  Estimate operator()(ValueOf value_of) const {
+    absl::InlinedVector<Estimate, 10> inputs;
+    for (size_t input = 0; input < inputs_.size(); ++input) inputs.push_back(value_of(input));
+    return run(inputs);
+  }
+
+ private:
+  struct Step {
+    const Node* node = nullptr;  // Takes its operands off a stack. Without it, the step pushes one of these.
+    std::optional<size_t> input;
+    Estimate constant;
+  };
+
+  void add(const Node& node);
+  Estimate run(std::span<const Estimate> inputs) const;
+
+  Expression expression_;
+  std::vector<Input> inputs_;
+  std::vector<Step> steps_;
+};
 
 }  // namespace corrow::expr

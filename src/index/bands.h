@@ -1,20 +1,25 @@
 #pragma once
 
-#include <vector>
-
-#include "base/table.h"
 #include "base/threads.h"
-#include "index/footer.h"
+#include "index/row_source.h"
 
+// The segments of stored formats 1 to 3, which have bands of rows, column after column, and no sketch.
 namespace corrow {
 
-struct BandRows {
-  std::vector<uint32_t> rows;  // Ascending, and at least one.
-  std::vector<ColumnSummary> summary;
-};
+inline constexpr uint32_t kLastBandedVersion = 2;
 
-// Sorts a segment's rows into bands, so that the rows which most cuts pass lie apart from the bulk. The bulk
-// comes first. Readers rely on the summaries alone, and on nothing that is chosen here.
-std::vector<BandRows> choose_bands(const Table& table, ThreadPool* helpers = nullptr);
+// Fills in the footer's bands and blocks.
+void parse_bands(WireReader& in, uint32_t version, const SegmentInfo& segment, Footer& footer);
+void put_bands(const Footer& footer, Bytes& object);
+
+// Appends all rows as one band, for a cluster whose nodes may still go back to release 0.4.0. `footer` has
+// its schema and blocks.
+void write_band(const Table& rows, Footer& footer, Bytes& object, ThreadPool* helpers);
+
+// Those that hold any row from `first` to before `end`.
+std::vector<PiecePlace> band_pieces(const Footer& footer, uint32_t first, uint32_t end);
+
+// Keeps a reference to `footer`.
+std::unique_ptr<RowSource> band_source(const Footer& footer, PieceReader read);
 
 }  // namespace corrow

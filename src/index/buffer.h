@@ -4,18 +4,22 @@
 #include <memory>
 #include <span>
 
+#include "base/pages.h"
+
 namespace corrow {
 
 // Bytes that are not cleared first, followed by zeros that a wide load may run into.
 class Buffer {
  public:
-  static constexpr size_t kPadding = 64;
+  static constexpr size_t kPadding = 192;
 
   explicit Buffer(size_t size) : size_(size), data_(std::make_unique_for_overwrite<char[]>(size + kPadding)) {
+    if (size > kHugePage) ask_for_huge_pages({data_.get(), size});
     std::memset(data_.get() + size, 0, kPadding);
   }
 
   size_t size() const { return size_; }
+  size_t bytes() const { return size_ + kPadding; }
   const char* data() const { return data_.get(); }
 
   template <class T>

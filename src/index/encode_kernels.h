@@ -1,13 +1,14 @@
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <span>
-
-#include "index/footer.h"
+#include <vector>
 
 namespace corrow {
 
-// The loops that encoding a segment spends its time in, compiled for this processor. Every processor gives
-// the same results.
+// The loops that encoding a segment and making a skim spend their time in, compiled for this processor. Every
+// processor gives the same results.
 class EncodeKernels {
  public:
   static const EncodeKernels& best();
@@ -15,9 +16,15 @@ class EncodeKernels {
   // The least and the greatest of `words`, taken as signed. There is at least one.
   virtual std::pair<int64_t, int64_t> extremes(std::span<const uint64_t> words) const = 0;
 
-  // A summary for each of `kinds` kinds of row, in one pass over the column. `marks` has each row's kind.
-  virtual std::vector<ColumnSummary> summarise(const Column& column, std::span<const uint8_t> marks,
-                                               size_t kinds) const = 0;
+  // For each value, 1 plus the number of edges that are not above it; for NaN, 0. The edges ascend, and NaN
+  // fills the rest, of which there are at least two.
+  virtual void rank(std::span<const float> values, const std::array<float, 256>& edges,
+                    uint8_t* out) const = 0;
+
+  // The indices of the codes that are at least `least`, of which there should be `expected`. A vector of
+  // readable bytes follows the codes.
+  virtual std::vector<uint32_t> at_least(std::span<const uint8_t> codes, uint8_t least,
+                                         size_t expected) const = 0;
 
  protected:
   ~EncodeKernels() = default;

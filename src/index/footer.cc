@@ -2,17 +2,14 @@
 
 #include <limits>
 
-#include "index/wire.h"
+#include "index/bands.h"
 
 namespace corrow {
 namespace {
 
 constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
-constexpr uint32_t kVersion = 2;
-// Each band of version 1 starts with a kind. The later kinds are copies of rows, which are passed over.
-constexpr uint8_t kLastBandKind = 1;
-constexpr uint8_t kCopyWithSummaryKind = 4;
-constexpr size_t kTailBytes = 64 << 10;  // Whole bands are read with the contents, up to this much in all.
+constexpr uint32_t kVersion = 3;
+constexpr size_t kTailBytes = 64 << 10;  // A segment of up to this size is read whole, with its contents.
 
 struct Trailer {
   uint32_t contents_length;
@@ -34,43 +31,34 @@ Schema parse_schema(WireReader& in) {
   return schema;
 }
 
-void validate(const Band& band, const Footer& footer, const SegmentInfo& segment) {
-  uint64_t next_row = 0;
-  Nanos earliest = segment.first_time;
-  for (size_t b = 0; b < band.blocks.size(); ++b) {
-    const BlockBounds& block = band.blocks[b];
-    require_well_formed(next_row <= block.first_row && block.first_row <= block.last_row &&
-                            block.last_row < segment.rows && earliest <= block.first_time &&
-                            block.first_time <= block.last_time && block.last_time <= segment.last_time,
-                        "blocks are in order, and within the segment");
-    next_row = uint64_t{block.last_row} + 1;
-    earliest = block.last_time;
-    for (size_t column = 0; column <= footer.row_column(); ++column) {
-      const PiecePlace& piece = band.piece(b, column);
-      require_well_formed(piece.length <= band.block_rows(b) * width(footer.type(column)),
-                          "a piece is no longer than its plain values");
-      require_well_formed(uint64_t{piece.offset} + piece.length <= segment.footer.offset + footer.tail.size(),
-                          "a piece lies before the table of contents");
-    }
-  }
-}
-
-Band parse_band(WireReader& in, size_t columns, bool has_summary) {
-  Band band{.rows = in.get<uint32_t>()};
-  band.summary = in.get_all<ColumnSummary>(has_summary ? columns : 0);
-  band.blocks = in.get_all<BlockBounds>((uint64_t{band.rows} + kBlockRows - 1) / kBlockRows);
-  band.pieces = in.get_all<PiecePlace>((columns + 1) * band.blocks.size());
-  return band;
-}
-
-void put_band(Bytes& object, const Band& band) {
-  put(object, band.rows);
-  put_all(object, band.summary);
-  put_all(object, band.blocks);
-  put_all(object, band.pieces);
+void parse_contents(WireReader& in, Footer& footer) {
+  footer.blocks = in.get_all<BlockBounds>(parts_for(footer.rows, kBlockRows));
+  footer.block_places = in.get_all<PiecePlace>(footer.blocks.size());
+  footer.unit_table = in.get<PiecePlace>();
+  footer.ticks = in.get<PiecePlace>();
+  footer.sketch = in.get_all<SketchPlace>(footer.rho_column() + 1);
+  require_well_formed(in.done(), "the contents end with the sketch");
+  for (const SketchPlace& column : footer.sketch)
+    require_well_formed(column.codes.length == 0 || column.codes.length == footer.rows,
+                        "each row has a code");
 }
 
 }  // namespace
+
+Address Footer::address_of(const PiecePlace& piece) const {
+  return {address.volume, address.object, address.fragment, piece.offset, piece.length, piece.checksum};
+}
+
+Buffer Footer::read(ByteSource& source, const PiecePlace& piece) const {
+  require_well_formed(uint64_t{piece.offset} + piece.length <= address.offset + tail.size(),
+                      "a piece lies before the table of contents");
+  Buffer bytes(piece.length);
+  if (in_tail(piece))
+    tail.copy(bytes.as<char>().data(), piece.length, piece.offset - address.offset);
+  else
+    source.read(address_of(piece), bytes.as<char>());
+  return bytes;
+}
 
 Address append_footer(const Footer& footer, Bytes& object) {
   const size_t contents = object.size();
@@ -80,24 +68,33 @@ Address append_footer(const Footer& footer, Bytes& object) {
     put<uint32_t>(object, field.name.size());
     object += field.name;
   }
-  for (const Band& band : footer.bands) put_band(object, band);
-  put(object, Trailer{static_cast<uint32_t>(object.size() - contents), kVersion, kMagic});
+  if (footer.is_banded()) {
+    put_bands(footer, object);
+  } else {
+    put_all(object, footer.blocks);
+    put_all(object, footer.block_places);
+    put(object, footer.unit_table);
+    put(object, footer.ticks);
+    put_all(object, footer.sketch);
+  }
+  put(object, Trailer{static_cast<uint32_t>(object.size() - contents),
+                      footer.is_banded() ? kLastBandedVersion : kVersion, kMagic});
   if (object.size() > std::numeric_limits<uint32_t>::max())
     fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
          footer.schema.size());
-  size_t start = contents;
-  for (const Band& band : footer.bands)
-    if (object.size() - band.pieces.front().offset <= kTailBytes)
-      start = std::min<size_t>(start, band.pieces.front().offset);
-  std::string_view range = std::string_view(object).substr(start);
+  const size_t start = object.size() <= kTailBytes ? 0 : contents;
+  const std::string_view range = std::string_view(object).substr(start);
   return {.offset = static_cast<uint32_t>(start),
           .length = static_cast<uint32_t>(range.size()),
           .checksum = checksum(range)};
 }
 
-Footer parse_footer(std::string_view bytes, const SegmentInfo& segment) {
+Footer read_footer(ByteSource& source, const SegmentInfo& segment) {
+  Bytes stored(segment.footer.length, '\0');
+  source.read(segment.footer, stored);
+  std::string_view bytes = stored;
   require_well_formed(bytes.size() >= sizeof(Trailer), "it has a trailer");
-  auto trailer = WireReader(bytes.substr(bytes.size() - sizeof(Trailer))).get<Trailer>();
+  const auto trailer = WireReader(bytes.substr(bytes.size() - sizeof(Trailer))).get<Trailer>();
   bytes.remove_suffix(sizeof(Trailer));
   require_well_formed(trailer.magic == kMagic && trailer.contents_length <= bytes.size(), "it has a trailer");
   if (trailer.version > kVersion)
@@ -109,17 +106,10 @@ Footer parse_footer(std::string_view bytes, const SegmentInfo& segment) {
                 .address = segment.footer,
                 .tail = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
   footer.schema = parse_schema(in);
-  uint64_t band_rows = 0;
-  while (!in.done()) {
-    const uint8_t kind = trailer.version == 1 ? in.get<uint8_t>() : 0;
-    Band band = parse_band(in, footer.schema.size(), kind <= kLastBandKind || kind == kCopyWithSummaryKind);
-    if (kind > kLastBandKind) continue;
-    require_well_formed(band.rows > 0, "a band has rows");
-    validate(band, footer, segment);
-    band_rows += band.rows;
-    footer.bands.push_back(std::move(band));
-  }
-  require_well_formed(band_rows == segment.rows, "the bands hold every row");
+  if (trailer.version <= kLastBandedVersion)
+    parse_bands(in, trailer.version, segment, footer);
+  else
+    parse_contents(in, footer);
   return footer;
 }
 

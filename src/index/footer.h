@@ -6,7 +6,9 @@
 #include "index/buffer.h"
 #include "index/timeline.h"
 #include "index/times.h"
+#include "index/wire.h"
 
+// docs/formats/segment.md describes what is stored.
 namespace corrow {
 
 // Every schema starts with these columns.
@@ -15,64 +17,83 @@ constexpr size_t kRunColumn = 1;
 constexpr size_t kEventColumn = 2;
 constexpr size_t kFirstSelectionColumn = 3;
 
+constexpr uint32_t kUnitRows = 64;
 constexpr uint32_t kBlockRows = 8192;
+constexpr size_t kBlockUnits = kBlockRows / kUnitRows;
 
-// What holds for one column over a set of rows.
-struct ColumnSummary {
-  // The least and greatest value, NaN aside: the bits of a double, an int64 or a uint64, by the column's
-  // type.
-  uint64_t low = 0;
-  uint64_t high = 0;
-  uint64_t bits = 0;  // Of integers, the union of their bits. Of floats, 1 if any is NaN.
-};
+// How many parts of `size` it takes to hold `count`.
+constexpr size_t parts_for(size_t count, size_t size) { return (count + size - 1) / size; }
 
-struct BlockBounds {
-  Nanos first_time = 0;
-  Nanos last_time = 0;
-  uint64_t min_event = 0;
-  uint64_t max_event = 0;
-  uint32_t first_row = 0;  // Rows are numbered within the segment.
-  uint32_t last_row = 0;
-};
-
-// Where one column of one block lies in the segment's object.
+// A range of the segment's object.
 struct PiecePlace {
   uint32_t offset = 0;
   uint32_t length = 0;
   uint32_t checksum = 0;
 };
 
-// Some of a segment's rows, in order, with every column. The bands hold each row exactly once, and a search
-// reads only those whose summary lets its cut pass. See docs/formats/segment.md.
-struct Band {
-  uint32_t rows = 0;
-  std::vector<ColumnSummary> summary;  // By column.
-  std::vector<BlockBounds> blocks;
-  std::vector<PiecePlace> pieces;  // By column, then block. The row numbers follow the schema's columns.
+// No event of the block lies outside these.
+struct BlockBounds {
+  Nanos first_time = 0;
+  Nanos last_time = 0;
+  uint64_t min_event = 0;
+  uint64_t max_event = 0;
+};
 
-  uint32_t block_rows(size_t block) const { return std::min<size_t>(kBlockRows, rows - block * kBlockRows); }
-  const PiecePlace& piece(size_t block, size_t column) const {
-    return pieces[column * blocks.size() + block];
-  }
+// One column of the sketch. Both have no length if the column has none.
+struct SketchPlace {
+  PiecePlace book;
+  PiecePlace codes;
+};
+
+// Of a segment of stored formats 1 to 3: some of its rows, in order. The bands hold each row exactly once.
+struct Band {
+  struct Block {
+    BlockBounds bounds;
+    uint32_t first_row = 0;
+    uint32_t last_row = 0;
+  };
+  uint32_t rows = 0;
+  std::vector<Block> blocks;
+  std::vector<PiecePlace> pieces;  // By column, then block. The row numbers follow the schema's columns.
 };
 
 // A segment's table of contents.
 struct Footer {
   Schema schema;
   uint32_t rows = 0;
-  std::vector<Band> bands;  // None is empty.
-  Address address;          // Where it was read.
-  Bytes tail;  // The pieces from `address.offset` on: the last bands, if small, come in the same read.
+  std::vector<BlockBounds> blocks;
 
-  size_t row_column() const { return schema.size(); }
-  Type type(size_t column) const { return column == row_column() ? Type::kUInt32 : schema[column].type; }
+  std::vector<PiecePlace> block_places;
+  PiecePlace unit_table;
+  PiecePlace ticks;
+  std::vector<SketchPlace> sketch;  // For the schema's columns, and then `r` and `rho`.
+
+  std::vector<Band> bands;  // In place of those four, in an older segment.
+
+  Address address;  // Where it was read.
+  Bytes tail;       // The pieces from `address.offset` on: those of a small segment come in the same read.
+
+  bool is_banded() const { return !bands.empty(); }
+  size_t r_column() const { return schema.size(); }
+  size_t rho_column() const { return schema.size() + 1; }
+  bool has_codes(size_t column) const { return column < sketch.size() && sketch[column].codes.length > 0; }
   size_t bytes() const { return sizeof(Footer) + schema.size() * sizeof(Field) + address.length; }
+
+  bool in_tail(const PiecePlace& piece) const { return piece.offset >= address.offset; }
+  Address address_of(const PiecePlace& piece) const;
+  Buffer read(ByteSource& source, const PiecePlace& piece) const;
 };
 
-// Completes `object`, which holds the bands' pieces in order, and returns the range that parse_footer needs.
+inline PiecePlace append_piece(std::string_view piece, Bytes& object) {
+  object += piece;
+  return {static_cast<uint32_t>(object.size() - piece.size()), static_cast<uint32_t>(piece.size()),
+          checksum(piece)};
+}
+
+// Completes `object`, which holds the pieces, and returns the range that read_footer needs.
 Address append_footer(const Footer& footer, Bytes& object);
 
-// `bytes` are those at `segment.footer`. Throws kInternal if they are malformed.
-Footer parse_footer(std::string_view bytes, const SegmentInfo& segment);
+// Throws kInternal if it is malformed.
+Footer read_footer(ByteSource& source, const SegmentInfo& segment);
 
 }  // namespace corrow

@@ -3,138 +3,100 @@
 #include <algorithm>
 #include <mutex>
 
-#include "base/error.h"
 #include "base/fresh_pages.h"
 #include "base/parallel.h"
 #include "index/bands.h"
-#include "index/column_codec.h"
+#include "index/coder.h"
+#include "index/ticks.h"
+#include "index/units.h"
 
 namespace corrow {
 namespace {
 
-constexpr size_t kBlocksInStretch = 16;
-
-std::span<const uint32_t> rows_of_block(const std::vector<uint32_t>& rows, const Band& band, size_t block) {
-  return std::span(rows).subspan(block * kBlockRows, band.block_rows(block));
-}
-
-BlockBounds bounds_of(const Table& table, std::span<const uint32_t> rows) {
-  std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
-  std::span<const uint64_t> events = table.columns[kEventColumn].values<uint64_t>();
-  BlockBounds bounds{times[rows.front()], times[rows.back()], ~uint64_t{0}, 0, rows.front(), rows.back()};
-  for (uint32_t row : rows) {
-    bounds.min_event = std::min(bounds.min_event, events[row]);
-    bounds.max_event = std::max(bounds.max_event, events[row]);
+std::vector<BlockBounds> bounds_of_blocks(const Table& table) {
+  std::vector<BlockBounds> blocks;
+  for (size_t first = 0; first < table.rows; first += kBlockRows) {
+    const size_t count = std::min<size_t>(kBlockRows, table.rows - first);
+    const auto times = table.columns[kTimeColumn].values<Nanos>().subspan(first, count);
+    const auto [least, greatest] =
+        std::ranges::minmax(table.columns[kEventColumn].values<uint64_t>().subspan(first, count));
+    blocks.push_back({times.front(), times.back(), least, greatest});
   }
-  return bounds;
+  return blocks;
 }
 
-// What is stored for one column of a block. Events mostly count up with the rows, so they are stored less
-// their row number.
-Buffer stored_values(const Table& table, size_t column, std::span<const uint32_t> rows) {
-  if (column == table.columns.size()) {
-    Buffer values(rows.size_bytes());
-    std::ranges::copy(rows, values.as<uint32_t>().begin());
-    return values;
-  }
-  const Column& from = table.columns[column];
-  Buffer values(rows.size() * width(from.field.type));
-  if (from.data.empty()) {
-    std::ranges::fill(values.as<char>(), 0);
-    return values;
-  }
-  visit_type(from.field.type, [&]<class T>(T) {
-    std::ranges::transform(rows, values.as<T>().begin(),
-                           [all = from.values<T>()](uint32_t row) { return all[row]; });
-  });
-  if (column == kEventColumn)
-    std::ranges::transform(values.as<uint64_t>(), rows, values.as<uint64_t>().begin(), std::minus());
-  return values;
+// Of the sketch and the units.
+size_t most_bytes(const Table& table) {
+  size_t row_bytes = 8;
+  for (const Column& column : table.columns) row_bytes += width(column.field.type) + 1;
+  return parts_for(table.rows, kUnitRows) * (kUnitRows + 2) * row_bytes;
 }
 
-// Some consecutive blocks of one column of a band: what one thread encodes at a time.
-struct Stretch {
-  Band* band;
-  const std::vector<uint32_t>* rows;  // Of the whole band.
-  size_t column;
-  size_t first_block;
-  std::span<PiecePlace> places;
-};
-
-// Column after column, so that a scan reads the disk in sequence.
-void add_stretches(Band& band, const std::vector<uint32_t>& rows, size_t columns,
-                   std::vector<Stretch>& stretches) {
-  const size_t blocks = (band.rows + kBlockRows - 1) / kBlockRows;
-  band.blocks.resize(blocks);
-  band.pieces.resize(columns * blocks);
-  for (size_t column = 0; column < columns; ++column) {
-    for (size_t first = 0; first < blocks; first += kBlocksInStretch) {
-      const size_t count = std::min(kBlocksInStretch, blocks - first);
-      stretches.push_back(
-          {&band, &rows, column, first, std::span(band.pieces).subspan(column * blocks + first, count)});
-    }
-  }
-}
-
-// Returns its pieces, and notes their places among them.
-Bytes write_stretch(const Table& table, Type type, const Stretch& stretch) {
-  Bytes out;
-  const auto& [band, all_rows, column, first_block, places] = stretch;
-  const bool all_zero = column < table.columns.size() && table.columns[column].data.empty();
-  for (size_t index = 0; index < places.size(); ++index) {
-    const std::span<const uint32_t> rows = rows_of_block(*all_rows, *band, first_block + index);
-    if (column == kEventColumn) band->blocks[first_block + index] = bounds_of(table, rows);
-    const size_t start = out.size();
-    if (all_zero && index > 0 && rows.size() == kBlockRows) {
-      out.append(out, places[0].offset, places[0].length);
-    } else {
-      const Buffer values = stored_values(table, column, rows);
-      encode_piece(type, {values.data(), values.size()}, out);
-    }
-    const std::string_view piece = std::string_view(out).substr(start);
-    places[index] = {static_cast<uint32_t>(start), static_cast<uint32_t>(piece.size()), checksum(piece)};
-    if (index == 0) out.reserve(piece.size() * places.size() * 9 / 8);
-  }
-  return out;
-}
-
-// No piece is longer than its plain values.
-size_t most_piece_bytes(const Table& table) {
-  size_t row_bytes = sizeof(uint32_t);
-  for (const Column& column : table.columns) row_bytes += width(column.field.type);
-  return table.rows * row_bytes;
-}
-
-// A stretch has its place once all before it are written. The thread that finds so copies it there.
-void write_stretches(const Table& table, const Footer& footer, std::span<const Stretch> stretches,
-                     Bytes& object, ThreadPool* helpers) {
-  object.resize_and_overwrite(most_piece_bytes(table), [](char*, size_t size) { return size; });
-  std::vector<Bytes> waiting(stretches.size());
-  std::mutex mutex;
-  size_t placed = 0;  // Stretches, and their bytes.
+// The sketch has a known size, so its columns are written in place. A block has its place once all before it
+// are encoded, and the thread that finds so copies it there.
+void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, ThreadPool* helpers) {
+  object.resize_and_overwrite(most_bytes(table), [](char*, size_t size) { return size; });
   size_t end = 0;
-  for_each_index(helpers, stretches.size(), [&](size_t index) {
-    Bytes written = write_stretch(table, footer.type(stretches[index].column), stretches[index]);
-    std::unique_lock lock(mutex);
-    waiting[index] = std::move(written);
-    const size_t first = placed;
-    size_t at = end;
-    while (placed < stretches.size() && !waiting[placed].empty()) end += waiting[placed++].size();
-    check(end <= object.size(), "a segment's pieces are no longer than its plain values");
-    const size_t last = placed;
-    lock.unlock();
-    for (size_t next = first; next < last; ++next) {
-      for (PiecePlace& place : stretches[next].places) place.offset += at;
-      const Bytes bytes = std::move(waiting[next]);
-      at += bytes.copy(&object[at], bytes.size());
-    }
+  auto reserve = [&](size_t length) {
+    check(end + length <= object.size(), "a segment's pieces fit the room made for them");
+    return PiecePlace{static_cast<uint32_t>(std::exchange(end, end + length)), static_cast<uint32_t>(length)};
+  };
+  auto seal = [&](PiecePlace& place) { place.checksum = checksum({&object[place.offset], place.length}); };
+  std::vector<std::function<void()>> steps;
+
+  footer.ticks = reserve(Ticks::stored_bytes(table.rows));
+  steps.emplace_back([&] {
+    Ticks::encode(table.columns[kTimeColumn].values<Nanos>(), &object[footer.ticks.offset]);
+    seal(footer.ticks);
   });
+
+  const Coder coder(table);
+  footer.sketch.resize(footer.rho_column() + 1);
+  std::vector<Bytes> books(footer.sketch.size());
+  for (size_t column = 0; column < books.size(); ++column) {
+    if (!coder.has_codes(column)) continue;
+    footer.sketch[column].codes = reserve(table.rows);
+    steps.emplace_back([&, column] {
+      PiecePlace& codes = footer.sketch[column].codes;
+      books[column] = coder.encode(column, reinterpret_cast<uint8_t*>(&object[codes.offset]));
+      seal(codes);
+    });
+  }
+
+  std::vector<UnitPlace> units(parts_for(table.rows, kUnitRows));
+  std::vector<Bytes> waiting(footer.blocks.size());
+  footer.block_places.resize(waiting.size());
+  std::mutex mutex;
+  size_t placed = 0;
+  for (size_t block = 0; block < waiting.size(); ++block) {
+    steps.emplace_back([&, block] {
+      const std::span own = std::span(units).subspan(block * kBlockUnits);
+      Bytes encoded = encode_block(table, block * kBlockRows, own.first(std::min(own.size(), kBlockUnits)));
+      std::unique_lock lock(mutex);
+      waiting[block] = std::move(encoded);
+      const size_t first = placed;
+      for (; placed < waiting.size() && !waiting[placed].empty(); ++placed)
+        footer.block_places[placed] = reserve(waiting[placed].size());
+      const size_t last = placed;
+      lock.unlock();
+      for (size_t next = first; next < last; ++next) {
+        const Bytes bytes = std::move(waiting[next]);
+        bytes.copy(&object[footer.block_places[next].offset], bytes.size());
+        seal(footer.block_places[next]);
+      }
+    });
+  }
+
+  run_all(helpers, steps);
   object.resize(end);
+  footer.unit_table = append_piece(bytes_of(std::span(units)), object);
+  for (size_t column = 0; column < books.size(); ++column)
+    if (coder.has_codes(column)) footer.sketch[column].book = append_piece(books[column], object);
 }
 
 }  // namespace
 
-EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
+EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helpers, Bytes room) {
   check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
         "a segment has rows, times and events");
   std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
@@ -142,33 +104,19 @@ EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room
 
   EncodedSegment segment{std::move(room)};
   segment.bytes.clear();
-  FreshPages fresh;
-  if (const size_t most = most_piece_bytes(rows); segment.bytes.capacity() < most) {
+  if (const size_t most = most_bytes(rows); segment.bytes.capacity() < most) {
     reserve_large(segment.bytes, most + most / 8);  // A slightly longer segment can then reuse it.
+    FreshPages fresh;
     fresh.add(segment.bytes, 0, rows.bytes() * 2 / 5);
+    fresh.fetch(helpers);
   }
-  Footer footer{.schema = rows.schema()};
-  std::vector<BandRows> chosen;
-  run_all(helpers, {[&] { chosen = choose_bands(rows, helpers); }, [&] { fresh.fetch(helpers); }});
-  for (BandRows& band : chosen) footer.bands.emplace_back(band.rows.size(), std::move(band.summary));
-  std::vector<Stretch> stretches;
-  for (size_t band = 0; band < chosen.size(); ++band)
-    add_stretches(footer.bands[band], chosen[band].rows, footer.row_column() + 1, stretches);
-  write_stretches(rows, footer, stretches, segment.bytes, helpers);
-  if (footer.bands.size() > 1) segment.seldom_read = footer.bands[1].pieces[0].offset;
-  uint64_t min_event = ~uint64_t{0};
-  uint64_t max_event = 0;
-  for (const Band& band : footer.bands) {
-    for (const BlockBounds& block : band.blocks) {
-      min_event = std::min(min_event, block.min_event);
-      max_event = std::max(max_event, block.max_event);
-    }
-  }
+  Footer footer{.schema = rows.schema(), .blocks = bounds_of_blocks(rows)};
+  (level < kLevel5 ? write_band : write_sketch_and_units)(rows, footer, segment.bytes, helpers);
   segment.info = {.rows = static_cast<uint32_t>(rows.rows),
                   .first_time = times.front(),
                   .last_time = times.back(),
-                  .min_event = min_event,
-                  .max_event = max_event,
+                  .min_event = std::ranges::min(footer.blocks, {}, &BlockBounds::min_event).min_event,
+                  .max_event = std::ranges::max(footer.blocks, {}, &BlockBounds::max_event).max_event,
                   .footer = append_footer(footer, segment.bytes)};
   return segment;
 }

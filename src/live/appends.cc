@@ -82,7 +82,7 @@ std::vector<SegmentInfo> store_rows(Context& context, ThreadPool& pool, const Ta
         0,
         [&, first] {
           Table part = rows.slice(first, std::min(step, rows.rows - first));
-          std::vector<EncodedSegment> encoded = encode_segments(part, segment_rows);
+          std::vector<EncodedSegment> encoded = encode_segments(context, part, segment_rows);
           for (auto [index, segment] : std::views::enumerate(encoded))
             label_segment(context, segment, note, first + index * segment_rows);
           return write_segments(context, encoded);

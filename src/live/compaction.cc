@@ -42,7 +42,7 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
   for (const SegmentInfo& input : inputs)
     buffer.add(read_rows_in_bulk(context.reader, input, 0, input.rows), rows);
   Table all = buffer.take(rows);
-  std::vector<EncodedSegment> encoded = encode_segments(all, rows);
+  std::vector<EncodedSegment> encoded = encode_segments(context, all, rows);
   std::exchange(all, {});  // Frees the rows before the write.
   // What is merged is deleted with its labels, so what replaces it must speak for all batches so far.
   pb::Note so_far = describe_so_far(context.catalog.view(), job.dataset(), version_id(job));

@@ -46,7 +46,7 @@ StandIns make_stand_ins(Context& context, Staging& scratch, VersionId id, std::s
   Table held;
   const auto store = [&] {
     sort_events(held);
-    for (EncodedSegment& segment : encode_segments(held, full)) {
+    for (EncodedSegment& segment : encode_segments(context, held, full)) {
       const ObjectId object = scratch.store_scratch(std::move(segment.bytes));
       Address& footer = made.segments.emplace_back(segment.info).footer;
       footer.volume = object.volume;

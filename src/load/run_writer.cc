@@ -17,13 +17,14 @@ constexpr size_t kMostSortBytes = 128 << 20;
 constexpr size_t kLargeBytes = 32 << 20;
 
 // The encoded copy, and the encoder's lists of rows or the parts that are being sent.
-size_t bytes_to_encode(const Table& rows) { return rows.bytes() / 2 + rows.rows * 16; }
+size_t bytes_to_encode(const Table& rows) { return rows.bytes() * 3 / 4 + rows.rows * 16; }
 
 std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
                                    std::shared_ptr<const HeldRecords> records, Bytes room = {}) {
   if (!records->empty()) sink.staging->store_held(*records, rows);
   records.reset();
-  return encode_segments(rows, full_segment_rows(sink.context, rows.schema()), &sink.pool, std::move(room));
+  return encode_segments(sink.context, rows, full_segment_rows(sink.context, rows.schema()), &sink.pool,
+                         std::move(room));
 }
 
 }  // namespace

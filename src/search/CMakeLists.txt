@@ -1,3 +1,3 @@
-corrow_library(search FOLDERS spec exact outputs live_time sweep shortlists
+corrow_library(search FOLDERS spec exact outputs live_time sweep coarse
                LINKS corrow_index corrow_expr hwy::hwy hwy::hwy_contrib absl::inlined_vector absl::strings)
 target_compile_definitions(search_test PRIVATE CORROW_TESTS_FOLDER="${PROJECT_SOURCE_DIR}/tests")

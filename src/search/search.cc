@@ -53,10 +53,16 @@ Json Search::scope_of(std::span<const Slice> slices) const {
 Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
-  PagePieces pieces(cache);
   const Timeline& timeline = *state_->plan.timeline;
-  Reader reader(state_->plan, timeline.segments[timeline.segment_of(slice.from.prompt)], pieces, limits);
-  return state_->output->run(slice, limits, reader);
+  PageReads reads(cache, timeline.segments[timeline.segment_of(slice.from.prompt)]);
+  for (;; reads.give_up_sketch()) {
+    try {
+      Reader reader(state_->plan, reads, limits);
+      return state_->output->run(slice, limits, reader);
+    } catch (const SketchLost&) {
+      continue;
+    }
+  }
 }
 
 Json Search::report(const Tally& total) const {

@@ -43,9 +43,6 @@ struct PageLimits {
   std::stop_token abandoned;  // Ends even a page whose few pairs look through vast windows, with kRetry.
   std::function<void()>
       give_way;  // Called often, since such a page can't end on time. It may wait, or throw.
-  // Whether it may end with no progress after all, while another search makes a shortlist that would serve
-  // it.
-  bool may_wait = false;
 };
 
 // One search on one snapshot. Knows nothing of the network. Safe to use from many threads.

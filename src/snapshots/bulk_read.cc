@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "index/segment_reader.h"
 #include "index/segment_rows.h"
 
 namespace corrow::dataset {
@@ -36,29 +35,13 @@ class Prefetched : public ByteSource {
   std::map<Address, Bytes> held_;
 };
 
-std::vector<Address> pieces_of(const Footer& footer, uint32_t first, uint32_t count) {
-  std::vector<Address> pieces;
-  for (const Band& band : footer.bands) {
-    for (size_t block = 0; block < band.blocks.size(); ++block) {
-      if (band.blocks[block].last_row < first || band.blocks[block].first_row >= first + count) continue;
-      for (size_t column = 0; column <= footer.row_column(); ++column) {
-        const PieceId piece{footer, band, block, column};
-        if (!piece.in_tail()) pieces.push_back(piece.address());
-      }
-    }
-  }
-  std::ranges::sort(pieces);
-  pieces.erase(std::ranges::unique(pieces).begin(), pieces.end());
-  return pieces;
-}
-
 }  // namespace
 
 Table read_rows_in_bulk(ObjectReader& reader, const SegmentInfo& segment, uint32_t first, uint32_t count) {
   Prefetched source(reader);
   source.fetch({&segment.footer, 1});
   const Footer footer = read_footer(source, segment);
-  source.fetch(pieces_of(footer, first, count));
+  source.fetch(pieces_of_rows(footer, first, count));
   return read_rows(source, segment, first, count);
 }
 

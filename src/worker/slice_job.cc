@@ -163,7 +163,7 @@ class Job : public std::enable_shared_from_this<Job> {
       };
       try {
         Page page =
-            search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way, true}, cache_);
+            search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
         lock.lock();
         if (page.resume == slice.from)
           next = {todo_[slice.from] = slice.end};

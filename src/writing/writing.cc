@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "membership/upgrade.h"
 #include "snapshots/events.h"
 #include "snapshots/write_limits.h"
 
@@ -65,18 +66,19 @@ void describe_records(RawRecords records, std::span<Address> addresses) {
 }
 
 size_t full_segment_rows(const Context& context, const Schema& schema) {
-  size_t row_bytes = sizeof(Address);
-  for (const Field& field : schema) row_bytes += field.name == kAddress ? 0 : width(field.type);
+  size_t row_bytes = sizeof(Address) + 4;  // The sketch has a byte for each column, and four more.
+  for (const Field& field : schema) row_bytes += field.name == kAddress ? 0 : width(field.type) + 1;
   return std::min<size_t>(context.options.segment_rows, kMaxSegmentBytes / row_bytes);
 }
 
-std::vector<EncodedSegment> encode_segments(Table& events, size_t segment_rows, ThreadPool* helpers,
-                                            Bytes room) {
+std::vector<EncodedSegment> encode_segments(const Context& context, Table& events, size_t segment_rows,
+                                            ThreadPool* helpers, Bytes room) {
+  const Level level = level_in_force(context.catalog.view());
   std::vector<EncodedSegment> segments;
   const auto encode = [&](Table& rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
-    segments.push_back(
-        encode_segment(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr, std::exchange(room, {})));
+    segments.push_back(encode_segment(rows, level, rows.rows > kRowsWorthSharing ? helpers : nullptr,
+                                      std::exchange(room, {})));
   };
   if (events.rows <= segment_rows) {
     encode(events);
@@ -93,7 +95,7 @@ std::vector<SegmentInfo> write_segments(Context& context, std::span<const Encode
                                         const Persistence& persistence) {
   std::vector<SegmentInfo> segments;
   for (const EncodedSegment& segment : encoded) {
-    const ObjectId object = context.writer.write_segment(segment.bytes, segment.seldom_read, persistence);
+    const ObjectId object = context.writer.write_segment(segment.bytes, 0, persistence);
     Address& footer = segments.emplace_back(segment.info).footer;
     footer.volume = object.volume;
     footer.object = object.number;

@@ -34,8 +34,8 @@ size_t full_segment_rows(const Context& context, const Schema& schema);
 // `events` has rows, in event order, with or without addresses. They become segments of `segment_rows`, and
 // perhaps a shorter last one. If it has no addresses, it may gain that column without data. The first segment
 // reuses the memory of `room`.
-std::vector<EncodedSegment> encode_segments(Table& events, size_t segment_rows, ThreadPool* helpers = nullptr,
-                                            Bytes room = {});
+std::vector<EncodedSegment> encode_segments(const Context& context, Table& events, size_t segment_rows,
+                                            ThreadPool* helpers = nullptr, Bytes room = {});
 
 std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded,
                                         const Persistence& persistence = {});

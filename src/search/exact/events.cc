@@ -7,7 +7,6 @@
 namespace corrow {
 namespace {
 
-constexpr size_t kFewEvents = 48;
 constexpr size_t kManyEvents = 400;
 
 }  // namespace
@@ -50,20 +49,18 @@ void Events::gather(size_t column, Out* out) const {
   constexpr size_t kGroup = 8;
   const std::span<const Place> places = places_;
   size_t done = 0;
-  // In a long list most groups lie in one block, and near each other.
+  // In a long list most groups lie in one batch, and near each other.
   for (; places.size() >= kManyEvents && done + kGroup <= places.size(); done += kGroup) {
     const Place* group = &places[done];
     Place differing = 0;
     for (size_t i = 0; i < kGroup; ++i) differing |= group[i] ^ group[0];
-    if (differing >= kBlockRows) {
+    if (differing >= kBatchRows) {
       for (size_t i = 0; i < kGroup; ++i) out[done + i] = static_cast<Out>(view[group[i]]);
       continue;
     }
-    const Stored* values = &view[group[0] / kBlockRows * kBlockRows];
-    kernels::read_ahead(values + group[0] % kBlockRows);
-    kernels::read_ahead(values + group[kGroup / 2] % kBlockRows);
+    const Stored* values = &view[group[0] / kBatchRows * kBatchRows];
 #pragma GCC unroll 8
-    for (size_t i = 0; i < kGroup; ++i) out[done + i] = static_cast<Out>(values[group[i] % kBlockRows]);
+    for (size_t i = 0; i < kGroup; ++i) out[done + i] = static_cast<Out>(values[group[i] % kBatchRows]);
   }
   for (; done < places.size(); ++done) out[done] = static_cast<Out>(view[places[done]]);
 }
@@ -127,15 +124,14 @@ Bytes Events::append_to(Bytes& out, size_t column) const {
   Bytes valid;
   if (reader_->plan().columns.variants.size() == 1) return valid;
   for (Place place : places_)
-    valid.push_back(static_cast<char>(reader_->has_column(place / kBlockRows, column)));
+    valid.push_back(static_cast<char>(reader_->has_column(place / kBatchRows, column)));
   return valid;
 }
 
-void Events::prefetch(size_t column) const {
-  if (size() > kFewEvents) return;
-  const size_t bytes = width(reader_->plan().schema()[column].type);
-  for (Place place : places_)
-    __builtin_prefetch(reader_->values<char>(place / kBlockRows, column) + place % kBlockRows * bytes);
+void Events::load(std::span<const size_t> columns) const {
+  for (size_t index = 0; index < size(); ++index)
+    if (index == 0 || places_[index] / kBatchRows != places_[index - 1] / kBatchRows)
+      reader_->load(places_[index] / kBatchRows, columns);
 }
 
 Tuples Tuples::take(std::span<const uint32_t> indices) const {
@@ -156,11 +152,6 @@ Tuples Tuples::in_delayed_place() const {
 }
 
 std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {
-  for (const expr::Input& input : program.inputs()) {
-    if (input.source != expr::Source::kColumn) continue;
-    const Events& events = (*this)[input.subject];
-    events.prefetch(index_of(events.reader().plan().schema(), input.name));
-  }
   std::vector<expr::Values> bound;
   bound.reserve(program.inputs().size());
   for (const expr::Input& input : program.inputs()) {

@@ -64,8 +64,8 @@ class Events {
   // Appends the column's values. Returns a byte for each, 0 where the event's run lacks the column; or none,
   // if no run can.
   Bytes append_to(Bytes& out, size_t column) const;
-  // For a few events, whose columns would each wait for memory in turn.
-  void prefetch(size_t column) const;
+  // Reads these columns at once, which is quicker than asking for each.
+  void load(std::span<const size_t> columns) const;
 
  private:
   enum class Kind { kColumn, kWidened, kClass, kMoved };

@@ -5,6 +5,8 @@
 
 namespace corrow {
 
+class Reader;
+
 // These throw kInput.
 
 // What the snapshot's runs show to be wrong with the search's quantities and tables, used or not.

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "search/coarse/join.h"
 #include "search/exact/near.h"
+#include "search/exact/open_pairs.h"
 #include "search/exact/prompt_rows.h"
-#include "search/exact/rarer_side.h"
 #include "search/exact/shifted_pairs.h"
 #include "search/exact/vetoes.h"
 #include "search/exact/window.h"
-#include "search/shortlists/listed_pairs.h"
-#include "search/shortlists/shortlists.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -30,6 +29,12 @@ constexpr size_t kGroupPerWindow = 4;
 
 // In a crowd a page works this many times as long as it took to get going, since the next must start anew.
 constexpr int kWorkPerLoad = 2;
+constexpr size_t kPromptChunk = 1 << 15;
+// The coarse pass stops after this many candidates: fewer if a page holds few rows.
+constexpr size_t kFewestCandidates = 1 << 8;
+constexpr size_t kMostCandidates = 1 << 13;
+// The exact engine gets this many rows of a crowd, and twice as many each time that the crowd goes on.
+constexpr uint64_t kFirstCrowdRows = 1 << 12;
 
 // The cursor only moves forward, and the page holds exactly the pairs that it has passed.
 class PairFinder {
@@ -40,6 +45,8 @@ class PairFinder {
         reader_(reader),
         plan_(reader.plan()),
         output_(output),
+        segment_(reader.segment_at(slice.from.prompt)),
+        pass_(reader.coarse(segment_)),
         cursor_(slice.from) {
     page_.rows = Table::zeros(output.schema());
     size_t row_bytes = 0;
@@ -53,17 +60,17 @@ class PairFinder {
 
   Page run() && {
     PromptRows scope(reader_, {slice_.from.prompt, slice_.end});
-    Shortlists::Found source;
+    if (pass_) join_.emplace(*pass_);
     while (const std::optional<RowRange> next = scope.next()) {
       const RowRange range = *next;
       cursor_ = std::max(cursor_, {range.first});
       while (cursor_.prompt < range.end && !full()) {
-        if (cursor_.prompt >= source.end)
-          source = plan_.shortlists ? plan_.shortlists->obtain(reader_, cursor_.prompt, limits_.may_wait)
-                                    : Shortlists::Found{.end = slice_.end};
-        if (source.in_making && limits_.may_wait) break;
-        const uint64_t end = std::min(source.end, range.end);
-        source.listed ? take_listed(*source.listed, end) : take_from_bands(end);
+        if (cursor_.delayed > 0)
+          step(cursor_.prompt + 1);  // A prompt that an earlier page began is finished on its own.
+        else if (!join_ || cursor_.prompt < exact_until_)
+          step(join_ ? std::min(range.end, exact_until_) : range.end);
+        else
+          survey(range.end);
       }
       page_.count(kEntriesKey, cursor_.prompt - range.first);
       if (cursor_.prompt < range.end) {
@@ -77,8 +84,10 @@ class PairFinder {
  private:
   bool full() const {
     bool has_rows = page_.rows.rows > 0;
-    return cursor_ > slice_.from &&
-           ((has_rows && page_.rows.bytes() >= limits_.bytes) || Clock::now() >= limits_.until);
+    // A sketch that the cache can't keep must be read again for the next page.
+    const Duration loading = pass_ && started_ < limits_.until ? pass_->sketch().loading : Duration();
+    return cursor_ > slice_.from && ((has_rows && page_.rows.bytes() >= limits_.bytes) ||
+                                     Clock::now() - (1 + kWorkPerLoad) * loading >= limits_.until);
   }
 
   // After a batch that left more to do.
@@ -92,47 +101,51 @@ class PairFinder {
     limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
   }
 
-  // These go on until row `end`, or until the page is full.
-  void take_listed(const Listed& listed, uint64_t end) {
-    const Reader::Using uses(reader_, listed);
-    const size_t last = first_pair_from(listed, {end});
-    for (size_t first = first_pair_from(listed, cursor_); first < last;) {
+  // Has the coarse pass go on towards row `end`, and judges the pairs that it leaves open.
+  void survey(uint64_t end) {
+    reader_.pause_point();
+    const uint64_t base = segment_.first_row;
+    const coarse::Survey found = join_->survey(
+        cursor_.prompt - base, end - base, std::clamp(largest_batch_, kFewestCandidates, kMostCandidates));
+    const bool is_flow = plan_.request.output == SearchOutput::kCutFlow;
+    for (size_t step = 0; is_flow && step < found.passed.size(); ++step)
+      page_.count(step == 0   ? window_step_key(plan_.search())
+                  : step == 1 ? kWhereStepKey
+                              : kFirstVetoStepKey + step - 2,
+                  found.passed[step]);
+    page_.count(kCountKey, found.passed.back());
+    // Once it has counted some pairs, the cursor must pass them all.
+    const bool may_stop = std::ranges::all_of(found.passed, std::logical_not());
+    for (std::span open = found.open; !open.empty();) {
       reader_.pause_point();
       const Reader::Scope scope(reader_);
       const auto began = Clock::now();
-      const size_t count = std::min({batch_, size_t{kBlockRows}, last - first});
-      Candidates found = passing_pairs(reader_, listed, first, count);
-      if (const auto& where = plan_.pair_condition.program; plan_.request.output == SearchOutput::kCutFlow) {
-        page_.count(kWindowStepKey, found.pairs.size());
-        if (where) found.keep(found.pairs.select(*where));
+      const size_t count = std::min({batch_, open.size(), kMostOpenPairs});
+      Candidates pairs = judge_open_pairs(reader_, segment_, open.first(count));
+      if (const auto& where = plan_.pair_condition.program; is_flow) {
+        page_.count(kWindowStepKey, pairs.pairs.size());
+        if (where) pairs.keep(pairs.pairs.select(*where));
       }
-      deliver(std::move(found));
-      first += count;
-      if (first == last) break;
+      deliver(std::move(pairs));
+      open = open.subspan(count);
+      if (open.empty()) break;
       pace(began);
-      cursor_ = cursor_of_pair(listed, first);
+      if (!may_stop) continue;
+      cursor_ = {base + open.front().prompt, plan_.search().window ? base + open.front().delayed : 0};
       if (full()) return;
     }
-    cursor_ = {end};
+    cursor_ = {base + found.end};
+    if (found.leaves_next) exact_until_ = cursor_.prompt + crowd_rows_;
+    crowd_rows_ = found.leaves_next ? std::min<uint64_t>(2 * crowd_rows_, segment_.rows) : kFirstCrowdRows;
   }
 
-  void take_from_bands(uint64_t end) {
-    const bool look_back =
-        end - cursor_.prompt > kBlockRows && delayed_is_rarer(reader_, {cursor_.prompt, end});
-    do step(end, look_back);
-    while (cursor_.prompt < end && !full());
-  }
-
-  // Works on the next chunk of prompts before row `end`.
-  void step(uint64_t end, bool look_back) {
+  // Works on the next chunk of prompts before row `end`, from their exact values.
+  void step(uint64_t end) {
     Reader::Scope scope(reader_);
-    // A prompt that an earlier page began is finished on its own.
-    PromptChunk chunk = cursor_.delayed > 0 ? all_prompts(reader_, {cursor_.prompt, cursor_.prompt + 1})
-                        : look_back         ? promising_prompts(reader_, {cursor_.prompt, end})
-                                            : all_prompts(reader_, {cursor_.prompt, end});
-    const Events& prompts = chunk.prompts;
+    Scan scan(reader_, Plan::kPromptRole, {kAllTime}, {cursor_.prompt, end});
+    const Events prompts = scan.next(kPromptChunk);
     for (size_t first = 0; first < prompts.size();) {
-      size_t size = plan_.search().window ? group_ : only_tallies_singles(plan_) ? prompts.size() : batch_;
+      size_t size = plan_.search().window ? group_ : batch_;
       Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
       size_t finished = !plan_.search().window       ? take_singles(std::move(group))
                         : plan_.stretches.size() > 1 ? pair_up_by_stretches(group)
@@ -143,7 +156,7 @@ class PairFinder {
       cursor_ = {prompts.row(first)};
       if (full()) return;
     }
-    cursor_ = {chunk.end};
+    cursor_ = {scan.done() ? end : scan.row()};
   }
 
   size_t take_singles(Tuples singles) {
@@ -258,9 +271,7 @@ class PairFinder {
     Indices first = locate(times, after);
     for (size_t i = 0; i < count; i += plan_.stretches.size()) {
       if (first[i] == 0) continue;
-      bool tied = times[first[i] - 1] == windows.start[i];
-      bool other = delayed.place(first[i] - 1) != prompts.place(i);
-      if (tied & other) [[unlikely]]
+      if (times[first[i] - 1] == windows.start[i] && delayed.row(first[i] - 1) > prompts.row(i)) [[unlikely]]
         first[i] = delayed.first_after(prompts.row(i), first[i]);
     }
     return {std::move(first), std::move(end)};
@@ -288,6 +299,11 @@ class PairFinder {
   Reader& reader_;
   const Plan& plan_;
   const Output& output_;
+  const Timeline::Segment& segment_;
+  coarse::Pass* const pass_;
+  std::optional<coarse::Join> join_;
+  uint64_t exact_until_ = 0;
+  uint64_t crowd_rows_ = kFirstCrowdRows;
   size_t largest_batch_ = kLargestBatch;
   size_t batch_;
   const Clock::time_point started_ = Clock::now();

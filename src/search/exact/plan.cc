@@ -4,10 +4,9 @@
 #include <cmath>
 #include <numeric>
 
+#include "search/coarse/plan.h"
 #include "search/exact/events.h"
 #include "search/exact/name_check.h"
-#include "search/shortlists/role_lists.h"
-#include "search/shortlists/shortlists.h"
 #include "search/spec/look_sides.h"
 #include "search/spec/reach.h"
 #include "search/spec/scope.h"
@@ -47,13 +46,6 @@ std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
   return columns;
 }
 
-// The question of a search without vetoes. Analysts differ most in the flags that they shut out, and few
-// events have those, so one list serves them all.
-Question pairs_of(const SearchSpec& search, const Schema& schema) {
-  return {{without_cleaning(search.prompt, schema), without_cleaning(search.delayed, schema), search.window,
-           search.where, search.classes}};
-}
-
 // Fills in the roles of a plan, and everything that refers to them.
 class Planner {
  public:
@@ -74,38 +66,21 @@ class Planner {
     plan_.veto_yields = std::vector<VetoYield>(plan_.vetoes.size());
   }
 
-  // What it needs of a list, in the events' own times.
-  Question question() const {
-    const SearchSpec& asked = plan_.search();
-    Question made{{asked.prompt, asked.delayed, asked.window, asked.where, asked.classes,
-                   sure_vetoes_.empty() ? asked.vetoes : sure_vetoes_, asked.near},
-                  Question::kAnswer,
-                  plan_.wider_vetoes};
-    SearchSpec& search = made.search;
-    if (asked.shifts) {
-      search.window = plan_.span();
-      search.where = pair_where_;
-      for (NearSpec& near : search.near) near.look = widest_unshifted(near.look, *asked.window);
-    }
-    if (plan_.request.output == SearchOutput::kCutFlow) {
-      made.use = Question::kCutFlow;
-      search.where = {};
-    } else if (search.vetoes.empty() && search.near.empty()) {
-      return pairs_of(search, plan_.schema());
-    }
-    return made;
-  }
-
-  void use_shortlists(Question question) {
-    const SearchSpec& asked = plan_.search();
-    std::vector cuts{asked.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
-                     asked.delayed.with_subject(Subject::kEvent, Subject::kDelayed)};
-    if (question.drops_vetoed()) cuts.push_back(pair_where_);
-    cuts.push_back(question.search.window_cut());
+  void use_sketches() {
+    const SearchSpec& search = plan_.search();
+    std::vector cuts{
+        search.prompt.with_subject(Subject::kEvent, Subject::kPrompt),
+        search.delayed.with_subject(Subject::kEvent, Subject::kDelayed),
+        SearchSpec{.window = search.window ? std::optional(plan_.span()) : std::nullopt}.window_cut()};
+    if (plan_.request.output != SearchOutput::kCutFlow) cuts.push_back(pair_where_);
     const auto [own, by_class] = split_by(Expression::all_of(cuts), expr::Source::kClass);
-    plan_.listed_cut = plan_.compile(own);
-    plan_.listed_class_cut = plan_.compile_cut(by_class);
-    plan_.shortlists = std::make_unique<Shortlists>(plan_, std::move(question), Plan::kPromptRole);
+    plan_.open_cut = plan_.compile_cut(own);
+    plan_.open_class_cut = plan_.compile_cut(by_class);
+    for (size_t role = 0; role < plan_.roles.size() && plan_.is_member(role); ++role) {
+      plan_.member_columns.insert_range(plan_.roles[role].columns);
+      plan_.member_columns.insert_range(plan_.roles[role].cut_columns);
+    }
+    plan_.coarse = std::make_unique<coarse::Plan>(plan_);
   }
 
  private:
@@ -132,6 +107,7 @@ class Planner {
   size_t add_role(std::string name, const Expression& cut) {
     plan_.roles.emplace_back(std::move(name), cut, plan_);
     note_columns(plan_.roles.size() - 1, cut, Subject::kEvent);
+    plan_.roles.back().cut_columns = std::exchange(plan_.roles.back().columns, {kTimeColumn});
     return plan_.roles.size() - 1;
   }
 
@@ -150,7 +126,7 @@ class Planner {
                                      : split_by_time(where, Subject::kDelayed);
     plan_.shifted_where = plan_.compile_cut(after);
     if (!plan_.shifted_where || plan_.request.output == SearchOutput::kCutFlow) return before;
-    const std::optional<Condition::Sphere> sphere = condition(where, Subject::kDelayed).sphere;
+    const std::optional<Condition::Sphere> sphere = plan_.sphere_of(where, Subject::kDelayed);
     if (!sphere) return before;
     return Expression::all_of(
         {before, expr::parse_cut({"where", std::format("distance <= {} mm", sphere->radius)},
@@ -164,36 +140,18 @@ class Planner {
     return {role, from, to, where, condition(where, visitor)};
   }
 
-  // Finds the sphere that `where` implies, if any.
   Condition condition(const Expression& where, Subject visitor) const {
-    Condition whole{.visitor = visitor, .program = plan_.compile_cut(where)};
-    if (!plan_.position_columns || !where.uses(visitor)) return whole;
-    expr::Assumptions known;
-    if (visitor == Subject::kDelayed)
-      known[expr::Input::dt()] = expr::ValueSet::between(
-          0, std::nextafter(static_cast<double>(plan_.search().window.value_or(Offsets{}).high), INFINITY));
-    for (Subject centre : {Subject::kPrompt, Subject::kDelayed, Subject::kEvent}) {
-      if (centre == visitor || !where.uses(centre)) continue;
-      auto distance = visitor == Subject::kEvent ? expr::Input::distance(centre, visitor)
-                                                 : expr::Input::distance(visitor, centre);
-      std::optional<double> radius = proved_radius(where, distance, known);
-      if (!radius) continue;
-      known[distance] = expr::ValueSet::between(0, *radius);
-      whole.sphere = {centre, *radius, largest_square_within(*radius),
-                      plan_.compile_cut(left_to_test(where, known))};
-      break;
-    }
-    return whole;
+    return {visitor, plan_.compile_cut(where), plan_.sphere_of(where, visitor)};
   }
 
   void bound_vetoes() {
     const SearchSpec& search = plan_.search();
     if (!search.shifts && search.sure_vetoes.empty()) return;
     sure_vetoes_ = search.sure_vetoes.empty() ? search.vetoes : search.sure_vetoes;
-    plan_.wider_vetoes = search.vetoes;
+    wider_vetoes_ = search.vetoes;
     if (!search.shifts) return;
     for (LookSpec& veto : sure_vetoes_) veto = narrowest_unshifted(veto, *search.window);
-    for (LookSpec& veto : plan_.wider_vetoes) veto = widest_unshifted(veto, *search.window);
+    for (LookSpec& veto : wider_vetoes_) veto = widest_unshifted(veto, *search.window);
   }
 
   void add_veto(const LookSpec& spec) {
@@ -210,7 +168,7 @@ class Planner {
       sure.where = Expression::all_of({sure.events, sure.where});
     VetoPlan narrower;
     for (const Look& each : looks_of(sure, role)) add_member_looks(each, narrower);
-    for (const Look& each : looks_of(plan_.wider_vetoes[index], role)) add_member_looks(each, veto);
+    for (const Look& each : looks_of(wider_vetoes_[index], role)) add_member_looks(each, veto);
     veto.surely = std::move(narrower.surely);
   }
 
@@ -259,6 +217,7 @@ class Planner {
     size_t role = add_role(spec.look.name, spec.look.events);
     NearPlan near{.looks = looks_of(spec.look, role), .pick = spec.pick};
     if (spec.closeness) {
+      note_columns(role, *spec.closeness, Subject::kEvent);
       near.closeness = plan_.compile(*spec.closeness);
       const expr::Node& root = spec.closeness->root();
       if (root.op == expr::Op::kInput && root.input.source == expr::Source::kDistance)
@@ -272,10 +231,12 @@ class Planner {
     }
     plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
     for (const NamedValue& output : spec.outputs) {
+      note_columns(role, output.value, Subject::kEvent);
       near.outputs.push_back(plan_.compile(output.value));
       plan_.near_schema.push_back({output.name, near.outputs.back().type()});
     }
     for (const NamedValue& sum : spec.sums) {
+      note_columns(role, sum.value, Subject::kEvent);
       near.sums.push_back(plan_.compile(sum.value));
       plan_.near_schema.push_back({sum.name, Type::kFloat64});
     }
@@ -283,8 +244,11 @@ class Planner {
   }
 
   Plan& plan_;
-  std::vector<LookSpec> sure_vetoes_;  // Beside Plan::wider_vetoes, and seeing no more than the vetoes.
-  Expression pair_where_;              // Of Plan::pair_condition.
+  // For each veto, one that sees no more and one that sees no less, which need no shift. Empty if the vetoes
+  // themselves serve.
+  std::vector<LookSpec> sure_vetoes_;
+  std::vector<LookSpec> wider_vetoes_;
+  Expression pair_where_;  // Of Plan::pair_condition.
 };
 
 }  // namespace
@@ -306,22 +270,7 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
   Planner planner(*this);
   planner.plan_search();
   plan_key_checks(*this);
-  if (!request.skims || search().events) return;
-  if (request.output == SearchOutput::kLiveTime)
-    role_lists = std::make_unique<RoleLists>(*this);
-  else if (stretches.size() == 1)  // A list would have the pairs between them too.
-    planner.use_shortlists(planner.question());
-}
-
-Plan::Plan(const Plan& asked, SearchSpec wide)
-    : timeline(asked.timeline),
-      request{std::move(wide)},
-      reach(reach_of(request)),
-      columns(asked.columns),
-      position_columns(asked.position_columns) {
-  Planner planner(*this);
-  planner.plan_search();
-  if (!search().near.empty()) planner.use_shortlists(pairs_of(search(), schema()));
+  if (request.skims && !search().events) planner.use_sketches();
 }
 
 Plan::~Plan() = default;
@@ -343,6 +292,25 @@ expr::Program Plan::compile(const Expression& expression) const {
   auto layout = expr::Layout::of(assumed, "the runs in reach", &near_schema);
   layout.guessed = timeline->segments.empty();
   return {expression, layout};
+}
+
+std::optional<Condition::Sphere> Plan::sphere_of(const Expression& where, Subject visitor) const {
+  if (!position_columns || !where.uses(visitor)) return std::nullopt;
+  expr::Assumptions known;
+  if (visitor == Subject::kDelayed)
+    known[expr::Input::dt()] = expr::ValueSet::between(
+        0, std::nextafter(static_cast<double>(search().window.value_or(Offsets{}).high), INFINITY));
+  for (Subject centre : {Subject::kPrompt, Subject::kDelayed, Subject::kEvent}) {
+    if (centre == visitor || !where.uses(centre)) continue;
+    auto distance = visitor == Subject::kEvent ? expr::Input::distance(centre, visitor)
+                                               : expr::Input::distance(visitor, centre);
+    std::optional<double> radius = proved_radius(where, distance, known);
+    if (!radius) continue;
+    known[distance] = expr::ValueSet::between(0, *radius);
+    const Expression rest = left_to_test(where, known);
+    return {{centre, *radius, largest_square_within(*radius), rest, compile_cut(rest)}};
+  }
+  return std::nullopt;
 }
 
 std::optional<expr::Program> Plan::compile_cut(const Expression& cut) const {

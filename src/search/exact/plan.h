@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <optional>
 #include <vector>
 
@@ -9,6 +8,7 @@
 #include "search/exact/common_schema.h"
 #include "search/exact/role.h"
 #include "search/spec/spec.h"
+#include "search/veto_yield.h"
 
 namespace corrow {
 
@@ -20,6 +20,7 @@ struct Condition {
     expr::Subject centre;
     double radius;
     double squared;  // The largest float64 whose square root is at most `radius`.
+    expr::Expression rest_cut;
     std::optional<expr::Program> rest;
   };
 
@@ -57,12 +58,6 @@ struct VetoPlan {
   std::vector<Look> possibly;  // It drops no pair whose members have a match in none.
 };
 
-// What a veto has done so far.
-struct VetoYield {
-  std::atomic<uint64_t> nanoseconds = 0;
-  std::atomic<uint64_t> dropped = 0;
-};
-
 struct NearPlan {
   std::vector<Look> looks;      // It sees the events that any of them matches.
   std::optional<Look> overlap;  // The events that two of them match.
@@ -81,8 +76,9 @@ struct KeyCheck {
   Offsets reach;
 };
 
-class RoleLists;
-class Shortlists;
+namespace coarse {
+struct Plan;
+}
 
 // A search request, compiled for the runs in its reach. Safe to use from many threads.
 struct Plan {
@@ -93,14 +89,14 @@ struct Plan {
   Plan(const Json& json, std::shared_ptr<const Timeline> snapshot);
   // `variants` are those of CommonSchema, if the request's scope was narrowed.
   Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants = {});
-  // For making shortlists: `wide` over all of the other plan's snapshot, with the same columns.
-  Plan(const Plan& asked, SearchSpec wide);
   ~Plan();
 
   // Throws kInput if some run in reach lacks a column that `expression` uses.
   expr::Program compile(const expr::Expression& expression) const;
   // Nullopt if it passes everything.
   std::optional<expr::Program> compile_cut(const expr::Expression& cut) const;
+  // The sphere that `where` implies for the event that it calls `visitor`, if any.
+  std::optional<Condition::Sphere> sphere_of(const expr::Expression& where, expr::Subject visitor) const;
 
   bool is_member(size_t role) const {
     return role == kPromptRole || (role == kDelayedRole && search().window);
@@ -108,10 +104,6 @@ struct Plan {
 
   // Holds the time from any pair's prompt to its delayed event.
   Offsets span() const { return {stretches.front().low, stretches.back().high}; }
-  // For each veto, one that sees no less, and needs no shift.
-  std::span<const LookSpec> possible_vetoes() const {
-    return wider_vetoes.empty() ? search().vetoes : wider_vetoes;
-  }
 
   const SearchSpec& search() const { return request.search; }
   const Schema& schema() const { return columns.schema; }
@@ -127,7 +119,6 @@ struct Plan {
   size_t sample_role = 0;  // Of every event; only for live time.
   std::vector<ClassPlan> classes;
   std::vector<VetoPlan> vetoes;
-  std::vector<LookSpec> wider_vetoes;  // Empty if the vetoes themselves serve.
   std::vector<NearPlan> near;
   std::vector<KeyCheck> key_checks;
   Schema near_schema;  // For each near, its count, its outputs and its sums.
@@ -137,12 +128,12 @@ struct Plan {
   Condition pair_condition;                    // The part that needs neither.
   std::optional<expr::Program> near_where;     // The rest.
 
-  // For a shortlist's pairs: what their own columns decide of the cuts, the window and `pair_condition`; and
-  // what classes decide. For a cut flow, neither has any of `where`.
-  std::optional<expr::Program> listed_cut;
-  std::optional<expr::Program> listed_class_cut;
-  std::unique_ptr<Shortlists> shortlists;  // Null if it uses none.
-  std::unique_ptr<RoleLists> role_lists;   // Only for live time, which reads all of each role's events.
+  std::unique_ptr<const coarse::Plan> coarse;  // Null if it uses no sketch.
+  // For the pairs that the coarse pass leaves open: what their own columns decide of the cuts, the window and
+  // `pair_condition`; and what classes decide. For a cut flow, neither has any of `where`.
+  std::optional<expr::Program> open_cut;
+  std::optional<expr::Program> open_class_cut;
+  std::set<size_t> member_columns;  // That the search reads of either member.
 
   mutable std::vector<VetoYield> veto_yields;
 };

@@ -21,14 +21,6 @@ bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment) {
   return !picks || !picks_within(*picks, run, segment.stored.min_event, segment.stored.max_event).empty();
 }
 
-double share_in_scope(const Plan& plan, const Timeline::Segment& segment) {
-  const Interval whole{segment.stored.first_time, shifted(segment.stored.last_time, 1)};
-  double inside = 0;
-  for (const Interval& each : common_times({&whole, 1}, times_within(plan, segment)))
-    inside += static_cast<double>(time_between(each.start, each.end));
-  return inside / static_cast<double>(time_between(whole.start, whole.end));
-}
-
 PromptRows::PromptRows(Reader& reader, RowRange rows)
     : reader_(reader),
       rows_(rows),
@@ -54,9 +46,8 @@ std::optional<RowRange> PromptRows::next() {
 uint64_t PromptRows::row_at(Nanos time) {
   const SegmentInfo& stored = segment_.stored;
   if (const auto rows = rows_before_by_ends(stored, time)) return segment_.first_row + *rows;
-  return segment_.first_row + reader_.cache().rows_before(stored, time, [&] {
-    return rows_before(*reader_.footer(segment_), time, std::bind_front(&Reader::piece, &reader_));
-  });
+  return segment_.first_row +
+         reader_.cache().rows_before(stored, time, [&] { return reader_.rows_before(segment_, time); });
 }
 
 }  // namespace corrow

@@ -7,9 +7,6 @@ namespace corrow {
 // False if the catalog's record of the segment shows that none of its events is in the search's scope.
 bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment);
 
-// The share of the segment's time that is in scope.
-double share_in_scope(const Plan& plan, const Timeline::Segment& segment);
-
 // Those of `rows`, which lie in one segment, whose times are in the search's scope. Each range is found only
 // when it is asked for, since a page may end after the first of thousands.
 class PromptRows {

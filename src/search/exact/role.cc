@@ -35,7 +35,6 @@ Role::Role(std::string role_name, const Expression& whole_cut, const Plan& plan)
     : name(std::move(role_name)),
       cut(whole_cut),
       own_cut(plan.compile_cut(split_by(cut, expr::Source::kClass).first)),
-      class_cut(plan.compile_cut(split_by(cut, expr::Source::kClass).second)),
-      sieve(split_by(cut, expr::Source::kClass).first, plan) {}
+      class_cut(plan.compile_cut(split_by(cut, expr::Source::kClass).second)) {}
 
 }  // namespace corrow

@@ -6,7 +6,6 @@
 
 #include "expr/analysis.h"
 #include "expr/program.h"
-#include "search/exact/sieve.h"
 
 namespace corrow {
 
@@ -21,8 +20,8 @@ struct Role {
   expr::Expression cut;
   std::optional<expr::Program> own_cut;    // The part that the event's own columns decide.
   std::optional<expr::Program> class_cut;  // The part that needs other events.
-  std::set<size_t> columns;                // That the search reads of its events.
-  Sieve sieve;                             // The own cut again.
+  std::set<size_t> cut_columns;
+  std::set<size_t> columns;  // That the search reads of the events that pass.
 };
 
 // The largest float64 whose square root is at most `radius`, which is from 0 to kFarthest.

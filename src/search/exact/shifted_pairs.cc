@@ -25,7 +25,7 @@ Candidates under_shifts(const Candidates& candidates, Page& page) {
       moves.push_back(-all[at]);
     }
   }
-  Candidates found{{kPrompt, pairs[kPrompt].take(taken)}, {}, candidates.bits};
+  Candidates found{{kPrompt, pairs[kPrompt].take(taken)}};
   found.pairs.add(kDelayed, pairs[kDelayed].take(taken).moved_by(std::move(moves)));
   if (!candidates.doubts.empty())
     for (uint32_t pair : taken) found.doubts.push_back(candidates.doubts[pair]);

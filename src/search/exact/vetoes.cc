@@ -9,16 +9,12 @@
 namespace corrow {
 namespace {
 
+using coarse::doubt_of;
 using expr::Subject;
 
 Indices order_of_vetoes(const Plan& plan) {
-  Indices order = all_below(plan.vetoes.size());
-  if (plan.request.output == SearchOutput::kCutFlow) return order;
-  std::vector<double> costs;  // Of dropping one pair.
-  for (const VetoYield& yield : plan.veto_yields)
-    costs.push_back(static_cast<double>(yield.nanoseconds) / static_cast<double>(yield.dropped + 1));
-  std::ranges::sort(order, {}, [&](uint32_t veto) { return std::pair(costs[veto], veto); });
-  return order;
+  return plan.request.output == SearchOutput::kCutFlow ? all_below(plan.vetoes.size())
+                                                       : by_yield(plan.veto_yields);
 }
 
 // Marks those of `tried` that the look matches, and takes them out of it.
@@ -41,7 +37,7 @@ void Candidates::keep(const Indices& indices) {
 }
 
 Tuples apply_vetoes(Candidates candidates, Page& page) {
-  const auto& [pairs, doubts, bits] = candidates;
+  const auto& [pairs, doubts] = candidates;
   const Plan& plan = pairs[Subject::kPrompt].reader().plan();
   if (plan.vetoes.empty()) return std::move(candidates.pairs);
   std::vector<uint8_t> dropped(pairs.size());
@@ -50,9 +46,9 @@ Tuples apply_vetoes(Candidates candidates, Page& page) {
   std::optional<Tuples> moved;
   for (uint32_t veto : order_of_vetoes(plan)) {
     Indices tried;
-    if (veto < bits.size() && bits[veto] != 0) {
+    if (!doubts.empty()) {
       tried = indices_where(doubtful.size(), [&](uint32_t i) {
-        return ((doubts[doubtful[i]] & bits[veto]) != 0) & !dropped[doubtful[i]];
+        return ((doubts[doubtful[i]] & doubt_of(veto)) != 0) & !dropped[doubtful[i]];
       });
       for (uint32_t& pair : tried) pair = doubtful[pair];
     } else if (left > 0) {
@@ -79,7 +75,6 @@ Screen::Screen(const Events& prompts, const Events& delayed)
   const bool any_left = std::ranges::contains(prompts_.dead, 0);
   delayed_ =
       any_left ? look_around(Subject::kDelayed, delayed) : Member{std::vector<uint8_t>(delayed.size(), 1)};
-  for (size_t veto = 0; veto < prompts.reader().plan().vetoes.size(); ++veto) bits_.push_back(doubt_of(veto));
 }
 
 Screen::Member Screen::look_around(Subject member, const Events& events) {
@@ -111,7 +106,7 @@ Candidates Screen::sift(const Tuples& prompts, const Events& delayed, const Matc
   std::vector<Doubt> doubts(alive.size());
   for (size_t i = 0; i < alive.size(); ++i)
     doubts[i] = prompts_.doubts[alive.anchors[i]] | delayed_.doubts[alive.events[i]];
-  return {joined(prompts, delayed, alive, Subject::kDelayed), std::move(doubts), bits_};
+  return {joined(prompts, delayed, alive, Subject::kDelayed), std::move(doubts)};
 }
 
 }  // namespace corrow

@@ -1,17 +1,19 @@
 #pragma once
 
+#include "search/coarse/survey.h"
 #include "search/exact/window.h"
 #include "search/search.h"
 
 // The order in which vetoes are worked out, and what can be known of them before a pair is formed.
 namespace corrow {
 
+using coarse::Doubt;
+
 // Pairs on their way to the vetoes.
 struct Candidates {
   Tuples pairs;
-  // A veto may drop only the pairs that have its bit. One whose bit is 0, or missing, may drop any.
-  std::vector<Doubt> doubts;    // For each pair.
-  std::span<const Doubt> bits;  // For each veto.
+  // For each pair, the vetoes that may drop it. Empty if any may.
+  std::vector<Doubt> doubts;
 
   void keep(const Indices& indices);
 };
@@ -39,7 +41,6 @@ class Screen {
 
   Member prompts_;
   Member delayed_;
-  std::vector<Doubt> bits_;
 };
 
 }  // namespace corrow

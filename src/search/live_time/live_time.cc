@@ -9,7 +9,6 @@
 #include <cmath>
 #include <ranges>
 
-#include "index/segment_rows.h"
 #include "search/exact/prompt_rows.h"
 #include "search/live_time/live_cells.h"
 #include "search/live_time/place_check.h"
@@ -284,7 +283,7 @@ class LiveTime : public Output {
     if (row == timeline.rows()) return kAllTime.end;
     const Timeline::Segment& segment = timeline.segments[timeline.segment_of(row)];
     if (row == segment.first_row) return segment.stored.first_time;
-    return time_of_row(reader.cache(), segment.stored, row - segment.first_row);
+    return reader.time_of(segment, row - segment.first_row);
   }
 
   void step(RowRange rows, Interval owned, Reader& reader, Page& page) const {

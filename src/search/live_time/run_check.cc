@@ -15,7 +15,7 @@ using expr::Subject;
 constexpr double kSampleEvents = 1024;  // Of each run.
 constexpr double kMissing = 50;
 constexpr int64_t kByChance = 3;  // So many passes in a sample say nothing of the share.
-constexpr ChunkLimits kFirstChunk{1024, kWindowChunk.blocks_kept, kWindowChunk.blocks_seen};
+constexpr size_t kFirstChunk = 1024;
 
 bool is_measured(const Input& input) { return input.name == "energy" || is_position(input); }
 

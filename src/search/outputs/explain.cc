@@ -1,40 +1,55 @@
-#include <algorithm>
-
+#include "search/coarse/pairing.h"
 #include "search/exact/prompt_rows.h"
 #include "search/outputs/output.h"
-#include "search/shortlists/listed_pairs.h"
-#include "search/shortlists/shortlists.h"
 
 namespace corrow {
 namespace {
 
-// What serves a role in some rows.
-enum Source : uint8_t { kOwnList, kWiderList, kNoListYet, kCrowded, kNeverListed, kSources };
+// What a role reads in a segment. The numbers are in the keys of a tally, where release 0.4.0 has their like.
+enum Layer : uint8_t { kSkim = 0, kSketch = 2, kExact = 4, kLayers };
 
-constexpr std::array<std::string_view, kSources> kReasons = {
-    "a search like it left a shortlist",
-    "a wider search left a shortlist",
-    "no shortlist serves it yet, so it reads the bands",
-    "too many pairs pass to keep a list of them, so it reads the bands",
-    "it reads the bands, since shortlists are off or of no use to it",
+struct Words {
+  Layer layer;
+  const char* name;
+  std::string_view reason;
 };
+constexpr std::array<Words, 3> kWords = {{
+    {kSkim, "skim", "its cut passes only high or rare values of one column, so it tests a skim"},
+    {kSketch, "sketch", "no skim holds all that its cut passes, so it tests the whole sketch"},
+    {kExact, "exact",
+     "it reads exact values, since skims are off, few rows are in scope, or the segment has no sketch yet"},
+}};
 
-// Reads footers only, and makes nothing. Tallies, for each role and source, the rows that it would test.
+// Reads footers and books only. Tallies, for each role and layer, the rows that it would test.
 class Explain : public Output {
  public:
   explicit Explain(const Plan& plan) : plan_(plan) {}
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
+    const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
+    coarse::Pass* pass = reader.coarse(segment);
+    const std::optional<Skim> members = pass ? coarse::Pairing::choose(*pass).common : std::nullopt;
     Page page;
     PromptRows scope(reader, {slice.from.prompt, slice.end});
     while (const std::optional<RowRange> range = scope.next()) {
       page.count(kEntriesKey, range->end - range->first);
-      for (uint64_t first = range->first; first < range->end;) {
-        const auto found = plan_.shortlists ? plan_.shortlists->look_up(reader, first)
-                                            : Shortlists::Found{.end = range->end};
-        const RowRange rows{first, std::min(found.end, range->end)};
-        for (size_t role = 0; role < plan_.roles.size(); ++role) tally(reader, role, found, rows, page);
-        first = rows.end;
+      for (size_t role = 0; role < plan_.roles.size(); ++role) {
+        Skim skim{.rows = segment.stored.rows};
+        uint64_t passing = skim.rows;
+        if (pass) {
+          const coarse::Sieve& sieve = pass->sieve(role);
+          skim = members && plan_.is_member(role) ? *members : sieve.skim_with(sieve, pass->sketch());
+          passing = sieve.most_rows();
+        }
+        // Shares that add up to the whole, however the segment is sliced.
+        auto share = [&](uint64_t whole) {
+          auto before = [&](uint64_t row) { return (row - segment.first_row) * whole / segment.stored.rows; };
+          return before(range->end) - before(range->first);
+        };
+        const Layer layer = !pass ? kExact : skim.least > 0 ? kSkim : kSketch;
+        page.count(key(role, layer), share(passing > 0 ? skim.rows : 0));
+        page.count(key(role, layer) + kEntries, range->end - range->first);
+        page.count(key(role, kSkim) + kPassing, share(passing));
       }
     }
     return page;
@@ -51,65 +66,30 @@ class Explain : public Output {
   }
 
  private:
-  // Added to a key, it counts the entries in scope for which the source serves.
+  // Added to a key, these count the entries in scope for which the layer serves, and those that may pass.
   static constexpr uint64_t kEntries = kFirstOutputKey;
-  static uint64_t key(size_t role, size_t source) { return kFirstOutputKey + role * kSources + source; }
+  static constexpr uint64_t kPassing = 2 * kFirstOutputKey;
 
-  // Shares that add up to the whole, however `among` is sliced.
-  static uint64_t share(uint64_t whole, RowRange part, RowRange among) {
-    auto before = [&](uint64_t row) { return (row - among.first) * whole / (among.end - among.first); };
-    return before(part.end) - before(part.first);
-  }
-
-  // Nullopt if the list has nothing for the role.
-  std::optional<uint64_t> listed_rows(const Listed& listed, size_t role, RowRange rows) const {
-    if (plan_.is_member(role))
-      return first_pair_from(listed, {rows.end}) - first_pair_from(listed, {rows.first});
-    const Shortlist& list = *listed.list;
-    if (!listed.fit->suffices) return std::nullopt;
-    size_t most = 0;
-    for (size_t other : listed.fit->witnesses[role])
-      most = std::max(most, list.witnesses[other].events.size());
-    return share(most, rows, {listed.segment->first_row + list.first, listed.segment->first_row + list.end});
-  }
-
-  void tally(Reader& reader, size_t role, const Shortlists::Found& found, RowRange rows, Page& page) const {
-    Source source = !plan_.shortlists                  ? kNeverListed
-                    : found.sought && !found.in_making ? kCrowded
-                                                       : kNoListYet;
-    std::optional<uint64_t> tested = found.listed ? listed_rows(*found.listed, role, rows) : std::nullopt;
-    if (tested) {
-      source = found.listed->fit->suffices ? kOwnList : kWiderList;
-    } else {
-      const Timeline::Segment& segment = reader.segment_at(rows.first);
-      const auto footer = reader.footer(segment);
-      uint64_t whole = 0;
-      for (const Band& band : footer->bands)
-        whole += plan_.roles[role].sieve.tests_for(plan_, *footer, band) ? band.rows : 0;
-      tested = share(whole, rows, {segment.first_row, segment.first_row + segment.stored.rows});
-    }
-    page.count(key(role, source), *tested);
-    page.count(key(role, source) + kEntries, rows.end - rows.first);
-  }
+  static uint64_t key(size_t role, Layer layer) { return kFirstOutputKey + role * kLayers + layer; }
 
   Json describe(size_t role, const Tally& total) const {
     Json layers = Json::object();
     int64_t rows = 0;
     std::string why;
-    for (size_t source = 0; source < kSources; ++source) {
-      const int64_t entries = total.at(key(role, source) + kEntries);
+    for (const auto& [layer, name, reason] : kWords) {
+      const int64_t entries = total.at(key(role, layer) + kEntries);
       if (entries == 0) continue;
-      const char* layer = source <= kWiderList ? "shortlist" : "bands";
-      layers[layer] = layers.value(layer, int64_t{0}) + total.at(key(role, source));
-      rows += total.at(key(role, source));
+      layers[name] = total.at(key(role, layer));
+      rows += total.at(key(role, layer));
       if (!why.empty()) why += "; ";
       if (entries < total.at(kEntriesKey)) why += std::format("for {} entries, ", entries);
-      why += kReasons[source];
+      why += reason;
     }
     return {{"role", plan_.roles[role].name},
-            {"skim", layers.contains("shortlist") ? Json("shortlist") : Json()},
+            {"skim", layers.contains("skim") ? Json("skim") : Json()},
             {"why", why.empty() ? "no event is in scope" : why},
             {"rows", rows},
+            {"leaves", total.at(key(role, kSkim) + kPassing)},
             {"layers", layers}};
   }
 

@@ -76,6 +76,7 @@ class Rows : public Output {
  public:
   explicit Rows(const Plan& plan) : sources_(chosen_sources(plan)) {
     for (Source& source : sources_) {
+      if (source.kind == Source::Kind::kMember) stored_.push_back(source.column);
       if (source.kind != Source::Kind::kComputed) continue;
       // A distance is compiled for the common schema alone: a run without positions gives NaN, and is no
       // reason to refuse.
@@ -97,8 +98,8 @@ class Rows : public Output {
   }
 
   void add(const Tuples& pairs, Page& page) const override {
-    for (const Source& source : sources_)
-      if (source.kind == Source::Kind::kMember) pairs[source.member].prefetch(source.column);
+    for (const Subject member : {Subject::kPrompt, Subject::kDelayed})
+      if (pairs.has(member)) pairs[member].load(stored_);
     Table& rows = page.rows;
     for (auto [source, out] : std::views::zip(sources_, rows.columns)) {
       Bytes valid;
@@ -128,6 +129,7 @@ class Rows : public Output {
  private:
   std::vector<Source> sources_;
   std::vector<expr::Program> computed_;
+  std::vector<size_t> stored_;  // The columns that it has of either member.
   Schema schema_;
 };
 

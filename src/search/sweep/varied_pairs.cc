@@ -107,8 +107,8 @@ class VariedPairs : public Output {
     for (size_t variant = 0; variant < tests_.size(); ++variant)
       std::ranges::transform(any[0], left[variant], any[0].begin(), std::bit_or());
     Indices tried = any.rows(0);
-    if (veto < found.bits.size() && found.bits[veto] != 0)
-      std::erase_if(tried, [&](uint32_t pair) { return (found.doubts[pair] & found.bits[veto]) == 0; });
+    if (!found.doubts.empty())
+      std::erase_if(tried, [&](uint32_t pair) { return (found.doubts[pair] & coarse::doubt_of(veto)) == 0; });
     return tried;
   }
 

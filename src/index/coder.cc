@@ -1,0 +1,287 @@
+#include "index/coder.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+#include <ranges>
+
+#include "index/encode_kernels.h"
+
+namespace corrow {
+namespace {
+
+constexpr size_t kSampleRows = 1 << 15;
+constexpr size_t kRowsPerCode = 16;
+constexpr size_t kFewestCodes = 8;
+// A value that one row in so many has gets a code of its own, and no say in the others.
+constexpr size_t kCommonShare = 64;
+// Cuts lie in the tails, so edges are even in the log-odds of the rank, from and to these.
+constexpr double kLowestOdds = -6;
+constexpr double kHighestOdds = 10;
+// An integer column holds flags if its values differ from the commonest by at most this many bits on average.
+constexpr double kMostFlagBits = 2.5;
+// A grid leaves out one row in so many at each end.
+constexpr size_t kOutlierShare = 1024;
+
+constexpr size_t kBatch = 1024;
+
+// Even in time, so that a burst does not choose the codes for the rest of its segment.
+std::vector<uint32_t> sample_rows(std::span<const Nanos> times) {
+  const size_t count = std::min(kSampleRows, times.size());
+  const uint64_t step = time_between(times.front(), times.back()) / count;
+  std::vector<uint32_t> rows;
+  for (size_t i = 0, row = 0; i < count; ++i, ++row) {
+    const auto time = static_cast<Nanos>(static_cast<uint64_t>(times.front()) + i * step);
+    while (row + count - i < times.size() && times[row] < time) ++row;
+    rows.push_back(row);
+  }
+  return rows;
+}
+
+// The numbers of a sample, ascending.
+struct Sample {
+  std::vector<double> common;  // Each once.
+  std::vector<double> others;
+
+  explicit Sample(std::vector<double> values) {
+    std::erase_if(values, [](double value) { return std::isnan(value); });
+    hwy::VQSort(values.data(), values.size(), hwy::SortAscending());
+    for (const auto equal : values | std::views::chunk_by(std::equal_to())) {
+      const bool is_common = equal.size() > 1 && equal.size() * kCommonShare > values.size();
+      is_common ? common.push_back(equal.front()) : others.append_range(equal);
+    }
+  }
+  double at(double share) const {
+    return others[std::min<size_t>(static_cast<double>(others.size()) * share, others.size() - 1)];
+  }
+};
+
+Sample sample_of(std::span<const uint32_t> rows, auto value_of) {
+  return Sample(
+      {std::from_range, rows | std::views::transform([&](uint32_t row) -> double { return value_of(row); })});
+}
+
+// A number's code is 1, plus the edges that are not above it.
+std::vector<double> rank_edges(const Sample& sample, size_t codes) {
+  std::vector<double> edges;
+  for (const double value : sample.common | std::views::take(codes / 2 - 1))
+    edges.insert(edges.end(), {value, std::nextafter(value, INFINITY)});
+  const size_t count = sample.others.empty() ? 0 : codes - 2 - edges.size();
+  for (size_t edge = 0; edge < count; ++edge) {
+    const double odds =
+        std::lerp(kLowestOdds, kHighestOdds, (static_cast<double>(edge) + 0.5) / static_cast<double>(count));
+    edges.push_back(sample.at(1 / (1 + std::exp(-odds))));
+  }
+  std::ranges::sort(edges);
+  edges.erase(std::ranges::unique(edges).begin(), edges.end());
+  return edges;
+}
+
+// Keeps each code's entry as rows go by.
+template <class T>
+class Tally {
+ public:
+  Tally() {
+    using Limits = std::numeric_limits<T>;
+    seen_.fill({.least = Limits::has_infinity ? Limits::infinity() : Limits::max(),
+                .greatest = Limits::has_infinity ? static_cast<T>(-Limits::infinity()) : Limits::min()});
+  }
+
+  // A code's limits soon settle, so the branch is predicted, and a run of one code waits for no store.
+  void add(std::span<const T> values, const uint8_t* codes) {
+    for (size_t row = 0; row < values.size(); ++row) {
+      Seen& seen = seen_[codes[row]];
+      const T value = values[row];
+      ++rows_[row % rows_.size()][codes[row]];
+      if (value < seen.least) [[unlikely]]
+        seen.least = value;
+      if (value > seen.greatest) [[unlikely]]
+        seen.greatest = value;
+      if constexpr (std::is_integral_v<T>) {
+        if (const auto bits = static_cast<uint64_t>(+value); (bits & ~seen.bits) | (~bits & seen.ones))
+            [[unlikely]]
+          seen.bits |= bits, seen.ones &= bits;
+      }
+    }
+  }
+
+  Bytes book(double step) const {
+    std::vector entries(Book::kCodes, Book::Entry::of_no_rows());
+    for (size_t code = 0; code < entries.size(); ++code) {
+      uint32_t rows = 0;
+      for (const auto& part : rows_) rows += part[code];
+      const auto& [least, greatest, bits, ones] = seen_[code];
+      if (rows > 0)
+        entries[code] = {outward(least, -INFINITY), outward(greatest, INFINITY), bits, ones, rows,
+                         code == 0 ? rows : 0};
+    }
+    return Book::encode(entries, step);
+  }
+
+ private:
+  struct Seen {
+    T least;
+    T greatest;
+    uint64_t bits = std::is_integral_v<T> ? 0 : ~uint64_t{0};
+    uint64_t ones = ~bits;
+  };
+
+  static double outward(T value, double toward) {
+    const auto nearest = static_cast<double>(value);
+    return std::is_integral_v<T> && std::abs(nearest) >= 0x1p53 ? std::nextafter(nearest, toward) : nearest;
+  }
+
+  std::array<Seen, Book::kCodes> seen_;
+  std::array<std::array<uint32_t, Book::kCodes>, 4> rows_{};
+};
+
+// `values(first, count)` gives a batch, and `code(batch, out)` its codes.
+template <class T>
+Bytes encode_batches(size_t rows, auto values, auto code, uint8_t* codes, double step = 0) {
+  Tally<T> tally;
+  for (size_t first = 0; first < rows; first += kBatch) {
+    const std::span<const T> batch = values(first, std::min(kBatch, rows - first));
+    code(batch, codes + first);
+    tally.add(batch, codes + first);
+  }
+  return tally.book(step);
+}
+
+// Codes need only keep the order, so values are compared as float32.
+auto by_rank(const std::vector<double>& edges) {
+  std::array<float, Book::kCodes> narrow;
+  narrow.fill(NAN);
+  for (size_t edge = 0; edge < edges.size(); ++edge) {
+    narrow[edge] = static_cast<float>(edges[edge]);
+    if (edge > 0 && edges[edge] == std::nextafter(edges[edge - 1], INFINITY))
+      narrow[edge] = std::nextafter(narrow[edge - 1], INFINITY);
+  }
+  std::sort(narrow.begin(), narrow.begin() + edges.size());
+  return [narrow]<class T>(std::span<const T> values, uint8_t* out) {
+    std::array<float, kBatch> keys;
+    std::ranges::transform(values, keys.begin(), [](T value) { return static_cast<float>(value); });
+    EncodeKernels::best().rank(std::span(keys).first(values.size()), narrow, out);
+  };
+}
+
+template <class T>
+bool holds_flags(std::span<const T> values, std::span<const uint32_t> sample) {
+  absl::flat_hash_map<uint64_t, uint32_t> counts;
+  for (const uint32_t row : sample) ++counts[+values[row]];
+  const auto [usual, rows] =
+      *std::ranges::max_element(counts, {}, [](auto& each) { return std::pair(each.second, each.first); });
+  size_t bits = 0;
+  for (const auto& [value, count] : counts) bits += std::popcount(value ^ usual) * count;
+  return rows * kCommonShare > sample.size() &&
+         static_cast<double>(bits) <= kMostFlagBits * static_cast<double>(sample.size() - rows);
+}
+
+// The commonest value first, so that rare flags have high codes. The rarest share the last.
+template <class T>
+auto by_frequency(std::span<const T> values, size_t codes) {
+  absl::flat_hash_map<T, uint32_t> counts;
+  for (const auto equal : values | std::views::chunk_by(std::equal_to()))
+    counts[equal.front()] += equal.size();
+  std::vector<std::pair<uint32_t, T>> order;
+  for (const auto& [value, count] : counts) order.emplace_back(count, value);
+  std::ranges::sort(order, std::greater());
+  for (size_t rank = 0; rank < order.size(); ++rank)
+    counts[order[rank].second] = std::min(rank + 1, codes - 1);
+  return [counts = std::move(counts), usual = order.front().second](std::span<const T> some, uint8_t* out) {
+    for (const T value : some) *out++ = value == usual ? 1 : counts.find(value)->second;
+  };
+}
+
+template <class T>
+auto on_grid(double origin, double step, double last) {
+  return [=](std::span<const T> values, uint8_t* out) {
+    for (const double value : values)
+      *out++ = std::isnan(value) ? 0 : static_cast<uint8_t>(std::clamp((value - origin) / step, 1.0, last));
+  };
+}
+
+void widen(const Column& column, size_t first, std::span<double> out) {
+  visit_type(column.field.type, [&]<class T>(T) {
+    if constexpr (std::is_floating_point_v<T>)
+      std::ranges::copy(column.values<T>().subspan(first, out.size()), out.begin());
+  });
+}
+
+}  // namespace
+
+Coder::Coder(const Table& rows)
+    : rows_(rows),
+      sample_(sample_rows(rows.columns[kTimeColumn].values<Nanos>())),
+      codes_(std::clamp(rows.rows / kRowsPerCode, kFewestCodes, Book::kCodes)),
+      grid_(choose_grid()) {}
+
+// One step for all three axes, so that a distance can be bounded from differences of codes.
+std::optional<Coder::Grid> Coder::choose_grid() const {
+  Grid grid{.step = 0};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const Column* column = rows_.find(std::string(1, "xyz"[axis]));
+    if (!column || !is_float(column->field.type)) return std::nullopt;
+    grid.columns[axis] = column - rows_.columns.data();
+    const Sample sample = sample_of(sample_, [&](uint32_t row) {
+      double value = 0;
+      widen(*column, row, {&value, 1});
+      return std::isinf(value) ? NAN : value;
+    });
+    if (sample.others.empty()) continue;
+    const double low = sample.at(0.1), high = sample.at(0.9);
+    grid.origins[axis] = std::max(sample.at(1.0 / kOutlierShare), low - (high - low));
+    const double end = std::min(sample.at(1 - 1.0 / kOutlierShare), high + (high - low));
+    grid.step = std::max(grid.step, (end - grid.origins[axis]) / static_cast<double>(codes_ - 3));
+  }
+  if (!std::isnormal(grid.step)) grid.step = 1;
+  for (double& origin : grid.origins)
+    origin = std::isfinite(origin - 2 * grid.step) ? origin - 2 * grid.step : 0;
+  return grid;
+}
+
+bool Coder::has_codes(size_t column) const {
+  if (column >= rows_.columns.size()) return grid_.has_value();
+  return column >= kFirstSelectionColumn && rows_.columns[column].field.type != Type::kAddress;
+}
+
+Bytes Coder::encode(size_t column, uint8_t* codes) const {
+  if (column >= rows_.columns.size()) {
+    // To the bit as a search works them out.
+    std::array<double, kBatch> sums, axis;
+    auto lengths = [&, axes = column == rows_.columns.size() ? 3 : 2](size_t first, size_t count) {
+      std::fill_n(sums.begin(), count, 0);
+      for (const size_t each : grid_->columns | std::views::take(axes)) {
+        widen(rows_.columns[each], first, std::span(axis).first(count));
+        for (size_t i = 0; i < count; ++i) sums[i] += axis[i] * axis[i];
+      }
+      for (size_t i = 0; i < count; ++i) sums[i] = std::sqrt(sums[i]);
+      return std::span<const double>(sums).first(count);
+    };
+    const Sample sample = sample_of(sample_, [&](uint32_t row) { return lengths(row, 1).front(); });
+    return encode_batches<double>(rows_.rows, lengths, by_rank(rank_edges(sample, codes_)), codes);
+  }
+  return visit_type(rows_.columns[column].field.type, [&]<class T>(T) -> Bytes {
+    if constexpr (std::is_arithmetic_v<T>) {
+      const std::span<const T> values = rows_.columns[column].values<T>();
+      auto with = [&](auto code, double step = 0) {
+        return encode_batches<T>(
+            values.size(), [&](size_t first, size_t count) { return values.subspan(first, count); },
+            std::move(code), codes, step);
+      };
+      if constexpr (std::is_integral_v<T>) {
+        if (holds_flags(values, sample_)) return with(by_frequency(values, codes_));
+      } else if (grid_ && std::ranges::contains(grid_->columns, column)) {
+        const size_t axis = std::ranges::find(grid_->columns, column) - grid_->columns.begin();
+        return with(on_grid<T>(grid_->origins[axis], grid_->step, static_cast<double>(codes_ - 1)),
+                    grid_->step);
+      }
+      return with(by_rank(rank_edges(sample_of(sample_, [&](uint32_t row) { return values[row]; }), codes_)));
+    }
+    return {};
+  });
+}
+
+}  // namespace corrow

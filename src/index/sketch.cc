@@ -1,0 +1,178 @@
+#include "index/sketch.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "index/encode_kernels.h"
+
+namespace corrow {
+namespace {
+
+using Use = MemoryCache::Use;
+
+// See journal/sketches.md.
+constexpr uint32_t kSkimRatio = 3;
+constexpr int kSkimsOfColumn = 4;
+
+// Adds the time that it lives to `total`, in place of what those inside it have added.
+class Stopwatch {
+ public:
+  explicit Stopwatch(Duration& total) : total_(total), before_(total) {}
+  ~Stopwatch() { total_ = before_ + (Clock::now() - start_); }
+
+ private:
+  Duration& total_;
+  const Duration before_;
+  const Clock::time_point start_ = Clock::now();
+};
+
+}  // namespace
+
+Layer::Rows::Rows(std::span<const uint32_t> rows) : lows_(rows.begin(), rows.end()) {
+  for (size_t first = 0; first < rows.size(); first += kWordEntries) highs_.push_back(rows[first] >> 16);
+  for (uint64_t row = 0; starts_.empty() || starts_.back() < rows.size(); row += 1 << 16)
+    starts_.push_back(std::ranges::lower_bound(rows, row) - rows.begin());
+}
+
+Layer::Layer(Sketch& sketch, Skim skim)
+    : sketch_(sketch), skim_(skim), codes_(sketch.footer().sketch.size()) {}
+
+MemoryCache::Key Layer::key(SegmentCache::Kind kind, size_t detail) const {
+  return {sketch_.footer().address, uint64_t{skim_.column} << 16 | uint64_t{skim_.least} << 8 | kind, detail};
+}
+
+uint32_t Layer::entry_from(uint64_t row) {
+  if (row == 0 || row >= sketch_.footer().rows || size() == 0) return row == 0 ? 0 : size();
+  if (is_whole()) return row;
+  const auto entries = std::views::iota(uint32_t{0}, size());
+  return std::ranges::partition_point(entries, [&](uint32_t entry) { return rows()[entry] < row; }) -
+         entries.begin();
+}
+
+// The smallest skim that has the part in memory, or else the whole sketch.
+Layer::Origin Layer::origin_of(SegmentCache::Kind kind, size_t detail) {
+  MemoryCache& memory = sketch_.cache_.memory();
+  Layer* from = nullptr;
+  for (const Skim& skim : sketch_.skims_of(skim_.column)) {
+    Layer& wider = sketch_.layer(skim);
+    if (!from || (skim.least < skim_.least && memory.has(wider.key(kind, detail)) &&
+                  memory.has(wider.key(SegmentCache::kCodes, skim_.column))))
+      from = &wider;
+  }
+  std::vector<uint32_t>& chosen = chosen_[from];
+  if (chosen.empty()) {
+    const std::shared_ptr<const Buffer> codes = from->obtain_codes(skim_.column, Use::kInPassing);
+    chosen = EncodeKernels::best().at_least(codes->as<uint8_t>(), skim_.least, size());
+    require_well_formed(chosen.size() == size(), "a book counts the rows of each code");
+  }
+  return {*from, chosen};
+}
+
+void Layer::hold_codes(size_t column) {
+  codes_[column] = held_.emplace_back(obtain_codes(column, Use::kWanted))->as<uint8_t>().data();
+}
+
+std::shared_ptr<const Buffer> Layer::obtain_codes(size_t column, Use use) {
+  auto make = [&] {
+    const Stopwatch stopwatch(sketch_.loading);
+    if (is_whole()) return sketch_.read(sketch_.footer().sketch[column].codes);
+    const auto [from, chosen] = origin_of(SegmentCache::kCodes, column);
+    const std::shared_ptr<const Buffer> all = from.obtain_codes(column, Use::kInPassing);
+    Buffer codes(size());
+    std::ranges::transform(chosen, codes.as<char>().begin(),
+                           [bytes = all->data()](uint32_t entry) { return bytes[entry]; });
+    return codes;
+  };
+  return sketch_.cache_.memory().get(key(SegmentCache::kCodes, column), make, use);
+}
+
+std::shared_ptr<const Ticks> Layer::obtain_ticks(Use use) {
+  auto make = [&] {
+    const Stopwatch stopwatch(sketch_.loading);
+    if (is_whole()) return Ticks(sketch_.read(sketch_.footer().ticks), size());
+    const auto [from, chosen] = origin_of(SegmentCache::kTicks);
+    ++sketch_.cache_.skims_built;
+    return Ticks(*from.obtain_ticks(Use::kInPassing), chosen);
+  };
+  return sketch_.cache_.memory().get(key(SegmentCache::kTicks), make, use);
+}
+
+std::shared_ptr<const Layer::Rows> Layer::obtain_rows(Use use) {
+  auto make = [&] {
+    const Stopwatch stopwatch(sketch_.loading);
+    const auto [from, chosen] = origin_of(SegmentCache::kRows);
+    if (from.is_whole()) return Rows(chosen);
+    const std::shared_ptr<const Rows> all = from.obtain_rows(Use::kInPassing);
+    return Rows(std::vector(std::from_range,
+                            chosen | std::views::transform([&](uint32_t entry) { return (*all)[entry]; })));
+  };
+  return sketch_.cache_.memory().get(key(SegmentCache::kRows), make, use);
+}
+
+const uint8_t* Layer::gaps(unsigned unit_bits) {
+  std::shared_ptr<const Buffer>& gaps = gaps_[unit_bits];
+  if (!gaps) {
+    gaps = sketch_.cache_.memory().get(key(SegmentCache::kGaps, unit_bits), [&] {
+      const Stopwatch stopwatch(sketch_.loading);
+      return ticks().gaps(unit_bits);
+    });
+  }
+  return gaps->as<uint8_t>().data();
+}
+
+Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session)
+    : cache_(cache), footer_(std::move(footer)), session_(session), books_(footer_->sketch.size()) {}
+
+Buffer Sketch::read(const PiecePlace& piece) {
+  try {
+    return cache_.read(*footer_, piece, session_);
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kInternal) throw;
+    throw SketchLost();
+  }
+}
+
+void Sketch::load_book(size_t column) {
+  books_[column] = cache_.memory().get({footer_->address, SegmentCache::kBook, column}, [&] {
+    return Book(read(footer_->sketch[column].book), footer_->rows);
+  });
+}
+
+std::vector<Skim> Sketch::skims_of(size_t column) {
+  const Book& codes = book(column);
+  std::vector skims{whole()};
+  uint32_t most = footer_->rows, rows = footer_->rows;
+  for (size_t depth = 0, code = 0; depth < kSkimsOfColumn; ++depth) {
+    for (most /= kSkimRatio; rows > most; ++code) rows -= codes[code].rows;
+    if (rows > 0 && rows < skims.back().rows) skims.emplace_back(column, code, rows);
+  }
+  return skims;
+}
+
+Skim Sketch::skim_from(size_t column, size_t least) {
+  const std::vector<Skim> skims = skims_of(column);
+  return *std::ranges::find_if(skims | std::views::reverse,
+                               [&](const Skim& skim) { return skim.least <= least; });
+}
+
+Layer& Sketch::layer(Skim skim) {
+  return layers_.try_emplace({skim.column, skim.least}, *this, skim).first->second;
+}
+
+// Skims are made from these in a few milliseconds, and without the disk.
+bool Sketch::preload() {
+  std::vector<size_t> columns;
+  for (size_t column = 0; column <= footer_->r_column(); ++column) {
+    if (!footer_->has_codes(column)) continue;
+    const bool is_usual = column == footer_->r_column() || book(column).step() > 0 ||
+                          footer_->schema[column].name == "energy" || footer_->schema[column].name == "flags";
+    if (is_usual) columns.push_back(column);
+  }
+  if (cache_.memory().room() < footer_->ticks.length + columns.size() * footer_->rows) return false;
+  Layer& all = layer(whole());
+  all.obtain_ticks(Use::kInPassing);
+  for (const size_t column : columns) all.obtain_codes(column, Use::kInPassing);
+  return true;
+}
+
+}  // namespace corrow

@@ -1,0 +1,251 @@
+#include "index/units.h"
+
+#include <algorithm>
+#include <bit>
+#include <deque>
+#include <unordered_map>
+
+namespace corrow {
+namespace {
+
+// A lane is one word of each row: a column, or an eighth of an address. It starts with a byte of these.
+constexpr uint8_t kSizeBits = 15;  // The bytes of each stored word.
+constexpr uint8_t kHasBase = 16;
+constexpr uint8_t kHasMask = 32;
+
+// A block costs as much to read as this many single units. See journal/sketches.md.
+constexpr size_t kUnitsWorthABlock = 24;
+// Each veto passes over the same rows again.
+constexpr size_t kMostHeldBytes = 16 << 20;
+
+size_t word_bytes(Type type) { return type == Type::kAddress ? sizeof(uint32_t) : width(type); }
+
+template <class Visit>
+void visit_word(size_t bytes, Visit visit) {
+  bytes == 4   ? visit(uint32_t{})
+  : bytes == 8 ? visit(uint64_t{})
+  : bytes == 1 ? visit(uint8_t{})
+               : visit(uint16_t{});
+}
+
+uint64_t load(const char* bytes) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof word);
+  return word;
+}
+
+// Writes eight bytes, of which `size` count.
+char* store(char* out, uint64_t word, size_t size) {
+  std::memcpy(out, &word, sizeof word);
+  return out + size;
+}
+
+uint64_t low_bytes(size_t count) { return count < 8 ? (uint64_t{1} << 8 * count) - 1 : ~uint64_t{0}; }
+
+// Each word less the least. If that is shorter, a mask names the rows that are not the least, and only those
+// are stored.
+template <class Word>
+char* encode_lane(std::span<const Word> words, char* out) {
+  Word base = words[0], most = words[0];
+  for (const Word word : words) base = std::min(base, word), most = std::max(most, word);
+  size_t others = 0;
+  for (const Word word : words) others += word != base;
+  const size_t size = parts_for(std::bit_width(Word(most - base)), 8);
+  const bool masked = (words.size() - others) * size > sizeof(uint64_t);
+  if (size == sizeof(Word) && !masked) base = 0;
+  *out++ = static_cast<char>(size | (base != 0 ? kHasBase : 0) | (masked ? kHasMask : 0));
+  if (base != 0) out = store(out, base, sizeof(Word));
+  if (masked) {
+    uint64_t mask = 0;
+    for (size_t row = 0; row < words.size(); ++row) mask |= uint64_t{words[row] != base} << row;
+    out = store(out, mask, sizeof mask);
+    for (; mask != 0; mask &= mask - 1) out = store(out, words[std::countr_zero(mask)] - base, size);
+  } else if (size == sizeof(Word) && base == 0) {
+    out = std::ranges::copy(bytes_of(words), out).out;
+  } else if (size > 0) {
+    for (const Word word : words) out = store(out, word - base, size);
+  }
+  return out;
+}
+
+char* encode_column(const Column& column, bool is_event, size_t first, size_t count, char* out) {
+  const size_t lanes = width(column.field.type) / word_bytes(column.field.type);
+  if (column.data.empty()) return std::fill_n(out, lanes, 0);
+  visit_word(word_bytes(column.field.type), [&]<class Word>(Word) {
+    const std::span<const Word> all = column.values<Word>().subspan(first * lanes, count * lanes);
+    if (lanes == 1 && !is_event) {
+      out = encode_lane(all, out);
+      return;
+    }
+    std::array<Word, kUnitRows> words;
+    for (size_t lane = 0; lane < lanes; ++lane) {
+      // Events mostly count up with the rows, so they are stored less their row number.
+      for (size_t row = 0; row < count; ++row)
+        words[row] = all[row * lanes + lane] - is_event * (first + row);
+      out = encode_lane(std::span<const Word>(words).first(count), out);
+    }
+  });
+  return out;
+}
+
+struct Lane {
+  const char* words;
+  uint64_t base;
+  uint64_t mask;
+  size_t size;
+};
+
+class UnitSource : public RowSource {
+ public:
+  UnitSource(const Footer& footer, PieceReader read, PieceReader read_table)
+      : footer_(footer), read_(std::move(read)), read_table_(std::move(read_table)) {
+    for (const Field& field : footer.schema) {
+      first_lanes_.push_back(widths_.size());
+      widths_.insert(widths_.end(), width(field.type) / word_bytes(field.type), word_bytes(field.type));
+    }
+    first_lanes_.push_back(widths_.size());
+    lanes_.resize(widths_.size());
+  }
+
+  void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) override {
+    size_t lanes = 0;
+    for (const WantedColumn& wanted : columns) lanes = std::max(lanes, first_lanes_[wanted.column + 1]);
+    for (size_t first = 0; first < rows.size();) {
+      const size_t block = rows[first] / kBlockRows;
+      size_t end = first + 1, units = 1;
+      for (; end < rows.size() && rows[end] / kBlockRows == block; ++end)
+        units += rows[end] / kUnitRows != rows[end - 1] / kUnitRows;
+      const PiecePlace& place = footer_.block_places[block];
+      const bool whole = !read_table_ || units >= kUnitsWorthABlock || footer_.in_tail(place) ||
+                         held_.contains(key_of(place));
+      const Buffer* all = whole ? &held(place) : nullptr;
+      std::string_view rest = all ? std::string_view(all->data(), all->size()) : "";
+      for (size_t passed = block * kBlockUnits; first < end;) {
+        const size_t unit = rows[first] / kUnitRows;
+        if (!all) {
+          const Buffer& one = held(place_of(unit));
+          rest = {one.data(), one.size()};
+          passed = unit;
+        }
+        for (; passed < unit; ++passed) rest.remove_prefix(length_of_unit(rest));
+        parse(rest.substr(0, length_of_unit(rest)), unit, lanes);
+        size_t next = first + 1;
+        while (next < end && rows[next] / kUnitRows == unit) ++next;
+        for (const WantedColumn& wanted : columns) copy(rows.first(next), first, wanted);
+        first = next;
+      }
+    }
+  }
+
+ private:
+  static uint64_t key_of(const PiecePlace& place) { return uint64_t{place.offset} << 32 | place.length; }
+
+  static size_t length_of_unit(std::string_view bytes) {
+    const auto length = WireReader(bytes).get<uint32_t>();
+    require_well_formed(sizeof length <= length && length <= bytes.size(), "a unit lies within its block");
+    return length;
+  }
+
+  PiecePlace place_of(size_t unit) {
+    if (!table_) table_ = read_table_(footer_.unit_table);
+    const std::span<const UnitPlace> units = table_->as<UnitPlace>();
+    require_well_formed(units.size() == parts_for(footer_.rows, kUnitRows), "each unit has a place");
+    const PiecePlace& block = footer_.block_places[unit / kBlockUnits];
+    const bool is_last = (unit + 1) % kBlockUnits == 0 || unit + 1 == units.size();
+    const uint32_t end = is_last ? block.length : units[unit + 1].offset;
+    return {block.offset + units[unit].offset, end - units[unit].offset, units[unit].checksum};
+  }
+
+  // Valid until the next call.
+  const Buffer& held(const PiecePlace& place) {
+    if (const auto known = held_.find(key_of(place)); known != held_.end()) return *known->second;
+    for (; held_bytes_ > kMostHeldBytes; order_.pop_front())
+      held_bytes_ -= held_.extract(order_.front()).mapped()->bytes();
+    std::shared_ptr<const Buffer> bytes = read_(place);
+    held_bytes_ += bytes->bytes();
+    return *(held_[order_.emplace_back(key_of(place))] = std::move(bytes));
+  }
+
+  // Finds the first `count` lanes. A buffer's padding lets it look past the unit's end before it checks.
+  void parse(std::string_view bytes, size_t unit, size_t count) {
+    const uint64_t all =
+        ~uint64_t{0} >> (kUnitRows - std::min<size_t>(kUnitRows, footer_.rows - unit * kUnitRows));
+    size_t at = sizeof(uint32_t);
+    for (size_t index = 0; index < count; ++index) {
+      const char* start = bytes.data() + at;
+      const auto head = static_cast<uint8_t>(*start);
+      const size_t base_bytes = head & kHasBase ? widths_[index] : 0;
+      const bool masked = head & kHasMask;
+      Lane& lane = lanes_[index];
+      lane.base = load(start + 1) & low_bytes(base_bytes);
+      lane.mask = masked ? load(start + 1 + base_bytes) : all;
+      lane.size = head & kSizeBits;
+      lane.words = start + 1 + base_bytes + masked * sizeof(uint64_t);
+      at = lane.words - bytes.data() + std::popcount(lane.mask) * lane.size;
+      require_well_formed(at <= bytes.size() && lane.size <= widths_[index], "a unit holds its lanes");
+    }
+  }
+
+  // Those of `rows` from index `first` on, which lie in the parsed unit.
+  void copy(std::span<const uint32_t> rows, size_t first, const WantedColumn& wanted) const {
+    const size_t first_lane = first_lanes_[wanted.column];
+    const size_t lanes = first_lanes_[wanted.column + 1] - first_lane;
+    const uint64_t counts_up = wanted.column == kEventColumn ? ~uint64_t{0} : 0;
+    visit_word(widths_[first_lane], [&]<class Word>(Word) {
+      for (size_t index = 0; index < lanes; ++index) {
+        const auto [words, base, mask, size] = lanes_[first_lane + index];
+        const uint64_t bits = low_bytes(size);
+        char* out = wanted.out + (first * lanes + index) * sizeof(Word);
+        for (const uint32_t row : rows.subspan(first)) {
+          const uint64_t up_to = mask << (kUnitRows - 1 - row % kUnitRows);
+          const uint64_t stored = load(words + std::popcount(up_to << 1) * size) & bits & -(up_to >> 63);
+          const auto word = static_cast<Word>(base + stored + (row & counts_up));
+          std::memcpy(std::exchange(out, out + lanes * sizeof word), &word, sizeof word);
+        }
+      }
+    });
+    if (footer_.schema[wanted.column].type == Type::kBool)
+      for (size_t at = first; at < rows.size(); ++at)
+        require_well_formed(static_cast<uint8_t>(wanted.out[at]) <= 1, "a bool is 0 or 1");
+  }
+
+  const Footer& footer_;
+  PieceReader read_;
+  PieceReader read_table_;
+  std::vector<uint8_t> widths_;      // By lane.
+  std::vector<size_t> first_lanes_;  // By column, and then their end.
+  std::vector<Lane> lanes_;
+  std::shared_ptr<const Buffer> table_;
+  std::unordered_map<uint64_t, std::shared_ptr<const Buffer>> held_;
+  std::deque<uint64_t> order_;  // Of `held_`, the oldest first.
+  size_t held_bytes_ = 0;
+};
+
+}  // namespace
+
+Bytes encode_block(const Table& rows, size_t first, std::span<UnitPlace> places) {
+  size_t most = sizeof(uint32_t) + sizeof(uint64_t);
+  for (const Column& column : rows.columns) most += (kUnitRows + 2) * width(column.field.type);
+  Bytes block;
+  block.resize_and_overwrite(most * places.size(), [&](char* start, size_t) {
+    char* out = start;
+    for (UnitPlace& place : places) {
+      char* const unit = std::exchange(out, out + sizeof(uint32_t));
+      const size_t count = std::min<size_t>(kUnitRows, rows.rows - first);
+      for (size_t column = 0; column < rows.columns.size(); ++column)
+        out = encode_column(rows.columns[column], column == kEventColumn, first, count, out);
+      const auto length = static_cast<uint32_t>(out - unit);
+      std::memcpy(unit, &length, sizeof length);
+      place = {static_cast<uint32_t>(unit - start), checksum({unit, length})};
+      first += count;
+    }
+    return out - start;
+  });
+  return block;
+}
+
+std::unique_ptr<RowSource> unit_source(const Footer& footer, PieceReader read, PieceReader read_table) {
+  return std::make_unique<UnitSource>(footer, std::move(read), std::move(read_table));
+}
+
+}  // namespace corrow

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "search/coarse/pass.h"
+
+namespace corrow::coarse {
+
+// In a crowd each event is in many pairs, and one vetoing event before it drops them all, and those of its
+// neighbours. This takes such events out before any pair is formed.
+class DeadTimes {
+ public:
+  DeadTimes(Pass& pass, std::span<const DeadTime> planned);
+
+  // Clears bits of `masks`, which are the layer's from word `first` on.
+  void thin(Layer& layer, size_t first, std::span<Mask> masks);
+
+ private:
+  // Where a dead time takes out few, it is tried ever more seldom.
+  struct Tried {
+    DeadTime dead;
+    uint32_t pause = 0;  // In words.
+    uint32_t wait = 0;
+  };
+
+  // The latest time that is dead, along with all from `time` on.
+  std::optional<Nanos> dead_until(const DeadTime& dead, Moment time);
+
+  Pass& pass_;
+  std::vector<Tried> all_;
+};
+
+}  // namespace corrow::coarse

@@ -1,0 +1,199 @@
+#include "search/coarse/looks.h"
+
+#include "search/exact/window.h"
+
+namespace corrow::coarse {
+namespace {
+
+using expr::Estimate;
+using expr::Subject;
+
+// An anchor with more events in its window gets a maybe, unless these settle it.
+constexpr size_t kMostTried = 512;
+// With fewer events than this for each window, it is quicker to list those between the windows too.
+constexpr double kEventsWorthALookup = 3;
+
+// The events in the windows of some anchors.
+class Surroundings {
+ public:
+  Surroundings(Pass& pass, const Look& look, const Anchors& anchors, std::span<const uint32_t> among)
+      : look_(look),
+        anchors_(anchors),
+        among_(among),
+        windows_(windows_of(look, anchors, among)),
+        events_(find(pass)),
+        spans_(locate_spans()),
+        matcher_(pass, look.match, anchors, events_),
+        known_{pass.alone().low,
+               std::min(pass.alone().high, shifted(events_.until, -(events_.until != kAllTime.end)))} {}
+
+  // Calls `visit(event, verdict)`, while that returns true, for the events that may match anchor `at` of
+  // `among`. Returns whether there can be no others.
+  template <class Visit>
+  bool for_each(size_t at, bool latest_first, Visit visit) const {
+    const uint32_t anchor = among_[at], first = spans_.first[at], count = spans_.length(at);
+    const bool is_known = windows_.start[at] >= windows_.end[at] ||
+                          (known_.low <= windows_.start[at] && windows_.end[at] - 1 <= known_.high);
+    if (count == 0) return is_known;
+    const Moment surely{shifted(anchors_.time(look_.from.anchor, anchor).high, look_.from.offset),
+                        shifted(anchors_.time(look_.to.anchor, anchor).low, look_.to.offset)};
+    for (uint32_t step = 0; step < std::min<size_t>(count, kMostTried); ++step) {
+      const uint32_t index = first + (latest_first ? count - 1 - step : step);
+      Verdict verdict = std::min(events_.verdicts[index], matcher_(anchor, index));
+      const Event event = events_[index];
+      if (verdict == kNo || is_own(anchor, event)) continue;
+      if (event.own_time.low < surely.low || event.own_time.high > surely.high) verdict = kMaybe;
+      if (!visit(index, verdict)) return is_known;
+    }
+    return is_known && count <= kMostTried;
+  }
+
+  const Matcher& matcher() const { return matcher_; }
+
+ private:
+  static Windows windows_of(const Look& look, const Anchors& anchors, std::span<const uint32_t> among) {
+    Windows windows{std::vector<Nanos>(among.size()), std::vector<Nanos>(among.size())};
+    for (size_t at = 0; at < among.size(); ++at) {
+      windows.start[at] = shifted(anchors.time(look.from.anchor, among[at]).low, look.from.offset);
+      windows.end[at] = shifted(anchors.time(look.to.anchor, among[at]).high, look.to.offset + 1);
+    }
+    return windows;
+  }
+
+  Pass::Found find(Pass& pass) const {
+    const Interval hull{std::ranges::min(windows_.start), std::ranges::max(windows_.end)};
+    if (hull.start >= hull.end) return {};
+    if (pass.expected(look_.filter, hull) < kEventsWorthALookup * static_cast<double>(among_.size()))
+      return pass.find(look_.filter, {&hull, 1}, kMostFound);
+    return pass.find(look_.filter, windows_.united(), kMostFound);
+  }
+
+  // A long tick may end after the short ones that follow it.
+  Spans locate_spans() const {
+    std::vector<Nanos> lows(events_.size()), highs(events_.size());
+    Nanos latest = kAllTime.start;
+    for (size_t index = 0; index < events_.size(); ++index) {
+      lows[index] = events_.times[index].low;
+      highs[index] = latest = std::max(latest, events_.times[index].high);
+    }
+    return {locate(highs, windows_.start), locate(lows, windows_.end)};
+  }
+
+  bool is_own(uint32_t anchor, const Event& event) const {
+    auto is = [&](const Entries* part) { return part && (*part)[anchor].is(event); };
+    return is(anchors_.prompt) || is(anchors_.delayed) || is(anchors_.event);
+  }
+
+  const Look& look_;
+  const Anchors& anchors_;
+  const std::span<const uint32_t> among_;
+  const Windows windows_;
+  const Pass::Found events_;
+  const Spans spans_;
+  const Matcher matcher_;
+  const Moment known_;  // The times in which it has every event.
+};
+
+// Fills in a near's columns for anchor `at`.
+void estimate_near(const Near& near, std::span<const std::unique_ptr<Surroundings>> looks, bool counts,
+                   size_t at, uint32_t anchor, std::span<Estimate> columns) {
+  Estimate& count = columns[0] = {{0, counts ? 0 : expr::kInfinity}, false};
+  for (const auto& look : looks.first(counts ? looks.size() : 0)) {
+    double sure = 0, possible = 0;
+    const bool saw_all = look->for_each(
+        at, true, [&](uint32_t, Verdict verdict) { return ++possible, sure += verdict == kYes, true; });
+    count.range = {std::max(count.range.low, sure), saw_all ? count.range.high + possible : expr::kInfinity};
+  }
+  if (near.outputs.empty()) return;
+  std::optional<std::pair<uint32_t, Verdict>> picked;
+  const bool saw_all =
+      looks.front()->for_each(at, near.pick == NearSpec::Pick::kLast, [&](uint32_t event, Verdict verdict) {
+        picked = {event, verdict};
+        return false;
+      });
+  for (size_t output = 0; output < near.outputs.size(); ++output) {
+    columns[1 + output] = !saw_all || (picked && picked->second != kYes) ? Estimate{}
+                          : picked
+                              ? looks.front()->matcher().estimate(near.outputs[output], anchor, picked->first)
+                              : Estimate{{expr::kInfinity, -expr::kInfinity}};
+  }
+}
+
+}  // namespace
+
+Matcher::Matcher(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors)
+    : pass_(pass), match_(match), anchors_(anchors), visitors_(visitors) {
+  if (visitors.size() == 0) return;
+  const Bounds& bounds = pass.bounds();
+  if (match.sphere && bounds.axes()) {
+    const Entries& centres = *anchors.part(match.sphere->centre);
+    centres_ = centres.entries.data();
+    axes_ = {bounds.positions(*visitors.layer), bounds.positions(*centres.layer)};
+  }
+  if (const size_t column = match.same ? bounds.coded(match.same->column) : Bounds::kNoCodes;
+      column != Bounds::kNoCodes) {
+    const Entries& others = *anchors.part(match.same->other);
+    same_of_ = others.entries.data();
+    same_ = {visitors.layer->codes(column), others.layer->codes(column)};
+    same_book_ = &pass.sketch().book(column);
+  }
+  if ((match.sphere && !centres_) || (match.same && !same_book_)) unknown_ = kMaybe;
+}
+
+Estimate Matcher::estimate(const Formula& formula, size_t anchor, size_t visitor,
+                           std::span<const Estimate> near) const {
+  std::array<Event, expr::kSubjects> events;
+  Subjects subjects;
+  for (const Subject subject : {Subject::kEvent, Subject::kPrompt, Subject::kDelayed}) {
+    const Entries* part = anchors_.part(subject);
+    if (!part) continue;
+    Event& event = events[std::to_underlying(subject)] = (*part)[anchor];
+    event.move = anchors_.move(subject, anchor);
+    subjects[subject] = &event;
+  }
+  if (!subjects[match_.visitor])
+    subjects[match_.visitor] = &(events[std::to_underlying(match_.visitor)] = visitors_[visitor]);
+  return pass_.estimate(formula, subjects, near);
+}
+
+Verdicts sees(Pass& pass, const Look& look, const Anchors& anchors, std::span<const uint32_t> among) {
+  Verdicts verdicts(among.size());
+  if (among.empty()) return verdicts;
+  const Surroundings around(pass, look, anchors, among);
+  for (size_t at = 0; at < among.size(); ++at) {
+    uint32_t sure = 0, possible = 0;
+    const bool saw_all = around.for_each(at, true, [&](uint32_t, Verdict verdict) {
+      ++possible;
+      return (sure += verdict == kYes) < look.at_least;
+    });
+    verdicts[at] = sure >= look.at_least ? kYes : saw_all && possible < look.at_least ? kNo : kMaybe;
+  }
+  return verdicts;
+}
+
+Verdicts passes_near_where(Pass& pass, const Anchors& pairs, std::span<const uint32_t> among) {
+  const Plan& plan = pass.plan();
+  Verdicts verdicts(among.size(), kYes);
+  if (among.empty() || !plan.near_where) return verdicts;
+  std::vector<std::vector<std::unique_ptr<Surroundings>>> looks;
+  std::vector<uint8_t> counts;
+  for (const Near& near : plan.near) {
+    looks.emplace_back();
+    for (const Look& look : near.looks)
+      looks.back().push_back(std::make_unique<Surroundings>(pass, look, pairs, among));
+    counts.push_back(std::ranges::contains(plan.near_where->estimator.inputs(),
+                                           pass.exact().near_schema[near.first_column].name,
+                                           &expr::Input::name));
+  }
+  const Matcher members(pass, plan.pair, pairs, pairs.delayed ? *pairs.delayed : *pairs.prompt);
+  std::vector<Estimate> columns(pass.exact().near_schema.size());
+  for (size_t at = 0; at < among.size(); ++at) {
+    for (size_t near = 0; near < looks.size(); ++near)
+      estimate_near(plan.near[near], looks[near], counts[near], at, among[at],
+                    std::span(columns).subspan(plan.near[near].first_column));
+    verdicts[at] = verdict_of(members.estimate(*plan.near_where, among[at], among[at], columns));
+  }
+  return verdicts;
+}
+
+}  // namespace corrow::coarse

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "search/coarse/pass.h"
+
+// What the sketch says of the events around others: for `where`, vetoes, classes and nears.
+namespace corrow::coarse {
+
+// Pairs, or single events. The parts have the same size.
+struct Anchors {
+  const Entries* event = nullptr;
+  const Entries* prompt = nullptr;
+  const Entries* delayed = nullptr;
+  const Nanos* shifts = nullptr;                 // For each pair, if the search has any.
+  expr::Subject place = expr::Subject::kPrompt;  // The member that a shift leaves where it is.
+
+  const Entries* part(expr::Subject subject) const {
+    return subject == expr::Subject::kPrompt    ? prompt
+           : subject == expr::Subject::kDelayed ? delayed
+           : subject == expr::Subject::kEvent   ? event
+                                                : nullptr;
+  }
+  Nanos move(expr::Subject subject, size_t index) const {
+    return !shifts || subject == place         ? 0
+           : subject == expr::Subject::kPrompt ? shifts[index]
+                                               : -shifts[index];
+  }
+  Moment time(expr::Subject subject, size_t index) const {
+    const Moment own = part(subject)->times[index];
+    return shifts ? Moment{shifted(own.low, move(subject, index)), shifted(own.high, move(subject, index))}
+                  : own;
+  }
+};
+
+// Holds events of one list against anchors.
+class Matcher {
+ public:
+  // Keeps references to its arguments.
+  Matcher(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors);
+
+  Verdict operator()(size_t anchor, size_t visitor) const {
+    Verdict all = unknown_;
+    if (same_book_) {
+      const uint8_t code = same_[0][visitors_.entries[visitor]];
+      if (code == 0 || code != same_[1][same_of_[anchor]]) return kNo;
+      if ((*same_book_)[code].least != (*same_book_)[code].greatest) all = kMaybe;
+    }
+    if (centres_) {
+      auto point = [](const auto& axes, uint32_t entry) {
+        return Bounds::Point{axes[0][entry], axes[1][entry], axes[2][entry]};
+      };
+      const expr::Estimate squared = pass_.bounds().squared_distance(
+          point(axes_[0], visitors_.entries[visitor]), point(axes_[1], centres_[anchor]));
+      if (!(squared.range.low <= match_.sphere->squared)) return kNo;
+      all = std::min(
+          all, static_cast<Verdict>(kYes - (squared.nan | (squared.range.high > match_.sphere->squared))));
+    }
+    return match_.rest ? std::min(all, verdict_of(estimate(*match_.rest, anchor, visitor))) : all;
+  }
+  expr::Estimate estimate(const Formula& formula, size_t anchor, size_t visitor,
+                          std::span<const expr::Estimate> near = {}) const;
+
+ private:
+  Pass& pass_;
+  const Match& match_;
+  const Anchors& anchors_;
+  const Entries& visitors_;
+  Verdict unknown_ = kYes;  // Maybe, if the sketch lacks a column for the sphere or the equality.
+  // These are the visitors' codes, and then the anchors'.
+  std::array<std::array<const uint8_t*, 3>, 2> axes_{};
+  std::array<const uint8_t*, 2> same_{};
+  const uint32_t* centres_ = nullptr;
+  const uint32_t* same_of_ = nullptr;
+  const Book* same_book_ = nullptr;
+};
+
+// For each anchor at `among`, whether enough events match, beside its own.
+Verdicts sees(Pass& pass, const Look& look, const Anchors& anchors, std::span<const uint32_t> among);
+
+// The same, whether it passes the plan's `near_where`.
+Verdicts passes_near_where(Pass& pass, const Anchors& pairs, std::span<const uint32_t> among);
+
+}  // namespace corrow::coarse

@@ -1,0 +1,184 @@
+#include "search/coarse/pass.h"
+
+#include "search/coarse/looks.h"
+#include "search/exact/events.h"
+
+namespace corrow::coarse {
+namespace {
+
+using expr::Subject;
+
+constexpr size_t kMostWordsFound = 1 << 16;
+// Looking around an event costs about as much as listing so many.
+constexpr size_t kEventsPerLookup = 4;
+
+}  // namespace
+
+Pass::Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& sketch, SegmentCache& cache)
+    : exact_(exact),
+      plan_(*exact.coarse),
+      segment_(segment),
+      cache_(cache),
+      bounds_(exact, segment, sketch),
+      sieves_(plan_.filters.size()),
+      selections_(plan_.filters.size()) {
+  const auto& segments = exact.timeline->segments;
+  const size_t index = exact.timeline->segment_of(segment.first_row);
+  if (index > 0) alone_.low = shifted(segments[index - 1].stored.last_time, 1);
+  if (index + 1 < segments.size()) alone_.high = shifted(segments[index + 1].stored.first_time, -1);
+}
+
+Sieve& Pass::sieve(size_t filter) {
+  return sieves_[filter] ? *sieves_[filter] : sieves_[filter].emplace(plan_.filters[filter], bounds_);
+}
+
+std::unique_ptr<Selection> Pass::select(size_t filter, Skim skim) {
+  Layer& layer = sketch().layer(skim);
+  return std::make_unique<Selection>(sieve(filter), layer, segment_.rows,
+                                     layer.is_whole() ? cache_.sketch_rows : cache_.skim_rows);
+}
+
+expr::Estimate Pass::estimate(const Formula& formula, const Subjects& subjects,
+                              std::span<const expr::Estimate> near) {
+  return formula.estimator([&](size_t input) -> expr::Estimate {
+    const expr::Input& written = formula.estimator.inputs()[input];
+    if (written.source == expr::Source::kNear) return near[formula.numbers[input]];
+    if (written.source != expr::Source::kClass) return bounds_.of(formula, input, subjects);
+    const Event& event = *subjects[written.subject];
+    const Verdict verdict =
+        in_class(formula.numbers[input], {event.layer, {event.entry}, {event.own_time}}, {0}).front();
+    return {{verdict == kYes ? 1.0 : 0.0, verdict == kNo ? 0.0 : 1.0}, false};
+  });
+}
+
+Verdicts Pass::in_class(size_t index, const Entries& events, Indices among) {
+  const Class& plan = plan_.classes[index];
+  Verdicts verdicts(events.size(), kNo);
+  for (const uint32_t each : among) verdicts[each] = kYes;
+  sift(plan.events, events, among, verdicts);
+  const Verdicts seen = sees(*this, plan.look, {.event = &events}, among);
+  for (size_t at = 0; at < among.size(); ++at) verdicts[among[at]] = std::min(verdicts[among[at]], seen[at]);
+  return verdicts;
+}
+
+void Pass::sift(const Sieve& sieve, const Entries& events, Indices& among, Verdicts& verdicts) {
+  sieve.lower(events, among, verdicts.data());
+  drop(among, verdicts);
+  for (const std::vector<Sieve>& options : sieve.choices()) {
+    Verdicts any(events.size(), kNo), own(events.size());
+    Indices open = among;
+    for (const Sieve& option : options) {
+      Indices passing = open;
+      for (const uint32_t index : open) own[index] = kYes;
+      sift(option, events, passing, own);
+      for (const uint32_t index : passing) any[index] = std::max(any[index], own[index]);
+      drop(open, any, kYes);
+    }
+    for (const uint32_t index : among) verdicts[index] = std::min(verdicts[index], any[index]);
+    drop(among, verdicts);
+  }
+  for (const auto& [which, negated] : sieve.classes()) {
+    const Verdicts own = in_class(which, events, among);
+    for (const uint32_t index : among)
+      verdicts[index] = std::min(verdicts[index], negated ? negation(own[index]) : own[index]);
+    drop(among, verdicts);
+  }
+  for (const Formula* term : sieve.rest()) {
+    for (const uint32_t index : among) {
+      const Event event = events[index];
+      Subjects subjects;
+      subjects[Subject::kEvent] = &event;
+      verdicts[index] = std::min(verdicts[index], verdict_of(estimate(*term, subjects)));
+    }
+    drop(among, verdicts);
+  }
+}
+
+double Pass::expected(size_t filter, Interval times) {
+  Selection& among = selection(filter);
+  if (among.size() == 0) return 0;
+  const size_t last = among.word_at(times.end), words = last + 1 - std::min(last, among.word_at(times.start));
+  return static_cast<double>(words * kWordEntries) * among.sieve().most_rows() / among.layer().size();
+}
+
+// A class that needs a rare event beside it, such as a muon, has members only at the times around those.
+std::optional<TimeSet> Pass::narrowed_by_class(size_t filter, std::span<const Interval> times) {
+  for (const auto& [index, negated] : sieve(filter).classes()) {
+    const Look& look = plan_.classes[index].look;
+    if (negated || size_t{sieve(look.filter).most_rows()} * kEventsPerLookup > sieve(filter).most_rows())
+      continue;
+    TimeSet reached;
+    for (const Interval& each : times)
+      extend(reached, {shifted(each.start, look.from.offset), shifted(each.end, look.to.offset)});
+    const Found others = find(look.filter, reached, kMostFound);
+    // Beyond these, events may lie that it has not found.
+    const Moment seen{alone_.low, std::min(alone_.high, shifted(others.until, -1))};
+    std::vector<Interval> possible{{kAllTime.start, shifted(seen.low, -look.from.offset)}};
+    for (const Moment& other : others.times)
+      possible.push_back({shifted(other.low, -look.to.offset), shifted(other.high, 1 - look.from.offset)});
+    possible.push_back({shifted(seen.high, 1 - look.to.offset), kAllTime.end});
+    return common_times(times, united(std::move(possible)));
+  }
+  return std::nullopt;
+}
+
+Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t most, uint32_t first,
+                       uint32_t end) {
+  Selection& among = selection(filter);
+  end = std::min(end, among.size());
+  Found found{{&among.layer()}, {}, end};
+  if (first >= end || times.empty()) return found;
+  const std::optional<TimeSet> narrowed = narrowed_by_class(filter, times);
+  const Ticks& ticks = among.layer().ticks();
+  Indices& entries = found.entries;
+  size_t count = 0, words = 0;
+  uint32_t next = first;  // No entry before it is still to come.
+  for (const auto& [start, stop] : narrowed ? *narrowed : times) {
+    const size_t first_word = std::max<size_t>(among.word_at(start), next / kWordEntries);
+    for (size_t word = first_word; word * kWordEntries < end && ticks.start_of(word) < stop; ++word) {
+      const uint32_t base = word * kWordEntries;
+      if (count >= most || ++words > kMostWordsFound) {
+        found.end = std::max(base, next);
+        found.until = ticks[std::min(found.end, end - 1)].low;
+        break;
+      }
+      Mask mask = among[word] & bits_from(next - std::min(next, base)) & bits_below(end - base);
+      if (mask == 0) continue;
+      if (word == first_word) mask &= bits_from(ticks.count_before(word, start));
+      const bool is_last = word + 1 == among.words() || ticks.start_of(word + 1) >= stop;
+      if (is_last && mask != 0) mask &= bits_below(ticks.count_up_to(word, stop - 1));
+      if (mask == 0) continue;
+      if (entries.size() < count + kWordEntries + kBitsAtOnce)
+        entries.resize(2 * count + kWordEntries + kBitsAtOnce);
+      count = append_bits(mask, base, &entries[count]) - entries.data();
+      next = entries[count - 1] + 1;
+    }
+    if (found.until != kAllTime.end) break;
+  }
+  entries.resize(count);
+  found.find_times();
+  found.verdicts.assign(count, kYes);
+  Indices kept = all_below(count);
+  sift(filter, found, kept, found.verdicts);
+  if (kept.size() == count) return found;
+  for (size_t at = 0; at < kept.size(); ++at) {
+    entries[at] = entries[kept[at]];
+    found.times[at] = found.times[kept[at]];
+    found.verdicts[at] = found.verdicts[kept[at]];
+  }
+  entries.resize(kept.size()), found.times.resize(kept.size()), found.verdicts.resize(kept.size());
+  return found;
+}
+
+Pass::Listing Pass::list(size_t role, std::span<const Interval> times, uint32_t first, uint32_t end) {
+  Selection& among = selection(role);
+  if (among.size() == 0) return {.end = end};
+  Layer& layer = among.layer();
+  const uint32_t last = std::min(layer.entry_from(end), among.size());
+  Found found = find(role, times, kBlockRows - kWordEntries, layer.entry_from(first), last);
+  for (uint32_t& entry : found.entries) entry = layer.row(entry);
+  if (found.end >= last) return {std::move(found.entries), std::move(found.verdicts), end};
+  return {std::move(found.entries), std::move(found.verdicts), layer.row(found.end), found.until};
+}
+
+}  // namespace corrow::coarse

@@ -1,0 +1,94 @@
+#pragma once
+
+#include "base/time_set.h"
+#include "search/coarse/sieve.h"
+
+namespace corrow::coarse {
+
+using Indices = std::vector<uint32_t>;
+using Verdicts = std::vector<Verdict>;
+
+// Drops the indices whose verdict is `unwanted`.
+inline void drop(Indices& indices, const Verdicts& verdicts, Verdict unwanted = kNo) {
+  size_t kept = 0;
+  for (const uint32_t index : indices) {
+    indices[kept] = index;
+    kept += verdicts[index] != unwanted;
+  }
+  indices.resize(kept);
+}
+
+// The coarse pass over one segment, for one page of a search: which of its events may pass each filter, and
+// verdicts on them. All of it throws SketchLost.
+class Pass {
+ public:
+  // Keeps references to its arguments.
+  Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& sketch, SegmentCache& cache);
+
+  const corrow::Plan& exact() const { return exact_; }
+  const Plan& plan() const { return plan_; }
+  const Timeline::Segment& segment() const { return segment_; }
+  const Bounds& bounds() const { return bounds_; }
+  Sketch& sketch() const { return bounds_.sketch(); }
+  // No other segment has an event at these times.
+  Moment alone() const { return alone_; }
+
+  Sieve& sieve(size_t filter);
+  // In the filter's smallest skim.
+  Selection& selection(size_t filter) {
+    if (!selections_[filter])
+      selections_[filter] = select(filter, sieve(filter).skim_with(sieve(filter), sketch()));
+    return *selections_[filter];
+  }
+  std::unique_ptr<Selection> select(size_t filter, Skim skim);
+
+  // Lowers the verdicts of those of `events` at `among` to the filter's, and drops the noes from `among`.
+  void sift(size_t filter, const Entries& events, Indices& among, Verdicts& verdicts) {
+    sift(sieve(filter), events, among, verdicts);
+  }
+  // It is slow if the formula reads a class. `near` has the estimates of the plan's near columns.
+  expr::Estimate estimate(const Formula& formula, const Subjects& subjects,
+                          std::span<const expr::Estimate> near = {});
+
+  // Events that may pass a filter, in order.
+  struct Found : Entries {
+    Verdicts verdicts;
+    uint32_t end = 0;  // The entry from which it has not looked.
+    Nanos until =
+        kAllTime.end;  // Unless it has looked through all the times: no event from `end` on is earlier.
+  };
+  // Those in `times`, and perhaps others, from entry `first` to before `end`. It stops soon after `most`.
+  Found find(size_t filter, std::span<const Interval> times, size_t most, uint32_t first = 0,
+             uint32_t end = UINT32_MAX);
+  // About how many of the entries in `times` pass.
+  double expected(size_t filter, Interval times);
+
+  // For the exact engine: the same for a role, with rows of the segment.
+  struct Listing {
+    std::vector<uint32_t> rows;
+    Verdicts verdicts;
+    uint32_t end = 0;             // No row before this was left out.
+    Nanos time = kAllTime.start;  // No row from `end` on that may pass is earlier.
+  };
+  Listing list(size_t role, std::span<const Interval> times, uint32_t first, uint32_t end);
+
+ private:
+  void sift(const Sieve& sieve, const Entries& events, Indices& among, Verdicts& verdicts);
+  // The verdicts of those at `among`; the others' are no.
+  Verdicts in_class(size_t index, const Entries& events, Indices among);
+  std::optional<TimeSet> narrowed_by_class(size_t filter, std::span<const Interval> times);
+
+  const corrow::Plan& exact_;
+  const Plan& plan_;
+  const Timeline::Segment& segment_;
+  SegmentCache& cache_;
+  const Bounds bounds_;
+  Moment alone_{kAllTime.start, kAllTime.end};
+  std::vector<std::optional<Sieve>> sieves_;
+  std::vector<std::unique_ptr<Selection>> selections_;
+};
+
+// The most events that one look holds at a time.
+inline constexpr size_t kMostFound = 1 << 17;
+
+}  // namespace corrow::coarse

@@ -1,0 +1,185 @@
+#include "search/coarse/plan.h"
+
+#include "search/exact/events.h"
+#include "search/spec/look_sides.h"
+
+namespace corrow::coarse {
+namespace {
+
+using expr::Expression;
+using expr::Op;
+using expr::Source;
+using expr::Subject;
+
+class Planner {
+ public:
+  Planner(const corrow::Plan& exact, Plan& plan) : exact_(exact), plan_(plan) {}
+
+  void run() {
+    const SearchSpec& search = exact_.search();
+    for (const Role& role : exact_.roles) add_filter(role.cut);
+    for (const auto& [spec, planned] : std::views::zip(search.classes, exact_.classes))
+      plan_.classes.push_back({add_filter(spec.events), look_of(planned.look)});
+    if (exact_.request.output == SearchOutput::kLiveTime) return;
+
+    const auto [where, near_where] = split_by(search.where, Source::kNear);
+    plan_.pair = match_of(where, exact_.sphere_of(where, Subject::kDelayed), Subject::kDelayed);
+    if (!near_where.passes_everything()) add_nears(near_where);
+    for (size_t index = 0; index < exact_.vetoes.size(); ++index) add_veto(index);
+    for (size_t role = 0; role < exact_.roles.size() && exact_.is_member(role); ++role)
+      add_dead_classes(role);
+    if (exact_.request.output == SearchOutput::kCutFlow) plan_.dead_times = {};
+    plan_.yields = std::vector<VetoYield>(plan_.vetoes.size());
+  }
+
+ private:
+  Formula formula_of(const Expression& expression) const {
+    Formula formula{expr::Estimator(expression)};
+    const size_t columns = exact_.schema().size();
+    for (const expr::Input& input : formula.estimator.inputs()) {
+      formula.numbers.push_back(input.source == Source::kColumn  ? index_of(exact_.schema(), input.name)
+                                : input.source == Source::kClass ? index_of(exact_.classes, input.name)
+                                : input.source == Source::kNear  ? index_of(exact_.near_schema, input.name)
+                                : input.source == Source::kR     ? columns + Formula::kR
+                                                                 : columns + Formula::kRho);
+    }
+    return formula;
+  }
+
+  // Adds `cut`, or its negation, to `filter`. What reads only one input stays whole, since it becomes one
+  // table.
+  void add_to(Filter& filter, const Expression& cut, bool negated) const {
+    const expr::Node& node = cut.root();
+    if (cut.inputs().empty()) {
+      if (expr::can_pass(cut) != negated && expr::can_fail(cut) == negated) return;
+      if (expr::can_pass(cut) == negated && expr::can_fail(cut) != negated)
+        return filter.choices.push_back({});
+    }
+    if (node.op == Op::kNot) return add_to(filter, Expression(node.operands[0]), !negated);
+    if (node.op == Op::kInput && node.input.source == Source::kClass)
+      return filter.classes.push_back({index_of(exact_.classes, node.input.name), negated});
+    Formula whole = formula_of(negated ? cut.negated() : cut);
+    if ((node.op != Op::kAnd && node.op != Op::kOr) ||
+        (whole.numbers.size() == 1 && whole.estimator.inputs()[0].source != Source::kClass))
+      return filter.terms.push_back(std::move(whole));
+    const bool needs_all = (node.op == Op::kAnd) != negated;
+    std::vector<Filter> choice;
+    for (const expr::NodePtr& operand : node.operands)
+      add_to(needs_all ? filter : choice.emplace_back(), Expression(operand), negated);
+    std::erase_if(choice, [](const Filter& option) {
+      return std::ranges::any_of(option.choices, &std::vector<Filter>::empty);
+    });
+    if (choice.size() == 1) {
+      filter.classes.append_range(choice[0].classes);
+      filter.terms.append_range(choice[0].terms);
+      filter.choices.append_range(choice[0].choices);
+    } else if (!needs_all) {
+      filter.choices.push_back(std::move(choice));
+    }
+  }
+
+  size_t add_filter(const Expression& cut) {
+    add_to(plan_.filters.emplace_back(), cut, false);
+    return plan_.filters.size() - 1;
+  }
+
+  std::optional<Match::Same> same_in(const Expression& test, Subject visitor) const {
+    const expr::Node& node = test.root();
+    if (node.op != Op::kEqual) return std::nullopt;
+    const expr::Node &left = *node.operands[0], &right = *node.operands[1];
+    const expr::Input &a = left.input, &b = right.input;
+    if (left.op != Op::kInput || right.op != Op::kInput || a.source != Source::kColumn ||
+        b.source != Source::kColumn || a.name != b.name || (a.subject == visitor) == (b.subject == visitor))
+      return std::nullopt;
+    return {{a.subject == visitor ? b.subject : a.subject, index_of(exact_.schema(), a.name)}};
+  }
+
+  Match match_of(const Expression& where, const std::optional<Condition::Sphere>& sphere, Subject visitor) {
+    Match match{.visitor = visitor};
+    if (sphere) match.sphere = {sphere->centre, sphere->radius, sphere->squared};
+    std::vector<Expression> rest;
+    for (const Expression& part : (sphere ? sphere->rest_cut : where).conjuncts())
+      if (match.same || !(match.same = same_in(part, visitor))) rest.push_back(part);
+    if (!rest.empty()) match.rest = formula_of(Expression::all_of(rest));
+    return match;
+  }
+
+  Look look_of(const corrow::Look& look) {
+    return {look.role, look.from, look.to,
+            match_of(look.where, look.condition.sphere, look.condition.visitor), look.at_least};
+  }
+
+  void add_veto(size_t index) {
+    const VetoPlan& exact = exact_.vetoes[index];
+    Veto& veto = plan_.vetoes.emplace_back();
+    veto.place = exact.place;
+    for (const corrow::Look& look : exact.looks) veto.looks.push_back(look_of(look));
+    if (exact_.request.stands_for_several) {
+      const LookSpec& sure = exact_.search().sure_vetoes[index];
+      const size_t filter = add_filter(sure.events);
+      veto.sure_looks.emplace();
+      for (const LookSpec& side : sides_of(sure))
+        veto.sure_looks->push_back(
+            {filter, side.from, side.to,
+             match_of(side.where, exact_.sphere_of(side.where, Subject::kEvent), Subject::kEvent)});
+    }
+    for (const corrow::Look& look : exact.surely) add_dead_time(look, look.from.anchor);
+  }
+
+  // `look` is measured from `member` alone, and a match drops all its pairs. An earlier event is no prompt of
+  // them, and no delayed event unless it lies in the window.
+  void add_dead_time(const corrow::Look& look, Subject member) {
+    if (!look.where.passes_everything() || look.at_least > 1) return;
+    const Offsets before{-look.to.offset, -look.from.offset}, span = exact_.span();
+    auto add = [&](size_t index, Nanos low, Nanos high) {
+      if (std::max<Nanos>(low, 1) <= high)
+        plan_.dead_times[index].push_back({look.role, {std::max<Nanos>(low, 1), high}});
+    };
+    if (member == Subject::kPrompt) return add(0, before.low, before.high);
+    add(0, shifted(before.low, -span.low), shifted(before.high, -span.high));
+    add(1, before.low, std::min(before.high, span.low - 1));
+  }
+
+  void add_dead_classes(size_t role) {
+    for (const auto& [index, negated] : plan_.filters[role].classes) {
+      const Filter& events = plan_.filters[plan_.classes[index].events];
+      if (negated && events.classes.empty() && events.terms.empty() && events.choices.empty())
+        add_dead_time(exact_.classes[index].look,
+                      role == corrow::Plan::kPromptRole ? Subject::kPrompt : Subject::kDelayed);
+    }
+  }
+
+  void add_nears(const Expression& where) {
+    plan_.near_where = formula_of(where);
+    const SearchSpec& search = exact_.search();
+    for (const auto& [spec, exact] : std::views::zip(search.near, exact_.near)) {
+      const expr::Input count{.source = Source::kNear, .name = spec.look.name + "_count"};
+      Near near{.pick = spec.pick, .first_column = index_of(exact_.near_schema, count.name)};
+      auto is_read = [&](const std::string& name) {
+        return std::ranges::contains(where.inputs(), expr::Input{.source = Source::kNear, .name = name});
+      };
+      const bool picks = std::ranges::any_of(spec.outputs, is_read, &NamedValue::name);
+      if (search.shifts || (!picks && !is_read(count.name))) continue;
+      for (const corrow::Look& look : exact.looks) near.looks.push_back(look_of(look));
+      if (picks && near.looks.size() == 1 &&
+          (spec.pick == NearSpec::Pick::kFirst || spec.pick == NearSpec::Pick::kLast))
+        for (const NamedValue& output : spec.outputs) near.outputs.push_back(formula_of(output.value));
+      plan_.near.push_back(std::move(near));
+      if (expr::can_pass(where, {{count, expr::ValueSet::between(1, expr::kInfinity)}})) continue;
+      for (const corrow::Look& look : exact.looks) {
+        // A window from the prompt to the delayed event holds at least that of the prompt alone.
+        if (look.from.anchor == look.to.anchor || look.from.anchor == Subject::kPrompt)
+          add_dead_time(look, look.from.anchor);
+      }
+    }
+  }
+
+  const corrow::Plan& exact_;
+  Plan& plan_;
+};
+
+}  // namespace
+
+Plan::Plan(const corrow::Plan& exact) { Planner(exact, *this).run(); }
+
+}  // namespace corrow::coarse

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "expr/estimate.h"
+#include "search/spec/spec.h"
+#include "search/veto_yield.h"
+
+// The coarse pass looks at a segment's sketch, and says no, yes or maybe to each pair. The exact engine then
+// judges the maybes.
+//
+// Why it never says no to a pair, nor yes to what isn't one:
+// 1. A row's values lie within the book's entries for its codes, and its time within its tick.
+// 2. An expression is estimated from those by interval arithmetic, in the order in which it is worked out.
+//    Rounding keeps order, so the estimate holds the true value. What has no bound, such as a near's sum,
+//    may be anything.
+// 3. Masks, skims, closeness and lags only pass over entries to which 2 would say no. They decide nothing
+// else.
+// 4. A veto or a class says yes for events that surely match, and no only if none may. Where its window may
+//    reach another segment, or would take long, it says maybe instead.
+// 5. A prompt whose pair window may reach another segment is left to the exact engine, and so is a crowd.
+namespace corrow {
+struct Plan;
+}
+
+namespace corrow::coarse {
+
+enum Verdict : uint8_t { kNo, kMaybe, kYes };
+inline Verdict negation(Verdict verdict) { return static_cast<Verdict>(kYes - verdict); }
+
+// An expression, with the number of each input's column, class or near column.
+struct Formula {
+  // The columns are the plan's, and then these.
+  enum Extra : uint8_t { kR, kRho, kExtras };
+
+  expr::Estimator estimator;
+  std::vector<size_t> numbers;
+};
+
+// A cut on one event. It passes if every term and class does, and one filter of each choice.
+struct Filter {
+  struct Literal {
+    size_t index;  // Of a class.
+    bool negated;
+  };
+
+  std::vector<Literal> classes;
+  std::vector<Formula> terms;
+  std::vector<std::vector<Filter>> choices;
+};
+
+// What an event must satisfy beside those that it is held against.
+struct Match {
+  struct Sphere {
+    expr::Subject centre;
+    double radius;
+    double squared;
+  };
+  struct Same {
+    expr::Subject other;
+    size_t column;
+  };
+
+  expr::Subject visitor = expr::Subject::kEvent;
+  std::optional<Sphere> sphere;
+  std::optional<Same> same;
+  std::optional<Formula> rest;  // All but those two.
+};
+
+struct Look {
+  size_t filter = 0;
+  WindowEnd from;
+  WindowEnd to;
+  Match match;
+  uint32_t at_least = 1;
+};
+
+struct Class {
+  size_t events;  // A filter.
+  Look look;
+};
+
+struct Veto {
+  std::vector<Look> looks;
+  // Only for a sweep: they see no more than any of its searches' vetoes, while `looks` see no less.
+  std::optional<std::vector<Look>> sure_looks;
+  expr::Subject place = expr::Subject::kPrompt;
+};
+
+struct Near {
+  std::vector<Look> looks;
+  NearSpec::Pick pick = NearSpec::Pick::kLast;
+  size_t first_column = 0;       // In the plan's near schema: its count, which its outputs follow.
+  std::vector<Formula> outputs;  // Empty if the event that is picked can't be told.
+};
+
+// An event of the filter, this long before a member, drops all its pairs. It is never one of the pair.
+struct DeadTime {
+  size_t filter;
+  Offsets before;
+};
+
+// A search, compiled for the coarse pass. Safe to use from many threads.
+struct Plan {
+  explicit Plan(const corrow::Plan& exact);
+
+  std::vector<Filter> filters;  // The first are the exact plan's roles.
+  std::vector<Class> classes;
+  std::vector<Veto> vetoes;
+  std::array<std::vector<DeadTime>, 2> dead_times;  // Of the prompt, and of the delayed event.
+  Match pair;                                       // The part of `where` that reads no near.
+  std::optional<Formula> near_where;                // The rest.
+  std::vector<Near> near;                           // That it reads.
+
+  mutable std::vector<VetoYield> yields;
+};
+
+}  // namespace corrow::coarse

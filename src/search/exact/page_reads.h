@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+
+#include "index/row_source.h"
+#include "index/sketch.h"
+#include "index/timeline.h"
+
+namespace corrow {
+
+// What one page reads of segments, for all its plans. Its prompts lie in `home`, which this node stores.
+// Other segments may lie on other nodes, so their blocks are read whole, and kept in the node's cache.
+class PageReads {
+ public:
+  PageReads(SegmentCache& cache, const Timeline::Segment& home) : cache_(cache), home_(home) {}
+
+  SegmentCache& cache() const { return cache_; }
+  const Timeline::Segment& home() const { return home_; }
+
+  struct Stored {
+    const Timeline::Segment* segment;
+    std::shared_ptr<const Footer> footer;
+    std::unique_ptr<RowSource> rows;
+  };
+  // Valid until the next call.
+  const Stored& of(const Timeline::Segment& segment);
+
+  // That of `home`; null if it has none, or it was given up.
+  Sketch* sketch();
+  void give_up_sketch() { has_sketch_ = false; }
+
+ private:
+  ByteSource* session();
+
+  SegmentCache& cache_;
+  const Timeline::Segment& home_;
+  std::unique_ptr<ByteSource> session_;
+  std::list<Stored> recent_;  // The latest first.
+  std::optional<Sketch> sketch_;
+  bool has_sketch_ = true;
+};
+
+}  // namespace corrow
