@@ -217,7 +217,7 @@ class Snapshot:
         return sweeps.table(whole, reports, output, sweeps.labels(searches, len(whole)))
 
     def explain(self, /, **search: Any) -> Json:
-        """Whether a shortlist or the bands would serve each role and why, and the rows that it would test."""
+        """For each role, whether it would test a skim, the sketch or exact values, why, and how many rows."""
         return dict(self._query(search, "explain").finish()["explain"])
 
     def compare(self, later: "Snapshot | str", /, **search: Any) -> "Comparison":

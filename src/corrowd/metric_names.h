@@ -12,7 +12,6 @@ inline const std::map<std::string_view, std::string_view> kGauges = {
     {"dataset_runs", "Runs in the dataset."},
     {"dataset_segments", "Index segments of the dataset."},
     {"dataset_watermark", "The dataset's watermark, in nanoseconds since 1970."},
-    {"derived_bytes", "Derived data that this node keeps."},
     {"disk_free_bytes", "Free on all of this node's disks."},
     {"disks", "The cluster's disks in each state."},
     {"index_bytes_stored", "Index on this node's disks."},
@@ -39,7 +38,7 @@ inline const std::map<std::string_view, std::string_view> kGauges = {
 };
 
 inline const std::map<std::string_view, std::string_view> kTotals = {
-    {"band_rows_searched", "Rows that searches tested in the bands."},
+    {"exact_rows_searched", "Rows whose exact values searches read."},
     {"fragments_lost", "Fragments found lost or damaged on this node."},
     {"hedged_bytes", "Bytes asked for a second time."},
     {"index_bytes_read", "Index read from this node's disks."},
@@ -59,7 +58,9 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"searches", "Searches that this node took as a gateway."},
     {"searches_refused", "Searches that this node turned away as overloaded."},
     {"segments_compacted", "The inputs of this node's merges."},
-    {"skim_rows_searched", "Rows that searches tested in shortlists."},
+    {"sketch_rows_searched", "Rows that searches tested in whole sketches."},
+    {"skim_rows_searched", "Rows that searches tested in skims."},
+    {"skims_built", "Skims that searches made."},
     {"slice_calls", "Calls from gateways to work on a search."},
     {"slice_calls_hedged", "Calls that this gateway also sent to other holders."},
     {"swept_bytes", "Deleted from this node's disks."},

@@ -132,7 +132,7 @@ def parse():
         option(flag, action="store_true", help=meaning)
         if run is local:
             option("--harsh", action="store_true", help=HARSH)
-            option("--cache-bytes", type=int, help="each node's; a few million make it evict shortlists")
+            option("--cache-bytes", type=int, help="each node's; a few million make it evict sketches")
     for option in [command(full), command(workload)]:
         option("--config", type=Path, required=True, help="the cluster's client.toml")
         option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")

@@ -1,4 +1,4 @@
-"""Analysts who repeat a search of a harsh detector with moving cut values, so that shortlists serve most."""
+"""Analysts who repeat a search of a harsh detector with moving cut values, so that they share skims."""
 
 from contextlib import ExitStack, suppress
 from itertools import islice

@@ -1,4 +1,4 @@
-"""A workload of a harsh detector's events, in which everything that makes a shortlist stale keeps happening.
+"""A workload of a harsh detector's events, whose segments, neighbours and watermark keep changing.
 
 Runs are recalibrated, lose and regain events, and are reverted. The live run grows, is compacted, and is at
 times trimmed, so that the watermark goes back. Results come in parts from a small size on.

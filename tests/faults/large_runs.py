@@ -1,4 +1,4 @@
-"""Clients of a few large runs, whose events are sparse enough for shortlists.
+"""Clients of a few large runs, whose events are sparse enough for skims.
 
 Their searches borrow seconds across edges, their results are compressed, and their fetches take several
 streams. They lie long before the workload's other runs.

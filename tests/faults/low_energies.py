@@ -1,4 +1,4 @@
-"""A reader of the large runs whose cuts lie among the low energies, where the bands meet."""
+"""A reader of the large runs whose cuts lie among the low energies, where skims begin."""
 
 from contextlib import suppress
 

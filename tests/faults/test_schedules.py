@@ -5,8 +5,6 @@ import os
 import numpy as np
 import pytest
 
-from tests.waiting import eventually
-
 from . import large_runs, report, schedule
 from .faults import CLUSTER_FAULTS, FAULTS
 from .record import Record
@@ -38,15 +36,8 @@ def test_promises_hold_for_large_runs(tmp_path):
     assert any(call["request"]["reach"] == large_runs.REACH for call in searches)
 
 
-def test_the_large_runs_are_searched_through_shortlists(db):
+def test_the_large_runs_are_searched_through_skims_and_sketches(db):
     snapshot = db.load(large_runs.events(np.random.default_rng(0), large_runs.RUNS[0], 1, with_records=False))
 
-    def layers(spec):
-        snapshot.count(**spec)
-        return {layer for role in snapshot.explain(**spec)["roles"] for layer in role["layers"]}
-
-    too_many, *usual, partly_crowded = large_runs.SEARCHES
-    for spec in usual:
-        eventually(lambda spec=spec: layers(spec) == {"shortlist"})
-    eventually(lambda: layers(partly_crowded) == {"shortlist", "bands"})
-    assert layers(too_many) == {"bands"}
+    roles = [role for spec in large_runs.SEARCHES for role in snapshot.explain(**spec)["roles"]]
+    assert {layer for role in roles for layer in role["layers"]} == {"skim", "sketch"}

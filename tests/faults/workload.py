@@ -18,7 +18,7 @@ from . import (
     large_runs,
     live_times,
     long_scopes,
-    low_band,
+    low_energies,
     removed_users,
     saved_fetches,
     traffic,
@@ -28,7 +28,7 @@ from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
 
-COUNTERS = ["shortlists_built", "derived_evicted", "skim_rows_searched", "segments_compacted"]
+COUNTERS = ["skims_built", "sketch_rows_searched", "skim_rows_searched", "segments_compacted"]
 
 
 class Workload:
@@ -58,7 +58,7 @@ class Workload:
             clients += [
                 partial(each, self) for each in [long_scopes.write, uneven_runs.write, uneven_runs.read]
             ]
-            clients += [partial(each, self) for each in [low_band.read, live_times.read]]
+            clients += [partial(each, self) for each in [low_energies.read, live_times.read]]
         return clients
 
     def run(self, during, only=None):

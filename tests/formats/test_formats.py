@@ -120,17 +120,12 @@ def test_every_snapshot_has_its_runs_rows_and_records(stored):
 
 
 @pytest.mark.parametrize("skim", SEARCH_BY_SKIM)
-def test_old_segments_gain_shortlists_and_are_right(stored, skim):
+def test_old_segments_are_searched_rightly(stored, skim):
     search = SEARCH_BY_SKIM[skim]
     for snapshot, _, events in stored.snapshots("main"):
         expected = reference.search(events.drop_columns("raw"), search)
         assert len(expected) > 5
-
-        def is_listed(snapshot=snapshot, expected=expected):
-            reference.assert_same(snapshot.search(**search).table, expected)
-            return snapshot.explain(**search, runs=[1])["roles"][0]["skim"] == "shortlist"
-
-        eventually(is_listed)
+        reference.assert_same(snapshot.search(**search).table, expected)
 
 
 def test_tags_and_users_remain(stored):

@@ -55,7 +55,7 @@ def test_with_shifts(make_cluster, segment_rows):
 
 
 @pytest.mark.parametrize("segment_rows", [6_000, 4_194_304])
-def test_each_calibration_meets_the_shortlists_of_the_last(make_cluster, segment_rows):
+def test_each_calibration_meets_the_skims_of_the_last(make_cluster, segment_rows):
     """The same cuts and the same names, with other content."""
     sample = random_events.sparse(np.random.default_rng(segment_rows), 20_000)
     snapshot = make_cluster(segment_rows=segment_rows).connect().load(sample.table)

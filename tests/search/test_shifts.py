@@ -38,17 +38,17 @@ def test_dense_events(make_cluster, segment_rows):
         assert sum(map(bool, found)) >= 5
 
 
-def test_sparse_events_with_shortlists(make_cluster):
+def test_sparse_events_with_skims(make_cluster):
     rng = np.random.default_rng(0)
     sample = random_events.sparse(rng, 40_000)
     snapshot = make_cluster(segment_rows=9_000).connect().load(sample.table)
-    listed = 0
+    skimmed = 0
     for seed in seeds(40):
         spec = draw_shifted(Searches(f"sparse shifts {seed}", sample))
         spec |= {member: f"energy > 0.6 and ({spec.get(member, 'true')})" for member in ["prompt", "delayed"]}
         found = check_search(snapshot, sample.table, spec)
-        listed += bool(found) and snapshot.explain(**spec)["roles"][0]["skim"] == "shortlist"
-    assert listed >= 5
+        skimmed += bool(found) and snapshot.explain(**spec)["roles"][0]["skim"] == "skim"
+    assert skimmed >= 5
 
 
 def test_searches_with_tables_and_sums(make_cluster):

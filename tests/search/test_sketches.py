@@ -1,7 +1,6 @@
-"""Searches that share shortlists. The data is sparse, and many events lie exactly on the limits."""
+"""Searches that share skims. The data is sparse, and many events lie exactly on the limits."""
 
 import itertools
-from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -19,29 +18,28 @@ MUON = "(flags & 1) != 0"
 
 @pytest.fixture(scope="module")
 def check(cluster):
-    """Checks a search, and returns whether a shortlist now serves its prompts."""
+    """Checks a search, and returns whether a skim serves its prompts."""
     sample = random_events.sparse(np.random.default_rng(0), 100_000)
-    snapshot = cluster.connect("shortlists").load(sample.table)
+    snapshot = cluster.connect("sketches").load(sample.table)
 
     def check(spec):
         assert len(check_search(snapshot, sample.table, spec)) > 0, spec
-        return snapshot.explain(**spec)["roles"][0]["skim"] == "shortlist"
+        layers = snapshot.explain(**spec)["roles"][0]["layers"]
+        assert "exact" not in layers
+        return "skim" in layers
 
     return check
 
 
-def test_limits_on_either_side_of_those_asked_before(check):
+def test_limits_on_either_side_of_events(check):
     windows = ["1999999 ns", "2 ms", "2000001 ns"]
     distances = ["distance < 3 m", "distance <= 3 m", "distance <= 1.5 m and dt > 0", "distance <= 3000.5 mm"]
     distances += ["not (distance > 1.5 m)", "distance <= 1 m or dt == 0", "distance != 0"]
     for end, where, prompt in itertools.product(windows, distances, ["energy >= 0", "energy > 0.7"]):
-        spec = {"prompt": prompt, "window": ["0 ns", end], "where": where}
-        check(spec)
-        if where.startswith("distance <") and " or " not in where:
-            eventually(partial(check, spec))
+        check({"prompt": prompt, "window": ["0 ns", end], "where": where})
 
 
-def test_a_search_like_the_last_reads_no_disk_and_borrows_from_no_node(make_cluster):
+def test_a_search_like_the_last_reads_no_sketch_again_and_few_exact_values(make_cluster):
     run_rows = 70_000
     sample = random_events.sparse(np.random.default_rng(1), 8 * run_rows)
     table = sample.table
@@ -63,17 +61,19 @@ def test_a_search_like_the_last_reads_no_disk_and_borrows_from_no_node(make_clus
 
     with make_cluster(nodes=7).connect() as db:
         snapshot = db.load(table)
-        assert {role["skim"] for role in snapshot.explain(**spec())["roles"]} == {None}
+        assert {role["skim"] for role in snapshot.explain(**spec())["roles"]} == {"skim"}
 
-        def reads_nothing():
-            """On a busy machine a slice may go to another holder, which has no list yet."""
-            before = total(db, "index_bytes_searched"), total(db, "band_rows_searched")
+        def is_warm():
+            """On a busy machine a slice may go to another holder, which has no skim yet."""
+            built, exact = total(db, "skims_built"), total(db, "exact_rows_searched")
             assert len(snapshot.search(**spec())) > 0
-            return before == (total(db, "index_bytes_searched"), total(db, "band_rows_searched"))
+            return (
+                total(db, "skims_built") == built
+                and total(db, "exact_rows_searched") - exact < len(table) / 5
+            )
 
-        assert not reads_nothing()
-        eventually(reads_nothing)
-        eventually(lambda: {role["skim"] for role in snapshot.explain(**spec())["roles"]} == {"shortlist"})
+        assert not is_warm()
+        eventually(is_warm)
         check_search(snapshot, table, spec())
         sample.table = table
         for seed in seeds(10):
@@ -81,7 +81,7 @@ def test_a_search_like_the_last_reads_no_disk_and_borrows_from_no_node(make_clus
 
 
 def test_lone_events_still_veto_and_make_classes(check):
-    """None of these third events need be in the list of pairs."""
+    """None of these third events need be in the members' skim."""
     pairs = {"window": ["0 ns", "1 ms"], "where": "distance <= 1.5 m"}
     cuts = [MUON, f"not ({MUON})", "flags >= 2", "(flags & 8) == 0", "energy > 2", "not (energy < 2)"]
     for cut, reach, where in itertools.product(
@@ -103,7 +103,7 @@ def test_lone_events_still_veto_and_make_classes(check):
         )
 
 
-def test_every_floor_of_the_bands(check):
+def test_every_floor_of_the_skims(check):
     """The floors are taken from the data, so try each energy in it."""
     for energy in [*(np.arange(45, 60) / 128).tolist(), *random_events.ENERGIES[:-1]]:
         for cut in [f"energy > {energy}", f"energy >= {energy}", f"not (energy < {energy})"]:

@@ -101,7 +101,7 @@ def sparse(cluster):
     return sample, cluster.connect("sweeps").load(sample.table)
 
 
-def test_sparse_events_with_shortlists(sparse):
+def test_sparse_events_with_skims(sparse):
     sample, snapshot = sparse
     assert (
         sum(check_sweep(snapshot, sample.table, draw_sweep(n, sample, "energy > 0.6")) for n in seeds(40))
@@ -142,19 +142,19 @@ def test_scales_and_classes_may_vary(sparse):
     assert check_sweep(snapshot, sample.table, searches)
 
 
-def test_a_sweep_makes_no_more_shortlists_than_one_search(cluster, sparse):
+def test_a_sweep_makes_no_more_skims_than_one_search(cluster, sparse):
     sample, _ = sparse
-    db = cluster.connect("lists")
+    db = cluster.connect("skims")
     snapshot = db.load(sample.table)
 
-    def lists_for(column, radii):
-        before = total(db, "shortlists_built")
+    def skims_for(column, radii):
+        before = total(db, "skims_built")
         search = {"prompt": f"{column} > 0.7", "delayed": f"{column} > 0.7", "window": [0, MS]}
         snapshot.sweep([search | {"where": f"distance <= {radius} mm"} for radius in radii])
-        return total(db, "shortlists_built") - before
+        return total(db, "skims_built") - before
 
     # On a busy machine a slice may go to each of its three holders.
-    assert 0 < lists_for("energy", range(100, 10_000, 100)) <= 3 * len(snapshot.runs)
+    assert 0 < skims_for("energy", range(100, 10_000, 100)) <= 3 * len(snapshot.runs)
 
 
 def test_live_times_with_whole_detector_vetoes(make_cluster):

@@ -205,7 +205,7 @@ def test_bad_files_name_their_cause(snapshot, tmp_path):
             snapshot.count(tables={"t": tmp_path / "bad.csv"})
 
 
-def test_a_new_calibration_is_served_by_the_plain_searchs_shortlist(make_cluster):
+def test_a_new_calibration_is_served_by_the_plain_searchs_skim(make_cluster):
     rng = np.random.default_rng(0)
     table = random_events.sparse(rng, 100_000).table
     pairs = {"window": ["0 ns", "1 ms"], "where": "distance <= 1.5 m"}
@@ -223,13 +223,14 @@ def test_a_new_calibration_is_served_by_the_plain_searchs_shortlist(make_cluster
 
     with make_cluster().connect() as db:
         snapshot = db.load(table)
-        assert snapshot.explain(**calibrated())["rows"] < len(table) / 2, "bands are skipped"
+        assert snapshot.explain(**calibrated())["rows"] < len(table) / 2, "it tests skims"
 
         def is_served():
-            """On a busy machine a slice may go to another holder, which has no list yet."""
+            """On a busy machine a slice may go to another holder, which has no skim yet."""
             snapshot.count(**pairs, prompt="0.7 <= energy <= 12", delayed="1.9 <= energy <= 2.5")
-            before = total(db, "band_rows_searched")
-            return snapshot.count(**calibrated()) > 0 and total(db, "band_rows_searched") == before
+            before = total(db, "skims_built"), total(db, "sketch_rows_searched")
+            assert snapshot.count(**calibrated()) > 0
+            return before == (total(db, "skims_built"), total(db, "sketch_rows_searched"))
 
         eventually(is_served)
         check_search(snapshot, table, calibrated())

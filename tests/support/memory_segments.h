@@ -10,8 +10,8 @@ namespace corrow {
 // Segments held in memory. Reads are safe from many threads, once all are added.
 class MemorySegments : public ByteSource {
  public:
-  SegmentInfo add(const Table& rows) {
-    EncodedSegment segment = encode_segment(rows);
+  SegmentInfo add(const Table& rows, Level level = kLevel5) {
+    EncodedSegment segment = encode_segment(rows, level);
     segment.info.footer.volume = 1;
     segment.info.footer.object = objects.size();
     objects.push_back(std::move(segment.bytes));

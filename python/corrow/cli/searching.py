@@ -210,7 +210,11 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
         "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
     )
     parser.add_argument(
-        "--no-skims", dest="skims", action="store_false", default=None, help="slower; same answer"
+        "--no-skims",
+        dest="skims",
+        action="store_false",
+        default=None,
+        help="read exact values only; slower, same answer",
     )
 
 
@@ -368,7 +372,7 @@ def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -
         bins = snapshot.histogram_table(arguments.pop("axes"), **arguments).to_pydict()
         return text_table(list(bins), zip(*bins.values(), strict=True))
     if options.explain:
-        keys = ["role", "skim", "rows", "why"]
+        keys = ["role", "rows", "leaves", "why"]
         return text_table(
             keys, ([role[key] for key in keys] for role in snapshot.explain(**arguments)["roles"])
         )

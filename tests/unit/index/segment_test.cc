@@ -6,7 +6,6 @@
 #include <random>
 #include <thread>
 
-#include "index/bands.h"
 #include "index/segment_cache.h"
 #include "index/segment_rows.h"
 #include "support/memory_segments.h"
@@ -75,13 +74,14 @@ void expect_same(const Table& got, const Table& want) {
 }
 
 TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
-  for (uint64_t seed = 0; seed < 120; ++seed) {
+  for (uint64_t seed = 0; seed < 180; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     size_t count = 1 + random() % (seed % 20 == 0 ? 30000 : seed % 2 ? 400 : 4);
     Table rows = hostile_rows(count, seed);
     MemorySegments store;
-    SegmentInfo info = store.add(rows);
+    const Level level = seed % 3 == 0 ? kLevel5 - 1 : kLevel5;
+    SegmentInfo info = store.add(rows, level);
     expect_same(read_rows(store, info, 0, count), rows);
     size_t first = random() % count;
     size_t length = random() % (count - first + 1);
@@ -89,7 +89,7 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
     std::span<const Nanos> times = rows.columns[0].values<Nanos>();
     EXPECT_EQ(rows_before(store, info, times[first]),
               std::ranges::lower_bound(times, times[first]) - times.begin());
-    EXPECT_TRUE(encode_segment(rows).bytes == store.objects[0]);
+    EXPECT_TRUE(encode_segment(rows, level).bytes == store.objects[0]);
   }
 }
 
@@ -97,12 +97,12 @@ TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
   Table rows = detector_rows(600'000, 1);
   ThreadPool helpers(8);
   const Bytes alone = encode_segment(rows).bytes;
-  for (int turn = 0; turn < 3; ++turn) EXPECT_TRUE(encode_segment(rows, &helpers).bytes == alone);
+  for (int turn = 0; turn < 3; ++turn) EXPECT_TRUE(encode_segment(rows, kLevel5, &helpers).bytes == alone);
 
   std::ranges::fill(rows.columns.back().data, 0);
   const Bytes without_records = encode_segment(rows).bytes;
   rows.columns.back().data.clear();
-  EXPECT_TRUE(encode_segment(rows, &helpers).bytes == without_records);
+  EXPECT_TRUE(encode_segment(rows, kLevel5, &helpers).bytes == without_records);
 }
 
 // The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.
@@ -128,39 +128,20 @@ TEST(Segment, StandardColumnsFitTheirBudget) {
   constexpr size_t kRows = 300'000;
   MemorySegments store;
   store.add(detector_rows(kRows, 1));
-  // The whole object. With its skims, that of format 2 was allowed 29.9.
-  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 27);
-}
-
-TEST(Segment, FlaggedAndEnergeticRowsLieApartFromTheBulk) {
-  const Table rows = detector_rows(50'000, 1);
-  const std::vector<BandRows> bands = choose_bands(rows);
-  const BandRows& bulk = bands.front();
-  EXPECT_GT(bulk.rows.size(), rows.rows / 2);
-  EXPECT_EQ(bulk.summary[7].bits, 0);
-  EXPECT_LT(std::bit_cast<double>(bulk.summary[3].high), std::bit_cast<double>(bands.back().summary[3].low));
-}
-
-TEST(Segment, ItsSeldomReadBytesAreTheBulkUnlessThatIsAll) {
-  Table rows = detector_rows(50'000, 1);
-  const EncodedSegment segment = encode_segment(rows);
-  const Footer footer = parse_footer(segment.bytes.substr(segment.info.footer.offset), segment.info);
-  const PiecePlace& last = footer.bands.front().pieces.back();
-  EXPECT_EQ(segment.seldom_read, last.offset + last.length);
-  rows.columns[3].field.name = "charge";
-  std::ranges::fill(rows.columns[7].data, 0);
-  EXPECT_EQ(encode_segment(rows).seldom_read, 0);
+  // The whole object, of which the sketch takes 9 bytes a row.
+  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 36);
 }
 
 // With checksums off, damage reaches the decoder. It must refuse or return, and the sanitizers watch it.
 TEST(Segment, DecoderSurvivesMalformedBytes) {
   size_t refused = 0;
-  for (uint64_t seed = 0; seed < 20; ++seed) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
     std::mt19937_64 random(seed);
     MemorySegments store;
     store.verify = false;
     size_t count = seed % 5 == 0 ? 3000 : 60;
-    SegmentInfo info = store.add(seed % 2 ? hostile_rows(count, seed) : detector_rows(count, seed));
+    SegmentInfo info =
+        store.add(seed % 2 ? hostile_rows(count, seed) : detector_rows(count, seed), kLevel5 - seed / 20);
     const Bytes sound = store.objects[0];
     for (int trial = 0; trial < 300; ++trial) {
       Bytes& bytes = store.objects[0] = sound;
@@ -174,7 +155,7 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
       }
     }
   }
-  EXPECT_GT(refused, 1000);
+  EXPECT_GT(refused, 2000);
 }
 
 TEST(Segment, VersionOneSurvivesMalformedBytes) {
@@ -201,12 +182,6 @@ TEST(Segment, VersionOneSurvivesMalformedBytes) {
   EXPECT_LT(refused, kTrials);
 }
 
-struct Blob : Derived {
-  explicit Blob(size_t bytes) : size(bytes) {}
-  size_t bytes() const override { return size; }
-  size_t size;
-};
-
 TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
   MemorySegments store;
   std::vector<Table> tables;
@@ -220,55 +195,17 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
     threads.emplace_back([&, thread] {
       for (size_t turn = 0; turn < 300; ++turn) {
         size_t which = turn * (thread + 1) % segments.size();
-        cache.derived().keep(segments[which], std::make_shared<Blob>(20'000), 1ms);
         const Nanos time = tables[which].columns[0].values<Nanos>()[turn];
         auto count = [&] {
-          return rows_before(*cache.footer(segments[which]), time,
-                             [&](const PieceId& piece) { return cache.piece(piece); });
+          const auto footer = cache.footer(segments[which]);
+          const PieceReader read = [&](const PiecePlace& piece) { return cache.piece(*footer, piece); };
+          return rows_before(*footer, *row_source(*footer, read), time);
         };
         EXPECT_EQ(cache.rows_before(segments[which], time, count), turn);
+        EXPECT_LE(counters["index_cache_bytes"], 512 << 10);
       }
     });
   }
-}
-
-TEST(SegmentCache, DerivedDataOutlastsAnyScanAndAllKeepsToTheCapacity) {
-  constexpr int64_t kCapacity = 4 << 20;
-  MemorySegments store;
-  const Table rows = detector_rows(100'000, 3);
-  Counters counters;
-  SegmentCache cache(store, kCapacity, counters);
-  const SegmentInfo first = store.add(rows);
-  auto scan = [&] {
-    const auto footer = cache.footer(store.add(rows));
-    for (const Band& band : footer->bands)
-      for (size_t block = 0; block < band.blocks.size(); ++block)
-        for (size_t column = 0; column <= footer->row_column(); ++column)
-          cache.piece({*footer, band, block, column});
-  };
-  for (int turn = 0; turn < 10; ++turn) {
-    scan();
-    if (turn == 5) cache.derived().keep(first, std::make_shared<Blob>(kCapacity / 2), 1ms);
-    EXPECT_LE(counters["index_cache_bytes"] + counters["derived_bytes"], kCapacity);
-  }
-  EXPECT_EQ(cache.derived().beside(first)->size(), 1);
-}
-
-TEST(DerivedCache, WhatSavesLeastForItsBytesGoesFirstAndWhatIsUnusedSinks) {
-  Counters counters;
-  DerivedCache cache(1000, counters, [] {});
-  auto segment = [](uint32_t object) { return SegmentInfo{.footer = {.volume = 1, .object = object}}; };
-  const auto used = std::make_shared<Blob>(100);
-  cache.keep(segment(0), used, 10ms);
-  cache.keep(segment(1), std::make_shared<Blob>(100), 10ms);
-  for (uint32_t object = 2; object < 500; ++object) {
-    cache.keep(segment(object), std::make_shared<Blob>(100), 1ms);
-    cache.note_use(*used);
-    EXPECT_LE(cache.bytes(), 1000);
-    EXPECT_TRUE(object != 30 || cache.beside(segment(1))->size() == 1);
-  }
-  EXPECT_EQ(cache.beside(segment(0))->size(), 1);
-  EXPECT_TRUE(cache.beside(segment(1))->empty());
 }
 
 }  // namespace

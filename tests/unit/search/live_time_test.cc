@@ -109,7 +109,6 @@ TEST(LiveTime, APartOfTheScopeGivesTheSameProbes) {
   }
 }
 
-// Events so far apart that a neighbour skim holds next to none of them.
 TEST(LiveTime, SeesLoneEvents) {
   std::vector<TestEvent> events;
   for (uint64_t i = 0; i <= 20000; ++i)

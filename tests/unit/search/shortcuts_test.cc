@@ -1,5 +1,4 @@
-// Each shortcut is taken where it should be, and gives the answer of the same search written so that it can't
-// be.
+// Each shortcut gives the answer of the same search written so that it can't be taken.
 
 #include <gmock/gmock.h>
 
@@ -24,18 +23,17 @@ class Shortcuts : public testing::Test {
 TEST_F(Shortcuts, LookingBackFromRareDelayedEventsLosesNoPair) {
   for (const Json& window : {Json::array({"0 ns", "1 ms"}), Json::array({"3 ms", "40 ms"})}) {
     Json search = {{"delayed", "energy >= 3.5"}, {"window", window}, {"where", "distance <= 4 m"}};
-    Table looked_back =
-        quiet().search({{"search", search}, {"skims", false}}, {.hurried = true, .slice_rows = 70'001}).rows;
+    Table looked_back = quiet().search({{"search", search}}, {.hurried = true, .slice_rows = 70'001}).rows;
     search["delayed"] = "";
     search["where"] = "distance <= 4 m and delayed.energy >= 3.5";
     EXPECT_GT(looked_back.rows, 10);
-    expect_same_rows(looked_back, quiet().search({{"search", search}}).rows);
+    expect_same_rows(looked_back, quiet().search({{"search", search}, {"skims", false}}).rows);
   }
 }
 
 TEST_F(Shortcuts, TheGridFindsWhatTheEvaluatorFinds) {
   Json search = {{"prompt", "energy > 0.7"}, {"window", {"0 ns", "30 ms"}}, {"where", "distance <= 0.5 m"}};
-  Table by_grid = crowded().search({{"search", search}}, {.page_bytes = 30'000}).rows;
+  Table by_grid = crowded().search({{"search", search}, {"skims", false}}, {.page_bytes = 30'000}).rows;
   search["where"] = "not (distance > 0.5 m) and not isnan(distance)";
   EXPECT_GT(by_grid.rows, 1000);
   expect_same_rows(by_grid, crowded().search({{"search", search}}).rows);
