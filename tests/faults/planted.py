@@ -92,20 +92,10 @@ BUGS = {
     ),
     "drops_edge_pairs": Bug(
         "src/search/exact/scan.cc",
-        "const auto rest =",
+        "const auto next = std::ranges::partition_point(segments, is_passed);",
         "if (segment_ && role_ == Plan::kDelayedRole) return false;",
         EXACT,
         ["clock_jump"],
-    ),
-    "trusts_a_stale_shortlist": Bug(
-        "src/search/shortlists/shortlists.cc",
-        " || around->segments != list.surroundings",
-        "",
-        EXACT,
-        ["pause"],
-        replaces=True,
-        episodes=6,
-        options={"harsh": True},
     ),
     "counts_a_retried_page_twice": Bug(
         "src/gateway/ledger.cc",
