@@ -81,7 +81,7 @@ Buffer Ticks::gaps(unsigned unit_bits) const {
       const unsigned up = shifts_[word] - std::min<unsigned>(shifts_[word], unit_bits);
       const unsigned down = std::min(unit_bits + up - shifts_[word], 31U);
       for (size_t i = first; i <= last; ++i) {
-        const uint32_t between = std::max<uint32_t>(counts[i + 1] - counts[i], 1) - 1;
+        const uint32_t between = std::clamp<uint32_t>(counts[i + 1] - counts[i], 1, 1U << 31) - 1;
         gaps[i] = std::min(std::min(between >> down, 255U) << std::min(up, 8U), 255U);
       }
       const Nanos latest = (*this)[last].high;
