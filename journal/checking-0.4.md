@@ -65,7 +65,7 @@ by schedule. The seven bugs in extents and recoding came later: their anchors ap
 
 ## The final commit
 
-[testing.md](../docs/testing.md#on-one-machine) has the runs of `08acb61`. The two of `restore` used the programs of `c112b8f`, whose sources are the same.
+[The last section](#the-runs-of-the-final-commit) has the runs of `08acb61`. The two of `restore` used the programs of `c112b8f`, whose sources are the same.
 `test_disks.py`, `test_replaced.py` and `test_upgrade.py` passed on it too. `plant` was not run again.
 
 The real machines' faults were fixed beforehand, in pairs of machines, on the guess that the catalog's lead would wander through them. It did not:
@@ -149,3 +149,59 @@ another node was joining as a learner. Each destroyed pair included the leader. 
 
 These machines keep what was written past the kernel's cache even without a sync. So their power losses test the rest
 of a large segment, its checksums and its name, but not a disk's own cache. The local power cut does.
+
+## The runs of the final commit
+
+These stood in the manual of 0.4.0.
+
+### Local runs
+
+Commit `08acb61`, as separate processes on 24 cores of a shared machine, at load averages of up to 110. There was **no violation**.
+Two later runs of `restore` found two faults, which are fixed.
+
+| Run | Nodes | Faults | Calls | Slowest search after one or two failed | Longest ingest stall after one or two failed | Longest stall after a fault of the whole cluster, the outage included |
+|---|---|---|---|---|---|---|
+| `local --seed 901 --episodes 16 --large` | 12 | 47 | 24,590 | 1.5 s | 2.3 s | 10.4 s |
+| `local --seed 902 --episodes 24 --harsh --cache-bytes 3000000` | 7 | 59 | 11,862 | 1.4 s | 2.7 s | 14.1 s |
+| `restore`, seeds 832 and 834 | 12 | 20 | 11,205 | 0.3 s | 0.5 s | 23.8 s |
+| `grow --seed 905` | 7, then 12 | 12 | 7,343 | 0.7 s | 0.9 s | 16.0 s |
+| `convert --seed 906` | 7 | 10 | 2,434 | 0.1 s | 0.4 s | 44.6 s |
+
+### Twelve machines
+
+Commit `08acb61` with default settings, on twelve virtual machines for 9 minutes. Eight had two cores, and four had four. Their processors
+vary, and their traffic passes through tunnels. Two more machines ran these side by side:
+
+    python -m tests.faults workload DIR --config client.toml --seconds 1200 --seed 12 --raw-bytes 3000
+    python -m tests.faults workload OTHER --config client.toml --seconds 1200 --seed 13 --harsh
+    python -m tests.faults full THIRD --config client.toml --seconds 540 --seed 14 --harsh
+
+The last two then ran for 75 s more on the ten machines left, while the catalog's leader had one of two slow disks. The leader was hit in only
+one other fault of two machines, a power loss.
+
+| Fault | Times | Held for | Slowest search | Longest ingest stall |
+|---|---|---|---|---|
+| Two machines lose power, and their unsynced writes | 3 | 3 to 12 s | 1.1 s | 0.8 s |
+| Two are paused | 2 | 12 to 15 s | 1.5 s | 1.2 s |
+| Two are cut off: from the nodes, from the clients too, or one way | 3 | 15 s | 2.0 s | 1.2 s |
+| Two disks do 20 operations and 3 MiB a second, after a third did for 8 s | 3 | 25 s | 1.6 s | 3.2 s |
+| Two are destroyed. Full redundancy was back after 77 s | 1 | For good | 1.5 s | 1.4 s |
+| The cluster splits into halves | 1 | 8 s | 8.2 s; one was refused | 3.3 s |
+| All lose power | 2 | 4 s | 8.3 s; one was refused | 8.2 s |
+
+So no search waited out a fault of two machines, and ingest then stalled for less than the target of 5 s. The data was small beside the
+nodes' memory. With a long history, lists that must be made again slow searches far more.
+
+| Outcome | |
+|---|---|
+| Violations | **0** |
+| Calls of the two workloads | 81,524, and 2,549 in the last 75 s. In the 9 minutes, 9,001 were appends, 2,787 other writes, 25,916 searches of all outputs, and 4,166 fetches. A sweep counts as its six searches |
+| Refused, with a retryable error | The two searches above. Also 201 fetches and 178 tries of a token; the clients that fetch to a file or try tokens wait 1 s at most |
+| Read back from the ten machines left | Every event and record of each workload's last snapshot, and of three older ones |
+| Full-size runs | 20 loads and 6 swaps. Every row of the last snapshots was right: 100 million |
+| Readers of those runs | 46 whole runs were streamed, and 36,356 scans counted, all rightly. Of 945 tuned searches, 200 were asked again with `skims=False` and 12 of the reference, with the same answers |
+
+These machines keep what was written past the kernel's cache even without a sync. So their power losses test the rest
+of a large segment, its checksums and its name, but not a disk's own cache. The local power cut does.
+
+Several disks, conversion, recoding, a restore, mixed releases, fencing, firewalls and write-offs have been checked on one machine only.

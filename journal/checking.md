@@ -273,7 +273,7 @@ last among the clients, so no seed's faults changed.
 | Commit | Real machines | Calls | Violations | Longest stall after one or two failed | With two slow disks |
 |---|---|---|---|---|---|
 | `0caa070` | 26 faults, 21 full-size writes | 48,999 | 0 | 3.1 s | 4.0 s |
-| `a77580e`, [in full](../docs/testing.md#on-real-machines) | 25 faults, 18 full-size writes | 42,463 | 0 | 2.7 s | 5.8 s |
+| `a77580e`, [in full](checking-0.4.md#on-real-machines) | 25 faults, 18 full-size writes | 42,463 | 0 | 2.7 s | 5.8 s |
 
 In each run etcd panicked once with `failed to find local ID in cluster members`. We did not look for the cause of the stall with slow disks.
 
@@ -343,7 +343,7 @@ locally. So the final check is local, on 20 shared cores:
 |---|---|---|---|---|---|---|
 | `fe38c6e` | 401, 601, 701, 702, 703 | 12, 7, 7, 5, 12 | 297 | 173,608 | 0 | 4.3 s |
 | | `status`: 3 (`--empty`), 4, 6 | 7, 5, 12 | 100 | 7,973 statuses | 0 | |
-| `2a54f84`, [in full](../docs/testing.md#on-one-machine) | 401, 601, 704, 705 | 12, 7, 7, 12 | 219 | 120,769 | 0 | 2.3 s |
+| `2a54f84`, [in full](checking-0.4.md#on-one-machine) | 401, 601, 704, 705 | 12, 7, 7, 12 | 219 | 120,769 | 0 | 2.3 s |
 | | `status`: 7 | 7 | 32 | 2,882 statuses | 0 | |
 
 The two commits differ in one line. A reading of the code found that live time in a long scope which reaches no event was refused, if runs differ in their columns.

@@ -345,3 +345,44 @@ and the floor would be chosen before the rows are known, so it changes the store
 The holder took the first five sixths of any large fragment for the low band. Now the encoder says where that band ends, and the writer
 sends the parts within it by a method of their own.
 A repair knows no layout, so its copies now go through the cache.
+
+## Details of 0.5.0, moved from the manual
+
+### Recorded time
+
+In an upload of several runs, an interval goes to the runs whose events it meets, and is cut at each one's first
+event. An interval that lies wholly between two runs is refused, and so is a run that no interval meets. Events
+outside the intervals are kept. Live time is refused for a search that would count them, and over a long
+silence that no `live` has declared for these very events. A write is never refused for either.
+
+A reprocessed run keeps what was declared for it, stretched at the ends to hold its new events, and cut back
+from its saved neighbours, and from the events of those in the same upload. If its first and last events have moved about alike, by over ten mean gaps and out of what
+was declared, that moves with them first.
+
+### Memory
+
+A load may have any size. The setting `load_bytes` is the memory for all of a node's loads together.
+
+| Share | For |
+|---|---|
+| Two thirds | The loads' own buffers: a segment's rows, and some batches. This allows one load for each 768 MiB, and at most 16. A further one waits 5 s and is then sent to another node. |
+| A third | Segments on their way to the disks. Loads wait their turn for it. |
+
+That holds for batches of up to 8 MB, which the Python client and `corrow-sim` send. A node holds several copies of
+each uploaded batch, so larger ones add to it: about 300 MB for each load that sends 32 MB at a time. So do
+compaction and the allocator, which may keep 700 MB more. The memory goes back to the kernel within about 15 s of a load's end.
+
+The setting `append_bytes`, 1 GiB by default, is the memory for all of a node's appends together. A batch counts as four times its columns,
+one and a half times its raw records, and 128 bytes an event. An eighth as much again must be free, which leaves room for small batches
+beside large ones. A batch that finds no room is sent to another node. One that would not fit alone is an input error: by
+default, one of over three million events of 40 bytes.
+
+### Event numbers
+
+Event numbers that rise with time cost nothing to check. Others, such as hashes, are legal, and cost this:
+
+| In | Cost |
+|---|---|
+| A load | One sort of the numbers. Beyond 32 MiB they go to scratch objects, even in a dry run, which are then reclaimed. |
+| The live run | The writer's node reads the run once, and keeps 8 bytes an event in memory. Events beyond the first 67 million are read again for each batch. |
+| A reprocessing without `raw` | The old version is read about once. But each segment that has a new event reads all of it. |

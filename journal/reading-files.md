@@ -156,3 +156,22 @@ Whole loads of 3 million events into five nodes, by the old and new client in tu
 | HDF5, 3 runs | 2.23, 2.32 | 0.59, 0.58 |
 
 Three earlier runs of the quoted file, before its line count took memory from Arrow's pool, gave 1.62 and 2.20 s.
+
+## Details of 0.5.0, moved from the manual
+
+The format goes by the file's name. Files are read a few megabytes at a time, whatever their size.
+Every column of a file is loaded, skipped at your request, or refused by name. The refusal gives the cause for each bad
+column of every file, as far as 256 MiB of events show them, and the `--skip` that leaves them out.
+
+| CSV | |
+|---|---|
+| Text | UTF-8, with or without a byte-order mark. Any line endings. |
+| Separator | Comma, semicolon, tab, bar or spaces, as `numpy.savetxt` writes them. |
+| Header | Needed. Titles above it, empty rows and empty columns are passed over. A row of units is refused, and so is a second table. |
+| Quotes | A cell in quotes may hold line ends. A quote that never closes, or would join two full rows, is refused. |
+| Comments | A line that starts with `#` is passed over. One that could also be a row is refused. |
+| A column without a heading | `column_3`, if it is the third. The first is taken for pandas' numbering of the rows, and passed over. |
+| Letter case | Standard names, and those that `--set` reads, match in any case. A header all in `CAPITALS` or `Title Case` is then lowered throughout. Other names stay as written. |
+| Types | The first of int64, uint64, float64 and bool that holds the whole column. What `time` is derived from keeps 38 decimal places until then. A whole number is refused if its column is a float that would round it. `0x...` is uint64. `energy`, `x`, `y` and `z` are float64. In `run`, `event` and `flags`, `7.0` is 7, as is `numpy.savetxt`'s `7.000000000000000000e+00`. |
+| Missing values | Empty, `NA`, `N/A` or `null`: NaN in a float column, and refused in an integer one. |
+| Decimal commas | Recognised. If every such value looks like `1,234`, the load asks for `--decimal`. Thousands separators are refused. |

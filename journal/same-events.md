@@ -62,3 +62,17 @@ snapshot, which knows its records even if `columns` left the addresses out: the 
 
 A time settles rounded numbers too. Without one, the old bound (exact numbers look so round once in a million) let a few rounded numbers through. Now any
 table whose numbers could all be rounded is refused. The price: a lone exact number between 2^24 and 2^25 is refused every second time, until a time or `trust_numbers` is given.
+
+## The rules in 0.5.0, moved from the manual
+
+The saved times show whether the numbers are the same. A constant shift, a drift, a mended jump of the clock, and corrections
+of single events that are small beside the mean gap between events all pass. The numbers are doubted if:
+
+- the gaps between neighbours change by much of their length at several places close together, or two events that are far apart change order;
+- every event whose time changes lands on the very time of another;
+- fewer than half of the events have a saved number;
+- events of one time have each other's values in a column, and no unchanged column says otherwise;
+- `event` is made from `row`, which counts through the whole upload, and a run's first number or count of events changes.
+  A dry run sees only the count;
+- `event` is made from `row`, and two events have the same time, or are closer than the corrections are large. An unchanged column
+  that differs between them, such as `module` but no count of the rows, clears the doubt.

@@ -58,3 +58,17 @@ The only cure is to ask, and the question is whom.
 | Of ROOT, HDF5 and CSV files (chosen) | These are what instruments write, before anyone has read our manual. A dataset is asked once. |
 
 So ticks still pass if a program copies them unchanged into the `time` of a table, or of a Parquet or Arrow file.
+
+## The rules in 0.5.0, moved from the manual
+
+Unix seconds, milliseconds or microseconds would pass for nanoseconds of January 1970. So a run is refused if all its times,
+read in one of those units, lie between 2002 and tomorrow, and either span at most 31 days or, as nanoseconds, come at over
+1 MHz. So is a run that starts at such a time and ends in nanoseconds, as from a `since` in seconds.
+The live run's first events are checked in the same way. The message names the step that mends it, such as
+`--set 'time = time * 1 s'`.
+
+Clock ticks can't be told from a simulation's nanoseconds. So in ROOT, HDF5 and CSV files, which instruments write, a dataset's
+first times from before 2002 must state their unit. Parquet, Arrow and tables in Python may count from 0 as they are. The checks are skipped if:
+
+- `--set` gives `time` a unit. `'time = time * 1 ns'` says that nanoseconds are meant.
+- The dataset already has a run from before 1971, or, for Unix times, the upload has one whose times are no such dates.
