@@ -196,7 +196,7 @@ def _histogram(snapshot: Snapshot, axes: list[Search], **search: Any) -> Any:
 def _live_time(snapshot: Snapshot, **search: Any) -> Any:
     """A refusal misses the target, but does not end the run."""
     try:
-        return snapshot.live_time(**search)
+        return snapshot.live_time(**search, dt=search["window"][0])
     except InputError as error:
         print(f"  Refused: {error}")
         return None

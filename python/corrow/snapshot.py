@@ -102,7 +102,7 @@ class Snapshot:
     def save(self, path: PathLike, /, output: str = "rows", **search: Any) -> int:
         """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows.
 
-        With an `output` of "cut_flow", "live_time" or "histogram" it saves that table instead.
+        With an `output` of "cut_flow", "live_time", "rates" or "histogram" it saves that table instead.
         """
         if output != "rows" and search.get("sweep") is not None:
             table = self.sweep_table(search, output)
@@ -188,6 +188,14 @@ class Snapshot:
         Given `max_silence`, no longer stretch without events is live.
         """
         return self._summary(search, "live_time")[1]
+
+    def rates(self, /, **search: Any) -> pa.Table:
+        """For each `run`: the `count`, the time `live` in ns, and the `rate` and its `error` in Hz.
+
+        It takes the options of `live_time`, such as `per`. With `by`, an integer column, each value that
+        the prompts have gets rows of its own. The rate is NaN where nothing was live.
+        """
+        return self._summary(search, "rates")[1]
 
     def sweep(self, searches: Iterable[Json] | Json, /, output: str = "count", **shared: Any) -> list[Any]:
         """For each search in order, what `count`, `cut_flow`, `histogram` or `live_time` would give.

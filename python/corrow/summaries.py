@@ -1,13 +1,17 @@
-"""Cut flows, live times and histograms, from the cluster's report to a table."""
+"""Cut flows, live times, rates and histograms, from the cluster's report to a table."""
+
+from math import nan
 
 import pyarrow as pa
 
 from corrow import histograms
 from corrow.wire import Json
 
-OUTPUTS = ("cut_flow", "live_time", "histogram")
+OUTPUTS = ("cut_flow", "live_time", "histogram", "rates")
+_OF_LIVE_TIME = ("probes", "seed", "dt", "volume", "per", "max_silence")
 _OPTIONS = {
-    "live_time": ("probes", "seed", "dt", "volume", "per", "max_silence"),
+    "rates": (*_OF_LIVE_TIME, "by"),
+    "live_time": _OF_LIVE_TIME,
     "histogram": ("axes", "weight"),
 }
 
@@ -18,6 +22,8 @@ def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
     options = {key: arguments[key] for key in names if arguments.get(key) is not None}
     if isinstance(options.get("axes"), dict):
         options["axes"] = [options["axes"]]
+    if isinstance(options.get("per"), str) and options["per"] == "run":
+        del options["per"]
     return {key: value for key, value in arguments.items() if key not in names}, options
 
 
@@ -31,9 +37,16 @@ def table(report: Json, output: str, arguments: Json) -> pa.Table:
     if output == "cut_flow":
         types = {"step": pa.string(), "count": pa.int64()}
     else:
-        by_run = arguments.get("per") is None
+        by_run = "per" not in split_options(arguments, output)[1]
         # The time under many shifts soon passes 64 bits of nanoseconds.
         time = pa.int64() if arguments.get("shifts") is None else pa.float64()
         types = {"run": pa.uint32()} if by_run else {"start": pa.int64(), "end": pa.int64()}
+        if output == "rates":
+            types |= {} if arguments.get("by") is None else {arguments["by"]: pa.int64()}
+            types |= {"count": pa.int64(), "live": time, "rate": pa.float64(), "error": pa.float64()}
+            rows = [
+                row | {"rate": nan, "error": nan} if row["rate"] is None else row for row in report[output]
+            ]
+            return pa.Table.from_pylist(rows, pa.schema(types))
         types |= {"recorded": time, "live": time, "error": pa.float64()}
     return pa.Table.from_pylist(report[output], pa.schema(types))

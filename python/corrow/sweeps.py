@@ -16,7 +16,7 @@ from corrow.placeholders import filled
 from corrow.query import Query
 from corrow.wire import Json
 
-OUTPUTS = ("count", *summaries.OUTPUTS)
+OUTPUTS = ("count", "cut_flow", "live_time", "histogram")
 _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "gateway/rates.h"
 #include "gateway/scatter.h"
 #include "membership/upgrade.h"
 #include "search/spec/shifts.h"
@@ -145,7 +146,12 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       hedged_(counters["slice_calls_hedged"]) {}
 
 void Searches::add_operations(Api& api) {
-  api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};
+  api.downloads["search"] = {Role::kRead, [this](const Caller& caller, Json request) {
+                               if (request.value("output", "rows") != "rates")
+                                 return start(caller, std::move(request));
+                               return rates_download(std::move(request),
+                                                     std::bind_front(&Searches::start, this, caller));
+                             }};
 }
 
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {

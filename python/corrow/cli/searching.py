@@ -16,11 +16,19 @@ if TYPE_CHECKING:
 def register(commands: Commands) -> None:
     parser = commands.add("search", search)
     _add_search(parser)
-    _add_answers(parser).add_argument("--explain", action="store_true", help="print how the search would run")
+    answers = _add_answers(parser)
+    answers.add_argument(
+        "--rates", action="store_true", help="print the count, live time and rate of each run"
+    )
+    answers.add_argument("--explain", action="store_true", help="print how the search would run")
+    parser.add_argument(
+        "--by", metavar="COLUMN", help="for --rates: rows for each value of this integer column"
+    )
 
     parser = commands.add("sweep", sweep)
     _add_search(parser)
     _add_answers(parser)
+    parser.set_defaults(rates=False, by=None)
     parser.add_argument(
         "--vary",
         action="append",
@@ -73,7 +81,7 @@ def search(options: Options) -> None:
     """Find the pairs that a search file describes, or repeat a saved result's search."""
     if options.output and options.explain:
         raise InputError(
-            "-o saves pairs, a cut flow, live time or a histogram, so it does not go with --explain"
+            "-o saves pairs, a cut flow, live time, rates or a histogram, so it does not go with --explain"
         )
     summary, given = _read_options(options)
     if options.output and summary:
@@ -88,10 +96,10 @@ def search(options: Options) -> None:
         print(f"{rows:,} rows from snapshot {snapshot.id} are in {options.output}", file=sys.stderr)
         if options.count:
             print(rows)
-    elif options.count:
-        print(snapshot.count(**arguments))
     else:
-        print(_answer(snapshot, arguments, options))
+        print(snapshot.count(**arguments) if options.count else _answer(snapshot, arguments, options))
+        if options.count or summary:
+            print(f"from snapshot {snapshot.id}", file=sys.stderr)
 
 
 def sweep(options: Options) -> None:
@@ -236,14 +244,20 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
     )
     parser.add_argument("--weight", metavar="EXPRESSION", help="for --histogram: what each pair adds")
     parser.add_argument(
-        "--volume", metavar="CUT", help="for --live-time: where pairs occur, if no cut says so"
-    )
-    parser.add_argument("--per", metavar="TIME", help='for --live-time: a row for each such time, as "1 h"')
-    parser.add_argument(
-        "--dt", metavar="TIME", help="for --live-time: the pairs' mean dt, if a veto depends on it"
+        "--volume", metavar="CUT", help="for --live-time and --rates: where pairs occur, if no cut says so"
     )
     parser.add_argument(
-        "--max-silence", metavar="TIME", help="for --live-time: no longer stretch without events is live"
+        "--per", metavar="TIME", help='for --live-time and --rates: a row for each such time, as "1 h"'
+    )
+    parser.add_argument(
+        "--dt",
+        metavar="TIME",
+        help="for --live-time and --rates: the pairs' mean dt, if a veto depends on it",
+    )
+    parser.add_argument(
+        "--max-silence",
+        metavar="TIME",
+        help="for --live-time and --rates: no longer stretch without events is live",
     )
     return answer
 
@@ -258,18 +272,24 @@ def _import_arrow(options: Options) -> None:
 
 def _read_options(options: Options) -> tuple[str | None, dict[str, Any]]:
     """The summary that is asked for, if any, and its options."""
-    if options.volume is not None and not options.live_time:
-        raise InputError("--volume goes only with --live-time; to cut on position, add it to the search")
+    if options.volume is not None and not (options.live_time or options.rates):
+        raise InputError(
+            "--volume goes only with --live-time or --rates; to cut on position, add it to the search"
+        )
     if options.weight is not None and not options.histogram:
         raise InputError("--weight goes only with --histogram")
     keys = ("volume", "per", "dt", "max_silence")
     given = {key: value for key in keys if (value := getattr(options, key)) is not None}
-    if given and not options.live_time:
-        raise InputError(f"--{next(iter(given)).replace('_', '-')} goes only with --live-time")
+    if given and not (options.live_time or options.rates):
+        raise InputError(f"--{next(iter(given)).replace('_', '-')} goes only with --live-time or --rates")
+    if options.by is not None:
+        if not options.rates:
+            raise InputError("--by goes only with --rates")
+        given["by"] = options.by
     if options.histogram:
         given |= {"axes": [_axis(*words) for words in options.histogram], "weight": options.weight}
     return next(
-        (kind for kind in ("cut_flow", "live_time", "histogram") if getattr(options, kind)), None
+        (kind for kind in ("cut_flow", "live_time", "rates", "histogram") if getattr(options, kind)), None
     ), given
 
 
@@ -368,6 +388,8 @@ def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -
         return text_table(["step", "left"], snapshot.cut_flow(**arguments).items())
     if options.live_time:
         return text_table(*summary_cells(snapshot.live_time(**arguments)))
+    if options.rates:
+        return text_table(*summary_cells(snapshot.rates(**arguments)))
     if options.histogram:
         bins = snapshot.histogram_table(arguments.pop("axes"), **arguments).to_pydict()
         return text_table(list(bins), zip(*bins.values(), strict=True))

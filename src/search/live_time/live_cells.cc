@@ -80,38 +80,39 @@ std::span<const LiveCells::Cell> LiveCells::within(Interval times) const {
           })};
 }
 
+Json LiveCells::keys_of(size_t row) const {
+  if (!plan_.request.per) return {{"run", cells_[row].run}};
+  return {{"start", intervals_[row].start}, {"end", intervals_[row].end}};
+}
+
+std::pair<size_t, size_t> LiveCells::cells_of(size_t row) const {
+  if (!plan_.request.per) return {row, row + 1};
+  const std::span<const Cell> inside = within(intervals_[row]);
+  const size_t first = inside.data() - cells_.data();
+  return {first, first + inside.size()};
+}
+
 Json LiveCells::report(std::span<const Figures> figures) const {
-  Json rows = Json::array();
   // The sum over many shifts can pass 64 bits.
   auto number = [&](Wide time) {
     return plan_.search().shifts ? Json(static_cast<double>(time)) : Json(static_cast<Nanos>(time));
   };
-  auto fill = [&](Json& row, const Figures& sums) {
-    row["recorded"] = number(sums.recorded);
-    row["live"] = number(sums.live);
-    row["error"] = static_cast<double>(std::sqrt(sums.variance));
-  };
-  if (!plan_.request.per) {
-    for (size_t index = 0; index < cells_.size(); ++index) {
-      Json& row = rows.emplace_back();
-      row["run"] = cells_[index].run;
-      fill(row, figures[index]);
-    }
-    return rows;
-  }
   std::vector<Figures> before(1);
   for (const auto& [recorded, live, variance] : figures)
     before.push_back(
         {before.back().recorded + recorded, before.back().live + live, before.back().variance + variance});
-  for (const Interval& interval : intervals_) {
-    const std::span<const Cell> inside = within(interval);
-    const Figures &first = before[inside.data() - cells_.data()], &end = (&first)[inside.size()];
-    Json& row = rows.emplace_back();
-    row["start"] = interval.start;
-    row["end"] = interval.end;
-    fill(row, {end.recorded - first.recorded, end.live - first.live, end.variance - first.variance});
+  Json answer = Json::array();
+  for (size_t index = 0; index < rows(); ++index) {
+    const auto [first, end] = cells_of(index);
+    // A lone cell's is not rounded by its neighbours'.
+    const long double variance =
+        end == first + 1 ? figures[first].variance : before[end].variance - before[first].variance;
+    Json& row = answer.emplace_back(keys_of(index));
+    row["recorded"] = number(before[end].recorded - before[first].recorded);
+    row["live"] = number(before[end].live - before[first].live);
+    row["error"] = static_cast<double>(std::sqrt(variance));
   }
-  return rows;
+  return answer;
 }
 
 }  // namespace corrow

@@ -36,6 +36,10 @@ class LiveCells {
   uint64_t scope_time() const { return scope_time_; }
 
   size_t rows() const { return plan_.request.per ? intervals_.size() : cells_.size(); }
+  // A row's `run`, or its `start` and `end`.
+  Json keys_of(size_t row) const;
+  // Those that it adds up: the first, and the one after the last, among all().
+  std::pair<size_t, size_t> cells_of(size_t row) const;
   // The answer, given each cell's figures.
   Json report(std::span<const Figures> figures) const;
 

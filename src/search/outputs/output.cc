@@ -65,6 +65,8 @@ std::unique_ptr<Output> make_output(const Plan& plan) {
       return histogram_output(plan);
     case SearchOutput::kLiveTime:
       return live_time_output(plan);
+    case SearchOutput::kRates:
+      return counts_by_cell_output(plan);
   }
   std::unreachable();
 }

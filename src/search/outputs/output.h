@@ -75,6 +75,7 @@ std::unique_ptr<Output> rows_output(const Plan& plan);
 std::unique_ptr<Output> cut_flow_output(const SearchSpec& search);
 std::unique_ptr<Output> explain_output(const Plan& plan);
 std::unique_ptr<Output> histogram_output(const Plan& plan);
+std::unique_ptr<Output> counts_by_cell_output(const Plan& plan);
 std::unique_ptr<Output> live_time_output(const Plan& plan, std::span<const SearchSpec> variants = {});
 
 }  // namespace corrow

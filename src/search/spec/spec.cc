@@ -75,6 +75,19 @@ Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const 
   return {dt, dt};
 }
 
+expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request) {
+  if (!entry.json().is_string() || entry.text().empty() || entry.text().contains('`'))
+    entry.refuse_sort(R"(the name of one integer column, such as "module")");
+  const std::string name = entry.text();
+  constexpr auto kTaken = std::to_array<std::string_view>({"start", "end", "count", "live", "rate", "error"});
+  if (name == "time" || name == "event" || (name == "run" && !request.per))
+    entry.refuse("to part the rates by run or time, use `per`.");
+  if (std::ranges::contains(kTaken, name))
+    entry.refuse(std::format("the rates have a column {} of their own.", quote(name)));
+  return expr::parse_value({entry.place(), std::format("`{}`", name)}, {})
+      .with_subject(Subject::kEvent, Subject::kPrompt);
+}
+
 // Rewrites a search as it was read into the one that is planned.
 void complete(SearchSpec& search, SearchOutput output) {
   name_steps_apart(search);
@@ -320,7 +333,7 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   if (entry[kLevelKey].given()) request.level = entry[kLevelKey].whole(0, UINT8_MAX);
   if (entry["output"].given())
     request.output = static_cast<SearchOutput>(
-        entry["output"].choice({"rows", "count", "cut_flow", "histogram", "live_time", "explain"}));
+        entry["output"].choice({"rows", "count", "cut_flow", "histogram", "live_time", "explain", "rates"}));
   if (SpecEntry skims = entry["skims"]; skims.given()) {
     if (!skims.json().is_boolean()) skims.refuse_sort("true or false");
     request.skims = skims.json().get<bool>();
@@ -328,12 +341,19 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   SpecEntry options = entry["options"];
   // The gateway has checked the options of a request that it narrowed.
   if (options.given() && !json.contains(kVariantsKey))
-    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per", "max_silence"});
+    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per", "max_silence", "by"});
   if (request.output == SearchOutput::kHistogram) reader.read_histogram(options, request);
   request.probes = reader.read_probes(options, request);
-  if (options["per"].given()) {
-    if (request.output != SearchOutput::kLiveTime) options["per"].refuse("this goes only with live time.");
-    request.per = read_per(options["per"]);
+  const bool gives_rates = request.output == SearchOutput::kRates;
+  if (gives_rates) entry["output"].require_level(request.level, kLevel5);
+  if (const SpecEntry per = options["per"]; per.given()) {
+    if (request.output != SearchOutput::kLiveTime && !gives_rates)
+      per.refuse("this goes only with live time or rates.");
+    if (per.json() != "run") request.per = read_per(per);
+  }
+  if (const SpecEntry by = options["by"]; by.given()) {
+    if (!gives_rates) by.refuse("this goes only with rates.");
+    request.by = read_by(by, request);
   }
   request.search = reader.spec();
   search["scope_of"].require_level(request.level, kLevel5);

@@ -138,7 +138,8 @@ struct SearchSpec {
   expr::Expression window_cut() const;
 };
 
-enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExplain };
+// Of rates, a search gives only the counts. The gateway then asks for their live times.
+enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExplain, kRates };
 
 struct AxisSpec {
   expr::Expression of;  // Sees what the search's `where` sees.
@@ -172,6 +173,7 @@ struct SearchRequest {
   std::optional<expr::Expression> weight;  // Likewise. It sees what an axis sees.
   ProbeSpec probes;
   std::optional<PerSpec> per;
+  std::optional<expr::Expression> by;  // Of rates: a column of kPrompt.
   bool stands_for_several = false;     // Its pairs are those of a sweep's searches, and perhaps more.
   Level level = this_release().level;  // Query::level, by which all nodes must plan.
 };

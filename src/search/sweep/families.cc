@@ -174,7 +174,8 @@ class SweepReader {
     group.search = search_.is_null() ? Json::object() : search_;
     group.search.update(changes);
     const SearchRequest& whole = group.reader.emplace(request_, group.search).first();
-    if (whole.output == SearchOutput::kRows || whole.output == SearchOutput::kExplain)
+    if (whole.output == SearchOutput::kRows || whole.output == SearchOutput::kExplain ||
+        whole.output == SearchOutput::kRates)
       fail(Fault::kInput, "output: a sweep gives `count`, `cut_flow`, `histogram` or `live_time`.");
     count_scope(whole.search);
     // Names leave no trace in the cuts. But a near or an axis may use them too.

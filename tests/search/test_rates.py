@@ -1,0 +1,139 @@
+"""Rates are the reference's counts over the reference's live times."""
+
+import json
+import math
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from corrow import InputError, read_search
+
+from tests import reference
+from tests.reference.live_time import probes_by_run
+
+from .harness import seeds
+from .random_events import EPOCH, MS, SECOND
+from .random_searches import Searches
+from .test_live_time import draw_exact, load_with_gaps
+
+
+def expected_rows(table, spec, recorded, dt, intervals, by):
+    prompts = reference.search(table, spec)
+    runs, probes, live = zip(*probes_by_run(table, spec, recorded, dt), strict=True)
+    time = prompts["prompt_time"].to_numpy()
+    if intervals is None:
+        parts = [
+            ({"run": run}, prompts["prompt_run"].to_numpy() == run, own.sum())
+            for run, times, own in zip(runs, probes, live, strict=True)
+            if len(times)
+        ]
+    else:
+        probes, live = np.concatenate(probes), np.concatenate(live)
+        parts = [
+            (
+                {"start": start, "end": end},
+                (start <= time) & (time < end),
+                live[(start <= probes) & (probes < end)].sum(),
+            )
+            for start, end in intervals
+        ]
+    column = prompts[f"prompt_{by}"].to_numpy() if by else np.zeros(len(time))
+    values = sorted({value for _, inside, _ in parts for value in column[inside]}) if by else [0]
+    return [
+        keys
+        | ({by: value} if by else {})
+        | {"count": (inside & (column == value)).sum(), "live": nanoseconds}
+        for keys, inside, nanoseconds in parts
+        for value in values
+    ]
+
+
+@pytest.mark.parametrize("segment_rows", [3, 4_194_304])
+def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
+    cluster = make_cluster(segment_rows=segment_rows)
+    counted = 0
+    for seed in seeds(2):
+        rng = np.random.default_rng([seed, segment_rows])
+        sample, recorded, snapshot = load_with_gaps(cluster.connect(f"seed-{seed}"), rng)
+        for number in range(30):
+            searches = Searches(f"rates {seed} {number}", sample)
+            spec, dt = draw_exact(searches)
+            del spec["gap_margin"]
+            if "window" in spec and number % 4 == 0:
+                spec |= {"shifts": searches.shifts(), "scope_of": searches.pick("both", "prompt")}
+            by = searches.pick(None, "module")
+            intervals = searches.pick(None, np.sort(EPOCH + rng.integers(-20, 900, (6, 2))).tolist())
+            rows = snapshot.rates(**spec, dt=dt, per=intervals or "run", by=by).to_pylist()
+            rates = [(row.pop("rate"), row.pop("error")) for row in rows]
+            assert rows == expected_rows(sample.table, spec, recorded, dt, intervals, by), json.dumps(spec)
+            for row, found in zip(rows, rates, strict=True):
+                per_second = SECOND / row["live"] if row["live"] else math.nan
+                wanted = row["count"] * per_second, row["count"] ** 0.5 * per_second
+                assert found == pytest.approx(wanted, nan_ok=True)
+                counted += row["count"] > 0
+    assert counted > 50
+
+
+@pytest.fixture
+def modules(db):
+    """Two runs of 100 s. Two modules take turns at 5 Hz each, and module 1 has a muon every 10 s."""
+    event = np.arange(2000)
+    columns = {"time": EPOCH + event * 100 * MS, "run": 1 + event // 1000, "event": event}
+    columns |= {"module": 1 + event % 2, "muon": event % 100 == 0, "psd": event / 2000, "id": event}
+    return db.load(pa.table(columns), live=[[EPOCH, EPOCH + 200 * SECOND]])
+
+
+SEARCH = """
+prompt = "not muon and not (module == 2 and run == 1)"
+[[vetoes]]
+events = "muon"
+window = ["prompt - 1.999999999 s", "prompt"]
+where = "module == prompt.module"
+"""
+
+
+def test_each_module_has_its_own_live_time(modules, tmp_path):
+    (tmp_path / "search.toml").write_text(SEARCH)
+    search = read_search(tmp_path / "search.toml")
+    rates = modules.rates(**search, by="module").to_pydict()
+    assert list(rates) == ["run", "module", "count", "live", "rate", "error"]
+    assert (rates["run"], rates["module"]) == ([1, 1, 2, 2], [1, 2, 1, 2])
+    assert rates["live"] == [80 * SECOND, 0, 80 * SECOND, 100 * SECOND]
+    assert rates["rate"] == pytest.approx([5, math.nan, 5, 5], nan_ok=True)
+    by_time = modules.rates(**search, by="module", per="50 s")
+    assert sum(by_time["count"].to_pylist()) == sum(rates["count"])
+    assert sum(by_time["live"].to_pylist()) == sum(rates["live"])
+    assert len(modules.rates(prompt="psd > 5", by="module")) == 0
+
+
+def test_the_command_prints_and_saves_rates_and_names_its_snapshot(modules, cli, tmp_path):
+    (tmp_path / "search.toml").write_text(SEARCH)
+    (tmp_path / "by.toml").write_text(f'by = "module"\n{SEARCH}')
+    (tmp_path / "all.toml").write_text('prompt = "true"')
+    shown = cli("search", "search.toml", "--rates", "--by", "module")
+    assert " ".join(shown.stdout.splitlines()[0].split()) == "run module count live [s] rate [Hz] error [Hz]"
+    assert shown.stdout.splitlines()[1].split() == ["1", "1", "400", "80.000", "5.000", "0.250"]
+    assert cli("search", "by.toml", "--rates").stdout == shown.stdout
+    cli("search", "by.toml", "--rates", "-o", "rates.parquet")
+    assert pq.read_table(tmp_path / "rates.parquet")["count"].to_pylist() == [400, 0, 400, 500]
+    assert cli("search", "rates.parquet", "--rates").stdout == shown.stdout
+    for answer in "--rates", "--count", "--live-time":
+        assert modules.id in cli("search", "all.toml", answer).stderr
+    assert "--rates" in cli("search", "all.toml", "--by", "module", status=2).stderr
+
+
+def test_bad_requests_for_rates_name_the_cause(modules):
+    by_psd = [{"window": ["prompt - 1 s", "prompt"], "where": "psd > prompt.psd"}]
+    for options, cause in [
+        ({"by": "psd"}, "integer column"),
+        ({"by": "modul"}, "module"),
+        ({"by": ["module", "run"]}, "one integer column"),
+        ({"by": "run"}, "use `per`"),
+        ({"by": "count"}, "of their own"),
+        ({"by": "id"}, "limit of 1000 values"),
+        ({"per": "1 m"}, "options.per"),
+        ({"by": "module", "vetoes": by_psd}, "for module == 1: live time: the veto"),
+    ]:
+        with pytest.raises(InputError, match=cause):
+            modules.rates(**options)
