@@ -40,3 +40,101 @@ These were timed with a load average near 100 on 32 cores, and before the loop h
 Cut flows, histograms and the rest are held against the count of the same search, which is so asked more than once. That
 flatters the count of 0.4.0, and is fair only to an engine that remembers no search. The audit sees about an hour of a
 history, so a missing segment elsewhere shows only on `juno`, where a tenth of the standard searches are judged by the truth.
+
+## The method of 0.5.0 in full, moved from the manual
+
+Each detector gets a cluster on ten cores, with 10 bytes of `cache_bytes` an entry. It needs
+about 100 bytes of disk and 80 of memory an entry. The first four that are drawn have modules with many muons, radon, a
+shower, and a pulse shape. `--programs FOLDER` times another build's `corrowd`.
+
+Every search is drawn afresh, and asked once. Most limits lie 5 to 40% from those below. Searches also differ in their
+vetoes, the vetoes' order and the member that each is around; in `<` or `<=`, `or` and `not`; in `energy` or `hits`; in a
+sphere or a cylinder; in a box or a curve on `shape` and `rise`; and in writing a veto as a class or a near. Equal modules
+stand for a distance where there are no positions.
+
+| `--rows` | |
+|---|---|
+| `standard` | A prompt of 0.7 to 12 MeV and a capture, within 1.5 m and five capture times. Two to eight vetoes: after a muon, on other flags, isolation, near a track, near a neutron |
+| `low-threshold` | Both members from as low as 0.1 MeV, within up to 3 ms |
+| `bi-po` | 1.25 to 3.5 MeV, then an alpha within 1 m and 1 ms |
+| `singles`, `muon-followers` | Events above 4.5 MeV, with two vetoes; an event within 2 ms of a muon |
+| `li-9` | A pair within 1 s of the last muon, and 3 m of its track |
+| `off-time`, `shifts` | `standard` at 2 to 4 s or 0.2 to 1.2 s; or with 100 to 1,000 shifts. Modules get a hundredth of the width, and 5 to 20 shifts |
+| `dense` | Everything above 0.2 MeV, within 1 ms and the detector's radius |
+| `burst` | `standard` or `low-threshold`, with vetoes or without, in the first 2 s of the longest burst |
+| `rows` | The cost for each pair of returning up to 2 million, beyond counting them |
+| `cut-flow`, `histogram`, `live-time`, `sweep`, `many-shifts` | These outputs of `standard`, a sweep of 100, and live time for 10,000 shifts, against its count |
+| `traffic` | Five searches a second of the traffic, without ingest. The dirtiest detectors have over 250 Hz of radioactivity, radon and hot spots |
+| `memory` | `standard` again, after restarts with 5 and 2.5 bytes an entry |
+
+A kind's figure is the mean of the nodes' CPU time, by the kernel's clock for each `corrowd`. It runs on until they fall
+quiet, so it includes background work of over a third of a core. Only the very first search after a start is shown apart.
+The rows from `rows` to `many-shifts` ask one search in several ways, so they mean little for a build that remembers searches.
+Scrubbing and rebalancing are off. A search that takes over 15 s is given up, and its row misses its target.
+
+The last table sets the worst detector and the median beside each target. The last line is the geometric mean of the gain
+on the better loop, over the detectors and all kinds but `dense` and `burst`.
+
+`--keep FOLDER` leaves `events.parquet` and `searches.jsonl` for each detector. A line of the latter has `kind`, `search`,
+`count`, `loop_ms` and `roofline_ms`.
+
+### The loop and the roofline
+
+The C++ loop is event_loop.h, compiled for each form of search and for the machine at hand, and kept in
+.cache/. It tests one column of many rows at once, and follows each veto with a moving cursor. Where pairs outnumber events, it
+applies vetoes first. It can pair events in three ways, and is timed on the fastest. It runs over all events, and over a skim
+made beforehand if that holds every event that the search needs. The skim has those with any flag, or above 0.5 MeV
+(0.385 where captures are at 0.55). Live time is checked for the first run, against random probes that the loop vetoes.
+
+The roofline is these bytes, over what one core reads from memory in the same run:
+
+| For each | Bytes |
+|---|---|
+| Row in scope | 2 for the time, and 1 for each column that a cut on single events tests. A position counts as one column |
+| Member of a result, up to the number of rows | 64 |
+
+### DuckDB and Polars
+
+They have the events in memory before they are timed, which takes up to 0.5 GB for each million, and the same cores as
+Corrow's nodes and client together. Every window is an equi-join on buckets of time. Each engine is timed on the fastest of
+four formulations; counts without vetoes also meet a query written by hand for Polars. Asked for rows, they return only
+the two times. The searches of `search` are in searches.py, and their limits move by up to 2%.
+
+### The traffic
+
+Arrivals are Poisson and don't wait for answers. A search is timed from when it was due to its last row, retries
+included. Each user has a credential and a connection, and stops a search after 3 million rows.
+
+Searches are drawn as for `detectors`. Ten users send half of them, by scripts that move one limit in 12 to 48 steps. One
+search in ten repeats an earlier one, half ask for the latest snapshot, and one in fifteen then fetches tens of records.
+Meanwhile a live run appends 63 kB records at 1 kHz. A few searches of each kind are counted before the timing begins.
+
+| Share | Search |
+|---|---|
+| 50% | `reactor`: `standard` |
+| 12% | `low-threshold` and `bi-po` |
+| 10% | `off-time` and `shifts` |
+| 8% | `muon-followers` and `li-9` |
+| 8% | `singles` |
+| 7% | Twenty events by run and number |
+| 4.9% | The capture peak of one run |
+| 0.1% | 200 s of events, and all their records |
+
+Of the first five kinds, a third cover the whole history, a third its last days, and a third a range of runs.
+
+| Option | |
+|---|---|
+| `--standard-alone` | Only standard searches of the whole history, without scripts or repeats |
+| `--output times` | Rows have only the members' times |
+| `--output counts` | No rows travel: each search is a histogram of the prompt's time, with a bin for each audited stretch |
+
+### The audit
+
+Answers about any number of entries are checked without generating them all:
+
+- Every answer must be in order and in scope. Picks must be the events asked for.
+- Every other answer must equal the C++ loop's on about an hour of stretches that are generated again. They straddle seven
+  run edges, end the history, and hold a burst and 48 planted pairs.
+- On `juno`, one `reactor` search in ten is that of juno-design.toml. Its rows must have each
+  planted reactor and Li-9 pair that passes, and no other of them, in its whole scope.
+- The first hundred records of a fetch must be the generator's.

@@ -80,3 +80,46 @@ machine with a load average of 30 to 75. So the CPU times are high, and the late
 
 Vetoes cost up to 6.8 times the search without them. A first search cost up to 55 times the loop over all events. Loads
 took 1.6 to 3.7 million entries for each CPU second of the nodes. Only the target for size was met.
+
+## The ranges of 0.5.0, moved from the manual
+
+`juno` is kinder than a real detector. `--detector 12` draws every parameter below from the number 12, along with the
+times of its bursts and the drift of its radon. Most ranges are drawn evenly in the logarithm.
+
+| | Drawn from | `harsh` |
+|---|---|---|
+| Size | A radius of 0.5 to 20 m; or, in 15%, 2 to 8 modules. Under 4 m, every length shrinks with the radius | 17.7 m |
+| Capture | 2.22 MeV after 200 us; in 20%, 8 MeV after 30 us; in 20%, 0.55 MeV after 50 us, with `shape` | 2.22 MeV |
+| `hits` | In a third of those without `shape`: 100 to 1,200 for each MeV | None |
+| Radioactivity above 0.7 MeV | 20 to 500 Hz | 150 Hz |
+| Bi-Po 214 | Drifts from month to month between two rates, each 0.01 to 100 Hz | 0.1 to 10 Hz |
+| Outer triggers | In 80% of those with modules and 20% of the rest: 20 to 400 Hz, with the muon flag and a NaN energy and position. Two in five share their time with another | None |
+| Lone neutrons | 0.02 to 0.3 for each muon | 0.1 |
+| Showering muons | 0.1% to 1% | 0.5% |
+| Their neutrons | From 10 up to a limit of 100 to 600, with n as rare as 1/n². They spread 0.5 to 1.2 m around one point | Up to 400; 0.8 m |
+| B-12 | 0.01 to 0.05 for each of those neutrons; up to 13.4 MeV, after a mean of 29 ms | 0.03 |
+| Further flags | Up to 35, in 1 to 3 columns. Each is on 0.001% to 5% of events, and all on at most 20% | 12, on 10% |
+| Hot spots | Up to 2, of 1 to 100 Hz. Half of them set a flag on nine in ten of their events | One of 20 Hz, unflagged |
+| Bursts | None in 20%; otherwise 0.3 to 5 a day, of 0.1 to 30 s. A quarter are sources, and the rest showers | A 10 s shower a day |
+| Low-energy background | What fills the rate up to 1 kHz, and at least 100 Hz | |
+
+A further flag is one of three kinds. A `mark` is set on events of every sort. `noise` events have a low energy and
+no position, and `no fit` events have neither.
+
+### The default detector
+
+| Process | Rate | Energy (MeV) | Place |
+|---|---|---|---|
+| Low-energy background | 935 Hz | 0.1 to 0.7, falling | Uniform |
+| Radioactivity | 59 Hz | 0.7 to 2.6, falling; 9% between 1.9 and 2.5 | At a mean depth of 225 mm; 1 Hz is uniform. 7.2 Hz lie inside 17.2 m |
+| Muons | 3.9 Hz | 0.2 for each mm of track; 0.5% shower, and add over 3,000 | Downward chords. 8% touch only the water pool and have energy 0; 1% of the rest have a bad track |
+| Spallation neutrons | 1.8 Hz | A capture | About 0.6 m from the track |
+| Reactor pairs | 83 a day | Mostly 1 to 8, then a capture | Uniform |
+| Li-9 | 84 a day | As a reactor pair, a mean of 257 ms after a muon; 70% of those muons shower | About 0.7 m from the track |
+| Bi-Po 214 | 0.01 Hz | Up to 3.27, then 0.85 with a half-life of 164 us | Uniform |
+| Bi-Po 212 | 0.002 Hz | Up to 2.25, then 1.05 with a half-life of 0.3 us | Uniform |
+| Source burst | 100 kHz | 2.22 (90%) or 4.44 | 5 m above the centre |
+| Shower | 100 kHz | 0.1 to 15, falling | About 1 m from the track of a showering muon |
+
+A capture comes after a mean of 200 us, with 2.22 MeV (99%) or 4.95 MeV. Resolution at 1 MeV is 3% and 100 mm. One
+fit in 1,000 fails and gives a NaN position, and a tenth of those a NaN energy too.

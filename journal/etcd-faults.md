@@ -62,3 +62,33 @@ until the learner votes. The test's rejoin never came in 60 s before, and the wh
 
 Parking every silent voter would need no question, and would save the learner's 10 s wait for a paused one. But a parked member can't be sent
 a database. If it came back just as another failed, there would be no quorum to undo the parking.
+
+## Details of 0.5.0, moved from the manual
+
+| Event | What Corrow does |
+|---|---|
+| The leader fails | The others elect a new one. Commits and `latest` wait for about a second. |
+| The leader keeps its connections but accepts no new ones | Heartbeats can't reach it. Once they fail through three members in a row, it passes the lead on. |
+| The leader's disk is slow | Once three syncs in a row take over 100 ms, it passes the lead to a voter whose syncs take under 50 ms. |
+| A node or its member restarts | The member's disk may be old, so it is erased. The member is removed, added as a learner, and promoted once it has caught up; one member at a time. The node serves meanwhile, but is `ready` only afterwards. |
+| A voter is dead or cut off for 5 s | Another node takes its seat, from the racks with the fewest seats. With none to spare the voters shrink to five, so two more may fail. |
+| A voter is drained | Once all voters follow, it gives up its seat, to another node if there is one. It stays if fewer than five would remain, and `corrow drain --wait` waits until it can go. |
+| The catalog is full | Commits get a retryable error. They work again once dropped history and defragmenting have freed a sixteenth of the space. |
+| A learner stalls | It is evicted after 30 s (plus 0.2 s for each MB of catalog), and another node gets a turn. |
+| No member has a leader | A cold start. Each try gets twice as long as the last. |
+| A member's database rots | Each value carries a checksum, so a reader moves to another member. The leader's node compares all databases every ten minutes and around each change of members, and replaces a member that differs. |
+| History grows | The leader's node drops all but two to four minutes of it. A node that falls further behind reloads its copy. |
+| A database has over 64 MiB, and over half, of free space | Its member is stopped, defragmented with `etcdctl` and started again, one follower at a time. That waits until its disk has room for twice the data, and 128 MiB more. |
+| A dead voter's name no longer resolves | etcd would let nobody join, so that voter has a dummy address while a learner starts. |
+| A paused leader wakes | It may revoke the leases that it knew. Heartbeats move to new ones after each election, so no node seems down. |
+
+Where only five nodes can vote, a restarting one leaves four voters until it has caught up. Their majority is
+still three.
+
+Only nodes in the leader's `nodes.toml` are given a seat, because a cold start must find the voters without the
+catalog. After adding nodes, give every node the new list; none needs a restart. The number of seats stays that of
+the founders, so an added node gets one when a voter is lost.
+
+Both of a member's ports use TLS, demand a certificate from the cluster's authority, and listen on the node's
+`listen` address only. A node also checks that a member's name carries this cluster's id before it sends it a
+request, and that every answer comes from the etcd cluster that it first met.

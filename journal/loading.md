@@ -386,3 +386,9 @@ Event numbers that rise with time cost nothing to check. Others, such as hashes,
 | A load | One sort of the numbers. Beyond 32 MiB they go to scratch objects, even in a dry run, which are then reclaimed. |
 | The live run | The writer's node reads the run once, and keeps 8 bytes an event in memory. Events beyond the first 67 million are read again for each batch. |
 | A reprocessing without `raw` | The old version is read about once. But each segment that has a new event reads all of it. |
+
+## Turns to publish, moved from the manual
+
+Loads take turns to publish, in the order of the revisions of their `version/` records. That only saves refused
+commits: a load goes ahead if the queue stands still. Scratch objects, which hold sorted event numbers, are staged
+like any others, and no published run uses them. A dry run opens a staging only if it needs some.

@@ -39,3 +39,39 @@ Packs list their events at their start, for about 14 bytes a record. The head en
 It can thus be read by an ordinary address, with hedging and rebuilding, by a reader who holds no index.
 
 Segments got a fourth copy beside coded packs, which survive three losses. That is 27 bytes more for a record of 63 kB.
+
+## Details of 0.5.0, moved from the manual
+
+It falls to the first node that is up. Each of its commits leaves the catalog as sound as a later backup would be, so after a crash
+it starts over. Meanwhile nothing is deleted, compacted or reclaimed.
+
+1. Every node lists its disks' fragments, and reads their notes.
+2. Changes are replayed in order, each if it names the secret of the one before. Its runs are saved first, at the furthest state that a
+   note shows, in the fewest segments that the disks have. Their objects, and the packs that they point to, are committed again.
+3. The live run is extended by its last batches, as below.
+4. Tags come back. Notes that the backup names and the disks lack are released. The changes get new notes, and the restart is written.
+
+| Found | The recovery |
+|---|---|
+| A node or a disk is unread | Waits for it, or for an administrator to write it off. |
+| More than two machines are lacking | Also needs an agreement that writes may be missing. It keeps a batch whose packs it can't find. |
+| A coded volume without its first fragment | Rebuilds the pack's head for each possible `K`, until one names that `K`. Packs without a head need one fragment more. |
+| Too little of a volume to tell its code | Marks the volume `code_unknown`. No parity is derived for it, and none of its live fragments is deleted. |
+| No copy of a segment | Marks the version as `unread/`, since its packs are not known. |
+| A disk that was written off is back | Lists all disks again, while writes go on and nothing is deleted. It settles those marks, and gives back slots that were out of reach. |
+
+- It starts where the run ends, and leads to the state that any later note shows. From level 5 that state has the sum of its batches'
+  ids, which tells two tries of one batch apart.
+- Its writer is not known to have been fenced by then.
+- It would have passed an append's checks: it repeats no event number, and overlaps no other run.
+- No batch with other content meets these conditions. If one does, the administrator is asked.
+
+| Since the backup | After the restore |
+|---|---|
+| Loads, reprocessings, batches, reverts and tags | All that were acknowledged come back, with the same snapshot ids and addresses. |
+| A write that was never acknowledged | It comes back whole, or not at all. If not, a snapshot that already showed it is refused. |
+| A writer that was open | It goes on. If you agreed to doubts, open its run again, and go on from its watermark. |
+| Users, drains and write-offs | They are as in the backup. |
+
+A restore that is interrupted finishes by itself when all founders run again. Once the restored catalog has had a leader, a file
+left on a founder that missed the restore is ignored. To restore again, copy a backup to every founder again.

@@ -1,6 +1,6 @@
 #pragma once
 
-// A seeded synthetic detector, by default modelled on JUNO; docs/detector.md gives the physics. What happens
+// A seeded synthetic detector, by default modelled on JUNO; docs/detector.md gives the rates. What happens
 // in any second depends only on the Detector and that second, so any run can be made alone, on any machine.
 
 #include <algorithm>

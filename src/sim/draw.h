@@ -1,6 +1,6 @@
 #pragma once
 
-// Whole detectors, less kind than the default one. docs/detector.md gives the ranges.
+// Whole detectors, less kind than the default one. docs/detector.md gives the main ranges.
 
 #include <string_view>
 
