@@ -20,7 +20,10 @@ Runs are in the catalog, but modules and channels are only in the data.
 |---|---|
 | NaN | Drops a module's events without a word. |
 | Fail in the look-up | Whether an event gets that far depends on bands, brackets and the order of tests, so the same search would fail or not by chance. |
-| Scan for such events once for each segment | Chosen. For keys without holes the cut is two limits, which the blocks' bounds settle unread. |
+| Scan for such events once for each segment | Chosen. |
+
+The first such scan looked each event up unless the keys were consecutive, and one hole made a search of 32 million events take 152 ms in place of 10. The cut now
+lists up to 64 holes as plain limits, which sketches settle: 14 ms. A table with more holes still pays the full price.
 
 Ranges are cut at every end that any row has, and the values are spread over all combinations. A look-up then stays one index for each key.
 

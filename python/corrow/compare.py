@@ -18,7 +18,7 @@ from corrow.saved import save_table
 
 @dataclass(frozen=True, repr=False)
 class Comparison:
-    """Pairs are matched by run, event and any shift. Each table is in its own snapshot's order."""
+    """Pairs are matched by run, event, any shift and any third event. Each table is in its own order."""
 
     gained: pa.Table
     lost: pa.Table

@@ -1,7 +1,7 @@
 """The run and event numbers in a table or file that any program may have written."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -23,12 +23,15 @@ _FLOATS: list[type[np.floating[Any]]] = [np.float32, np.float64]
 _SAMPLE = 256
 
 
-def read(events: Any) -> list[pa.Table]:
-    """For each member that `events` names, row for row: `run`, `event`, and `time`, which may be null."""
-    events, options = rereadable(events), _JustNumbers([], "raw", ["run", "event"], (), None)
+def read(events: Any, named: Sequence[str] = ()) -> list[pa.Table]:
+    """For each member that `events` names, row for row: `run`, `event`, and `time`, which may be null.
+
+    A near's third events count as a member if the near is among `named`, or has its column of addresses.
+    """
+    events, options = rereadable(events), _JustNumbers([], "raw", ["run", "event"], (), None, named=named)
     while True:
         try:
-            found = [_members(source) for source in open_events(events, options)]
+            found = [_members(source, options.prefixes) for source in open_events(events, options)]
         except WidenedError:
             continue
         except ColumnsError as error:  # What can't be read as times says nothing of them.
@@ -57,7 +60,11 @@ def rounding_hint(numbers: NDArray[np.uint64]) -> str:
     return ""
 
 
+@dataclass(frozen=True)
 class _JustNumbers(ReadOptions):
+    named: Sequence[str] = ()
+    prefixes: list[str] = field(default_factory=lambda: list(_PREFIXES))  # It adds those of third events.
+
     def inputs(self) -> set[str]:
         """These may be dates in text."""
         return {f"{prefix}time" for prefix in _PREFIXES}
@@ -65,10 +72,13 @@ class _JustNumbers(ReadOptions):
     def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
         names = list(names)
         chosen: list[str] = []
-        for prefix in _PREFIXES:
+        for prefix in (name.removesuffix("event") for name in names if name.endswith("_event")):
+            is_third = prefix[:-1] in self.named or {f"{prefix}run", f"{prefix}address"} <= set(names)
+            self.prefixes.extend([prefix] if is_third and prefix not in self.prefixes else [])
+        for prefix in self.prefixes:
             run, event = f"{prefix}run", f"{prefix}event"
             if run in names and event in names:
-                chosen += [run, event, f"{prefix}time"]
+                chosen += [run, event, *self.inputs() & {f"{prefix}time"}]
             elif event in names or (prefix and run in names):
                 has, lacks = (event, run) if event in names else (run, event)
                 raise InputError(f"it has `{has}` but no `{lacks}`, and it takes both to name an event")
@@ -81,17 +91,17 @@ class _JustNumbers(ReadOptions):
         return chosen
 
 
-def _members(source: Source) -> dict[str, pa.Table]:
+def _members(source: Source, prefixes: Sequence[str]) -> dict[str, pa.Table]:
     table = pa.Table.from_batches(source.batches(), source.schema)
     return {
         prefix: pa.Table.from_arrays(
             [
-                _exact(table[name := prefix + field.name], field.type, f"{source.name}: `{name}`")
-                for field in SCHEMA
+                _exact(table[name := prefix + own.name], own.type, f"{source.name}: `{name}`")
+                for own in SCHEMA
             ],
             schema=SCHEMA,
         ).append_column("time", _times(table, f"{prefix}time"))
-        for prefix in _PREFIXES
+        for prefix in prefixes
         if f"{prefix}event" in table.column_names
     }
 

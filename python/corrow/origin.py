@@ -31,9 +31,15 @@ class Origin:
         """Whose columns it may have: "prompt", and "delayed" unless the search is for single events."""
         return ["prompt", "delayed"] if "window" in self.search else ["prompt"]
 
+    @property
+    def named(self) -> list[str]:
+        """The members, and a near that picks all: every event of a row."""
+        nears = self.search.get("near") or {}
+        return [*self.members, *(name for name, near in nears.items() if near.get("pick") == "all")]
+
     def columns_for(self, purpose: str, fields: Sequence[str], present: Sequence[str]) -> list[str]:
-        """The names of these columns of each member. Fails unless all are `present`."""
-        names = [f"{member}_{field}" for member in self.members for field in fields]
+        """The names of these columns of each event of a row. Fails unless all are `present`."""
+        names = [f"{member}_{field}" for member in self.named for field in fields]
         if missing := [name for name in names if name not in present]:
             raise InputError(
                 f"{purpose} needs {', '.join(missing)}, which the result lacks: "

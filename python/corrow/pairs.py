@@ -136,7 +136,7 @@ class Pairs:
 
     def _names_its_events(self) -> bool:
         names = self.table.column_names
-        return all(f"{member}_{field}" in names for member in self.members for field in ("run", "event"))
+        return all(f"{member}_{field}" in names for member in self.origin.named for field in ("run", "event"))
 
     def _members(self) -> "Members":
         from corrow import event_numbers
@@ -147,15 +147,18 @@ class Pairs:
 
         def events(rows: pa.Table) -> pa.Table:
             """Another program may have changed the types of a saved result, and kept its origin."""
-            for schema in (EVENTS, event_numbers.SCHEMA):
+            # A third event has no time here: a near's own column of that name may hold anything.
+            for schema in (EVENTS, event_numbers.SCHEMA)[len(self.origin.named) - len(self.members) :]:
                 named = [
-                    {f"{member}_{field.name}": field.type for field in schema} for member in self.members
+                    {f"{member}_{field.name}": field.type for field in schema} for member in self.origin.named
                 ]
                 if all(each.items() <= types.items() for each in named):
                     return pa.concat_tables(
                         rows.select(list(each)).rename_columns(schema.names) for each in named
                     )
-            retyped = pa.concat_tables(event_numbers.read(rows.select(numbers))).select(["run", "event"])
+            retyped = pa.concat_tables(event_numbers.read(rows.select(numbers), self.origin.named)).select(
+                ["run", "event"]
+            )
             Lookup(lambda: self._db, self.origin.snapshot).refuse_rounded(retyped)
             return retyped
 

@@ -24,11 +24,11 @@ def named_in(
     db: Connection, snapshot_id: str, events: Any, part: Sequence[int] | None, trust_numbers: bool
 ) -> Members:
     """Of any table or file. A result's own snapshot, while it lasts, knows which records it means."""
-    named = Members.of(event_numbers.read(events), part)
+    origin = _origin_of(events)
+    named = Members.of(event_numbers.read(events, origin.named if origin else ()), part)
     own = named.own
     if trust_numbers:
         return Members(own.drop_columns("time"), named.earlier.drop_columns("time"))
-    origin = _origin_of(events)
     if origin and origin.dataset == db.dataset and origin.snapshot != snapshot_id:
         with suppress(InputError):
             own = Lookup(lambda: db, origin.snapshot).verified(own)

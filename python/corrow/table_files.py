@@ -1,9 +1,13 @@
 """Lookup tables in files, with a row for each key or each cell. They are read as a load reads its files."""
 
+import hashlib
 import math
+import os
 import re
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cache, lru_cache
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
@@ -26,9 +30,8 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
     if given := rest.keys() & {"values", "runs", "edges"}:
         raise InputError(f"{path}: the file gives the `{given.pop()}`, so leave that key out")
     by = [rest["by"]] if isinstance(rest.get("by"), str) else list(rest.get("by") or ())
-    file = _File(
-        path, ReadOptions.of((), decimal=decimal).decimal, [name, *by, *([column] if column else [])]
-    )
+    spelt = tuple(identifier(str(each)) for each in [name, *by, *([column] if column else [])])
+    file = _opened(os.fspath(path), _digest(path), ReadOptions.of((), decimal=decimal).decimal, spelt)
     try:
         return rest | _content(file, _Layout.of(file, name, by, column, event_columns))
     except InputError as error:
@@ -59,11 +62,26 @@ class _Chosen(ReadOptions):
         return [name for name in names if identifier(name) in self.wanted]
 
 
-class _File:
-    def __init__(self, path: Any, decimal: str | None, spelt: list[str]) -> None:
-        self._path, self._decimal, self._spelt = path, decimal, [*map(identifier, map(str, spelt))]
+def _digest(path: Any) -> bytes:
+    """Of its content. One that is no plain file, such as `FILE:TREE`, is never the same twice."""
+    try:
+        return hashlib.sha1(Path(path).read_bytes()).digest()
+    except OSError:
+        return os.urandom(20)
 
-    def names(self) -> list[str]:
+
+@lru_cache(maxsize=8)
+def _opened(path: str, _content: bytes, decimal: str | None, spelt: tuple[str, ...]) -> "_File":
+    """A script names the same file in every search, and reading it takes as long as one."""
+    return _File(path, decimal, spelt)
+
+
+class _File:
+    def __init__(self, path: str, decimal: str | None, spelt: Sequence[str]) -> None:
+        self._path, self._decimal, self._spelt = path, decimal, spelt
+        self.names, self.read = cache(self._names), cache(self._read)
+
+    def _names(self) -> list[str]:
         options = _Chosen([], "raw", None, (), self._decimal, spelt=self._spelt)
         try:
             open_events(self._path, options)
@@ -72,7 +90,7 @@ class _File:
                 raise
         return options.found
 
-    def read(self, names: Iterable[str]) -> tuple[pa.Table, dict[str, str]]:
+    def _read(self, *names: str) -> tuple[pa.Table, dict[str, str]]:
         """Those of the columns that can be read, and for each other one the cause."""
         wanted = set(names)
         unread: dict[str, str] = {}
@@ -94,7 +112,7 @@ class _File:
         return pa.table({}), unread
 
     def holds_integers(self, name: str) -> bool:
-        return any(map(pa.types.is_integer, self.read([name])[0].schema.types))
+        return any(map(pa.types.is_integer, self.read(name)[0].schema.types))
 
 
 @dataclass
@@ -162,7 +180,7 @@ def _content(file: _File, layout: _Layout) -> Json:
     keys = {each for own in layout.keys.values() for each in own}
     edges = {each for own in layout.bins.values() for each in own}
     names = [*sorted(keys), *sorted(edges), layout.values]
-    rows, unread = file.read(names)
+    rows, unread = file.read(*names)
     columns, causes = try_each(
         (name for name in names if name not in unread),
         lambda name: _numbers(rows[name], complete=name != layout.values, whole=name in keys),

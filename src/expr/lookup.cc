@@ -4,6 +4,14 @@
 #include <ranges>
 
 namespace corrow::expr {
+namespace {
+
+Expression between(const Expression& value, Wide first, Wide last) {
+  return Expression::all_of({Expression::of(Op::kLessEqual, {Expression::of(Number::of(first)), value}),
+                             Expression::of(Op::kLessEqual, {value, Expression::of(Number::of(last))})});
+}
+
+}  // namespace
 
 Lookup::Lookup(std::string its_name, std::vector<Keys> its_keys, std::vector<Edges> its_axes,
                std::vector<double> its_values, std::vector<bool> its_listed)
@@ -25,21 +33,36 @@ Expression look_up(std::shared_ptr<const Lookup> table, const std::vector<Expres
 }
 
 Expression lacks_keys(const Node& lookup, size_t sure) {
+  // Plain limits are settled from a sketch, where a look-up needs every event's exact values.
+  constexpr size_t kMostHoles = 64;
   const Lookup& table = *lookup.table;
   std::vector<Expression> place;
-  std::vector<Expression> beyond;  // These need no look-up, and the bounds of whole blocks can settle them.
-  bool has_holes = std::ranges::contains(table.listed, false);
+  std::vector<Expression> holes;
   size_t combinations = 1;
   for (const Keys& keys : table.keys) {
     const Expression key = place.emplace_back(lookup.operands[place.size()]);
     combinations *= keys.size();
     if (place.size() - 1 == sure) continue;
-    beyond.push_back(Expression::of(Op::kLess, {key, Expression::of(Number::of(Wide{keys.first.front()}))}));
-    beyond.push_back(Expression::of(Op::kLess, {Expression::of(Number::of(Wide{keys.last.back()})), key}));
-    for (size_t index = 1; index < keys.size(); ++index)
-      has_holes |= keys.first[index] - 1 > keys.last[index - 1];
+    holes.push_back(between(key, keys.first.front(), keys.last.back()).negated());
+    for (size_t index = 1; index < keys.size() && holes.size() <= kMostHoles; ++index)
+      if (keys.first[index] - 1 > keys.last[index - 1])
+        holes.push_back(between(key, keys.last[index - 1] + 1, keys.first[index] - 1));
   }
-  if (!has_holes) return Expression::any_of(beyond);
+  // Each hole runs as far along the first key as it can.
+  const size_t stride = combinations / table.keys.front().size();
+  for (size_t first = 0; first < table.listed.size() && holes.size() <= kMostHoles; ++first) {
+    if (table.listed[first] || (first >= stride && !table.listed[first - stride])) continue;
+    size_t last = first;
+    while (last + stride < combinations && !table.listed[last + stride]) last += stride;
+    std::vector<Expression> limits;
+    for (size_t key = place.size(), step = 1; key-- > 0; step *= table.keys[key].size()) {
+      const Keys& keys = table.keys[key];
+      limits.push_back(
+          between(place[key], keys.first[first / step % keys.size()], keys.last[last / step % keys.size()]));
+    }
+    holes.push_back(Expression::all_of(limits));
+  }
+  if (holes.size() <= kMostHoles) return Expression::any_of(holes);
   std::vector<double> marks(combinations, 1);
   for (const auto [index, is_listed] : std::views::enumerate(table.listed))
     marks[index] = is_listed ? 1 : NAN;

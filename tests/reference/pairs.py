@@ -46,6 +46,12 @@ def places_of(spec):
     return ["prompt", "delayed"] if "shifts" in spec else ["prompt"]
 
 
+def place_of(near):
+    """The member at whose time a near looks."""
+    anchors = {edge(text)[0].replace("member", near.get("around", "")) for text in near["window"]}
+    return "delayed" if anchors == {"delayed"} else "prompt"
+
+
 class Pairs:
     """One search's answer. `left` holds how many were left after each step, by the step's name."""
 
@@ -58,6 +64,9 @@ class Pairs:
         self.left = {"window": len(self)}
         for name, definition in spec.get("near", {}).items():
             self._add_near(name, definition)
+        for name, definition in spec.get("near", {}).items():
+            if definition.get("pick") == "all":
+                self._repeat_for_each(name, definition)
         self._keep(passes(spec.get("where"), self.scope()))
         self.left["where"] = len(self)
         for number, veto in enumerate(spec.get("vetoes", [])):
@@ -160,10 +169,7 @@ class Pairs:
         count = np.zeros(len(self), dtype=np.int64)
         picked = np.zeros(len(self), dtype=np.int64)
         sums = {column: np.zeros(len(self)) for column in definition.get("sums", {})}
-        anchors = {
-            edge(text)[0].replace("member", definition.get("around", "")) for text in definition["window"]
-        }
-        place = "delayed" if anchors == {"delayed"} else "prompt"
+        place = place_of(definition)
         for pairs, rows in self._hits(definition, place):
             seen = Rows(self.events, rows, self._members(pairs, place))
             hit, first, sizes = np.unique(pairs, return_index=True, return_counts=True)
@@ -183,3 +189,13 @@ class Pairs:
         scope = Rows(self.events, picked, self._members(slice(None), place))
         for column, text in definition.get("columns", {}).items():
             self.near[f"{name}_{column}"] = np.ma.array(evaluate(text, scope), mask=count == 0)
+
+    def _repeat_for_each(self, name, definition):
+        """Each pair comes once for each event that the near sees."""
+        place = place_of(definition)
+        hits = [np.zeros((2, 0), dtype=np.int64), *map(np.stack, self._hits(definition, place))]
+        pairs, rows = np.concatenate(hits, axis=1)
+        self._keep(pairs)
+        scope = Rows(self.events, rows, self._members(slice(None), place))
+        for column, text in ({"run": "run", "event": "event"} | definition.get("columns", {})).items():
+            self.near[f"{name}_{column}"] = np.ma.array(evaluate(text, scope), mask=np.zeros(len(rows), bool))

@@ -110,8 +110,10 @@ def test_a_key_in_reach_must_be_in_the_table_whatever_the_cuts(snapshot):
     for tables, missing in [
         (without((2, 1)), "run 2, module 1"),
         (without((1, 1), (2, 1), (3, 1)), "run ., module 1"),
+        (without((2, 0), (3, 0)), "run [23], module 0"),
         (without((3, 0), (3, 1)), "run 3"),
         ({"k": {"by": "channel", "values": {-1: 1, 7: 1, 900: 1}}}, "channel 8"),
+        ({"k": {"by": "channel", "values": dict.fromkeys([900, *range(-1, 400, 2)], 1)}}, "channel 8"),
         ({"k": {"by": "channel", "values": {"0-900": 1}}}, "channel -1"),
     ]:
         for cut in ["k > 0", "energy * k > 1000", "module == 0 and k > 0"]:
@@ -119,6 +121,13 @@ def test_a_key_in_reach_must_be_in_the_table_whatever_the_cuts(snapshot):
                 snapshot.count(prompt=cut, tables=tables)
             with pytest.raises(InputError, match=f"no value for {missing}"):
                 snapshot.sweep([{"prompt": cut}, {"prompt": cut + "1"}], tables=tables)
+    for channels in [[-1, 7, 8, 900], [8, 900, *range(-1, 400, 2)]]:
+        assert (
+            snapshot.count(
+                prompt="k > 0", tables={"k": {"by": "channel", "values": dict.fromkeys(channels, 1)}}
+            )
+            == 6
+        )
     pairs = {"tables": without((2, 1)), "runs": [1], "prompt": "k > 0"}
     assert snapshot.count(**pairs, window=[0, 5 * SECOND]) == 9
     assert snapshot.count(**pairs, window=[0, SECOND], delayed="k > 0") == 2

@@ -84,7 +84,9 @@ def read_table(path: Path) -> pa.Table:
 
 def _near_columns(origin: Origin) -> dict[str, str]:
     """Those that are null where no event is picked, each with its near."""
-    nears = origin.search.get("near") or {}
+    nears = {
+        name: near for name, near in (origin.search.get("near") or {}).items() if name not in origin.named
+    }
     return {f"{name}_{key}": name for name, near in nears.items() for key in near.get("columns") or ()}
 
 

@@ -192,6 +192,8 @@ Verdicts passes_near_where(Pass& pass, const Anchors& pairs, std::span<const uin
       estimate_near(plan.near[near], looks[near], counts[near], at, among[at],
                     std::span(columns).subspan(plan.near[near].first_column));
     verdicts[at] = verdict_of(members.estimate(*plan.near_where, among[at], among[at], columns));
+    // A pair then stands for rows that only the exact engine can count.
+    if (pass.exact().search().every_third) verdicts[at] = std::min(verdicts[at], kMaybe);
   }
   return verdicts;
 }

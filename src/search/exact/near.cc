@@ -66,7 +66,7 @@ class NearFinder {
     auto scan_began = Clock::now();
     for_each_chunk(pairs_, look, [&](const Events& events, const Spans& spans) {
       Chunk chunk{events, spans, sign, {pairs_, events}};
-      if (sign > 0 && !outputs_.empty()) chunk.best.resize(pairs_.size());
+      if (sign > 0 && !outputs_.empty() && near_.pick != Pick::kAll) chunk.best.resize(pairs_.size());
       const uint64_t depth = look.condition.program ? 0 : spans.total(pairs_.size()) / events.size();
       if (depth >= kSpansForRunningSums) note_shared(events, scan_began);
       chunk.to_count = look.condition.program.has_value();

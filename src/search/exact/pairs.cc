@@ -7,6 +7,7 @@
 #include "search/exact/open_pairs.h"
 #include "search/exact/prompt_rows.h"
 #include "search/exact/shifted_pairs.h"
+#include "search/exact/third_events.h"
 #include "search/exact/vetoes.h"
 #include "search/exact/window.h"
 #include "search/spec/shifts.h"
@@ -39,12 +40,14 @@ constexpr uint64_t kFirstCrowdRows = 1 << 12;
 // The cursor only moves forward, and the page holds exactly the pairs that it has passed.
 class PairFinder {
  public:
-  PairFinder(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output)
+  PairFinder(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output,
+             ThirdEvents* thirds)
       : slice_(slice),
         limits_(limits),
         reader_(reader),
         plan_(reader.plan()),
         output_(output),
+        thirds_(thirds),
         segment_(reader.segment_at(slice.from.prompt)),
         pass_(reader.coarse(segment_)),
         cursor_(slice.from) {
@@ -281,6 +284,7 @@ class PairFinder {
     shared_before_ = reader_.shared_work;
     if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page_);
     if (found.pairs.size() == 0) return;
+    if (thirds_ != nullptr) return thirds_->add(std::move(found), page_);
     if (plan_.request.stands_for_several) return output_.add_unvetoed(found, page_);
     if (plan_.near_where) {
       found.pairs.near = near_columns(found.pairs, plan_);
@@ -299,6 +303,7 @@ class PairFinder {
   Reader& reader_;
   const Plan& plan_;
   const Output& output_;
+  ThirdEvents* const thirds_;
   const Timeline::Segment& segment_;
   coarse::Pass* const pass_;
   std::optional<coarse::Join> join_;
@@ -317,7 +322,9 @@ class PairFinder {
 }  // namespace
 
 Page find_pairs(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output) {
-  return PairFinder(slice, limits, reader, output).run();
+  if (!reader.plan().search().every_third) return PairFinder(slice, limits, reader, output, nullptr).run();
+  ThirdEvents thirds(slice, limits, reader, output);
+  return thirds.finish(PairFinder(thirds.pairs(), limits, reader, output, &thirds).run());
 }
 
 }  // namespace corrow

@@ -61,6 +61,10 @@ class Planner {
     for (const ClassSpec& spec : search.classes) add_class(spec);
     for (const LookSpec& spec : search.vetoes) add_veto(spec);
     for (const NearSpec& spec : search.near) add_near(spec);
+    if (search.every_third)
+      for (const std::string_view name : kThirdEventColumns)
+        plan_.near_schema.push_back({std::format("{}_{}", search.near[*search.every_third].look.name, name),
+                                     plan_.schema()[index_of(plan_.schema(), name)].type});
     add_where();
     if (plan_.request.output == SearchOutput::kLiveTime) plan_.sample_role = add_role("sample", {});
     plan_.veto_yields = std::vector<VetoYield>(plan_.vetoes.size());
@@ -215,7 +219,8 @@ class Planner {
 
   void add_near(const NearSpec& spec) {
     size_t role = add_role(spec.look.name, spec.look.events);
-    NearPlan near{.looks = looks_of(spec.look, role), .pick = spec.pick};
+    NearPlan near{
+        .looks = looks_of(spec.look, role), .pick = spec.pick, .first_column = plan_.near_schema.size()};
     if (spec.closeness) {
       note_columns(role, *spec.closeness, Subject::kEvent);
       near.closeness = plan_.compile(*spec.closeness);

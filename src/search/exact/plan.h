@@ -67,6 +67,7 @@ struct NearPlan {
   std::vector<expr::Program> outputs;
   std::vector<expr::Program> sums;
   expr::Subject place = expr::Subject::kPrompt;
+  size_t first_column = 0;  // In Plan::near_schema.
 };
 
 // The events of `role` are those whose keys `table` lacks. None may lie within `reach` of a prompt in scope.
@@ -121,7 +122,7 @@ struct Plan {
   std::vector<VetoPlan> vetoes;
   std::vector<NearPlan> near;
   std::vector<KeyCheck> key_checks;
-  Schema near_schema;  // For each near, its count, its outputs and its sums.
+  Schema near_schema;  // For each near, its count, its outputs and its sums. Last, any kThirdEventColumns.
 
   std::vector<Offsets> stretches;              // The window; with shifts, Shifts::stretches().
   std::optional<expr::Program> shifted_where;  // The part of `where` that needs the shift and no near output.

@@ -1,5 +1,7 @@
 #include "search/spec/look_sides.h"
 
+#include <format>
+
 namespace corrow {
 
 std::vector<LookSpec> sides_of(const LookSpec& look) {
@@ -18,6 +20,25 @@ std::vector<LookSpec> sides_of(const LookSpec& look) {
   first.from = second.from;
   first.where = expr::Expression::all_of({first.where, second.where});
   return {std::move(first)};
+}
+
+LookSpec as_one_side(const LookSpec& look) {
+  const std::vector<LookSpec> sides = sides_of(look);
+  if (sides.size() == 1) return sides.front();
+  std::vector<expr::Expression> seen;
+  for (const auto& [side, member] : {std::pair(sides[0], "prompt"), std::pair(sides[1], "delayed")}) {
+    const std::string window =
+        std::format("{} ns <= dt({}) <= {} ns", -side.to.offset, member, -side.from.offset);
+    const expr::Expression within =
+        side.from.offset > side.to.offset
+            ? expr::Expression::any_of({})
+            : expr::parse_cut({"window", window}, {.context = expr::Context::kVeto});
+    seen.push_back(expr::Expression::all_of({within, side.where}));
+  }
+  LookSpec both = sides[0];
+  both.to = sides[1].to;
+  both.where = expr::Expression::any_of(seen);
+  return both;
 }
 
 }  // namespace corrow

@@ -10,6 +10,7 @@
 #include "search/live_time/table_cuts.h"
 #include "search/live_time/vetoes.h"
 #include "search/spec/bins.h"
+#include "search/spec/look_sides.h"
 #include "search/spec/names.h"
 #include "search/spec/scope.h"
 #include "search/spec/shifts.h"
@@ -90,6 +91,11 @@ expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request) {
 
 // Rewrites a search as it was read into the one that is planned.
 void complete(SearchSpec& search, SearchOutput output) {
+  if (search.every_third) {  // A pair without a third event has no row.
+    const std::string count = search.near[*search.every_third].look.name + "_count";
+    const expr::Scope scope{.context = Context::kPair, .near_outputs = {{count, expr::kPlain}}};
+    search.where = expr::Expression::all_of({search.where, expr::parse_cut({"near", count + " > 0"}, scope)});
+  }
   name_steps_apart(search);
   if (search.shifts) search.vetoes = in_both_places(search.vetoes);
   if (output != SearchOutput::kLiveTime) return;
@@ -285,7 +291,7 @@ class SearchReader {
     entry.allow({"events", "window", "around", "where", "pick", "by", "columns", "sums"});
     NearSpec near{read_look(name, entry)};
     if (entry["pick"].given())
-      near.pick = static_cast<NearSpec::Pick>(entry["pick"].choice({"first", "last", "closest"}));
+      near.pick = static_cast<NearSpec::Pick>(entry["pick"].choice({"first", "last", "closest", "all"}));
     if (const SpecEntry by = entry["by"]; near.pick == NearSpec::Pick::kClosest) {
       const expr::Text usual{by.place(),
                              entry["around"].json() == "delayed" ? "distance(delayed)" : "distance(prompt)"};
@@ -294,9 +300,22 @@ class SearchReader {
       by.refuse(R"(this needs pick = "closest".)");
     }
     add_near_output(name + "_count", expr::kPlain, entry);
+    if (near.pick == NearSpec::Pick::kAll) pick_all(near.look, entry);
     near.outputs = read_near_values(name, entry["columns"]);
     near.sums = read_near_values(name, entry["sums"]);
     spec_.near.push_back(std::move(near));
+  }
+
+  void pick_all(LookSpec& look, const SpecEntry& entry) {
+    if (spec_.every_third)
+      entry["pick"].refuse(std::format(R"(only one near can pick "all", and {} does.)",
+                                       quote(spec_.near[*spec_.every_third].look.name)));
+    spec_.every_third = spec_.near.size();
+    look = as_one_side(look);
+    for (const char* column : {"run", "event"})
+      add_near_output(std::format("{}_{}", look.name, column), expr::kPlain, entry);
+    if (const SpecEntry own = entry["columns"]["address"]; own.given())
+      own.refuse("the result has the event's address by this name. Choose another.");
   }
 
   std::vector<NamedValue> read_near_values(const std::string& near, const SpecEntry& entry) {
@@ -357,6 +376,10 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   }
   request.search = reader.spec();
   search["scope_of"].require_level(request.level, kLevel5);
+  for (const auto& [name, table] : search["tables"].members(SIZE_MAX))
+    table["keys"].require_level(request.level, kLevel5);
+  if (const std::optional<size_t> near = request.search.every_third)
+    search["near"][request.search.near[*near].look.name]["pick"].require_level(request.level, kLevel5);
   read_scope(search, request.search);
   complete(request.search, request.output);
   return request;

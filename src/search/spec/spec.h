@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -69,7 +70,7 @@ struct NamedValue {
 
 // Its values are on kEvent, kPrompt and kDelayed, and are named in full, as "mu_gap".
 struct NearSpec {
-  enum class Pick : uint8_t { kFirst, kLast, kClosest };
+  enum class Pick : uint8_t { kFirst, kLast, kClosest, kAll };
 
   LookSpec look;  // The count is called `look.name + "_count"`.
   Pick pick = Pick::kLast;
@@ -77,6 +78,9 @@ struct NearSpec {
   std::vector<NamedValue> outputs;            // Of the event picked.
   std::vector<NamedValue> sums;               // Over all the events.
 };
+
+// What a near that picks all gives of each event, after its name and `_`.
+inline constexpr std::array<std::string_view, 3> kThirdEventColumns = {"run", "event", "address"};
 
 struct RunRange {
   uint32_t first = 0;
@@ -113,6 +117,8 @@ struct SearchSpec {
   std::vector<ClassSpec> classes;  // Those with `with`, each after all that it uses.
   std::vector<LookSpec> vetoes;
   std::vector<NearSpec> near;
+  // The near that picks all. Its look has no `around`, and once completed, `where` asks for its count.
+  std::optional<size_t> every_third;
   std::shared_ptr<const Shifts> shifts;  // Given these, `vetoes` has each twice: once for each place.
   // Only in a search that stands for several: for each veto, one that sees no more than any of theirs.
   std::vector<LookSpec> sure_vetoes;

@@ -201,6 +201,7 @@ class SweepReader {
 
   static bool fits(const Variant& variant, const Family& family) {
     const SearchSpec &search = variant.search, &first = family.variants.front();
+    if (search.every_third) return false;
     if (!std::ranges::equal(search.vetoes, first.vetoes, look_alike) || !have_same_classes(search, first))
       return false;
     if (family.request.output == SearchOutput::kLiveTime)

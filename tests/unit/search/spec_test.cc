@@ -126,6 +126,14 @@ void list_parts(Json& json, std::vector<Json*>& parts) {
   }
 }
 
+TEST(Spec, WhatAnEarlierReleaseLacksWaitsForTheUpgrade) {
+  for (const char* search : {R"({"near": {"n": {"window": [-5, 0], "pick": "all"}}})",
+                             R"({"tables": {"k": {"by": "module", "keys": [0, 3], "values": [1]}}})"}) {
+    EXPECT_THAT(refusal({{"search", Json::parse(search)}, {kLevelKey, 4}}), HasSubstr("finalised"));
+    EXPECT_EQ(refusal({{"search", Json::parse(search)}, {kLevelKey, 5}}), "(accepted)");
+  }
+}
+
 TEST(Spec, ADamagedRequestIsReadOrRefused) {
   const Json whole = {{"search", kFull},
                       {"output", "histogram"},

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "search/exact/vetoes.h"
+#include "search/outputs/output.h"
+
+namespace corrow {
+
+// For a plan with a near that picks all: makes a row of each pair with each event that the near sees.
+//
+// One pair may have more rows than a page holds. So in a search for rows, Cursor::delayed has two halves: how
+// many rows after its prompt the delayed event lies, and how many third events of those two are passed.
+class ThirdEvents {
+ public:
+  // The arguments outlive this.
+  ThirdEvents(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output);
+
+  // The slice in which to look for pairs.
+  const Slice& pairs() const { return pairs_; }
+  // Takes the next of them through the nears, `where` and the vetoes, and gives the output their rows.
+  void add(Candidates found, Page& page);
+  // `page` is what the search for pairs made. It ends where the rows do.
+  Page finish(Page page) const;
+
+ private:
+  struct Position {
+    Cursor pair;
+    uint64_t thirds = 0;  // Those passed. With shifts, they are counted through all of the pair's.
+  };
+
+  // The rows of `pairs`, but for the first `skipped`. Only a single pair's go out before all are found.
+  void expand(const Tuples& pairs, uint64_t skipped, Page& page);
+  // Whether anything uses this near column. The others are left unfilled.
+  bool is_read(const std::string& column) const;
+  Table near_columns_of(const Tuples& anchors, const Events& events, const Matches& matches,
+                        const Table& of_pairs) const;
+  void deliver(const Tuples& pairs, const Indices& anchors, Table near, Page& page);
+  // Whether the page ends at `next_`.
+  bool stops(const Page& page);
+
+  const PageLimits& limits_;
+  Reader& reader_;
+  const Plan& plan_;
+  const NearPlan& near_;
+  const Output& output_;
+  const bool gives_rows_;
+  Position from_;
+  Slice pairs_;
+  Position next_;
+  bool stopped_ = false;
+};
+
+}  // namespace corrow
