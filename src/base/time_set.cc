@@ -1,7 +1,6 @@
 #include "base/time_set.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace corrow {
 
@@ -15,9 +14,16 @@ void extend(TimeSet& times, Interval interval) {
 
 TimeSet united(std::vector<Interval> intervals) {
   if (!std::ranges::is_sorted(intervals, {}, &Interval::start)) std::ranges::sort(intervals);
-  TimeSet times;
-  for (const Interval& interval : intervals) extend(times, interval);
-  return times;
+  size_t kept = 0;
+  for (const Interval interval : intervals) {
+    if (interval.start >= interval.end) continue;
+    if (kept > 0 && interval.start <= intervals[kept - 1].end)
+      intervals[kept - 1].end = std::max(intervals[kept - 1].end, interval.end);
+    else
+      intervals[kept++] = interval;
+  }
+  intervals.resize(kept);
+  return intervals;
 }
 
 TimeSet common_times(std::span<const Interval> left, std::span<const Interval> right) {
@@ -33,13 +39,19 @@ TimeSet common_times(std::span<const Interval> left, std::span<const Interval> r
 
 TimeSet times_without(std::span<const Interval> times, std::span<const Interval> removed) {
   TimeSet kept;
-  Nanos start = std::numeric_limits<Nanos>::min();
-  for (const Interval& interval : removed) {
-    extend(kept, {start, interval.start});
-    start = interval.end;
+  kept.reserve(times.size() + removed.size());
+  auto next = removed.begin();
+  for (auto [start, end] : times) {
+    if (next != removed.end() && next->end <= start)
+      next = std::ranges::upper_bound(next, removed.end(), start, {}, &Interval::end);
+    for (; next != removed.end() && next->start < end; ++next) {
+      if (start < next->start) kept.emplace_back(start, next->start);
+      start = next->end;
+      if (start > end) break;
+    }
+    extend(kept, {start, end});
   }
-  extend(kept, {start, std::numeric_limits<Nanos>::max()});
-  return common_times(times, kept);
+  return kept;
 }
 
 bool holds(std::span<const Interval> times, Nanos time) {

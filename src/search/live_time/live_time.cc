@@ -10,6 +10,8 @@
 #include <ranges>
 
 #include "search/exact/prompt_rows.h"
+#include "search/live_time/dead_time.h"
+#include "search/live_time/exposure.h"
 #include "search/live_time/live_cells.h"
 #include "search/live_time/place_check.h"
 #include "search/live_time/probe_times.h"
@@ -21,7 +23,6 @@
 #include "search/live_time/vetoes.h"
 #include "search/outputs/output.h"
 #include "search/spec/reach.h"
-#include "search/spec/shifts.h"
 #include "search/sweep/varied_vetoes.h"
 
 namespace corrow {
@@ -50,6 +51,8 @@ struct Trial {
   Nanos dt;
   uint64_t first_key;
   TimeSet delayed_times;  // At which a probe could pass in the delayed event's place, vetoes aside.
+  size_t at_prompt = 0;   // Its questions to the DeadTime, in each place.
+  size_t at_delayed = 0;
 
   uint64_t key(const Cell& cell, Sum sum) const { return first_key + cell.index * kSums + sum; }
 };
@@ -71,6 +74,11 @@ TimeSet moved(TimeSet times, Nanos by) {
   return times;
 }
 
+TimeSet live_in(const TimeSet& times, const TimeSet& dead) {
+  if (times.empty()) return {};
+  return times_without(times, reaching(dead, times.front().start, times.back().end - 1));
+}
+
 // Sums the time in which probes are live in both their places, given when they are in the delayed event's.
 class BothPlaces {
  public:
@@ -79,7 +87,13 @@ class BothPlaces {
   }
 
   Nanos total(const TimeSet& prompts) const {
-    return exposure_ ? exposure_->of(prompts) : total_time(common_times(prompts, delayed_));
+    if (prompts.empty()) return 0;
+    if (exposure_) return exposure_->of(prompts);
+    Nanos sum = 0;
+    for (const auto& [start, end] : reaching(delayed_, prompts.front().start, prompts.back().end - 1))
+      for (const Interval& own : reaching(prompts, start, end - 1))
+        sum += std::min(own.end, end) - std::max(own.start, start);
+    return sum;
   }
   bool allow(Nanos prompt, Nanos shift) const { return holds(delayed_, shifted(prompt, shift)); }
 
@@ -108,17 +122,25 @@ class LiveTime : public Output {
     plan_trials();
     if (checks_) plan_checks();
     bool needs_position = false;
+    std::map<Subject, std::vector<const Look*>> exact;  // By place.
     for (const auto& [veto, varied] : std::views::zip(plan.vetoes, varied_)) {
       std::vector<expr::Program> conditions;
       for (size_t side = 0; const Look& look : veto.looks) {
         const VariedLook* own = varied.empty() ? nullptr : &varied[side++];
-        (depends_on_pair(look) ? probed_ : exact_).push_back({&look, veto.place, own});
+        if (depends_on_pair(look))
+          probed_.push_back({&look, veto.place, own});
+        else
+          exact[veto.place].push_back(&look);
         if (look.condition.program) conditions.push_back(*look.condition.program);
         if (own) conditions.append_range(own->ladders.programs());
         check(!own || depends_on_pair(look), "variants differ only in vetoes that are probed");
       }
       for (const expr::Program& condition : conditions) require_probes_suffice(veto.name, condition);
       needs_position |= std::ranges::any_of(conditions, reads_position);
+    }
+    for (Trial& trial : trials_) {
+      trial.at_prompt = dead_time_.ask(plan, exact[Subject::kPrompt], trial.dt);
+      trial.at_delayed = dead_time_.ask(plan, exact[Subject::kDelayed], trial.dt);
     }
     std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
     if (!needs_position) return;
@@ -308,18 +330,26 @@ class LiveTime : public Output {
     const Interval sample{kAllTime.start, sample_end_};
     if (place_check_) place_check_->count(common_times({&sample, 1}, times), reader, page);
     if (!needs_events()) return;
-    for (const Trial& trial : trials_) measure(trial, owned, times, reader, page);
+    const TimeSet reached = reached_from(times);
+    std::vector<Interval> all = times;
+    for (const Trial& trial : trials_)
+      if (shifts_) all.append_range(common_times(reached, trial.delayed_times));
+    const std::vector<TimeSet> dead = dead_time_.answers(reader, united(std::move(all)));
+    for (const Trial& trial : trials_) measure(trial, owned, times, reached, dead, reader, page);
   }
 
-  void measure(const Trial& trial, Interval owned, const TimeSet& times, Reader& reader, Page& page) const {
+  // `reached` holds `times` under every shift, and `dead` has the answers for both.
+  void measure(const Trial& trial, Interval owned, const TimeSet& times, const TimeSet& reached,
+               std::span<const TimeSet> dead, Reader& reader, Page& page) const {
     const std::span<const Cell> cells = cells_.within(owned);
-    const TimeSet live = unvetoed(trial, times, Subject::kPrompt, reader);
-    const BothPlaces places(shifts_, unvetoed(trial, common_times(reached_from(times), trial.delayed_times),
-                                              Subject::kDelayed, reader));
+    const TimeSet heard = unsilent(times, 0, reader);
+    const BothPlaces places(shifts_,
+                            live_in(unsilent(common_times(reached, trial.delayed_times), trial.dt, reader),
+                                    dead[trial.at_delayed]));
 
     std::vector<Placed> placed;
     for (const Cell& cell : cells) {
-      const TimeSet own = common_times(cell.times, live);
+      const TimeSet own = live_in(common_times(cell.times, heard), dead[trial.at_prompt]);
       page.count(trial.key(cell, kExactlyLive), places.total(own));
       if (!is_probed(trial)) continue;
       const size_t before = placed.size();
@@ -342,16 +372,11 @@ class LiveTime : public Output {
     return reached;
   }
 
-  TimeSet unvetoed(const Trial& trial, const TimeSet& times, Subject place, Reader& reader) const {
-    TimeSet live = times;
-    for (const PlacedLook& each : exact_)
-      if (each.place == place && !live.empty())
-        live = times_without(live, vetoed_times(reader, *each.look, trial.dt, times));
-    if (const std::optional<Nanos> longest = plan_.request.probes.max_silence) {
-      const Nanos later = place == Subject::kDelayed ? trial.dt : 0;
-      live = times_without(live, moved(silences_over(reader, *longest, moved(times, later)), -later));
-    }
-    return live;
+  // Those of `times` for which the moment so much `later` lies in no silence.
+  TimeSet unsilent(const TimeSet& times, Nanos later, Reader& reader) const {
+    const std::optional<Nanos> longest = plan_.request.probes.max_silence;
+    if (!longest) return times;
+    return times_without(times, moved(silences_over(reader, *longest, moved(times, later)), -later));
   }
 
   // The cell's time is cut into equal parts, with a probe somewhere in each. These are the ones in `owned`.
@@ -427,7 +452,7 @@ class LiveTime : public Output {
   std::vector<Trial> trials_;  // For the least `dt`, and for the greatest if that is another.
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
   std::optional<RunCheck> run_check_;
-  std::vector<PlacedLook> exact_;
+  DeadTime dead_time_;
   std::vector<PlacedLook> probed_;
   std::optional<ProbeVolume> volume_;
   std::optional<PlaceCheck> place_check_;

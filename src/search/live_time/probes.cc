@@ -19,13 +19,12 @@ std::span<const Input> inputs_of(const Look& look) {
 
 Nanos member_offset(Nanos dt, Subject member) { return member == Subject::kDelayed ? dt : 0; }
 
-// The look's window, measured from a probe's prompt.
-Offsets offsets_of(Nanos dt, const Look& look) {
+}  // namespace
+
+Offsets window_from_prompt(const Look& look, Nanos dt) {
   return {look.from.offset + member_offset(dt, look.from.anchor),
           look.to.offset + member_offset(dt, look.to.anchor)};
 }
-
-}  // namespace
 
 bool depends_on_pair(const Look& look) {
   return std::ranges::any_of(inputs_of(look),
@@ -52,28 +51,9 @@ void require_probes_suffice(std::string_view veto, const expr::Program& conditio
            veto, input.name);
 }
 
-TimeSet vetoed_times(Reader& reader, const Look& look, Nanos dt, const TimeSet& times) {
-  Offsets window = offsets_of(dt, look);
-  if (window.low > window.high) return {};
-  std::vector<Interval> reached;
-  for (const Interval& each : times)
-    reached.push_back({shifted(each.start, window.low), shifted(each.end, window.high)});
-
-  TimeSet vetoed;
-  for (Scan scan(reader, look.role, united(std::move(reached))); !scan.done();) {
-    Reader::Scope scope(reader);
-    Tuples events(Subject::kEvent, scan.next(kWindowChunk));
-    if (look.condition.program) events = events.take(events.select(*look.condition.program));
-    if (events.size() == 0) continue;
-    for (Nanos time : events[Subject::kEvent].times())
-      extend(vetoed, {shifted(time, -window.high), shifted(time, 1 - window.low)});
-  }
-  return vetoed;
-}
-
 void Probes::for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
                             const std::function<void(const Events&, const Matches&)>& visit) {
-  Offsets window = offsets_of(dt_, look);
+  Offsets window = window_from_prompt(look, dt_);
   Windows windows;
   for (Nanos time : times_) {
     windows.start.push_back(shifted(time, window.low));

@@ -19,8 +19,8 @@ bool ignores_dt(const Look& look);
 // energy.
 void require_probes_suffice(std::string_view veto, const expr::Program& condition);
 
-// The prompt times in `times`, and perhaps others, at which `look` matches. It doesn't depend on the pair.
-TimeSet vetoed_times(Reader& reader, const Look& look, Nanos dt, const TimeSet& times);
+// The look's window, measured from a probe's prompt.
+Offsets window_from_prompt(const Look& look, Nanos dt);
 
 // Some probes, in one of their places.
 class Probes {

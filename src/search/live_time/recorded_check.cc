@@ -1,6 +1,6 @@
 #include "search/live_time/recorded_check.h"
 
-#include "search/spec/shifts.h"
+#include "search/live_time/exposure.h"
 
 namespace corrow {
 namespace {

@@ -62,6 +62,9 @@ Shifts::Shifts(const SpecEntry& entry)
     : all_(entry.json().is_object() ? read_steps(entry) : read_list(entry)) {
   sums_.push_back(0);
   for (Nanos shift : all_) sums_.push_back(sums_.back() + shift);
+  const Nanos step = all_.size() > 1 ? all_[1] - all_[0] : 1;
+  auto is_uneven = [&](Nanos shift, Nanos next) { return next - shift != step; };
+  if (std::ranges::adjacent_find(all_, is_uneven) == all_.end()) step_ = step;
   if (all_.size() > 1)
     per_nanosecond_ = static_cast<double>(all_.size() - 1) / static_cast<double>(all_.back() - all_.front());
 }
@@ -94,57 +97,14 @@ std::vector<Offsets> Shifts::stretches(Offsets window) const {
 }
 
 Json Shifts::to_json() const {
-  const Nanos step = all_.size() > 1 ? all_[1] - all_[0] : 1;
-  auto is_uneven = [&](Nanos shift, Nanos next) { return next - shift != step; };
-  if (std::ranges::adjacent_find(all_, is_uneven) != all_.end()) return all_;
-  return {{"from", all_.front()}, {"step", step}, {"count", all_.size()}};
+  if (!step_) return all_;
+  return {{"from", all_.front()}, {"step", *step_}, {"count", all_.size()}};
 }
 
 void condense_shifts(Json& request) {
   const auto search = request.find("search");
   if (search == request.end() || !search->contains("shifts")) return;
   if (Json& shifts = (*search)["shifts"]; !shifts.is_null()) shifts = Shifts({shifts, "shifts"}).to_json();
-}
-
-Exposure::Exposure(const Shifts& shifts, const TimeSet& later) : shifts_(shifts) {
-  uint64_t total = 0;
-  for (const auto& [start, end] : later) {
-    edges_.insert(edges_.end(), {start, end});
-    totals_.push_back(total);
-    totals_.push_back(total += time_between(start, end));
-  }
-}
-
-Nanos Exposure::of(const TimeSet& times) const {
-  if (times.empty()) return 0;
-  const Nanos least = shifts_.all().front();
-  size_t passed = std::ranges::upper_bound(edges_, shifted(times.front().start, least)) - edges_.begin();
-  auto up_to = [&](Nanos time) {
-    while (passed < edges_.size() && edges_[passed] <= shifted(time, least)) ++passed;
-    return before(time, passed);
-  };
-  uint64_t sum = 0;
-  for (const auto& [start, end] : times) {
-    sum -= up_to(start);
-    sum += up_to(end);
-  }
-  return static_cast<Nanos>(sum);
-}
-
-// The time of `later` before `time` plus a shift, summed over the shifts. Between two edges that is linear in
-// the shift, so all the shifts there are taken at once.
-uint64_t Exposure::before(Nanos time, size_t edges_passed) const {
-  const std::vector<Nanos>& all = shifts_.all();
-  uint64_t sum = 0;
-  for (size_t first = 0, edge = edges_passed; first < all.size(); ++edge) {
-    if (const Nanos reached = shifted(time, all[first]); edge < edges_.size() && edges_[edge] <= reached)
-      edge = std::ranges::upper_bound(edges_.begin() + edge, edges_.end(), reached) - edges_.begin();
-    const size_t end = edge < edges_.size() ? shifts_.first_from(shifted(edges_[edge], -time)) : all.size();
-    if (edge > 0) sum += (end - first) * totals_[edge - 1];
-    if (edge % 2 == 1) sum += shifts_.sum(first, end) + (end - first) * time_between(edges_[edge - 1], time);
-    first = end;
-  }
-  return sum;
 }
 
 std::vector<LookSpec> in_both_places(const std::vector<LookSpec>& vetoes) {

@@ -15,6 +15,8 @@ class Shifts {
 
   // Ascending and distinct; at least one, and none is negative.
   const std::vector<Nanos>& all() const { return all_; }
+  // The time from each to the next, if that is always the same.
+  std::optional<Nanos> step() const { return step_; }
   // The index of the first that is not below `time`.
   size_t first_from(Nanos time) const;
   // The most that lie within `length` of each other.
@@ -29,26 +31,12 @@ class Shifts {
  private:
   std::vector<Nanos> all_;
   std::vector<uint64_t> sums_;
+  std::optional<Nanos> step_;
   double per_nanosecond_ = 0;
 };
 
 // Puts a request's shifts in that form, for the many nodes that will read it. Throws kInput.
 void condense_shifts(Json& request);
-
-// How much of some times lies in `later` once it is shifted, summed over the shifts.
-class Exposure {
- public:
-  Exposure(const Shifts& shifts, const TimeSet& later);
-
-  Nanos of(const TimeSet& times) const;
-
- private:
-  uint64_t before(Nanos time, size_t edges_passed) const;
-
-  const Shifts& shifts_;
-  std::vector<Nanos> edges_;      // Of `later`: starts and ends in turn.
-  std::vector<uint64_t> totals_;  // Its time before each of them.
-};
 
 // Each veto twice: in the prompt's place, and then in the delayed event's.
 std::vector<LookSpec> in_both_places(const std::vector<LookSpec>& vetoes);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "search/live_time/exposure.h"
 #include "snapshot.h"
 
 namespace corrow {
@@ -55,6 +56,35 @@ TEST(LiveTime, IsExactForWholeDetectorVetoesHoweverRowsAreSplit) {
     for (uint64_t slice_rows : {0, 1, 5})
       EXPECT_EQ(snapshot.search(request, {.hurried = true, .slice_rows = slice_rows}).report["live_time"],
                 expected);
+  }
+}
+
+TEST(LiveTime, ExposureIsTheSumOverEachShift) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 300; ++round) {
+    auto below = [&](Nanos limit) { return static_cast<Nanos>(random() % limit); };
+    // Times on a coarse grid tie in their phase.
+    const Nanos tick = round % 3 == 0 ? 1000 : 1, scale = Nanos{2} << below(24);
+    const Nanos origin = round % 2 ? 1'700'000'000'000'000'000 : -50 * scale * tick;
+    auto draw = [&](Nanos count) {
+      TimeSet times;
+      for (Nanos end = origin + below(100 * scale) * tick; count-- > 0;) {
+        const Nanos start = end + (1 + below(scale)) * tick;
+        times.push_back({start, end = start + (1 + below(scale)) * tick});
+      }
+      return times;
+    };
+    const TimeSet prompts = draw(below(300)), later = draw(below(600));
+    const Json steps{
+        {"from", below(20 * scale)}, {"step", (1 + below(2 * scale)) * tick}, {"count", 1 + below(300)}};
+    const Shifts shifts({steps, "shifts"});
+    Nanos expected = 0;
+    for (Nanos shift : shifts.all()) {
+      TimeSet moved = prompts;
+      for (Interval& each : moved) each = {each.start + shift, each.end + shift};
+      expected += total_time(common_times(moved, later));
+    }
+    ASSERT_EQ(Exposure(shifts, later).of(prompts), expected) << steps;
   }
 }
 
