@@ -141,7 +141,8 @@ def ask(workload, rng, snapshot, spec):
         case 6 if "vetoes" in spec and all("delayed" not in str(veto) for veto in spec["vetoes"]):
             with workload.record.call("live_time_both_ways", **request) as answer:
                 for name, skims in [("listed", True), ("plain", False)]:
-                    options = {"skims": skims, "probes": 2000, "volume": "r < 17 m"}
+                    options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt"}
+                    options["dt"] = spec.get("window", [0])[0]
                     answer[name] = snapshot.live_time(**spec, **options).to_pylist()
         case _:
             long_scopes.ask(workload, rng, snapshot, spec, request, ["count", "histogram"], AXIS)
