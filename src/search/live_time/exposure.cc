@@ -164,7 +164,10 @@ uint64_t Exposure::before(Nanos time, size_t edges_passed) const {
   for (size_t first = 0, edge = edges_passed; first < all.size(); ++edge) {
     if (const Nanos reached = shifted(time, all[first]); edge < edges_.size() && edges_[edge] <= reached)
       edge = std::ranges::upper_bound(edges_.begin() + edge, edges_.end(), reached) - edges_.begin();
-    const size_t end = edge < edges_.size() ? shifts_.first_from(shifted(edges_[edge], -time)) : all.size();
+    const size_t end =
+        edge < edges_.size()
+            ? shifts_.first_from(std::min<uint64_t>(time_between(time, edges_[edge]), kMaxOffset + 1))
+            : all.size();
     if (edge > 0) sum += (end - first) * totals_[edge - 1];
     if (edge % 2 == 1) sum += shifts_.sum(first, end) + (end - first) * time_between(edges_[edge - 1], time);
     first = end;
