@@ -20,24 +20,23 @@ Message = tuple[pa.RecordBatch, Json]
 
 _MISSED_SIGN_OF_LIFE_SECONDS = 0.75  # A gateway sends a batch every 0.25 s.
 _PART_BYTES = 32 << 20
-# A stream that has brought this much is left, and the rest cut into parts. What it had prepared is lost.
+# A stream is left, and the rest cut into parts, if this much is to come. What it had prepared is lost.
 _LONG_STREAM_BYTES = 2 * _PART_BYTES
-# Any slower, and it is the link or the reader that sets the pace.
-_PARTS_FROM_BYTES_A_SECOND = 100e6
+# Each stream must keep this pace. So a slow link or reader gets few, and slow gateways get many.
+_STREAM_BYTES_A_SECOND = 10e6
 
 
 def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None]:
     """Yields each batch with its metadata, in order. The last has the report. Closing it cancels all."""
-    request, place, started = dict(request), _Place(), time.monotonic()
+    request, place = dict(request), _Place()
     with closing(_stream(gateways, request)) as stream:
         for batch, metadata in stream:
             yield batch, metadata
             if "end" not in metadata or metadata.get("done") or len(gateways) == 1:
                 continue
             place.move(batch, metadata)
-            if place.bytes > max(
-                _LONG_STREAM_BYTES, (time.monotonic() - started) * _PARTS_FROM_BYTES_A_SECOND
-            ):
+            to_come = place.density() * (metadata["end"] - place.row)
+            if place.bytes > _PART_BYTES / 4 and to_come > _LONG_STREAM_BYTES and place.streams() > 1:
                 break
         else:
             return
@@ -74,11 +73,12 @@ def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Gen
 
 
 class _Place:
-    """How far a result has been read, and how dense it is there."""
+    """How far a result has been read, how fast, and how dense it is there."""
 
     def __init__(self) -> None:
         self.cursor = ""
         self.row = self.bytes = 0
+        self._started = time.monotonic()
         self._marks: deque[tuple[int, int]] = deque()  # Bytes and rows, back to half a part ago.
 
     def move(self, batch: pa.RecordBatch, metadata: Json) -> None:
@@ -88,6 +88,10 @@ class _Place:
         self._marks.append((self.bytes, self.row))
         while len(self._marks) > 2 and self.bytes - self._marks[1][0] >= _PART_BYTES / 2:
             self._marks.popleft()
+
+    def streams(self) -> int:
+        worth = self.bytes / ((time.monotonic() - self._started) * _STREAM_BYTES_A_SECOND)
+        return max(int(min(worth, LANES)), 1)
 
     def density(self) -> float:
         size, row = self._marks[0]
@@ -150,7 +154,7 @@ def _in_parts(gateways: Gateways, request: Json, place: _Place, end: int) -> Gen
 
     def start_more() -> None:
         nonlocal lane
-        while len(parts) < min(LANES, len(gateways)) and (not parts or parts[-1].until < end):
+        while len(parts) < min(place.streams(), len(gateways)) and (not parts or parts[-1].until < end):
             row, cursor = (parts[-1].until, f"{parts[-1].until}.0") if parts else (place.row, place.cursor)
             until = min(row + max(int(_PART_BYTES / place.density()), 1), end)
             bounds = {"cursor": cursor, "until": until, "density": place.density()}

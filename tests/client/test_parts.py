@@ -25,7 +25,7 @@ def events():
 def small_parts(monkeypatch):
     monkeypatch.setattr(parts, "_PART_BYTES", 1 << 19)
     monkeypatch.setattr(parts, "_LONG_STREAM_BYTES", 1 << 20)
-    monkeypatch.setattr(parts, "_PARTS_FROM_BYTES_A_SECOND", 0)
+    monkeypatch.setattr(parts, "_STREAM_BYTES_A_SECOND", 1)
 
 
 def through_one(db, **search):
@@ -42,6 +42,13 @@ def test_the_rows_and_the_report_are_those_of_one_stream(db, scope):
     assert total(db, "searches") - before > 10
     assert result.table.equals(expected.table)
     assert result.report == expected.report
+
+
+def test_a_reader_too_slow_for_two_streams_keeps_one(db, monkeypatch):
+    snapshot = db.load(events())
+    monkeypatch.setattr(parts, "_STREAM_BYTES_A_SECOND", 1e12)
+    monkeypatch.setattr(parts, "_in_parts", lambda *_: pytest.fail("it was cut into parts"))
+    assert len(snapshot.search(**PAIRS)) == snapshot.count(window=PAIRS["window"])
 
 
 def test_parts_go_on_when_their_gateways_are_killed(make_cluster):
