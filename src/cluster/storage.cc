@@ -110,6 +110,7 @@ Storage::~Storage() = default;
 ObjectWriter& Storage::writer() { return state_->writer; }
 const cluster::Salvage& Storage::salvage() const { return state_->salvage; }
 ObjectReader& Storage::reader() { return state_->reader; }
+std::map<uint64_t, size_t> Storage::ranks() const { return state_->map.ranks(); }
 
 void Storage::add_operations(Api& api) { cluster::add_node_operations(state_->context, api); }
 Json Storage::disks() const { return cluster::disk_status(state_->store); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -30,6 +31,9 @@ class Storage {
   ObjectWriter& writer();
   ObjectReader& reader();
   const cluster::Salvage& salvage() const;
+  // This node's place among the holders of each index volume that it has, up or not. Searches go to the
+  // first.
+  std::map<uint64_t, size_t> ranks() const;
 
   // Adds the operators' actions.
   void add_operations(Api& api);

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kOverhead = 2ms;
 constexpr double kPoorPart = 0.25;
 // Where there are too few nodes to compare. It lets a healthy disk seek a dozen times.
-constexpr Norm kPresumed = {.share = 0.5, .patience = 4 * kWorthAMove, .presumed = true};
+constexpr Norm kPresumed = {.share = 0.5, .patience = 2 * kWorthAMove, .presumed = true};
 
 }  // namespace
 
@@ -22,11 +22,6 @@ bool Attention::is_poor(const Norm& norm) const {
 }
 
 bool Attention::may_be_poor() const { return is_poor({1, kWorthAMove}); }
-
-Duration price_of_moving(uint64_t rows) {
-  constexpr Duration kEachRow = 3ns;  // Several spares share it.
-  return std::min<Duration>(rows * kEachRow, 500ms);
-}
 
 Norm norm_of(std::vector<double> shares, size_t nodes) {
   if (nodes <= kMostInTrouble) return kPresumed;

@@ -6,8 +6,9 @@
 
 namespace corrow {
 
-// About what it costs other holders to do a small call's work cold.
-inline constexpr Duration kWorthAMove = 40ms;
+// About what it costs another holder to read a segment's sketch. A search bears with a slow or silent node
+// for this long, so that a hiccup does not set the spares reading.
+inline constexpr Duration kWorthAMove = 100ms;
 inline constexpr size_t kMostInTrouble = 2;
 
 // What a search expects of a sound node.
@@ -24,7 +25,7 @@ Norm norm_of(std::vector<double> shares, size_t nodes);
 // How much of a core a node gave to a call. A search judges its nodes by this and not by their times, since a
 // call that is long for its dense rows would be as long anywhere, and longer on a node that has nothing of
 // them in memory. One that mostly waits for a disk may do better elsewhere. One that waits for its turn on a
-// busy node would not: elsewhere it has no shortlists, and so would only add to the load.
+// busy node would not, and moving it would only add to the load.
 struct Attention {
   Duration took{};
   Duration work{};  // Processor time.
@@ -33,13 +34,11 @@ struct Attention {
 
   // From 0 to 1.
   double share() const;
+  // What it says of the share that a sound node gives. A busy node's says nothing against others.
+  double standard() const { return busy ? 1 : share(); }
   bool is_poor(const Norm& norm) const;
   // By some norm.
   bool may_be_poor() const;
 };
-
-// How long to bear with a node that has `rows` of a search. Others have no shortlists for them, so a move
-// costs as much as a first search. Made too soon, it slows the others until their work is moved too.
-Duration price_of_moving(uint64_t rows);
 
 }  // namespace corrow

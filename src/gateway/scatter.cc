@@ -10,13 +10,14 @@
 namespace corrow {
 namespace {
 
-// How often a search looks for stalled nodes: seldom once it is old, since many old searches may be waiting.
-constexpr Duration kLeastReviewPeriod = 2ms;
-constexpr Duration kMostReviewPeriod = 50ms;
+// How often a search looks for nodes in trouble, once it is old enough that moving work could pay.
+constexpr Duration kReviewPeriod = kWorthAMove / 4;
 // A call that has had no work for this long is hedged, whatever the other nodes do, and later given up.
 // One that is being worked on may take far longer: a page can't be handed over half done.
 constexpr Duration kOverdue = 8 * kSliceWorkTime;
 constexpr Duration kLost = 15s;
+// Between questions about a call that does not stand out.
+constexpr Duration kFirstEffortPeriod = 3 * kWorthAMove;
 constexpr Duration kEffortPeriod = 1s;
 constexpr Duration kCallTimeout = kLongestPage + 2 * kLost;
 // When all holders of a slice have been silent this long, it is more likely this node that is cut off.
@@ -24,7 +25,7 @@ constexpr Duration kOutOfReach = 400ms;
 // A slice that is dense with pairs goes out in pieces of about this many bytes, so that several nodes and
 // cores work on the rows that are wanted next.
 constexpr size_t kPieceBytes = 1 << 20;
-// With more bytes of results than this for each row, no shortlist holds them, and any holder does as well.
+// With more bytes of results than this for each row, making them is the work, and any holder does as well.
 constexpr double kCrowdDensity = 16;
 constexpr size_t kLeastCallBytes = 64 << 10;
 // Rows far ahead may fill the window. Those wanted sooner may then take this many windows in all.
@@ -48,13 +49,6 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
     volumes.push_back(segment->stored.footer.volume);
   }
   holders_ = reader.holders(volumes);
-  std::set<NodeId> homes;
-  uint64_t rows = 0;
-  for (const Ledger::Entry& entry : ledger_) {
-    if (!holders_[entry.origin].empty()) homes.insert(holders_[entry.origin].front());
-    rows += entry.slice.end - entry.slice.from.prompt;
-  }
-  price_ = price_of_moving(rows / std::max<size_t>(homes.size(), 1));
 }
 
 Scatter::~Scatter() {
@@ -125,23 +119,26 @@ Scatter::Worker& Scatter::worker(NodeId node) {
 }
 
 void Scatter::look_up_health(NodeId node, Worker& worker) const {
-  const Standing standing = peers_.health().standing(node, Work::kSearch, price_);
+  const Standing standing = peers_.health().standing(node, Work::kSearch, kWorthAMove);
   worker.stalled = standing.silent;
-  worker.lagging = standing.lag > price_;
+  worker.lagging = standing.lag > 0s;
 }
 
 // Of the sound holders that have not failed the part and are not at work on it, the first. That is the
-// segment's home on every gateway, so just one node need keep its shortlists. Otherwise the least busy.
+// segment's home on every gateway, so just one node need keep its sketch in memory. Otherwise the least busy.
 std::optional<NodeId> Scatter::choose(Part part, bool by_rank) {
   std::optional<NodeId> best;
-  std::tuple<bool, bool, uint64_t> least;
+  std::tuple<bool, bool, bool, uint64_t> least;
   for (NodeId node : holders_[part->origin]) {
     auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
     if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
-    const std::tuple cost(holder.stalled, holder.slow(), by_rank ? 0 : holder.rows);
+    const std::tuple cost(holder.stalled, holder.slow(), holder.warming, by_rank ? 0 : holder.rows);
     if (!best || cost < least) std::tie(best, least) = std::tie(node, cost);
   }
+  // A slow node is no help to one that at least answers, and a cold read would slow it further.
+  auto answers = [&](uint32_t call) { return !worker(calls_.at(call).node).stalled; };
+  if (best && worker(*best).slow() && std::ranges::any_of(part->calls, answers)) return std::nullopt;
   if (!part->calls.empty()) return best;
   // Any node can read any segment, and this one will look up afresh where it lies.
   return best ? best : peers_.self();
@@ -157,6 +154,7 @@ void Scatter::send(uint32_t id, size_t least_bytes) {
                     .id = first_id_ + id,
                     .began = started_,
                     .long_running = callee.work > kShortWork || callee.out_of_time,
+                    .may_decline = !callee.warming,
                     .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
   request.slices.reserve(call.parts.size());
   for (const Part part : call.parts) request.slices.push_back(part->slice);
@@ -170,15 +168,30 @@ void Scatter::send(uint32_t id, size_t least_bytes) {
                 } catch (const Error& error) {
                   decoded = std::unexpected(Error(error.fault(), error.what()));
                 }
-                std::lock_guard lock(inbox->mutex);
+                const bool urgent =
+                    !decoded || reply->size() >= kLeastCallBytes ||
+                    std::ranges::any_of(decoded->spans, [](const Span& span) { return !span.rows; });
+                std::unique_lock lock(inbox->mutex);
                 inbox->replies.emplace_back(id, std::move(decoded));
+                inbox->urgent |= urgent;
+                if (!inbox->is_due()) return;
+                lock.unlock();
                 inbox->arrived.notify_one();
               });
 }
 
+// Waking for each of hundreds of small replies would cost more than taking them in, and send the client many
+// small batches. Any reply may make room for a part that is not sent yet, or end a race.
+size_t Scatter::replies_to_await() {
+  return waiting_.empty() && unsent_ == ledger_.end() && !has_hedged_ ? std::max<size_t>(calls_.size(), 1)
+                                                                      : 1;
+}
+
 void Scatter::receive(Clock::time_point until) {
   std::unique_lock lock(inbox_->mutex);
-  inbox_->arrived.wait_until(lock, until, [this] { return !inbox_->replies.empty(); });
+  inbox_->enough = replies_to_await();
+  if (until > Clock::now()) inbox_->arrived.wait_until(lock, until, [this] { return inbox_->is_due(); });
+  inbox_->urgent = false;
   auto replies = std::exchange(inbox_->replies, {});
   const auto efforts = std::exchange(inbox_->efforts, {});
   lock.unlock();
@@ -212,22 +225,12 @@ void Scatter::pass_on_backlog(NodeId node, const Attention& attention) const {
 void Scatter::judge(NodeId node, Attention attention) {
   pass_on_backlog(node, attention);
   Worker& judged = worker(node);
-  judged.share = attention.share();
+  judged.share = attention.standard();
   judged.work += attention.work;
   judged.suspect = false;
   const Norm norm = attention.may_be_poor() ? norm_of_replies() : Norm();
-  if (attention.is_poor(norm)) {
-    if (may_blame(node)) blame(node, attention.took, norm);
-    return;
-  }
+  if (attention.is_poor(norm)) return blame(node, attention.took, norm);
   peers_.health().answered(node, Work::kSearch, attention.took, /*usual=*/attention.took);
-}
-
-// A third slow node is more likely slowed by the work of the first two, and moving its own would spread that.
-bool Scatter::may_blame(NodeId node) const {
-  auto is_other_and_slow = [&](const auto& entry) { return entry.first != node && entry.second.slow(); };
-  return price_ < kWorthAMove ||
-         std::cmp_less(std::ranges::count_if(workers_, is_other_and_slow), kMostInTrouble);
 }
 
 // Later searches avoid the node too, unless a cold disk alone could explain it.
@@ -240,11 +243,6 @@ void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
   worker(node).lagging = true;
 }
 
-Norm Scatter::patient(Norm norm) const {
-  norm.patience = std::max(norm.patience, price_);
-  return norm;
-}
-
 Norm Scatter::norm_of_replies() const {
   std::vector<double> shares;
   size_t called = 0;
@@ -252,12 +250,13 @@ Norm Scatter::norm_of_replies() const {
     called += each.called;
     if (each.share) shares.push_back(*each.share);
   }
-  return patient(norm_of(std::move(shares), called));
+  return norm_of(std::move(shares), called);
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
 // all.
 void Scatter::accept(uint32_t id, SliceReply reply) {
+  worker(calls_.at(id).node).warming |= reply.declined;
   const bool worked =
       std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
   // A node that has done nothing must not end the work of another.
@@ -314,6 +313,10 @@ bool Scatter::wants_call(Part part) const {
 void Scatter::withdraw(uint32_t id) {
   Call call = end_call(id);
   call.cancel.request_stop();
+  requeue(call);
+}
+
+void Scatter::requeue(const Call& call) {
   for (const Part part : call.parts) {
     if (wants_call(part)) wait_again(part);
   }
@@ -322,16 +325,21 @@ void Scatter::withdraw(uint32_t id) {
 void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
-  next_review_ = now + std::clamp((now - started_) / 8, kLeastReviewPeriod, kMostReviewPeriod);
+  next_review_ = now + kReviewPeriod;
   for (auto& [node, worker] : workers_) look_up_health(node, worker);
   refuse_if_cut_off();
   auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
   const Norm norm = std::ranges::any_of(calls_ | std::views::values, in_doubt) ? norm_at(now) : Norm();
   for (auto& [id, call] : calls_) {
-    if (!call.asking && now - call.sent - call.known.took > kEffortPeriod) ask_effort(id);
-    if (call.hedged) continue;
-    const bool neglected =
-        std::exchange(call.told, false) && call.known.is_poor(norm) && may_blame(call.node);
+    if (!call.asking &&
+        now - call.sent - call.known.took > std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod))
+      ask_effort(id);
+    if (call.hedged) {
+      // Its other holders may have been slow then.
+      if (std::exchange(call.told, false)) requeue(call);
+      continue;
+    }
+    const bool neglected = call.known.is_poor(norm);
     if (worker(call.node).stalled || (call.idle() > kOverdue && !call.known.busy) || neglected) {
       if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
       hedge(call);
@@ -348,8 +356,8 @@ Norm Scatter::norm_at(Clock::time_point now) const {
     if (worker.called) shares[node] = worker.share.value_or(1);
   }
   for (const Call& call : calls_ | std::views::values)
-    shares[call.node] = std::min(shares[call.node], call.at_least(now).share());
-  return patient(norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size()));
+    shares[call.node] = std::min(shares[call.node], call.known.busy ? 1 : call.at_least(now).share());
+  return norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
 }
 
 void Scatter::ask_effort(uint32_t id) {
@@ -372,7 +380,7 @@ void Scatter::ask_effort(uint32_t id) {
 
 // The call's parts go to other holders as well. The first reply wins.
 void Scatter::hedge(Call& call) {
-  call.hedged = true;
+  call.hedged = has_hedged_ = true;
   ++hedged_;
   for (const Part part : call.parts) wait_again(part);
 }

@@ -61,8 +61,12 @@ class Scatter {
     std::mutex mutex;
     std::condition_variable arrived;
     std::vector<Answer> replies;
+    size_t enough = 1;                                    // Replies to wake the search for.
+    bool urgent = false;                                  // One of them is reason enough.
     std::vector<std::pair<uint32_t, Attention>> efforts;  // By call.
     Schema schema;
+
+    bool is_due() const { return urgent || replies.size() >= enough; }
   };
   struct Worker {
     uint64_t rows = 0;  // Of this search, in calls to it now.
@@ -70,6 +74,7 @@ class Scatter {
     bool stalled = false;
     bool lagging = false;         // In searches, by this node's record of its health.
     bool suspect = false;         // It gave poor attention, and there were too few others to compare it with.
+    bool warming = false;         // It has declined slices.
     std::optional<double> share;  // Of a core, in its last reply.
     Duration work{};              // In all its replies.
     bool out_of_time = false;     // In one of them.
@@ -84,24 +89,24 @@ class Scatter {
   Worker& worker(NodeId node);
   void look_up_health(NodeId node, Worker& worker) const;
   void send(uint32_t id, size_t least_bytes);
+  size_t replies_to_await();
   void receive(Clock::time_point until);
   void accept(uint32_t id, SliceReply reply);
   void give_up(uint32_t id, const Error& error);
   Call end_call(uint32_t id);
   bool wants_call(Part part) const;
   void withdraw(uint32_t id);
+  void requeue(const Call& call);
   void wait_again(Part part) { waiting_.emplace(part->slice.from, part); }
   [[noreturn]] static void refuse(const std::set<uint32_t>& runs, std::string_view why);
   uint32_t run_of(Part part) const;
   void judge(NodeId node, Attention attention);
   void pass_on_backlog(NodeId node, const Attention& attention) const;
   void review();
-  Norm patient(Norm norm) const;
   Norm norm_of_replies() const;
   Norm norm_at(Clock::time_point now) const;
   void ask_effort(uint32_t id);
   void hedge(Call& call);
-  bool may_blame(NodeId node) const;
   void blame(NodeId node, Duration took, const Norm& norm);
   void refuse_if_cut_off() const;
 
@@ -115,7 +120,6 @@ class Scatter {
 
   Ledger ledger_;
   std::vector<Holders> holders_;  // By the parts' origin.
-  Duration price_{};              // Of moving one node's share.
   std::unordered_map<NodeId, Worker> workers_;
   // The parts that want a call: those that have had one, and after them all from `unsent_` on.
   std::map<Cursor, Part> waiting_;
@@ -124,7 +128,8 @@ class Scatter {
   uint32_t next_call_ = 0;
   uint32_t first_round_ = 0;   // Its number of calls.
   size_t expected_bytes_ = 0;  // From all calls.
-  Clock::time_point next_review_;
+  bool has_hedged_ = false;
+  Clock::time_point next_review_ = started_ + kWorthAMove;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
 };
 

@@ -9,6 +9,7 @@
 #include "gateway/searches.h"
 #include "index/segment_cache.h"
 #include "membership/upgrade.h"
+#include "worker/timed_source.h"
 
 namespace corrow {
 
@@ -49,7 +50,10 @@ class Node {
   RestoreReview restore_;
   Storage storage_;
   Datasets datasets_;
+  Counter sound_read_ns_ = 0;
+  TimedSource index_source_{storage_.reader(), sound_read_ns_};
   SegmentCache cache_;
+  Warming warming_;
   Worker worker_;
   Searches searches_;
   Fetches fetches_;

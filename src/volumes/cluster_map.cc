@@ -90,4 +90,17 @@ std::set<uint64_t> ClusterMap::holdings() const {
   return holdings_;
 }
 
+std::map<uint64_t, size_t> ClusterMap::ranks() const {
+  std::lock_guard lock(holdings_mutex_);
+  std::map<uint64_t, size_t> ranks;
+  for (const uint64_t id : holdings_) {
+    const auto known = holders_.find(id);
+    if (known == holders_.end()) continue;
+    const Holders& nodes = known->second;
+    if (const size_t rank = std::ranges::find(nodes, self_) - nodes.begin(); rank < nodes.size())
+      ranks[id] = rank;
+  }
+  return ranks;
+}
+
 }  // namespace corrow::cluster

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <set>
 
 #include "volumes/objects.h"
@@ -21,6 +22,8 @@ class ClusterMap {
   std::shared_ptr<const Roster> roster();
   // The volumes where this node holds or inherits a slot.
   std::set<uint64_t> holdings() const;
+  // As Storage::ranks.
+  std::map<uint64_t, size_t> ranks() const;
   // As ObjectReader::holders. They are kept at hand, since a search of the whole history asks for all.
   std::vector<Holders> holders(std::span<const uint64_t> volumes);
   // All of them, to go through without holding up the catalog.

@@ -27,10 +27,9 @@ void Effort::end() {
 
 bool Effort::is_amid_work(unsigned cores) const {
   constexpr double kBusyShare = 0.4;  // The kernel and a member of the catalog may take the rest.
-  constexpr double kBusyBytesPerSecond = 20e6;
   const std::chrono::duration<double> since = Clock::now() - arrival_;
   return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >= kBusyShare * cores * since ||
-         static_cast<double>(bytes_read_ - read_before_) >= kBusyBytesPerSecond * since.count();
+         (sound_ns_ - read_before_) * 1ns >= kBusyShare * since;
 }
 
 Duration Effort::spent() const {

@@ -13,8 +13,8 @@ namespace corrow {
 // threads.
 class Effort {
  public:
-  // The node's searches add to `bytes_read`.
-  explicit Effort(const Counter& bytes_read) : bytes_read_(bytes_read) {}
+  // `sound_ns` is of the node's TimedSource.
+  explicit Effort(const Counter& sound_ns) : sound_ns_(sound_ns) {}
 
   // The calling thread works for the call between these.
   void begin();
@@ -29,8 +29,8 @@ class Effort {
   mutable std::mutex mutex_;
   std::map<clockid_t, Duration> begun_;  // By each thread's own clock.
   Duration ended_{};
-  const Counter& bytes_read_;
-  const int64_t read_before_ = bytes_read_;
+  const Counter& sound_ns_;
+  const int64_t read_before_ = sound_ns_;
   const Clock::time_point arrival_ = Clock::now();
   const Duration process_time_ = thread_time(CLOCK_PROCESS_CPUTIME_ID);
 };

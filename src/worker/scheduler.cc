@@ -158,21 +158,35 @@ void Scheduler::run_next(Lane lane) {
   std::unique_lock lock(mutex_);
   if (lane == kFlood)
     short_work_ebbed_.wait_for(lock, kLongestGivingWay, [this] { return running_[kShort] <= cores_ / 2; });
-  auto [account, began, unit] = take_next(lane);
+  Queued next = take_next(lane);
+  Account* account = next.account;
   // A flood's first units were queued before it showed, or before the others came.
   if (lane != kFlood && floods(account->user) && others_search(account->user)) {
-    queues_[kFlood][account].emplace(Clock::now(), Queued{account, began, std::move(unit)});
+    queues_[kFlood][account].emplace(Clock::now(), std::move(next));
     lock.unlock();
     return threads_[kFlood].post([this] { run_next(kFlood); });
   }
+  run(std::move(next), lane, lock);
+}
+
+void Scheduler::run_here_if_idle(const std::string& user, Clock::time_point began, Unit unit) {
+  std::unique_lock lock(mutex_);
+  if (running_[kShort] >= cores_ || !queues_[kShort].empty()) return;
+  Account& account = account_of(user, /*long_running=*/false);
+  if (choose_lane(account, /*long_running=*/false) != kShort) return;
+  note_analyst(user);
+  run({&account, began, std::move(unit)}, kShort, lock);
+}
+
+void Scheduler::run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock) {
   ++running_[lane];
   lock.unlock();
-  Turn turn{.account = account, .began = began, .lane = lane};
+  Turn turn{.account = queued.account, .began = queued.began, .lane = lane};
   own_turn_ = &turn;
-  unit();
+  queued.unit();
   own_turn_ = nullptr;
   if (turn.loan) turn.loan->give_back();
-  std::lock_guard guard(mutex_);
+  lock.lock();
   settle(turn);
 }
 
@@ -193,6 +207,8 @@ bool Scheduler::turn_is_over() {
   if (!turn.loan) turn.lasts_until = now + kShortWork - (thread_time() - turn.charged_until);
   return now >= turn.lasts_until;
 }
+
+bool Scheduler::can_give_way() { return own_niceness != 0; }
 
 void Scheduler::give_way(const std::stop_token& stop) {
   Turn& turn = *own_turn_;

@@ -36,8 +36,14 @@ class Scheduler {
   // `unit` must not throw. `began` is when its search did.
   void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit);
 
-  // These two are for a unit, about itself. The first takes nanoseconds.
+  // Runs a short `unit` on the calling thread if a core is free for it, which spares two hand-offs between
+  // threads. Otherwise it does nothing.
+  void run_here_if_idle(const std::string& user, Clock::time_point began, Unit unit);
+
+  // These three are for a unit, about itself. The first takes nanoseconds.
   static bool turn_is_over();
+  // Not on a thread that is not the scheduler's own, since that could not get its priority back.
+  static bool can_give_way();
   // Charges the unit's user, and waits for their next turn, or for `stop`. The unit is long work from now on.
   void give_way(const std::stop_token& stop);
 
@@ -80,6 +86,7 @@ class Scheduler {
   void settle(Turn& turn);
 
   void run_next(Lane lane);
+  void run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock);
 
   static thread_local Turn* own_turn_;
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <list>
 
@@ -28,8 +27,6 @@ class SearchBudget {
 
   // For a call's tally. Throws kRetry beyond the budget.
   Admission::Ticket admit_bins(const std::string& user, size_t bins) { return bins_.admit(user, bins); }
-
-  std::atomic<int> calls_awaiting_lists = 0;
 
  private:
   struct Waiter {

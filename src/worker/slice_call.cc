@@ -30,6 +30,7 @@ Bytes encode(const SliceCall& call) {
   message.set_id(call.id);
   message.set_age_ns((Clock::now() - call.began) / 1ns);
   message.set_long_running(call.long_running);
+  message.set_may_decline(call.may_decline);
   message.set_byte_budget(call.byte_budget);
   for (const Slice& slice : call.slices) {
     for (uint64_t number : {slice.from.prompt, slice.from.delayed, slice.end}) message.add_slices(number);
@@ -47,6 +48,7 @@ SliceCall decode_call(const Bytes& bytes) {
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),
+                 .may_decline = message.may_decline(),
                  .byte_budget = message.byte_budget()};
   for (int i = 0; i < message.slices_size(); i += 3) {
     call.slices.push_back({{message.slices(i), message.slices(i + 1)}, message.slices(i + 2)});
@@ -58,6 +60,7 @@ Bytes encode(SliceReply reply) {
   proto::SliceReply message;
   message.set_work_ns(reply.work / 1ns);
   message.set_busy(reply.busy);
+  message.set_declined(reply.declined);
   message.set_backlog(reply.backlog);
   for (const Span& span : reply.spans) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
@@ -82,7 +85,8 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   SliceReply reply{.rows = Table::zeros(schema),
                    .work = message.work_ns() * 1ns,
                    .busy = message.busy(),
-                   .backlog = message.backlog()};
+                   .backlog = message.backlog(),
+                   .declined = message.declined()};
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);

@@ -31,6 +31,7 @@ struct SliceCall {
   uint64_t id = 0;                         // Random.
   Clock::time_point began = Clock::now();  // The search. It travels as an age.
   bool long_running = false;
+  bool may_decline = false;   // Slices for which the node is not warm yet.
   size_t byte_budget = 0;     // The node starts no more pages once it has this many bytes of rows.
   std::vector<Slice> slices;  // Disjoint and in order.
 };
@@ -48,6 +49,7 @@ struct SliceReply {
   Duration work{};          // Processor time.
   bool busy = false;        // The node's cores, or its disk, were at work meanwhile.
   uint32_t backlog = 0;     // The calls that it has in hand.
+  bool declined = false;    // Some spans are still to do because the node is not warm yet.
 };
 
 Bytes encode(const SliceCall& call);

@@ -8,9 +8,10 @@ namespace corrow {
 namespace {
 
 constexpr Duration kUnitTime = 3ms;
+// The first runner works alone for this long: about what it costs to wake the others.
+constexpr Duration kWorthHelp = 300us;
 // For a place in the budget. The gateway takes a call for lost when it has had no work for somewhat longer.
 constexpr Duration kLongestWait = 10s;
-constexpr Duration kListsPeriod = 5ms;
 constexpr size_t kLeastPageBytes = 64 << 10;
 constexpr size_t kMostPageBytes = 4 << 20;
 
@@ -36,27 +37,33 @@ class Job : public std::enable_shared_from_this<Job> {
         abandoned_(std::move(abandoned)) {}
 
   void start() {
-    std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     const Timeline& timeline = *timeline_;
     for (Slice slice : call_.slices) {
       check(slice.end <= timeline.rows(), "a slice lies within its snapshot");
       while (slice.from.prompt < slice.end) {
         const Timeline::Segment& segment = timeline.segments[timeline.segment_of(slice.from.prompt)];
         const uint64_t end = std::min(slice.end, segment.first_row + segment.rows);
-        todo_[slice.from] = end;
+        todo_.emplace_hint(todo_.end(), slice.from, end);
         slice.from = {end, 0};
       }
     }
     page_bytes_ = std::clamp(call_.byte_budget / std::clamp<size_t>(todo_.size(), 1, scheduler_.cores()),
                              kLeastPageBytes, kMostPageBytes);
+    lock.unlock();
+    if (!call_.long_running) {
+      scheduler_.run_here_if_idle(call_.query.user, call_.began, [this] {
+        runners_ = 1;
+        run_unit();
+      });
+    }
+    lock.lock();
     add_runners();
   }
 
   SliceReply finish() {
     std::unique_lock lock(mutex_);
     await_pages(lock);
-    while (waits_for_lists_ && Clock::now() < arrival_ + kSliceWorkTime && !abandoned_.stop_requested())
-      await_lists(lock);
     if (most_runners_ == 0 && done_.empty() && !failure_) {
       lock.unlock();
       SearchBudget::Place place =
@@ -64,7 +71,7 @@ class Job : public std::enable_shared_from_this<Job> {
       lock.lock();
       places_.push_back(std::move(place));
       most_runners_ = 1;
-      closed_ = waits_for_lists_ = false;
+      closed_ = false;
       first_turn_.reset();
       arrival_ = Clock::now();
       add_runners();
@@ -88,8 +95,7 @@ class Job : public std::enable_shared_from_this<Job> {
 
  private:
   bool wants_work() const {
-    return !closed_ && !waits_for_lists_ && !failure_ && most_runners_ > 0 && !todo_.empty() &&
-           bytes_ < call_.byte_budget;
+    return !closed_ && !failure_ && most_runners_ > 0 && !todo_.empty() && bytes_ < call_.byte_budget;
   }
 
   void await_pages(std::unique_lock<std::mutex>& lock) {
@@ -102,20 +108,7 @@ class Job : public std::enable_shared_from_this<Job> {
     rested_.wait(lock, [this] { return running_ == 0; });
   }
 
-  // It holds no lane meanwhile. The more calls wait the less often each looks, which leaves the cores to the
-  // making.
-  void await_lists(std::unique_lock<std::mutex>& lock) {
-    lock.unlock();
-    sleep_for(std::min(kListsPeriod * ++budget_.calls_awaiting_lists, kSliceWorkTime), abandoned_);
-    --budget_.calls_awaiting_lists;
-    lock.lock();
-    closed_ = waits_for_lists_ = false;
-    add_runners();
-    await_pages(lock);
-  }
-
-  // The first runner plans, so that a call which only waits costs nothing. Others could only wait for it, and
-  // then for each other to wake, so they start afterwards.
+  // The first runner plans, so that a call which only waits costs nothing.
   const Search& search() {
     if (!search_) {
       Json request = Json::parse(call_.query.request);
@@ -123,14 +116,20 @@ class Job : public std::enable_shared_from_this<Job> {
       search_.emplace(request, timeline_);
       std::lock_guard lock(mutex_);
       bins_ = budget_.admit_bins(call_.query.user, search_->bins());
-      most_runners_ = scheduler_.cores() + 1;
-      add_runners();
+      alone_until_ = Clock::now() + kWorthHelp;
     }
     return *search_;
   }
 
+  void call_for_help() {
+    if (Clock::now() < alone_until_) return;
+    std::lock_guard lock(mutex_);
+    alone_ = false;
+    add_runners();
+  }
+
   void add_runners() {
-    while (wants_work() && runners_ < std::min(most_runners_, running_ + todo_.size())) {
+    while (wants_work() && runners_ < std::min(alone_ ? 1 : most_runners_, running_ + todo_.size())) {
       ++runners_;
       scheduler_.post(call_.query.user, call_.long_running || effort_->spent() > kShortWork, call_.began,
                       [job = shared_from_this()] { job->run_unit(); });
@@ -145,30 +144,23 @@ class Job : public std::enable_shared_from_this<Job> {
       first_turn_ = start;
       if (start - arrival_ >= kSliceWorkTime) rested_.notify_all();
     }
-    Cursor
-        next;  // The slices before it wait for other searches' shortlists, so like searches share the making.
     while (wants_work() && running_ < most_runners_ && Clock::now() < start + kUnitTime) {
-      const auto first = todo_.lower_bound(next);
-      if (first == todo_.end()) {
-        waits_for_lists_ = true;
-        break;
-      }
+      const auto first = todo_.begin();
       const Slice slice{first->first, first->second};
       todo_.erase(first);
       ++running_;
       lock.unlock();
+      if (alone_) call_for_help();
       bool placed = false;
       auto give_way = [this, &placed] {
+        if (alone_) call_for_help();
         if (Scheduler::turn_is_over()) await_turn(placed);
       };
       try {
         Page page =
             search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
         lock.lock();
-        if (page.resume == slice.from)
-          next = {todo_[slice.from] = slice.end};
-        else
-          record(slice, std::move(page));
+        record(slice, std::move(page));
       } catch (const Dropped&) {
         lock.lock();
         todo_[slice.from] = slice.end;
@@ -187,7 +179,7 @@ class Job : public std::enable_shared_from_this<Job> {
 
   void await_turn(bool& placed) {
     std::unique_lock lock(mutex_);
-    if (failure_) throw Dropped();
+    if (failure_ || !Scheduler::can_give_way()) throw Dropped();
     if (Clock::now() - arrival_ > kLongestPage) {
       fail(Fault::kInput,
            "the search is too heavy: a node could not finish one batch of events in {} minutes. Narrow its "
@@ -215,7 +207,7 @@ class Job : public std::enable_shared_from_this<Job> {
     const bool full = page.rows.bytes() >= page_bytes_;
     bytes_ += page.rows.bytes();
     add(tally_, page.tally);
-    done_[slice.from] = std::move(page.rows);
+    done_.emplace_hint(done_.end(), slice.from, std::move(page.rows));
     if (!page.resume || page.resume->prompt >= slice.end) return;
     check(*page.resume > slice.from, "a page makes progress");
 
@@ -242,7 +234,10 @@ class Job : public std::enable_shared_from_this<Job> {
   const std::stop_token abandoned_;
   size_t page_bytes_ = 0;
 
-  std::optional<Search> search_;  // Set while there is only one runner.
+  // These are set while there is only one runner.
+  std::optional<Search> search_;
+  bool alone_ = true;
+  Clock::time_point alone_until_ = Clock::time_point::max();
 
   std::mutex mutex_;
   std::condition_variable_any rested_;
@@ -256,11 +251,10 @@ class Job : public std::enable_shared_from_this<Job> {
   size_t placed_pages_ = 0;
   Clock::time_point arrival_ = Clock::now();  // Or when its wait for a place ended.
   std::optional<Clock::time_point> first_turn_;
-  size_t most_runners_ = 1;
+  size_t most_runners_ = scheduler_.cores() + 1;
   size_t runners_ = 0;  // Waiting in the scheduler, or running.
   size_t running_ = 0;  // Inside a page.
   bool closed_ = false;
-  bool waits_for_lists_ = false;  // That other searches are making, for every slice that is left.
   std::exception_ptr failure_;
 };
 

@@ -1,17 +1,20 @@
 #include "worker/worker.h"
 
+#include <algorithm>
+
 #include "base/plain.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
 
-Worker::Worker(Datasets& datasets, SegmentCache& cache, Transport& transport, Seal seal, unsigned cores,
-               Counters& counters)
+Worker::Worker(Datasets& datasets, SegmentCache& cache, const Counter& sound_ns, const Warming& warming,
+               Transport& transport, Seal seal, unsigned cores, Counters& counters)
     : datasets_(datasets),
       cache_(cache),
+      warming_(warming),
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
-      bytes_read_(counters["index_bytes_searched"]),
+      sound_ns_(sound_ns),
       budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
@@ -20,11 +23,16 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, Transport& transport, Se
 
 Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   ++slice_calls_;
-  const SliceCall call = decode_call(request);
+  SliceCall call = decode_call(request);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
+  const std::vector<Slice> declined =
+      call.may_decline ? warming_.take_cold(call.slices, *timeline) : std::vector<Slice>();
   const auto effort = new_effort(call.id);
   SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned);
+  reply.declined = !declined.empty();
+  for (const Slice& slice : declined) reply.spans.push_back({slice.from});
+  std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);
   reply.busy = effort->is_amid_work(cores());
   reply.backlog = backlog_.count();
   seal_.apply(reply.rows);
@@ -33,7 +41,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
 
 std::shared_ptr<Effort> Worker::new_effort(uint64_t call) {
   std::lock_guard lock(mutex_);
-  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tie(bytes_read_));
+  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tie(sound_ns_));
   return {&entry->second, [this, entry](Effort*) {
             std::lock_guard lock(mutex_);
             efforts_.erase(entry);

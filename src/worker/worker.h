@@ -7,6 +7,7 @@
 #include "worker/scheduler.h"
 #include "worker/seal.h"
 #include "worker/search_budget.h"
+#include "worker/warming.h"
 
 namespace corrow {
 
@@ -15,8 +16,9 @@ class SegmentCache;
 // Serves every gateway's calls for slices. Close `transport` before destroying it.
 class Worker {
  public:
-  Worker(Datasets& datasets, SegmentCache& cache, Transport& transport, Seal seal, unsigned cores,
-         Counters& counters);
+  // `sound_ns` is of the TimedSource that `cache` reads from.
+  Worker(Datasets& datasets, SegmentCache& cache, const Counter& sound_ns, const Warming& warming,
+         Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
   unsigned cores() const { return scheduler_.cores(); }
   // The calls that this node has in hand.
@@ -30,9 +32,10 @@ class Worker {
 
   Datasets& datasets_;
   SegmentCache& cache_;
+  const Warming& warming_;
   const Seal seal_;
   Counter& slice_calls_;
-  const Counter& bytes_read_;
+  const Counter& sound_ns_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
   SearchBudget budget_;
   std::mutex mutex_;

@@ -51,13 +51,18 @@ class ScatterTest : public testing::Test {
 
   Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
     const SliceCall call = decode_call(request);
+    if (call.may_decline && cold.contains(node)) {
+      SliceReply reply{.declined = true};
+      for (const Slice& slice : call.slices) reply.spans.push_back({slice.from});
+      return encode(std::move(reply));
+    }
     for (const Slice& slice : call.slices) ++asked[slice.from.prompt][node];
     long_calls += call.long_running;
     trouble(node, abandoned);
     const size_t done = node == crawler ? 1 : call.slices.size();
     SliceReply reply{.tally = {{0, done}},
                      .rows = Table::zeros(kSchema, done),
-                     .work = node == crawler ? crawler_work : 1h,
+                     .work = node == crawler ? crawler_work : work_of_others,
                      .busy = busy};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
@@ -83,7 +88,9 @@ class ScatterTest : public testing::Test {
   std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
   Duration crawler_work{};
+  Duration work_of_others = 1h;
   bool busy = false;
+  std::set<NodeId> cold;
   Duration effort{};  // What nodes say of their calls under way. Unless 0, it grows.
   const Clock::time_point started = Clock::now();
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
@@ -112,6 +119,45 @@ TEST_F(ScatterTest, EachSegmentGoesToItsHomeHoweverUnevenThatIs) {
   for (uint32_t row = 0; row < kSegments; ++row) EXPECT_GE(asked[row][row % 2], 1);
 }
 
+TEST_F(ScatterTest, WhatANodeThatIsWarmingDeclinesGoesToItsSpare) {
+  trouble = [](NodeId, const std::stop_token&) {};
+  cold = {5};
+  expect_each_pair_once();
+  for (uint32_t row = 5; row < kSegments && hedged == 0; row += kNodes) {
+    EXPECT_EQ(asked[row][5], 0);
+    EXPECT_EQ(asked[row][6], 1);
+  }
+}
+
+TEST_F(ScatterTest, WhereAllAreWarmingEachSegmentIsReadOnlyAtHome) {
+  trouble = [](NodeId, const std::stop_token&) {};
+  cold.insert_range(std::views::iota(NodeId{0}, kNodes));
+  expect_each_pair_once();
+  for (uint32_t row = 0; row < kSegments && hedged == 0; ++row) {
+    for (NodeId node = 0; node < kNodes; ++node) EXPECT_EQ(asked[row][node], node == row % kNodes);
+  }
+}
+
+TEST_F(ScatterTest, AThirdSlowNodeIsGoneAroundToo) {
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    if (node == 2 || node == 5 || node == 8) sleep_for(1h, abandoned);
+  };
+  const auto start = Clock::now();
+  expect_each_pair_once();
+  EXPECT_LT(Clock::now() - start, 4s);  // When any call that has had no work is moved.
+}
+
+TEST_F(ScatterTest, BusyNodesDoNotHideOneThatIsHung) {
+  busy = true;
+  work_of_others = 0s;
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    sleep_for(node == 5 ? 1h : 600ms, abandoned);
+  };
+  const auto start = Clock::now();
+  expect_each_pair_once();
+  EXPECT_LT(Clock::now() - start, 4s);
+}
+
 TEST_F(ScatterTest, WhatASlowDiskHandsBackGoesElsewhere) {
   crawler = 5;
   effort = 1h;  // Rules hedges out.
@@ -138,12 +184,6 @@ TEST_F(ScatterTest, WhatABusyNodeHandsBackStaysAtHome) {
   if (hedged == 0) {
     EXPECT_GT(asked[kSegments - kNodes + 5][5], 1);
   }
-}
-
-TEST(Attention, ALargeShareIsBorneWithForLongerButNotForLong) {
-  EXPECT_LT(price_of_moving(4'000'000), 40ms);
-  EXPECT_EQ(price_of_moving(200'000'000), price_of_moving(20'000'000'000));
-  EXPECT_GT(price_of_moving(200'000'000), 250ms);
 }
 
 TEST_F(ScatterTest, AFurtherCallIsLongOnlyAfterMuchWork) {

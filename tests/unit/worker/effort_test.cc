@@ -5,23 +5,40 @@
 #include <latch>
 
 #include "base/threads.h"
+#include "worker/timed_source.h"
 
 namespace corrow {
 namespace {
 
 TEST(Effort, ANodeIsAmidWorkWhileItsDiskDelivers) {
   constexpr unsigned kManyCores = 1'000'000;
-  Counter bytes_read = int64_t{1} << 50;
-  const Effort effort(bytes_read);
+  Counter sound_ns = int64_t{1} << 50;
+  const Effort effort(sound_ns);
   std::this_thread::sleep_for(5ms);
   EXPECT_FALSE(effort.is_amid_work(kManyCores));
-  bytes_read += int64_t{1} << 40;
+  sound_ns += int64_t{1} << 40;
   EXPECT_TRUE(effort.is_amid_work(kManyCores));
 }
 
+TEST(Effort, ReadsCountForTheirTimeButNoLongerThanASoundDiskNeeds) {
+  struct Disk : ByteSource {
+    explicit Disk(Duration each_read) : delay(each_read) {}
+    void read(const Address&, std::span<char>) override { std::this_thread::sleep_for(delay); }
+    std::unique_ptr<ByteSource> session() override { return std::make_unique<Disk>(delay); }
+    Duration delay;
+  };
+  Disk disk(100ms);
+  Counter sound_ns = 0;
+  TimedSource source(disk, sound_ns);
+  source.read({.length = 4096}, {});
+  EXPECT_LT(sound_ns.exchange(0) * 1ns, 16ms);
+  source.session()->read({.length = 8 << 20}, {});
+  EXPECT_GE(sound_ns.load() * 1ns, 100ms);
+}
+
 TEST(Effort, CountsAThreadThatIsStillAtItButNotItsWaiting) {
-  const Counter bytes_read = 0;
-  Effort effort(bytes_read);
+  const Counter sound_ns = 0;
+  Effort effort(sound_ns);
   std::latch worked(1);
   std::latch release(1);
   std::jthread thread([&] {

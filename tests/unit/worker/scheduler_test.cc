@@ -23,6 +23,18 @@ TEST(Scheduler, ShortWorkRunsWhileLongWorkHoldsEveryThread) {
   release.count_down();
 }
 
+TEST(Scheduler, AUnitRunsOnItsCallersThreadOnlyWhileACoreIsFree) {
+  Scheduler scheduler(1, no_calls);
+  int ran = 0;
+  scheduler.run_here_if_idle("analyst", Clock::now(), [&, caller = gettid()] {
+    ++ran;
+    EXPECT_EQ(gettid(), caller);
+    EXPECT_FALSE(Scheduler::can_give_way());
+    std::jthread([&] { scheduler.run_here_if_idle("another", Clock::now(), [&] { ++ran; }); });
+  });
+  EXPECT_EQ(ran, 1);
+}
+
 class Flood : public testing::Test {
  protected:
   static constexpr int kCores = 5;
