@@ -44,11 +44,15 @@ constexpr size_t kParallelWrites = 8;
 // A batch commits in one transaction, however small the setting makes segments.
 constexpr size_t kMostSegmentsInBatch = 1000;
 constexpr size_t kSegmentsInTask = 8;
+constexpr size_t kLargestLivePack = 3 * kPackBytes;
+static_assert(kLargestLivePack <= ObjectWriter::kMaxPackBytes);
 
-// A batch of a few megabytes goes as three packs, so that one is on the wire while another is being synced.
-size_t live_pack_bytes(RawRecords records) {
-  constexpr size_t kLeast = 3 << 20;
-  return std::clamp(raw_bytes(records) * 3 / 8, kLeast, kPackBytes);
+// A large batch goes as three packs, so that one is on the wire while another is being synced. But each pack
+// costs each of its disks a sync, which takes as long as writing a few megabytes.
+size_t live_pack_bytes(const ObjectWriter& writer, RawRecords records) {
+  constexpr size_t kWorthASync = 3 << 20;
+  const size_t disks = writer.data_fragments();
+  return std::min({std::max(raw_bytes(records) * 3 / 8, disks * kWorthASync), disks * kPackBytes, kLargestLivePack});
 }
 
 // Fills in the rows' addresses.
@@ -56,7 +60,7 @@ std::vector<ObjectId> store_records(Context& context, ThreadPool& pool, const Or
                                     RawRecords records) {
   std::vector<ObjectId> packs;
   TaskWindow window(pool, kParallelWrites, kMaxAppendBytes);
-  for (const auto [first, end] : pack_ranges(records, live_pack_bytes(records))) {
+  for (const auto [first, end] : pack_ranges(records, live_pack_bytes(context.writer, records))) {
     window.submit(
         0,
         [&, first, end] {

@@ -44,6 +44,8 @@ class ObjectWriter {
   // At most kMaxPackBytes in all. read_pack_contents() gives the label back, unless it is empty.
   virtual Pack write_pack(std::span<const std::string_view> records, std::string_view label,
                           const Persistence& persistence) = 0;
+  // Over how many disks a pack's records would be spread now.
+  virtual uint32_t data_fragments() const = 0;
 };
 
 enum class Commit {

@@ -11,6 +11,7 @@ class Writer : public ObjectWriter {
   ObjectId write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) override;
   Pack write_pack(std::span<const std::string_view> records, std::string_view label,
                   const Persistence& persistence) override;
+  uint32_t data_fragments() const override { return raw_code().data; }
   // How packs would be written now.
   Code raw_code() const;
 

@@ -138,6 +138,7 @@ class WatchedWriter : public ObjectWriter {
     note(pack.object, after_pack_);
     return pack;
   }
+  uint32_t data_fragments() const override { return writer_.data_fragments(); }
 
  private:
   void note(ObjectId object, std::function<void()>& next_act) {
