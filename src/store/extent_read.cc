@@ -62,8 +62,13 @@ struct Placed {
 
   void make() const {
     try {
-      read->checksum ? frame.read(read->offset, read->out, *read->checksum)
-                     : frame.read_blocks(read->offset, read->out);
+      if (read->checksum) {
+        frame.read(read->offset, read->out, *read->checksum);
+      } else if (read->unchecked) {
+        frame.read_unchecked(read->offset, read->out);
+      } else {
+        frame.read_blocks(read->offset, read->out);
+      }
       read->length = frame.length();
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing) throw;
@@ -82,8 +87,8 @@ void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching,
     if (!found) continue;
     const FragmentFile frame(read.id, found->length, window, found->start());
     placed.push_back({&read, frame,
-                      read.checksum ? frame.span_of_read(read.offset, read.out.size())
-                                    : frame.span_of_blocks(read.offset, read.out.size())});
+                      read.by_blocks() ? frame.span_of_blocks(read.offset, read.out.size())
+                                    : frame.span_of_read(read.offset, read.out.size())});
   }
   std::erase_if(placed, [](const Placed& each) {
     if (each.span.begin == each.span.end) each.make();
@@ -99,7 +104,7 @@ void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching,
          ++last) {
       span.end = std::max(span.end, last->span.end);
     }
-    if (last - first > 1 || !first->read->checksum) window->hold(span);
+    if (last - first > 1 || first->read->by_blocks()) window->hold(span);
     for (const Placed& each : std::span(first, last)) each.make();
     first->read->disk_reads = std::exchange(window->disk_reads, 0);
     first = last;

@@ -14,6 +14,9 @@ struct FragmentRead {
   std::optional<uint32_t> checksum;
   std::optional<uint32_t> length;  // That of the whole fragment. It is set once `out` is filled and sound.
   int disk_reads = 0;              // Those made for it. Of neighbours, the first counts them all.
+  bool unchecked = false;          // It is as read_unchecked() instead.
+
+  bool by_blocks() const { return !checksum && !unchecked; }
 };
 
 // Makes the reads in the order of the file, and neighbours as one. It leaves off once `stop` is set. Throws

@@ -77,7 +77,13 @@ void FragmentFile::write(const FragmentPart& part, Caching caching) const {
 }
 
 FragmentFile::Span FragmentFile::span_of_read(uint32_t offset, size_t size) const {
-  return {start_ + kHeader + offset, start_ + kHeader + offset + size};
+  return {start_ + kHeader + std::min(offset, length_), start_ + kHeader + std::min<uint64_t>(offset + size, length_)};
+}
+
+void FragmentFile::read_unchecked(uint32_t offset, std::span<char> out) const {
+  const auto [begin, end] = span_of_read(offset, out.size());
+  file_->read(begin, out.first(end - begin));
+  std::ranges::fill(out.subspan(end - begin), 0);
 }
 
 void FragmentFile::read(uint32_t offset, std::span<char> out, uint32_t expected) const {

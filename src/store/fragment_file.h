@@ -58,7 +58,10 @@ class FragmentFile {
   // For a caller with no checksum: checks the blocks that it touches. Past the end it gives zeros.
   void read_blocks(uint32_t offset, std::span<char> out) const;
 
-  // What those two read. Unless read_blocks() reaches the fragment's end, it reads checksums elsewhere too.
+  // For a caller that checks what it makes of the bytes. Past the end it gives zeros.
+  void read_unchecked(uint32_t offset, std::span<char> out) const;
+
+  // What those read. Unless read_blocks() reaches the fragment's end, it reads checksums elsewhere too.
   Span span_of_read(uint32_t offset, size_t size) const;
   Span span_of_blocks(uint32_t offset, size_t size) const;
 

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/plain.h"
+#include "membership/upgrade.h"
 #include "store/erasure.h"
 
 namespace corrow::cluster {
@@ -87,7 +88,7 @@ Range Gather::range_for(const Ask& ask) const {
   Range range = wants_[ask.want].range;
   if (!is_direct(ask)) {
     range.id.index = ask.slot;
-    if (range.purpose == Range::kRecord) range.purpose = Range::kRebuild;
+    if (range.purpose == Range::kRecord) range.purpose = ask.unchecked ? Range::kShare : Range::kRebuild;
   }
   return range;
 }
@@ -145,7 +146,15 @@ void Gather::plan(size_t want) {
   for (const auto& [prospect, ask] : sources | std::views::take(needed)) enqueue(ask);
 }
 
-void Gather::enqueue(const Ask& ask) {
+// The slot may then be asked again.
+void Gather::forget(size_t want, int slot) {
+  progress_[want].asked &= ~bit(slot);
+  progress_[want].late &= ~bit(slot);
+}
+
+void Gather::enqueue(Ask ask) {
+  ask.unchecked = !is_direct(ask) && wants_[ask.want].range.purpose == Range::kRecord &&
+                  !progress_[ask.want].doubted && may_use(state_.context.catalog.view(), kLevel5);
   progress_[ask.want].asked |= bit(ask.slot);
   progress_[ask.want].awaited |= bit(ask.slot);
   const NodeId node = source_of(wants_[ask.want].volume->slots(ask.slot), wants_[ask.want].range.id.object);
@@ -278,6 +287,9 @@ void Gather::settle(const Ask& ask, Outcome outcome, std::string_view bytes, con
     if (bytes.data() != want.out.data()) bytes.copy(want.out.data(), bytes.size());
     want.outcome = outcome;
     --unfilled_;
+  } else if (ask.unchecked && progress.doubted) {
+    forget(ask.want, ask.slot);
+    plan(ask.want);
   } else {
     progress.shares.push_back({ask.slot, bytes, owner, outcome});
     if (progress.shares.size() == want.volume->data_fragments()) rebuild(ask.want);
@@ -292,6 +304,9 @@ void Gather::rebuild(size_t index) {
   derive_fragments(known, std::array{WantedFragment{want.range.id.index, want.out}});
   state_.rebuilt_bytes += want.out.size();
   if (want.range.purpose == Range::kRecord && checksum(bytes_of(want.out)) != want.range.checksum) {
+    if (!std::exchange(progress_[index].doubted, true)) {
+      for (const auto& share : shares) forget(index, share.slot);
+    }
     return plan(index);
   }
   // Parity is as long as the longest data fragment, and any k fragments include one of the two.

@@ -27,8 +27,8 @@ struct ReadState {
   Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
 };
 
-// One try at a set of wants. It asks each slot at most once for each want: the best placed first, and more
-// as those fail or run late, until it has the range itself or the same range of k other fragments.
+// One try at a set of wants. It asks the best placed slots first, and more as those fail or run late, until it
+// has the range itself or the same range of k other fragments. A slot is asked again only to check its share.
 class Gather {
  public:
   Gather(ReadState& state, std::span<Want> wants, const ReadManner& manner);
@@ -55,10 +55,12 @@ class Gather {
       Outcome length;
     };
     std::vector<Share> shares;  // Of other fragments.
+    bool doubted = false;       // A rebuild gave wrong bytes, so holders must check their shares.
   };
   struct Ask {
     size_t want;
     int slot;
+    bool unchecked = false;  // It is a kShare.
   };
   struct Call {
     NodeId node = 0;
@@ -79,7 +81,8 @@ class Gather {
   Prospect prospect(const Ask& ask);
   std::vector<std::pair<Prospect, Ask>> untried(size_t want);
   void plan(size_t want);
-  void enqueue(const Ask& ask);
+  void enqueue(Ask ask);
+  void forget(size_t want, int slot);
 
   void send();
   void read_locally();
