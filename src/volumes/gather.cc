@@ -122,6 +122,13 @@ std::vector<std::pair<Gather::Prospect, Gather::Ask>> Gather::untried(size_t wan
   return sources;
 }
 
+size_t Gather::backlog_of(const Ask& ask) {
+  const NodeId node = wants_[ask.want].volume->slots(ask.slot).node();
+  const auto unsent = unsent_.find(node);
+  return state_.backlog.of(node) + (unsent == unsent_.end() ? 0 : unsent->second.size()) +
+         (node == state_.context.self ? local_.size() : 0);
+}
+
 // Asks for whatever more the want needs if no late call is ever answered.
 void Gather::plan(size_t want) {
   if (wants_[want].outcome != kUnreadable) return;
@@ -142,6 +149,14 @@ void Gather::plan(size_t want) {
     if (sources.size() < needed || prospect <= std::max(Prospect::kSound, sources[needed - 1].first)) {
       return enqueue(ask);
     }
+  }
+  // A record's shares come from the least busy disks. A repair's must stay on the same ones, to be in sequence.
+  if (volume.data_fragments() > 1 && wants_[want].range.purpose != Range::kRepair) {
+    std::array<size_t, kMostFragments> backlogs{};
+    for (const auto& [prospect, ask] : sources) backlogs[ask.slot] = backlog_of(ask);
+    std::ranges::stable_sort(sources, {}, [&](const auto& source) {
+      return std::pair(std::max(source.first, Prospect::kSound), backlogs[source.second.slot]);
+    });
   }
   for (const auto& [prospect, ask] : sources | std::views::take(needed)) enqueue(ask);
 }
@@ -175,6 +190,7 @@ void Gather::send() {
         call.bytes += ranges.back().length + sizeof(Range);
       } while (next != asks.end() && call.bytes + wants_[next->want].range.length <= kCallBytes);
       call.usual = health_.usual(work_, call.bytes);
+      if (waits_for_disk(ranges.front())) call.in_backlog = state_.backlog.add(node, ranges.size());
       if (!calls_) calls_.emplace(state_.context.peers);
       calls_->start(sent_.size(), node, work_ == Work::kBulkRead ? kBulkReadMethod : kReadMethod,
                     Bytes(bytes_of(std::span(ranges))),
@@ -209,6 +225,7 @@ void Gather::receive(Calls::Answer answer) {
 
 void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
   call.under_way = false;
+  call.in_backlog.reset();
   --under_way_;
   std::vector<Outcome> outcomes(call.asks.size(), kUnreadable);
   const std::span<char> room = room_in(std::span(outcomes));

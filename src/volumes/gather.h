@@ -1,6 +1,7 @@
 #pragma once
 
 #include "membership/calls.h"
+#include "volumes/backlog.h"
 #include "volumes/hedge_budget.h"
 #include "volumes/holder.h"
 
@@ -23,6 +24,7 @@ struct ReadState {
   HedgeBudget small_reads;
   HedgeBudget bulk_reads;
   BusyNodes busy_nodes{context.peers};
+  Backlog backlog;
   Counter& hedged_bytes = context.counters["hedged_bytes"];
   Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
 };
@@ -72,6 +74,7 @@ class Gather {
     Duration usual{};
     bool under_way = true;
     bool hedged = false;
+    std::shared_ptr<void> in_backlog;
   };
   // Of a slot as a source; the best first.
   enum class Prospect { kLocal, kSound, kSlow, kSilent, kUnlikely };
@@ -80,6 +83,7 @@ class Gather {
   Range range_for(const Ask& ask) const;
   Prospect prospect(const Ask& ask);
   std::vector<std::pair<Prospect, Ask>> untried(size_t want);
+  size_t backlog_of(const Ask& ask);
   void plan(size_t want);
   void enqueue(Ask ask);
   void forget(size_t want, int slot);
