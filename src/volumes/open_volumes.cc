@@ -131,7 +131,7 @@ Place OpenVolumes::reserve(Code code, size_t bytes) {
 Place OpenVolumes::place_among(Code code, size_t bytes, std::vector<NodeId> nodes) {
   std::unique_lock lock(mutex_);
   if (auto place = reuse(code, bytes, nodes)) return *std::move(place);
-  nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width());
+  nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width(), code.data);
   ++opening_;
   lock.unlock();
   try {

@@ -12,7 +12,7 @@ constexpr double kLeastShare = 1.0 / 64;
 
 }  // namespace
 
-std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count) {
+std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count, size_t leading) {
   std::ranges::shuffle(candidates, random_);
   // A node that is new or was away goes first, but does not make up for all the turns that it missed.
   for (const NodeId node : candidates) turns_[node] = std::max(turns_[node] + 1, most_turns_) - 1;
@@ -39,10 +39,10 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
     candidates.erase(best);
   }
   std::ranges::shuffle(hand, random_);
-  std::iter_swap(hand.begin(),
-                 std::ranges::max_element(hand, {}, [&](NodeId node) { return firsts_owed_[node]; }));
-  for (const NodeId node : hand) ++firsts_owed_[node];
-  firsts_owed_[hand.front()] -= std::ssize(hand);
+  std::ranges::stable_sort(hand, std::greater(), [&](NodeId node) { return leads_owed_[node]; });
+  for (const NodeId node : hand) leads_owed_[node] += static_cast<int64_t>(leading);
+  for (const NodeId node : std::span(hand).first(leading)) leads_owed_[node] -= std::ssize(hand);
+  std::ranges::shuffle(std::span(hand).subspan(leading), random_);
   return last_hand_ = std::move(hand);
 }
 

@@ -12,15 +12,16 @@ namespace corrow::cluster {
 class Dealer {
  public:
   explicit Dealer(Tier tier = kIndex) : tier_(tier) {}
-  // `count` of `candidates`, which has at least that many, in random order but for the first. Each node
-  // is first in its share of its hands, since a volume's first slot is the home of its searches.
-  std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count);
+  // `count` of `candidates`, which has at least that many. Each node is among the `leading` ones in its share
+  // of its hands, since those get the work: the first slot of a volume of segments is the home of its
+  // searches, and only the data slots of a coded volume are fetched from.
+  std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count, size_t leading = 1);
 
  private:
   const Tier tier_;
   std::mt19937_64 random_{random_id()};
   std::map<NodeId, uint64_t> turns_;
-  std::map<NodeId, int64_t> firsts_owed_;  // In parts of a hand.
+  std::map<NodeId, int64_t> leads_owed_;  // In parts of a hand.
   uint64_t most_turns_ = 0;
   std::vector<NodeId> last_hand_;
 };
