@@ -17,17 +17,21 @@ bool is_fit(const Standing& standing) { return !standing.silent && !standing.fai
 
 }  // namespace
 
-std::vector<std::pair<Standing, NodeId>> OpenVolumes::ranking() const {
+std::vector<std::pair<Standing, NodeId>> OpenVolumes::ranking(Duration least_silence) const {
   const auto roster = context_.map.roster();
   std::vector<std::pair<Standing, NodeId>> ranked;
   for (const auto& [node, state] : roster->nodes) {
-    if (state.takes_data()) ranked.emplace_back(context_.peers.health().standing(node, Work::kWrite), node);
+    if (state.takes_data()) ranked.emplace_back(context_.peers.health().standing(node, Work::kWrite, least_silence), node);
   }
   std::ranges::sort(ranked);
   return ranked;
 }
 
-size_t OpenVolumes::fit_nodes() const { return std::ranges::count_if(ranking() | std::views::keys, is_fit); }
+// A busy node misses pings for moments, and a write would bear with that.
+size_t OpenVolumes::fit_nodes() const {
+  const Duration patience = WritePatience(context_.peers.health(), 1, 0).silence;
+  return std::ranges::count_if(ranking(patience) | std::views::keys, is_fit);
+}
 
 void OpenVolumes::require_disks() const {
   const auto roster = context_.map.roster();

@@ -31,7 +31,7 @@ class OpenVolumes {
   };
 
   // The nodes that take data, the best first.
-  std::vector<std::pair<Standing, NodeId>> ranking() const;
+  std::vector<std::pair<Standing, NodeId>> ranking(Duration least_silence = {}) const;
   Place place_among(Code code, size_t bytes, std::vector<NodeId> nodes);
   std::optional<Place> reuse(Code code, size_t bytes, const std::vector<NodeId>& candidates);
   Place take(std::list<Open>::iterator volume, size_t bytes);
