@@ -107,6 +107,9 @@ class DiskFiles::GatedFile : public File {
   void evict(uint64_t offset, uint64_t size) override {
     on_range(&File::evict, Fault::kMissing, offset, size);
   }
+  void prefetch(uint64_t offset, uint64_t size) override {
+    on_range(&File::prefetch, Fault::kMissing, offset, size);
+  }
 
  private:
   void on_range(void (File::*call)(uint64_t, uint64_t), Fault fault, uint64_t offset, uint64_t size) {

@@ -111,6 +111,9 @@ class LocalFile : public File {
   void evict(uint64_t offset, uint64_t size) override {
     ::posix_fadvise(descriptor_, offset, size, POSIX_FADV_DONTNEED);
   }
+  void prefetch(uint64_t offset, uint64_t size) override {
+    ::posix_fadvise(descriptor_, offset, size, POSIX_FADV_WILLNEED);
+  }
 
  protected:
   // A file system that refuses this caches the bytes.

@@ -11,6 +11,8 @@ namespace {
 
 // A segment or a pack.
 constexpr uint64_t kLargestReply = 1 << 30;
+// A tenth of a second of a spinning disk, which a write may have to wait behind.
+constexpr size_t kMostPrefetched = 16;
 
 template <Plain T>
 std::vector<T> array_in(std::string_view request) {
@@ -90,8 +92,20 @@ Bytes Holder::answer_read(std::string_view request, Work work, const std::stop_t
   return reply;
 }
 
+// One after another, each read of a small fetch would queue anew behind the disk's other work.
+void Holder::prefetch(std::span<const Range> ranges) {
+  for (const Range& range : ranges | std::views::take(kMostPrefetched)) {
+    try {
+      context_.store.open(range.id).prefetch(range.offset, range.length);
+    } catch (const Error& error) {
+      spdlog::debug("a read will fail: {}", error.what());
+    }
+  }
+}
+
 std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const std::span<char>> out,
                                   Work work, const std::stop_token& stop) {
+  if (ranges.size() > 1 && urgency_of(ranges.front(), work) == Urgency::kAwaited) prefetch(ranges);
   std::map<ExtentId, std::vector<size_t>> by_extent;
   for (size_t i = 0; i < ranges.size(); ++i)
     by_extent[{ranges[i].id.volume, ranges[i].id.index}].push_back(i);

@@ -66,6 +66,7 @@ class Holder {
  private:
   Bytes answer_put(std::string_view request, Caching caching);
   Bytes answer_read(std::string_view request, Work work, const std::stop_token& abandoned);
+  void prefetch(std::span<const Range> ranges);
   void count(const Range& range, bool sound);
 
   Context context_;
