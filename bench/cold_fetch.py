@@ -2,20 +2,22 @@
 
 Without --config it starts a cluster, loads it, and takes its files out of the kernel's cache. With --config,
 use the step `load` once, and empty every machine's cache before each other step. No record is fetched twice.
+Each step prints its Unix times, by which to read the disks' own counters. Start `repair` after losing a machine.
 """
 
 import multiprocessing
 import os
 import time
 from argparse import ArgumentParser, Namespace
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import corrow
 import numpy as np
 import pyarrow as pa
+from corrow.fetch import as_addresses, lengths
 
 from bench.harness import report, setup
 from bench.harness.answers import check_records
@@ -25,6 +27,13 @@ from bench.harness.detector import FULL_RECORD_BYTES, Detector
 
 def _detector(options: Namespace) -> Detector:
     return setup.detector(options, run_seconds=5, raw_bytes=FULL_RECORD_BYTES)
+
+
+@contextmanager
+def _noting_times() -> Iterator[None]:
+    start = time.time()
+    yield
+    report.note("Unix times", f"{start:.1f}-{time.time():.1f}")
 
 
 def _shuffled(config: Path) -> pa.Table:
@@ -39,9 +48,14 @@ def _fetch(config: Path, events: pa.Table, detector: Detector) -> int:
         return check_records(records, events["prompt_run"], events["prompt_event"], detector)
 
 
+def _warm_up(seconds: float) -> None:
+    """A process imports this module to run it, and that is no part of a fetch."""
+    time.sleep(seconds)
+
+
 def _clients(count: int) -> ProcessPoolExecutor:
     pool = ProcessPoolExecutor(count, multiprocessing.get_context("spawn"))
-    list(pool.map(time.sleep, [1] * count))
+    list(pool.map(_warm_up, [1] * count))
     return pool
 
 
@@ -59,7 +73,29 @@ def _small_fetches(config: Path, events: pa.Table, seconds: float) -> list[float
 
 def load(config: Path, options: Namespace) -> None:
     detector = _detector(options)
-    detector.load(config, detector.runs_for(options.stored))
+    with _noting_times():
+        detector.load(config, detector.runs_for(options.stored))
+
+
+def stored(config: Path, _: Namespace) -> None:
+    """For a cluster that holds just the load."""
+    loaded = lengths(as_addresses(_shuffled(config)["prompt_address"])).sum()
+    with corrow.connect(config) as db:
+        report.at_most("raw bytes on the disks", [setup.counter(db, "raw_bytes_stored") / loaded], 1.5, "times")
+
+
+def repair(config: Path, _: Namespace) -> None:
+    with corrow.connect(config) as db:
+        before = setup.counter(db, "repair_bytes_written")
+        while setup.counter(db, "repair_bytes_written") == before:
+            time.sleep(0.2)
+        with _noting_times():
+            start = time.perf_counter()
+            while db.status()["redundancy"]["degraded_volumes"]:
+                time.sleep(0.5)
+            seconds = time.perf_counter() - start
+        megabytes = (setup.counter(db, "repair_bytes_written") - before) / 1e6
+    report.note("repair", f"{megabytes:,.0f} MB in {seconds:.1f} s, {megabytes / seconds:.0f} MB/s")
 
 
 def bulk(config: Path, options: Namespace) -> None:
@@ -70,12 +106,12 @@ def bulk(config: Path, options: Namespace) -> None:
         for first in range(0, len(events), share)
     ]
     before = setup.counter(db, "raw_disk_reads")
-    with _clients(len(shares)) as pool:
+    with _clients(len(shares)) as pool, _noting_times():
         start = time.perf_counter()
         for fetched in [pool.submit(_fetch, config, each, _detector(options)) for each in shares]:
             fetched.result()
         seconds = time.perf_counter() - start
-    report.note(f"{len(events):,} records, {len(shares)} at once", f"{len(events) / seconds:,.0f} a second")
+    report.note(f"{len(events):,} records, {len(shares)} at once", f"{seconds:.1f} s, {len(events) / seconds:,.0f} a second")
     reads = setup.counter(db, "raw_disk_reads") - before
     report.at_most("reads that the nodes asked of their disks", [reads / len(events)], 1.2, "for each record")
 
@@ -85,9 +121,13 @@ def small(config: Path, options: Namespace) -> None:
 
 
 def ingest(config: Path, options: Namespace) -> None:
-    delays = _daq(config, options).record()
+    with _noting_times():
+        delays = _daq(config, options).record()
     report.latencies(f"{options.megabytes:g} MB/s", delays)
     report.at_most("acknowledgement p99", [report.p99(delays)], 0.5, "s")
+
+
+def burst(config: Path, options: Namespace) -> None:
     bursting = setup.detector(options, shower=2, raw_bytes=1000)
     delays = Daq(config, f"burst-{time.time_ns()}", bursting, 1, 14, options.batch_seconds).record()
     report.latencies("100 kHz for 10 s, none refused", delays)
@@ -101,7 +141,7 @@ def _daq(config: Path, options: Namespace) -> Daq:
 
 def mixed(config: Path, options: Namespace) -> None:
     events = _shuffled(config)
-    with _clients(1) as pool, _daq(config, options).in_background() as recorded:
+    with _clients(1) as pool, _daq(config, options).in_background() as recorded, _noting_times():
         large = pool.submit(_fetch, config, events.take(np.arange(options.records)), _detector(options))
         taken = _small_fetches(config, events[options.records :], options.seconds)
         report.note(
@@ -110,11 +150,11 @@ def mixed(config: Path, options: Namespace) -> None:
         large.result()
     report.latencies(f"ingest at {options.megabytes:g} MB/s", recorded.result())
     report.latencies("40 records beside both", taken)
-    report.at_most("their p99", [report.p99(taken)], 0.25, "s")
+    report.at_most("their p99", [report.p99(taken)], 0.15, "s")
 
 
 _STEPS: dict[str, Callable[[Path, Namespace], None]] = {
-    step.__name__: step for step in (load, bulk, small, mixed, ingest)
+    step.__name__: step for step in (load, stored, bulk, small, mixed, ingest, burst, repair)
 }
 
 
