@@ -117,7 +117,7 @@ Staging::Staging(Stagings& stagings, const Caller& caller, std::string dataset, 
     : stagings_(stagings),
       context_(stagings.context_),
       caller_(caller),
-      persistence_{.most_tries = INT_MAX, .retry_for = kRetryWritesFor, .gone = caller.gone},
+      persistence_{.most_tries = INT_MAX, .retry_for = kRetryWritesFor, .gone = caller.gone, .urgent = false},
       dataset_(std::move(dataset)),
       receipt_(std::move(receipt)) {
   std::lock_guard lock(stagings_.mutex_);

@@ -23,6 +23,8 @@ struct Persistence {
   int most_tries = 8;
   Duration retry_for = 8s;                            // From the first failure.
   std::function<bool()> gone = [] { return false; };  // Nobody waits for the write any more.
+  // Its delay matters more than the work and the room that it costs to leave a slow node and write it again.
+  bool urgent = true;
 };
 
 // Writes objects to volumes. Each write returns once its bytes are synced on enough machines to lose any
