@@ -39,13 +39,15 @@ Sweeper::Sweeper(Context context, VolumeLocks& locks) : context_(context), locks
     excuse_empty_disk(context_.catalog, context_.self);
 }
 
+Duration Sweeper::pause() const { return std::min(kLongestPause, context_.options.sweep_grace / 4); }
+
 bool Sweeper::past_grace(Clock::time_point since) const {
   return Clock::now() - since > context_.options.sweep_grace;
 }
 
 void Sweeper::tick(const std::stop_token& stop) {
   if (Clock::now() < next_pass_) return;
-  next_pass_ = Clock::now() + std::min(kLongestPause, context_.options.sweep_grace / 4);
+  next_pass_ = Clock::now() + pause();
   const bool was_on_hold =
       std::exchange(on_hold_, disk_awaits_review(context_.catalog.view(), context_.self));
   const bool recovered = !pending_recovery(context_.catalog.view());
@@ -214,7 +216,9 @@ void Sweeper::tidy_record(uint64_t id, const Volume& volume, const Memory& memor
   const bool idle =
       !on_hold_ && Clock::now() - memory.unchanged_since > graces * context_.options.sweep_grace;
   const auto [less, more] = std::minmax({memory.live_bytes, volume.slot_bytes()});
-  if (more - less <= more / 8 && !(idle && (empty || !volume.sealed()))) return;
+  // Each change costs every voter a sync, and may make a writer's commit start again.
+  const bool is_being_written = Clock::now() - memory.unchanged_since < pause() / 2;
+  if (more - less <= (is_being_written ? more / 2 : more / 8) && !(idle && (empty || !volume.sealed()))) return;
 
   context_.catalog.transact([&](Transaction& transaction) {
     edit_volume(transaction, id, [&](Volume& now) {

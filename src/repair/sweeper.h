@@ -47,6 +47,7 @@ class Sweeper {
   void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);
   void seal_against(FragmentId uncommitted);
   void tidy_record(uint64_t id, const Volume& volume, const Memory& memory);
+  Duration pause() const;  // Between passes.
   bool past_grace(Clock::time_point since) const;
 
   Context context_;
