@@ -22,6 +22,8 @@ constexpr Duration kSilenceWorthRebuilding = 100ms;
 constexpr Duration kLagWorthRebuilding = 500ms;
 constexpr Duration kLongestSilence = 1s;
 constexpr Duration kSilenceWorthGivingUp = 500ms;
+// Nobody awaits one step of a repair, and a step that is read twice only delays the others.
+constexpr Duration kRepairPatience = 2s;
 constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
 uint32_t bit(int slot) { return uint32_t{1} << slot; }
@@ -30,6 +32,16 @@ bool is_bulk(std::span<const Want> wants) {
   size_t bytes = 0;
   for (const Want& want : wants) bytes += want.out.size();
   return bytes >= kBulkBytes;
+}
+
+bool is_repair(std::span<const Want> wants) {
+  return !wants.empty() && wants.front().range.purpose == Range::kRepair;
+}
+
+Duration least_silence(std::span<const Want> wants, Work work) {
+  if (is_repair(wants)) return kRepairPatience;
+  const bool coded = !wants.empty() && wants.front().volume->data_fragments() > 1;
+  return work == Work::kBulkRead && coded ? kSilenceWorthRebuilding : Duration();
 }
 
 }  // namespace
@@ -41,9 +53,7 @@ Gather::Gather(ReadState& state, std::span<Want> wants, const ReadManner& manner
       health_(state.context.peers.health()),
       work_(manner.bulk || is_bulk(wants) ? Work::kBulkRead : Work::kRead),
       budget_(work_ == Work::kBulkRead ? state.bulk_reads : state.small_reads),
-      least_silence_(work_ == Work::kBulkRead && !wants.empty() && wants.front().volume->data_fragments() > 1
-                         ? kSilenceWorthRebuilding
-                         : Duration()),
+      least_silence_(least_silence(wants, work_)),
       roster_(state.context.map.roster()),
       progress_(wants.size()) {}
 
@@ -151,7 +161,7 @@ void Gather::plan(size_t want) {
     }
   }
   // A record's shares come from the least busy disks. A repair's must stay on the same ones, to be in sequence.
-  if (volume.data_fragments() > 1 && wants_[want].range.purpose != Range::kRepair) {
+  if (volume.data_fragments() > 1 && !is_repair(wants_)) {
     std::array<size_t, kMostFragments> backlogs{};
     for (const auto& [prospect, ask] : sources) backlogs[ask.slot] = backlog_of(ask);
     std::ranges::stable_sort(sources, {}, [&](const auto& source) {
@@ -273,10 +283,10 @@ void Gather::hedge() {
     if (call.hedged) continue;
     // Another holder would have it queue as long again, so the longer it has queued, the more silence it
     // bears.
-    const Duration least_silence =
+    const Duration silence =
         std::max(least_silence_, std::min((call.excused_until - call.sent) / 2, kLongestSilence));
-    if (!health_.standing(call.node, work_, least_silence).silent) {
-      if (queued || waited < limit) continue;
+    if (!health_.standing(call.node, work_, silence).silent) {
+      if (queued || waited < limit || (is_repair(wants_) && waited < kRepairPatience)) continue;
       size_t cost = 0;
       for (const Ask& ask : call.asks) {
         const Want& want = wants_[ask.want];
