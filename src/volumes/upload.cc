@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kPartsAtOnce = 3;
 constexpr Duration kTick = 10ms;
-constexpr int kTriesThatLeaveLaggards = 3;  // Enough to get round two, and one more that has a hiccup.
 constexpr int kMostTriesCounted = 8;
 constexpr Duration kLongestUsualPart = 1250ms;
 // About what a part costs to send to three nodes again, on a slow and busy network.

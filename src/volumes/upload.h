@@ -5,6 +5,9 @@
 
 namespace corrow::cluster {
 
+// Enough to get round two, and one more that has a hiccup.
+inline constexpr int kTriesThatLeaveLaggards = 3;
+
 // Where an object goes.
 struct Place {
   ObjectId object;
