@@ -44,6 +44,7 @@ constexpr size_t kParallelWrites = 8;
 // A batch commits in one transaction, however small the setting makes segments.
 constexpr size_t kMostSegmentsInBatch = 1000;
 constexpr size_t kSegmentsInTask = 8;
+const Persistence kSteady{.steady = true};
 constexpr size_t kLargestLivePack = 3 * kPackBytes;
 static_assert(kLargestLivePack <= ObjectWriter::kMaxPackBytes);
 
@@ -64,7 +65,7 @@ std::vector<ObjectId> store_records(Context& context, ThreadPool& pool, const Or
     window.submit(
         0,
         [&, first, end] {
-          return write_pack(context, origin, rows, first, records.subspan(first, end - first));
+          return write_pack(context, origin, rows, first, records.subspan(first, end - first), kSteady);
         },
         [&](std::optional<ObjectId> pack) {
           if (pack) packs.push_back(*pack);
@@ -89,7 +90,7 @@ std::vector<SegmentInfo> store_rows(Context& context, ThreadPool& pool, const Ta
           std::vector<EncodedSegment> encoded = encode_segments(context, part, segment_rows);
           for (auto [index, segment] : std::views::enumerate(encoded))
             label_segment(context, segment, note, first + index * segment_rows);
-          return write_segments(context, encoded);
+          return write_segments(context, encoded, kSteady);
         },
         [&](const std::vector<SegmentInfo>& stored) { segments.append_range(stored); });
   }
@@ -132,7 +133,7 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   note.set_dataset(batch.who.dataset);
   if (stored.rows.rows == 0) {
     *note.mutable_batch() = label;
-    stored.objects = {write_note(context_, std::move(note))};
+    stored.objects = {write_note(context_, std::move(note), kSteady)};
     return stored;
   }
   const RawRecords records =

@@ -35,7 +35,7 @@ void count_merge(Context& context, Transaction& transaction, const pb::Untidy& j
   transaction.put(key::layout(job.dataset()), std::move(layout));
 }
 
-void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row) {
+void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row, bool live) {
   RowBuffer buffer;
   const size_t rows =
       std::ranges::fold_left(inputs | std::views::transform(&SegmentInfo::rows), size_t{0}, std::plus());
@@ -48,7 +48,7 @@ void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo>
   pb::Note so_far = describe_so_far(context.catalog.view(), job.dataset(), version_id(job));
   label_segment(context, encoded.front(), std::move(so_far), first_row);
   std::vector<SegmentInfo> merged;
-  const auto write = [&] { return objects_of(merged = write_segments(context, encoded)); };
+  const auto write = [&] { return objects_of(merged = write_segments(context, encoded, {.steady = live})); };
   write_and_commit(context, write, [&](Transaction& transaction) {
     // Without this record, nodes take the run's segments to be final.
     if (!transaction.get<pb::Untidy>(key::untidy(version_id(job)))) return false;
@@ -92,7 +92,7 @@ bool compact_once(Context& context, const pb::Untidy& job) {
   if (const auto chosen = choose_merge(rows, full_rows, live)) {
     const auto [first, end] = *chosen;
     merge(context, job, std::span(segments).subspan(first, end - first),
-          std::accumulate(rows.begin(), rows.begin() + first, uint64_t{0}));
+          std::accumulate(rows.begin(), rows.begin() + first, uint64_t{0}), live);
     return true;
   }
   if (merge_notes(context, job, live)) return true;

@@ -25,6 +25,9 @@ struct Persistence {
   std::function<bool()> gone = [] { return false; };  // Nobody waits for the write any more.
   // Its delay matters more than the work and the room that it costs to leave a slow node and write it again.
   bool urgent = true;
+  // It is one of a steady stream, which can take its time to spread over the nodes. Opening a volume costs as
+  // many syncs as a small write.
+  bool steady = false;
 };
 
 // Writes objects to volumes. Each write returns once its bytes are synced on enough machines to lose any

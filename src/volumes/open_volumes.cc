@@ -9,6 +9,8 @@ namespace {
 constexpr std::array<uint32_t, 2> kMostObjects = {4096, 65536};
 constexpr std::array<size_t, 2> kMostLanes = {256, 12};
 constexpr uint64_t kBytesToEarnRawLane = 4 << 20;
+// Between the volumes that a steady stream opens just to spread. A backlog goes through eight nodes at once.
+constexpr Duration kSteadyPause = 10s;
 constexpr int64_t kIndexCapacity = 64 << 20;
 constexpr int64_t kLeastRawCapacity = int64_t{1} << 30;
 constexpr int64_t kMostRawCapacity = int64_t{256} << 30;
@@ -78,7 +80,7 @@ Place OpenVolumes::take(std::list<Open>::iterator volume, size_t bytes) {
   return place;
 }
 
-std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, const std::vector<NodeId>& candidates) {
+std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, bool steady, const std::vector<NodeId>& candidates) {
   const auto roster = context_.map.roster();
   std::erase_if(open_, [&](const Open& open) {
     const VolumePtr volume = context_.map.volume(open.next.object.volume);
@@ -86,7 +88,8 @@ std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, const std::vect
       return !(*roster)[slot.node()].takes_data();
     });
   });
-  if (std::ranges::count(open_, code, &Open::code) + opening_ < lanes()) return std::nullopt;
+  const bool may_spread = !steady || Clock::now() - last_opened_ > kSteadyPause;
+  if (may_spread && std::ranges::count(open_, code, &Open::code) + opening_ < lanes()) return std::nullopt;
   const auto usable = std::ranges::find_if(open_, [&](const Open& open) {
     return open.code == code && std::ranges::all_of(open.next.nodes, [&](NodeId node) {
              return std::ranges::binary_search(candidates, node);
@@ -114,7 +117,7 @@ Place OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
   return place;
 }
 
-Place OpenVolumes::reserve(Code code, size_t bytes) {
+Place OpenVolumes::reserve(Code code, size_t bytes, bool steady) {
   const auto ranked = ranking();
   if (ranked.size() < code.width()) {
     fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
@@ -125,18 +128,19 @@ Place OpenVolumes::reserve(Code code, size_t bytes) {
     if (standing <= ranked[code.width() - 1].first) best.push_back(node);
   }
   std::ranges::sort(best);
-  Place place = place_among(code, bytes, std::move(best));
+  Place place = place_among(code, bytes, steady, std::move(best));
   const auto spare = std::ranges::find_if(
       ranked, [&](const auto& at) { return !std::ranges::contains(place.nodes, at.second); });
   if (spare != ranked.end() && is_fit(spare->first)) place.spare_lag = spare->first.lag;
   return place;
 }
 
-Place OpenVolumes::place_among(Code code, size_t bytes, std::vector<NodeId> nodes) {
+Place OpenVolumes::place_among(Code code, size_t bytes, bool steady, std::vector<NodeId> nodes) {
   std::unique_lock lock(mutex_);
-  if (auto place = reuse(code, bytes, nodes)) return *std::move(place);
+  if (auto place = reuse(code, bytes, steady, nodes)) return *std::move(place);
   nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width(), code.data);
   ++opening_;
+  last_opened_ = Clock::now();
   lock.unlock();
   try {
     Open fresh{.next = create(code, nodes), .code = code, .room = capacity()};

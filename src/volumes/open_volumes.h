@@ -20,8 +20,8 @@ class OpenVolumes {
   // Throws kRetry if so many disks are full or failing that no wait for an absent node would help.
   void require_disks() const;
   // A name never given before, for an object of `bytes`, on nodes that are as well as any. Opens a volume if
-  // need be, or throws kRetry.
-  Place reserve(Code code, size_t bytes);
+  // need be, or throws kRetry. `steady` is as in Persistence.
+  Place reserve(Code code, size_t bytes, bool steady);
 
  private:
   struct Open {
@@ -32,8 +32,8 @@ class OpenVolumes {
 
   // The nodes that take data, the best first.
   std::vector<std::pair<Standing, NodeId>> ranking(Duration least_silence = {}) const;
-  Place place_among(Code code, size_t bytes, std::vector<NodeId> nodes);
-  std::optional<Place> reuse(Code code, size_t bytes, const std::vector<NodeId>& candidates);
+  Place place_among(Code code, size_t bytes, bool steady, std::vector<NodeId> nodes);
+  std::optional<Place> reuse(Code code, size_t bytes, bool steady, const std::vector<NodeId>& candidates);
   Place take(std::list<Open>::iterator volume, size_t bytes);
   size_t lanes() const;
   int64_t capacity() const;
@@ -45,6 +45,7 @@ class OpenVolumes {
   std::mutex mutex_;
   std::list<Open> open_;  // The least lately used first.
   size_t opening_ = 0;
+  Clock::time_point last_opened_;
   uint64_t written_ = 0;
   Dealer dealer_{tier_};
 };
