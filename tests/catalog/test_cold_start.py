@@ -1,5 +1,7 @@
 """Starting when no member runs."""
 
+import time
+
 from tests.catalog import probes
 from tests.catalog.test_backup import events
 
@@ -22,6 +24,23 @@ def test_a_commit_on_a_bare_quorum_survives_a_power_cut_and_two_old_disks(make_c
     cluster.start()
     assert probes.committed(cluster) == {"only-on-four"}
     probes.wait_for_voters(cluster, range(7))
+
+
+def test_commits_that_only_the_logs_hold_survive_a_power_cut(make_cluster):
+    cluster = make_cluster(5)
+    names, lagged = set(), 0
+    for cut in range(3):
+        with cluster.connect() as db:
+            for name in [f"user-{cut}-{number}" for number in range(20)]:
+                db.add_user(name)
+                names.add(name)
+        time.sleep(0.3)  # By default etcd would have saved its database by now.
+        probes.kill(cluster)
+        databases = [(node.data / "etcd/data/member/snap/db").read_bytes() for node in cluster.nodes]
+        lagged += sum(name.encode() not in database for database in databases)
+        cluster.start()
+        assert probes.committed(cluster) == names
+    assert lagged
 
 
 def test_the_status_counts_every_vote_as_soon_as_all_nodes_are_ready(make_cluster):

@@ -291,6 +291,17 @@ BUGS |= {
     "deletes_old_files_before_the_table_is_synced": by_test(
         "store_test", "Migration.*", "src/store/old_files.cc", "extent.sync_table();", ""
     ),
+    "trusts_a_record_rebuilt_from_unchecked_shares": by_test(
+        "simulation_test",
+        "*SharesRot*",
+        "src/volumes/gather.cc",
+        "checksum(bytes_of(want.out)) != want.range.checksum",
+        "false",
+        RAW,
+    ),
+    "never_has_a_rotten_share_checked": by_test(
+        "cluster_test", "Rebuilding.*", "src/volumes/gather.cc", "!progress_[ask.want].doubted &&", "", RAW
+    ),
     "follows_no_volume_that_is_recoded_during_a_read": by_test(
         "cluster_test",
         "Recodes.*",

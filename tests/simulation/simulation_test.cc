@@ -11,6 +11,8 @@
 #include "simulation/client.h"
 #include "simulation/disk_faults.h"
 #include "simulation/model.h"
+#include "store/extent.h"
+#include "support/errors.h"
 
 namespace corrow {
 namespace {
@@ -220,6 +222,27 @@ TEST_P(Simulation, KeepsThePromisesWhileCopiesAreRecoded) {
     EXPECT_TRUE(faults < 5 || eventually(has_begun));
     // Long enough for a record to have stood for the grace period.
     if (faults > 5) std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 600));
+    inject_fault();
+  });
+}
+
+// A rebuild takes its shares unchecked, so one victim's records rot while the other's must be rebuilt.
+TEST_P(Simulation, KeepsThePromisesWhileSharesRot) {
+  machines_.set_coded(true);
+  for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);
+  for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
+  const auto rot = [this](Bytes& file) {
+    for (size_t at = random_() % 50; at < file.size(); at += 50) file[at] ^= 1;
+  };
+  keep_the_promises([&] {
+    const size_t which = random_() % victims_.size();
+    machines_.cut_power(victims_[which]);
+    if (const auto life = machines_.life(victims_[1 - which])) {
+      for (const std::string& path : life->disk.files() | std::views::keys) {
+        if (path.ends_with(Extent::kSuffix)) fault_of([&] { life->disk.damage(path, rot); });
+      }
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 150));
     inject_fault();
   });
 }

@@ -26,6 +26,7 @@ class MemoryFileSystem : public FileSystem {
   using Image = std::shared_ptr<const Inode>;
 
   std::atomic<int> reads = 0;
+  std::atomic<int> prefetches = 0;
 
   // Forgets all that was not synced. Files that are open write to nowhere from then on.
   void cut_power() { restore(image()); }
@@ -138,6 +139,7 @@ class MemoryFileSystem : public FileSystem {
       inode_->bytes.resize(size);
       inode_->bytes.replace(offset, bytes.size(), bytes);
     }
+    void prefetch(uint64_t, uint64_t) override { ++disk_.prefetches; }
     // A power cut does not undo it, which is the worse case.
     void discard(uint64_t offset, uint64_t size) override {
       std::lock_guard lock(disk_.mutex_);

@@ -82,6 +82,7 @@ class MountedDisks : public FileSystem {
     void write(uint64_t offset, std::string_view bytes) override { reach().write(offset, bytes); }
     void sync() override { reach().sync(); }
     void discard(uint64_t offset, uint64_t size) override { reach().discard(offset, size); }
+    void prefetch(uint64_t offset, uint64_t size) override { reach(Fault::kMissing).prefetch(offset, size); }
 
    private:
     File& reach(Fault fault = Fault::kRetry) {

@@ -61,6 +61,19 @@ TEST(Placement, VolumesAreDealtEvenlyAndConsecutiveOnesApart) {
   for (const NodeId node : nodes) EXPECT_NEAR(first[node], 10, 2);
 }
 
+TEST(Placement, OneRoundOfCodedVolumesGivesEachNodeItsShareOfDataSlots) {
+  const Roster roster = all_up(12);
+  const std::vector<NodeId> nodes(std::from_range, roster.nodes | std::views::keys);
+  for (int writer = 0; writer < 50; ++writer) {
+    Dealer dealer(kRaw);
+    std::map<NodeId, int> data_slots;
+    for (int volume = 0; volume < 12; ++volume) {
+      for (const NodeId node : dealer.deal(roster, nodes, 10, 7) | std::views::take(7)) ++data_slots[node];
+    }
+    for (const NodeId node : nodes) EXPECT_NEAR(data_slots[node], 7, 1);
+  }
+}
+
 TEST(Placement, WritesAndRepairsKeepCopiesInDistinctRacks) {
   StorageOptions options = TestCluster::quiet();
   options.repair_delay = 0s;

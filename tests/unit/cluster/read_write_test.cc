@@ -159,6 +159,128 @@ TEST(ReadWrite, ARebuildPassesOverARottenFragment) {
   EXPECT_TRUE(cluster.read_back(nodes[6]));
 }
 
+// Twelve nodes with long fragments, whose checksums lie far from most records.
+class Rebuilding : public testing::Test {
+ protected:
+  Rebuilding() {
+    for (int packs = 0; packs < 6; ++packs) {
+      // No write or read is late, however busy this machine is.
+      for (auto [node, part] : std::views::cartesian_product(cluster_.running(), std::views::iota(0, 31))) {
+        for (const Work work : {Work::kWrite, Work::kRead}) cluster_[node].peers.health().learn(work, 10s);
+      }
+      const std::vector<Saved> pack = cluster_.write_pack(0, 140, 4000);
+      cluster_.commit(pack[0].object());
+      const auto first = std::ranges::find(pack, kLost, [](const Saved& one) { return one.address.fragment; });
+      lost_.push_back(*std::ranges::max_element(first, first + 5, {}, [](auto& one) { return one.bytes.size(); }));
+      cluster_.saved.append_range(pack);
+    }
+    nodes_ = cluster_.nodes_of(lost_[0].address.volume);
+    cluster_.destroy(nodes_[kLost]);
+    cluster_.sync();
+  }
+
+  // A node that is short of processor time may seem silent, and be gone round. So it has several tries.
+  bool costs(int64_t reads, const std::vector<Saved>& records) {
+    return eventually([&] {
+      const int64_t before = cluster_.total("raw_disk_reads");
+      EXPECT_TRUE(cluster_.read_back(nodes_[0], records));
+      return cluster_.total("raw_disk_reads") - before == reads;
+    });
+  }
+
+  static constexpr uint32_t kLost = 6;
+  TestCluster cluster_{12};
+  std::vector<Saved> lost_;  // One of each pack.
+  std::vector<NodeId> nodes_;
+};
+
+TEST_F(Rebuilding, TakesSevenReadsForARecord) {
+  for (const Saved& record : lost_) EXPECT_TRUE(costs(7, {record}));
+}
+
+TEST_F(Rebuilding, GivesZerosForWhatLiesPastTheEndOfAShorterFragment) {
+  EXPECT_TRUE(cluster_.read_back(nodes_[0]));
+  EXPECT_EQ(cluster_.total("fragments_lost"), 0);
+}
+
+TEST_F(Rebuilding, FindsTheRottenSharesAmongThoseThatWereNotChecked) {
+  for (const auto& [pack, record] : std::views::enumerate(lost_)) {
+    for (const int64_t slot : {pack, 7 + pack % 3})
+      cluster_.flip(nodes_[slot], record.object(), FragmentFile::kHeader + record.address.offset);
+    EXPECT_TRUE(cluster_.read_back(nodes_[0], {record}));
+  }
+  EXPECT_TRUE(eventually([&] { return cluster_.total("fragments_lost") > 0; }));
+}
+
+TEST_F(Rebuilding, PrefersTheDisksThatHaveNothingElseToRead) {
+  std::vector<Saved> wanted(std::from_range, cluster_.saved | std::views::filter([](const Saved& one) {
+                                               return one.address.fragment != kLost;
+                                             }));
+  wanted.append_range(lost_);
+  const auto read_by_parity = [&] {
+    int64_t bytes = 0;
+    for (const NodeId node : nodes_ | std::views::drop(7)) bytes += cluster_[node].counters["raw_bytes_read"];
+    return bytes;
+  };
+  EXPECT_TRUE(eventually([&] {
+    const int64_t before = read_by_parity();
+    EXPECT_TRUE(cluster_.read_back(nodes_[0], wanted));
+    return read_by_parity() - before == 3 * bytes_in(lost_, kRaw);
+  }));
+}
+
+TEST(ReadWrite, OnlyASmallFetchPutsItsReadsInTheDisksQueueAtOnceAndNotTooMany) {
+  TestCluster cluster(5);
+  const std::vector<Saved> pack = cluster.write_pack(0, 40, 9000);
+  cluster.commit(pack[0].object());
+  const NodeId holder = cluster.nodes_of(pack[0].address.volume)[0];
+  cluster.sync();
+  const auto prefetches = [&](size_t count, bool bulk) {
+    std::vector<Address> addresses;
+    std::vector<Bytes> got;
+    for (const Saved& one : pack | std::views::filter([](auto& each) { return !each.bytes.empty(); }) | std::views::take(count)) {
+      addresses.push_back(one.address);
+      got.push_back(one.bytes);
+    }
+    cluster[holder].storage.reader().read_many(addresses, std::vector<std::span<char>>(std::from_range, got), {bulk});
+    return cluster.disks[holder].prefetches.exchange(0);
+  };
+  EXPECT_EQ(prefetches(5, false), 5);
+  EXPECT_EQ(prefetches(30, false), 16);
+  EXPECT_EQ(prefetches(5, true), 0);
+}
+
+TEST(ReadWrite, PacksStayCodedWhileNodesAreSilentForLessThanAWriteWouldWait) {
+  TestCluster cluster(12);
+  Health& health = cluster[0].peers.health();
+  for (int part = 0; part < 31; ++part) health.learn(Work::kWrite, 1s);
+  for (const NodeId node : {1, 2, 3}) cluster[node].peers.serve("ping", [](const Bytes&, const std::stop_token& abandoned) {
+    sleep_for(1min, abandoned);
+    return Bytes();
+  });
+  for (const NodeId node : {1, 2, 3}) {
+    health.call_started(node);
+    health.call_ended(node, 0s, false, false);
+    ASSERT_TRUE(health.standing(node, Work::kWrite).silent);
+  }
+  EXPECT_EQ(cluster[0].storage.writer().data_fragments(), 7);
+  EXPECT_TRUE(eventually([&] { return cluster[0].storage.writer().data_fragments() == 1; }));
+}
+
+TEST(ReadWrite, OnlyAnUrgentWriteLeavesASlowNode) {
+  const auto moves = [](bool urgent) {
+    TestCluster cluster(5);
+    cluster[4].peers.serve(std::string(kPutMethod), [](const Bytes&, const std::stop_token& abandoned) {
+      sleep_for(800ms, abandoned);
+      return Bytes();
+    });
+    for (int write = 0; write < 2; ++write) cluster.write_segment(0, 100, {.urgent = urgent});
+    return cluster.total("writes_moved") > 0;
+  };
+  EXPECT_FALSE(moves(false));
+  EXPECT_TRUE(eventually([&] { return moves(true); }));
+}
+
 TEST(ReadWrite, ASessionGoesElsewhereForWhatIsRottenOrNotItsOwn) {
   TestCluster cluster(5);
   cluster.fill(0, 3);

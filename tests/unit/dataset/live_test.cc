@@ -35,6 +35,21 @@ TEST(LiveRun, EverySnapshotStaysWholeThroughCompactionClosingAndSwapping) {
   }
 }
 
+TEST(LiveRun, ABatchCostsEachDiskOneSyncUnlessItsShareIsWorthSeveral) {
+  for (const auto [nodes, packs] : {std::pair(12, 1), std::pair(3, 3)}) {
+    Site site({}, nodes);
+    Writer writer{site, 1};
+    writer.open();
+    Events events = make_run(1, 146);
+    for (Event& event : events) event.raw = std::string(63'000, static_cast<char>(event.event));
+    writer.append(part(events, 0, 2), events[2].time);
+    const size_t before = site[0].writer.written().size();
+    writer.append(part(events, 2, 144), events[144].time);
+    EXPECT_EQ(site[0].writer.written().size() - before, packs + 1);
+    EXPECT_TRUE(site[1].read() == part(events, 0, 144));
+  }
+}
+
 TEST(LiveRun, AResendIsAcknowledgedOnlyIfItEqualsWhatIsSaved) {
   Site site;
   Writer writer{site, 1};
