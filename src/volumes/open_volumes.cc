@@ -117,8 +117,8 @@ Place OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
   return place;
 }
 
-Place OpenVolumes::reserve(Code code, size_t bytes, bool steady) {
-  const auto ranked = ranking();
+Place OpenVolumes::reserve(Code code, size_t bytes, bool steady, Duration least_silence) {
+  const auto ranked = ranking(least_silence);
   if (ranked.size() < code.width()) {
     fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
          ranked.size());

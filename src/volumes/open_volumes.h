@@ -20,8 +20,9 @@ class OpenVolumes {
   // Throws kRetry if so many disks are full or failing that no wait for an absent node would help.
   void require_disks() const;
   // A name never given before, for an object of `bytes`, on nodes that are as well as any. Opens a volume if
-  // need be, or throws kRetry. `steady` is as in Persistence.
-  Place reserve(Code code, size_t bytes, bool steady);
+  // need be, or throws kRetry. `steady` is as in Persistence. A shorter silence than `least_silence` is not held
+  // against a node.
+  Place reserve(Code code, size_t bytes, bool steady, Duration least_silence);
 
  private:
   struct Open {
@@ -31,7 +32,7 @@ class OpenVolumes {
   };
 
   // The nodes that take data, the best first.
-  std::vector<std::pair<Standing, NodeId>> ranking(Duration least_silence = {}) const;
+  std::vector<std::pair<Standing, NodeId>> ranking(Duration least_silence) const;
   Place place_among(Code code, size_t bytes, bool steady, std::vector<NodeId> nodes);
   std::optional<Place> reuse(Code code, size_t bytes, bool steady, const std::vector<NodeId>& candidates);
   Place take(std::list<Open>::iterator volume, size_t bytes);

@@ -32,8 +32,10 @@ auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt
 }  // namespace
 
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
-                       size_t uncached, int tries, bool steady) {
-  const Place place = volumes.reserve(code, fragments.back().size() * code.data, steady);
+                       size_t uncached, int tries, const Persistence& persistence) {
+  // Going round each node that is busy for a moment opens ever more volumes, and fills the disks unevenly.
+  const Duration least_silence = persistence.urgent ? 0s : WritePatience(context_.peers.health(), tries, 0).silence;
+  const Place place = volumes.reserve(code, fragments.back().size() * code.data, persistence.steady, least_silence);
   if (const auto failure = upload(context_.peers, place, fragments, uncached, tries)) {
     ++context_.counters["writes_moved"];
     spdlog::info("a write leaves node {}: {}", failure->node, failure->reason);
@@ -56,7 +58,7 @@ ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const
   check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
   if (bytes.size() < kLeastUncachedSegment) seldom_read = 0;
   return persist(segments_, persistence, [&](int tries) {
-    return write(segments_, {.parity = raw_code().parity}, {&bytes, 1}, seldom_read, tries, persistence.steady);
+    return write(segments_, {.parity = raw_code().parity}, {&bytes, 1}, seldom_read, tries, persistence);
   });
 }
 
@@ -66,7 +68,7 @@ ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
     const Code code = raw_code();
     PackLayout layout = lay_out_pack(records, label, code);
     const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
-    const ObjectId object = write(packs_, code, fragments, 0, tries, persistence.steady);
+    const ObjectId object = write(packs_, code, fragments, 0, tries, persistence);
     for (Address& address : layout.addresses) {
       address.volume = object.volume;
       address.object = object.number;

@@ -18,7 +18,7 @@ class Writer : public ObjectWriter {
  private:
   // One try, on one volume. Throws kRetry.
   ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
-                 size_t uncached, int tries, bool steady);
+                 size_t uncached, int tries, const Persistence& persistence);
 
   Context context_;
   OpenVolumes segments_{context_, kIndex};
