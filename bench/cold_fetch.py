@@ -86,6 +86,8 @@ def stored(config: Path, _: Namespace) -> None:
 
 def repair(config: Path, _: Namespace) -> None:
     with corrow.connect(config) as db:
+        while not db.status()["ready"]:
+            time.sleep(0.2)
         before = setup.counter(db, "repair_bytes_written")
         while setup.counter(db, "repair_bytes_written") == before:
             time.sleep(0.2)

@@ -28,20 +28,22 @@ constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
 uint32_t bit(int slot) { return uint32_t{1} << slot; }
 
-bool is_bulk(std::span<const Want> wants) {
+size_t bytes_in(std::span<const Want> wants) {
   size_t bytes = 0;
   for (const Want& want : wants) bytes += want.out.size();
-  return bytes >= kBulkBytes;
+  return bytes;
 }
 
 bool is_repair(std::span<const Want> wants) {
   return !wants.empty() && wants.front().range.purpose == Range::kRepair;
 }
 
-Duration least_silence(std::span<const Want> wants, Work work) {
+// Where calls queue for long, so would the seven that a rebuild makes.
+Duration least_silence(const Health& health, std::span<const Want> wants, Work work) {
   if (is_repair(wants)) return kRepairPatience;
-  const bool coded = !wants.empty() && wants.front().volume->data_fragments() > 1;
-  return work == Work::kBulkRead && coded ? kSilenceWorthRebuilding : Duration();
+  if (work != Work::kBulkRead || wants.empty() || wants.front().volume->data_fragments() == 1) return {};
+  const Duration usual = health.usual(work, bytes_in(wants) / wants.front().volume->slots_size());
+  return std::clamp(usual, kSilenceWorthRebuilding, kLongestSilence);
 }
 
 }  // namespace
@@ -51,9 +53,9 @@ Gather::Gather(ReadState& state, std::span<Want> wants, const ReadManner& manner
       wants_(wants),
       manner_(manner),
       health_(state.context.peers.health()),
-      work_(manner.bulk || is_bulk(wants) ? Work::kBulkRead : Work::kRead),
+      work_(manner.bulk || bytes_in(wants) >= kBulkBytes ? Work::kBulkRead : Work::kRead),
       budget_(work_ == Work::kBulkRead ? state.bulk_reads : state.small_reads),
-      least_silence_(least_silence(wants, work_)),
+      least_silence_(least_silence(health_, wants, work_)),
       roster_(state.context.map.roster()),
       progress_(wants.size()) {}
 
