@@ -1,5 +1,8 @@
 #include "repair/slot_copy.h"
 
+#include <deque>
+#include <future>
+
 #include "base/plain.h"
 
 namespace corrow::cluster {
@@ -9,6 +12,8 @@ constexpr size_t kObjectsAtOnce = 256;
 // Long enough that the seeks and the sync cost little, and short enough that a fetch never waits long behind
 // it.
 constexpr uint32_t kStepBytes = 4 << 20;
+// The holders read the next while one is on the wire, or being synced.
+constexpr size_t kStepsAtOnce = 2;
 
 }  // namespace
 
@@ -16,11 +21,15 @@ NumberSet SlotCopy::run(const NumberSet& objects, bool all_or_none) {
   const std::vector<uint32_t> numbers = numbers_in(objects);
   for (const auto some : std::span(numbers) | std::views::chunk(kObjectsAtOnce)) {
     const std::vector<Part> parts = measure(some);
-    for (auto first = parts.begin(); first != parts.end() && (failed_.empty() || !all_or_none);) {
-      auto last = first;
-      for (size_t bytes = 0; last != parts.end() && bytes < kStepBytes; ++last) bytes += last->range.length;
-      transfer({first, last});
-      first = last;
+    std::deque<std::future<Step>> ahead;
+    for (auto next = parts.begin(); (next != parts.end() || !ahead.empty()) && (failed_.empty() || !all_or_none);) {
+      while (next != parts.end() && ahead.size() < kStepsAtOnce) {
+        const auto first = next;
+        for (size_t bytes = 0; next != parts.end() && bytes < kStepBytes; ++next) bytes += next->range.length;
+        ahead.push_back(std::async(std::launch::async, &SlotCopy::read, this, std::span(first, next)));
+      }
+      write(ahead.front().get());
+      ahead.pop_front();
     }
     if (all_or_none && !failed_.empty()) break;
   }
@@ -63,18 +72,20 @@ std::vector<SlotCopy::Part> SlotCopy::measure(std::span<const uint32_t> objects)
   return parts;
 }
 
-void SlotCopy::transfer(std::span<const Part> parts) {
+SlotCopy::Step SlotCopy::read(std::span<const Part> parts) const {
   const VolumePtr record = volume();
-  std::vector<Bytes> buffers;
-  buffers.reserve(parts.size());
-  std::vector<Want> wants;
+  Step step{parts};
+  step.buffers.reserve(parts.size());
   for (const Part& part : parts)
-    wants.push_back({part.range, record, buffers.emplace_back(part.range.length, 0)});
-  reader_.gather(wants);
+    step.wants.push_back({part.range, record, step.buffers.emplace_back(part.range.length, 0)});
+  reader_.gather(step.wants);
+  return step;
+}
 
+void SlotCopy::write(const Step& step) {
   std::vector<FragmentPart> writes;
   size_t bytes = 0;
-  for (const auto& [part, want] : std::views::zip(parts, wants)) {
+  for (const auto& [part, want] : std::views::zip(step.parts, step.wants)) {
     const Range& range = part.range;
     if (want.outcome == kUnreadable) failed_.insert(range.id.object);
     if (failed_.contains(range.id.object)) continue;

@@ -22,8 +22,16 @@ class SlotCopy {
     uint32_t fragment_length;
   };
 
+  // Some parts, read and ready to write.
+  struct Step {
+    std::span<const Part> parts;
+    std::vector<Bytes> buffers;
+    std::vector<Want> wants;
+  };
+
   std::vector<Part> measure(std::span<const uint32_t> objects);
-  void transfer(std::span<const Part> parts);
+  Step read(std::span<const Part> parts) const;
+  void write(const Step& step);
   VolumePtr volume() const;
 
   Context context_;
