@@ -11,6 +11,8 @@ namespace corrow {
 namespace {
 
 constexpr int kBulkAtOnce = 2;
+// On a disk that nothing else uses. It then reads for one step while the others are being checked or synced.
+constexpr int kBackgroundAtOnce = 3;
 // A bulk read gives way for this long at most, so that a stream of small fetches can't starve it.
 constexpr Duration kLongestYield = 50ms;
 // Background work takes the disk to be in use for this long after other work, and rests this long at most.
@@ -28,8 +30,11 @@ DiskQueue::Turn::Turn(DiskQueue& queue, Urgency urgency, const std::stop_token& 
   Class& own = queue_.class_of(urgency);
   if (urgency >= Urgency::kBulk) {
     ++own.waiting;
-    const bool has_room =
-        own.room.wait(lock, stop, [&] { return own.going < (urgency == Urgency::kBulk ? kBulkAtOnce : 1); });
+    const bool has_room = own.room.wait(lock, stop, [&] {
+      if (urgency == Urgency::kBulk) return own.going < kBulkAtOnce;
+      const bool in_use = Clock::now() - queue_.last_foreground_ < kInUseFor;
+      return own.going < (in_use ? 1 : kBackgroundAtOnce);
+    });
     --own.waiting;
     if (!has_room) fail(Fault::kRetry, "the read is no longer wanted");
   }

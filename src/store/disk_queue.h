@@ -13,7 +13,7 @@ enum class Urgency {
   kAtOnce,      // Ingest and searches. They never wait, and only background work gives way to them.
   kAwaited,     // A small fetch. It never waits, and bulk reads give way to it too.
   kBulk,        // A large fetch. Two go at a time, so that others never find a long queue in the disk.
-  kBackground,  // Repair and scrub. One goes at a time, for half of the time while others use the disk.
+  kBackground,  // Repair and scrub. While others use the disk, one goes at a time, for half of the time.
 };
 
 // A busy disk has reads or repairs to make, and gets through them at the pace of a sound one.

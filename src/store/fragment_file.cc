@@ -115,14 +115,16 @@ void FragmentFile::read_blocks(uint32_t offset, std::span<char> out) const {
   const uint32_t first = offset / kBlock;
   const uint32_t start = first * kBlock;
   std::vector<uint32_t> checksums(blocks_in(end) - first);
-  Bytes blocks(std::min<uint64_t>(checksums.size() * kBlock, length_ - start), 0);
+  const size_t size = std::min<uint64_t>(checksums.size() * kBlock, length_ - start);
+  Bytes wider(size == present ? 0 : size, 0);
+  const std::span<char> blocks = wider.empty() ? out.first(present) : std::span(wider);
   file_->read(start_ + kHeader + start, blocks);
   file_->read(place_of_checksum(first), room_in(std::span(checksums)));
   for (size_t i = 0; i < checksums.size(); ++i) {
-    const std::string_view block = std::string_view(blocks).substr(i * kBlock, kBlock);
+    const std::string_view block = bytes_of(blocks).substr(i * kBlock, kBlock);
     if (block_checksum(first + i, block) != checksums[i]) damaged(start + i * kBlock);
   }
-  blocks.copy(out.data(), present, offset - start);
+  if (!wider.empty()) wider.copy(out.data(), present, offset - start);
 }
 
 bool FragmentFile::verify(const std::function<void(size_t)>& pace) const {

@@ -260,7 +260,8 @@ void FragmentStore::read(std::span<FragmentRead> reads, Urgency urgency, const s
   const auto extent = find(extent_of(reads.front().id));
   if (!extent) fail(Fault::kMissing, "volume {:016x} is not on this disk", reads.front().id.volume);
   DiskQueue::Turn turn(queue_, urgency, stop);
-  read_extent(*extent, reads, Caching::kOn, turn, stop);
+  // A scrub must see the disk itself. A repair would push the index out of the cache.
+  read_extent(*extent, reads, urgency == Urgency::kBackground ? Caching::kOff : Caching::kOn, turn, stop);
 }
 
 FragmentFile FragmentStore::open(FragmentId id, Caching caching) {
@@ -309,10 +310,7 @@ FragmentStore::Scrubbed FragmentStore::scrub(const std::stop_token& stop) {
     place = offset + size < frame.length ? ScrubPlace{id, object, offset + size} : ScrubPlace{id, object + 1};
   }
   try {
-    if (!reads.empty()) {
-      DiskQueue::Turn turn(queue_, Urgency::kBackground, stop);
-      read_extent(*extent, reads, Caching::kOff, turn, stop);
-    }
+    if (!reads.empty()) read(reads, Urgency::kBackground, stop);
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) throw;
   }

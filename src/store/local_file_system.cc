@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 
 #include "base/error.h"
@@ -36,20 +35,22 @@ void require(ssize_t result, std::string_view verb, const std::string& path) {
   if (result < 0) require({errno, std::generic_category()}, verb, path);
 }
 
-// A disk takes one huge page twice as fast as its small ones, which lie scattered.
-class HugePage {
+// A disk takes huge pages twice as fast as small ones, which lie scattered and so need more requests.
+class HugePages {
  public:
-  HugePage() : mapped_(mmap(nullptr, kMapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
+  explicit HugePages(size_t bytes)
+      : size_((bytes + 2 * kHugePage - 1) / kHugePage * kHugePage),
+        mapped_(mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
     if (mapped_ == MAP_FAILED) throw std::bad_alloc();
-    data_ = ask_for_huge_pages({static_cast<char*>(mapped_), kMapped}).data();
+    data_ = ask_for_huge_pages({static_cast<char*>(mapped_), size_}).data();
   }
-  HugePage(const HugePage&) = delete;
-  ~HugePage() { munmap(mapped_, kMapped); }
+  HugePages(const HugePages&) = delete;
+  ~HugePages() { munmap(mapped_, size_); }
 
   char* data() const { return data_; }
 
  private:
-  static constexpr size_t kMapped = 2 * kHugePage;
+  const size_t size_;
   void* const mapped_;
   char* data_;
 };
@@ -92,7 +93,7 @@ class LocalFile : public File {
     const size_t end = bytes.size() - (bytes.size() - first) % kLargestPage;
     LocalFile direct("/proc/self/fd/" + std::to_string(descriptor_), O_WRONLY);
     direct.pass_cache_by();
-    thread_local const HugePage page;
+    thread_local const HugePages page(kHugePage);
     for (size_t at = first; at < end; at += kHugePage)
       direct.write(offset + at, {page.data(), bytes.copy(page.data(), std::min(kHugePage, end - at), at)});
     write(offset, bytes.substr(0, first));
@@ -129,17 +130,13 @@ class UncachedFile : public LocalFile {
 
   // Only whole pages can pass the cache by.
   void read(uint64_t offset, std::span<char> out) override {
-    struct alignas(kLargestPage) Page {
-      std::array<char, kLargestPage> bytes;
-    };
-    const size_t before = offset % sizeof(Page);
-    const size_t count = (before + out.size() + sizeof(Page) - 1) / sizeof(Page);
-    const auto pages = std::make_unique_for_overwrite<Page[]>(count);
-    if (::pread(descriptor_, pages.get(), count * sizeof(Page), offset - before) <
-        static_cast<ssize_t>(before + out.size())) {
+    const size_t before = offset % kLargestPage;
+    const size_t size = (before + out.size() + kLargestPage - 1) / kLargestPage * kLargestPage;
+    const HugePages pages(size);
+    if (::pread(descriptor_, pages.data(), size, offset - before) < static_cast<ssize_t>(before + out.size())) {
       fail(Fault::kMissing, "can't read {} at byte {}", path_, offset);
     }
-    std::copy_n(reinterpret_cast<const char*>(pages.get()) + before, out.size(), out.data());
+    std::copy_n(pages.data() + before, out.size(), out.data());
   }
 };
 

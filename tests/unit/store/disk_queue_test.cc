@@ -29,9 +29,24 @@ TEST(DiskQueue, BulkReadsWaitTheirTurnAndOthersDoNot) {
 TEST(DiskQueue, AReadThatNobodyAwaitsAnyMoreLeavesTheQueue) {
   DiskQueue queue;
   const Turn first(queue, Urgency::kBackground);
-  const std::jthread second([&](const std::stop_token& stop) {
+  const Turn second(queue, Urgency::kBackground);
+  const Turn third(queue, Urgency::kBackground);
+  const std::jthread fourth([&](const std::stop_token& stop) {
     EXPECT_EQ(fault_of([&] { Turn(queue, Urgency::kBackground, stop).read(1, [] {}); }), Fault::kRetry);
   });
+}
+
+TEST(DiskQueue, BackgroundWorkGoesOneAtATimeWhileOthersUseTheDisk) {
+  DiskQueue queue;
+  const Turn first(queue, Urgency::kBackground);
+  std::stop_source at_once;
+  at_once.request_stop();
+  const auto has_room = [&] { return !fault_of([&] { Turn(queue, Urgency::kBackground, at_once.get_token()); }); };
+  EXPECT_TRUE(has_room());
+  EXPECT_TRUE(eventually([&] {
+    Turn(queue, Urgency::kAwaited).read(1, [] {});
+    return !has_room();
+  }));
 }
 
 TEST(DiskQueue, BackgroundWorkRestsForAsLongAsItWorkedWhileOthersUseTheDisk) {
