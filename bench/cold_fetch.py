@@ -81,7 +81,9 @@ def stored(config: Path, _: Namespace) -> None:
     """For a cluster that holds just the load."""
     loaded = lengths(as_addresses(_shuffled(config)["prompt_address"])).sum()
     with corrow.connect(config) as db:
-        report.at_most("raw bytes on the disks", [setup.counter(db, "raw_bytes_stored") / loaded], 1.5, "times")
+        report.at_most(
+            "raw bytes on the disks", [setup.counter(db, "raw_bytes_stored") / loaded], 1.5, "times"
+        )
 
 
 def repair(config: Path, _: Namespace) -> None:
@@ -113,7 +115,10 @@ def bulk(config: Path, options: Namespace) -> None:
         for fetched in [pool.submit(_fetch, config, each, _detector(options)) for each in shares]:
             fetched.result()
         seconds = time.perf_counter() - start
-    report.note(f"{len(events):,} records, {len(shares)} at once", f"{seconds:.1f} s, {len(events) / seconds:,.0f} a second")
+    report.note(
+        f"{len(events):,} records, {len(shares)} at once",
+        f"{seconds:.1f} s, {len(events) / seconds:,.0f} a second",
+    )
     reads = setup.counter(db, "raw_disk_reads") - before
     report.at_most("reads that the nodes asked of their disks", [reads / len(events)], 1.2, "for each record")
 

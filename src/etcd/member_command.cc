@@ -48,7 +48,8 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
       std::format("--max-request-bytes={}", 2 * Kv::kMaxCommitBytes),
       std::format("--quota-backend-bytes={}", options.quota_bytes),
       "--snapshot-count=2000",
-      // The log alone makes a commit safe. Saving the database every 100 ms too costs two more syncs each time.
+      // The log alone makes a commit safe. Saving the database every 100 ms too costs two more syncs each
+      // time.
       "--backend-batch-interval=5s",
       "--backend-batch-limit=1000",
       "--logger=zap",

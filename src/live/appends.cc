@@ -53,7 +53,8 @@ static_assert(kLargestLivePack <= ObjectWriter::kMaxPackBytes);
 size_t live_pack_bytes(const ObjectWriter& writer, RawRecords records) {
   constexpr size_t kWorthASync = 3 << 20;
   const size_t disks = writer.data_fragments();
-  return std::min({std::max(raw_bytes(records) * 3 / 8, disks * kWorthASync), disks * kPackBytes, kLargestLivePack});
+  return std::min(
+      {std::max(raw_bytes(records) * 3 / 8, disks * kWorthASync), disks * kPackBytes, kLargestLivePack});
 }
 
 // Fills in the rows' addresses.

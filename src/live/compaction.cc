@@ -35,7 +35,8 @@ void count_merge(Context& context, Transaction& transaction, const pb::Untidy& j
   transaction.put(key::layout(job.dataset()), std::move(layout));
 }
 
-void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row, bool live) {
+void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row,
+           bool live) {
   RowBuffer buffer;
   const size_t rows =
       std::ranges::fold_left(inputs | std::views::transform(&SegmentInfo::rows), size_t{0}, std::plus());

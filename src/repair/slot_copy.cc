@@ -22,7 +22,8 @@ NumberSet SlotCopy::run(const NumberSet& objects, bool all_or_none) {
   for (const auto some : std::span(numbers) | std::views::chunk(kObjectsAtOnce)) {
     const std::vector<Part> parts = measure(some);
     std::deque<std::future<Step>> ahead;
-    for (auto next = parts.begin(); (next != parts.end() || !ahead.empty()) && (failed_.empty() || !all_or_none);) {
+    for (auto next = parts.begin();
+         (next != parts.end() || !ahead.empty()) && (failed_.empty() || !all_or_none);) {
       while (next != parts.end() && ahead.size() < kStepsAtOnce) {
         const auto first = next;
         for (size_t bytes = 0; next != parts.end() && bytes < kStepBytes; ++next) bytes += next->range.length;

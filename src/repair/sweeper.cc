@@ -218,7 +218,8 @@ void Sweeper::tidy_record(uint64_t id, const Volume& volume, const Memory& memor
   const auto [less, more] = std::minmax({memory.live_bytes, volume.slot_bytes()});
   // Each change costs every voter a sync, and may make a writer's commit start again.
   const bool is_being_written = Clock::now() - memory.unchanged_since < pause() / 2;
-  if (more - less <= (is_being_written ? more / 2 : more / 8) && !(idle && (empty || !volume.sealed()))) return;
+  if (more - less <= (is_being_written ? more / 2 : more / 8) && !(idle && (empty || !volume.sealed())))
+    return;
 
   context_.catalog.transact([&](Transaction& transaction) {
     edit_volume(transaction, id, [&](Volume& now) {

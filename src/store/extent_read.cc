@@ -88,7 +88,7 @@ void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching,
     const FragmentFile frame(read.id, found->length, window, found->start());
     placed.push_back({&read, frame,
                       read.by_blocks() ? frame.span_of_blocks(read.offset, read.out.size())
-                                    : frame.span_of_read(read.offset, read.out.size())});
+                                       : frame.span_of_read(read.offset, read.out.size())});
   }
   std::erase_if(placed, [](const Placed& each) {
     if (each.span.begin == each.span.end) each.make();

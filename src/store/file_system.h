@@ -24,8 +24,8 @@ class File {
   // Gives the space back. The bytes then read as zeros, and the file keeps its size.
   virtual void discard(uint64_t offset, uint64_t size) = 0;
 
-  // Three hints. The first keeps later writes of this range together on the disk. The second has the next read
-  // of it come from the disk, and not from the kernel's cache. The third sets the disk reading it.
+  // Three hints. The first keeps later writes of this range together on the disk. The second has the next
+  // read of it come from the disk, and not from the kernel's cache. The third sets the disk reading it.
   virtual void reserve(uint64_t /*offset*/, uint64_t /*size*/) {}
   virtual void evict(uint64_t /*offset*/, uint64_t /*size*/) {}
   virtual void prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}

@@ -77,7 +77,8 @@ void FragmentFile::write(const FragmentPart& part, Caching caching) const {
 }
 
 FragmentFile::Span FragmentFile::span_of_read(uint32_t offset, size_t size) const {
-  return {start_ + kHeader + std::min(offset, length_), start_ + kHeader + std::min<uint64_t>(offset + size, length_)};
+  return {start_ + kHeader + std::min(offset, length_),
+          start_ + kHeader + std::min<uint64_t>(offset + size, length_)};
 }
 
 void FragmentFile::prefetch(uint32_t offset, size_t size) const {

@@ -133,7 +133,8 @@ class UncachedFile : public LocalFile {
     const size_t before = offset % kLargestPage;
     const size_t size = (before + out.size() + kLargestPage - 1) / kLargestPage * kLargestPage;
     const HugePages pages(size);
-    if (::pread(descriptor_, pages.data(), size, offset - before) < static_cast<ssize_t>(before + out.size())) {
+    if (::pread(descriptor_, pages.data(), size, offset - before) <
+        static_cast<ssize_t>(before + out.size())) {
       fail(Fault::kMissing, "can't read {} at byte {}", path_, offset);
     }
     std::copy_n(pages.data() + before, out.size(), out.data());

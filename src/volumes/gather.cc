@@ -162,7 +162,8 @@ void Gather::plan(size_t want) {
       return enqueue(ask);
     }
   }
-  // A record's shares come from the least busy disks. A repair's must stay on the same ones, to be in sequence.
+  // A record's shares come from the least busy disks. A repair's must stay on the same ones, to be in
+  // sequence.
   if (volume.data_fragments() > 1 && !is_repair(wants_)) {
     std::array<size_t, kMostFragments> backlogs{};
     for (const auto& [prospect, ask] : sources) backlogs[ask.slot] = backlog_of(ask);

@@ -29,8 +29,9 @@ struct ReadState {
   Counter& rebuilt_bytes = context.counters["rebuilt_bytes"];
 };
 
-// One try at a set of wants. It asks the best placed slots first, and more as those fail or run late, until it
-// has the range itself or the same range of k other fragments. A slot is asked again only to check its share.
+// One try at a set of wants. It asks the best placed slots first, and more as those fail or run late, until
+// it has the range itself or the same range of k other fragments. A slot is asked again only to check its
+// share.
 class Gather {
  public:
   Gather(ReadState& state, std::span<Want> wants, const ReadManner& manner);

@@ -27,8 +27,8 @@ struct Range {
     kRecord = 0,   // For its own sake, checked against `checksum`.
     kRebuild = 1,  // To rebuild a record of another fragment; checked by blocks, and zeros past the end.
     kRepair = 2,   // The same, to restore redundancy.
-    // As kRebuild, but only the rebuilt record is checked. That spares the seek to the blocks' checksums. From
-    // level 5.
+    // As kRebuild, but only the rebuilt record is checked. That spares the seek to the blocks' checksums.
+    // From level 5.
     kShare = 3,
   };
   FragmentId id;

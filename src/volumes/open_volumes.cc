@@ -23,7 +23,8 @@ std::vector<std::pair<Standing, NodeId>> OpenVolumes::ranking(Duration least_sil
   const auto roster = context_.map.roster();
   std::vector<std::pair<Standing, NodeId>> ranked;
   for (const auto& [node, state] : roster->nodes) {
-    if (state.takes_data()) ranked.emplace_back(context_.peers.health().standing(node, Work::kWrite, least_silence), node);
+    if (state.takes_data())
+      ranked.emplace_back(context_.peers.health().standing(node, Work::kWrite, least_silence), node);
   }
   std::ranges::sort(ranked);
   return ranked;
@@ -80,7 +81,8 @@ Place OpenVolumes::take(std::list<Open>::iterator volume, size_t bytes) {
   return place;
 }
 
-std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, bool steady, const std::vector<NodeId>& candidates) {
+std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, bool steady,
+                                        const std::vector<NodeId>& candidates) {
   const auto roster = context_.map.roster();
   std::erase_if(open_, [&](const Open& open) {
     const VolumePtr volume = context_.map.volume(open.next.object.volume);

@@ -20,8 +20,8 @@ class OpenVolumes {
   // Throws kRetry if so many disks are full or failing that no wait for an absent node would help.
   void require_disks() const;
   // A name never given before, for an object of `bytes`, on nodes that are as well as any. Opens a volume if
-  // need be, or throws kRetry. `steady` is as in Persistence. A shorter silence than `least_silence` is not held
-  // against a node.
+  // need be, or throws kRetry. `steady` is as in Persistence. A shorter silence than `least_silence` is not
+  // held against a node.
   Place reserve(Code code, size_t bytes, bool steady, Duration least_silence);
 
  private:

@@ -12,7 +12,8 @@ constexpr double kLeastShare = 1.0 / 64;
 
 }  // namespace
 
-std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count, size_t leading) {
+std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
+                                 size_t leading) {
   std::ranges::shuffle(candidates, random_);
   // A node that is new or was away goes first, but does not make up for all the turns that it missed.
   for (const NodeId node : candidates) turns_[node] = std::max(turns_[node] + 1, most_turns_) - 1;

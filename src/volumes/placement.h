@@ -15,7 +15,8 @@ class Dealer {
   // `count` of `candidates`, which has at least that many. Each node is among the `leading` ones in its share
   // of its hands, since those get the work: the first slot of a volume of segments is the home of its
   // searches, and only the data slots of a coded volume are fetched from.
-  std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count, size_t leading = 1);
+  std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
+                           size_t leading = 1);
 
  private:
   const Tier tier_;

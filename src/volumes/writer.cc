@@ -34,8 +34,10 @@ auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
                        size_t uncached, int tries, const Persistence& persistence) {
   // Going round each node that is busy for a moment opens ever more volumes, and fills the disks unevenly.
-  const Duration least_silence = persistence.urgent ? 0s : WritePatience(context_.peers.health(), tries, 0).silence;
-  const Place place = volumes.reserve(code, fragments.back().size() * code.data, persistence.steady, least_silence);
+  const Duration least_silence =
+      persistence.urgent ? 0s : WritePatience(context_.peers.health(), tries, 0).silence;
+  const Place place =
+      volumes.reserve(code, fragments.back().size() * code.data, persistence.steady, least_silence);
   if (const auto failure = upload(context_.peers, place, fragments, uncached, tries)) {
     ++context_.counters["writes_moved"];
     spdlog::info("a write leaves node {}: {}", failure->node, failure->reason);

@@ -170,8 +170,10 @@ class Rebuilding : public testing::Test {
       }
       const std::vector<Saved> pack = cluster_.write_pack(0, 140, 4000);
       cluster_.commit(pack[0].object());
-      const auto first = std::ranges::find(pack, kLost, [](const Saved& one) { return one.address.fragment; });
-      lost_.push_back(*std::ranges::max_element(first, first + 5, {}, [](auto& one) { return one.bytes.size(); }));
+      const auto first =
+          std::ranges::find(pack, kLost, [](const Saved& one) { return one.address.fragment; });
+      lost_.push_back(
+          *std::ranges::max_element(first, first + 5, {}, [](auto& one) { return one.bytes.size(); }));
       cluster_.saved.append_range(pack);
     }
     nodes_ = cluster_.nodes_of(lost_[0].address.volume);
@@ -238,11 +240,13 @@ TEST(ReadWrite, OnlyASmallFetchPutsItsReadsInTheDisksQueueAtOnceAndNotTooMany) {
   const auto prefetches = [&](size_t count, bool bulk) {
     std::vector<Address> addresses;
     std::vector<Bytes> got;
-    for (const Saved& one : pack | std::views::filter([](auto& each) { return !each.bytes.empty(); }) | std::views::take(count)) {
+    for (const Saved& one : pack | std::views::filter([](auto& each) { return !each.bytes.empty(); }) |
+                                std::views::take(count)) {
       addresses.push_back(one.address);
       got.push_back(one.bytes);
     }
-    cluster[holder].storage.reader().read_many(addresses, std::vector<std::span<char>>(std::from_range, got), {bulk});
+    cluster[holder].storage.reader().read_many(addresses, std::vector<std::span<char>>(std::from_range, got),
+                                               {bulk});
     return cluster.disks[holder].prefetches.exchange(0);
   };
   EXPECT_EQ(prefetches(5, false), 5);
@@ -254,10 +258,11 @@ TEST(ReadWrite, PacksStayCodedWhileNodesAreSilentForLessThanAWriteWouldWait) {
   TestCluster cluster(12);
   Health& health = cluster[0].peers.health();
   for (int part = 0; part < 31; ++part) health.learn(Work::kWrite, 1s);
-  for (const NodeId node : {1, 2, 3}) cluster[node].peers.serve("ping", [](const Bytes&, const std::stop_token& abandoned) {
-    sleep_for(1min, abandoned);
-    return Bytes();
-  });
+  for (const NodeId node : {1, 2, 3})
+    cluster[node].peers.serve("ping", [](const Bytes&, const std::stop_token& abandoned) {
+      sleep_for(1min, abandoned);
+      return Bytes();
+    });
   for (const NodeId node : {1, 2, 3}) {
     health.call_started(node);
     health.call_ended(node, 0s, false, false);

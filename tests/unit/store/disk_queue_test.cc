@@ -41,7 +41,9 @@ TEST(DiskQueue, BackgroundWorkGoesOneAtATimeWhileOthersUseTheDisk) {
   const Turn first(queue, Urgency::kBackground);
   std::stop_source at_once;
   at_once.request_stop();
-  const auto has_room = [&] { return !fault_of([&] { Turn(queue, Urgency::kBackground, at_once.get_token()); }); };
+  const auto has_room = [&] {
+    return !fault_of([&] { Turn(queue, Urgency::kBackground, at_once.get_token()); });
+  };
   EXPECT_TRUE(has_room());
   EXPECT_TRUE(eventually([&] {
     Turn(queue, Urgency::kAwaited).read(1, [] {});
