@@ -2,7 +2,7 @@
 
 Without --config it starts a cluster, loads it, and takes its files out of the kernel's cache. With --config,
 use the step `load` once, and empty every machine's cache before each other step. No record is fetched twice.
-Each step prints its Unix times, by which to read the disks' own counters. Start `repair` after losing a machine.
+Steps print their Unix times, by which to read the disks' own counters. Start `repair` as a machine is lost.
 """
 
 import multiprocessing
