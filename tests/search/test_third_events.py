@@ -149,4 +149,6 @@ def test_bad_input_names_its_cause(db):
         snapshot.search(**TRIPLES, columns=pairs).fetch()
     with pytest.warns(UserWarning, match="efficiency"):
         live = snapshot.live_time(**TRIPLES)
+        rates = snapshot.rates(**TRIPLES)
     assert live.equals(snapshot.live_time(**SEARCH))
+    assert rates["count"].to_pylist() == [snapshot.count(**TRIPLES)] == [17]
