@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/error.h"
@@ -19,6 +20,7 @@ class MemorySegments : public ByteSource {
   }
 
   void read(const Address& address, std::span<char> out) override {
+    if (before_read) before_read(address);
     const Bytes& object = objects.at(address.object);
     if (uint64_t{address.offset} + address.length > object.size()) fail(Fault::kRetry, "no such range");
     object.copy(out.data(), address.length, address.offset);
@@ -28,6 +30,7 @@ class MemorySegments : public ByteSource {
 
   std::vector<Bytes> objects;
   bool verify = true;
+  std::function<void(const Address&)> before_read;  // It may throw.
 };
 
 }  // namespace corrow

@@ -1,23 +1,20 @@
 // Seeded, so a failure repeats.
 #include <cmath>
-#include <random>
 
 #include "expr/analysis.h"
 #include "expr/derive.h"
+#include "expr/estimate.h"
 #include "fixtures.h"
+#include "support/dice.h"
 
 namespace corrow::expr {
 namespace {
 
 constexpr size_t kRows = 70;
 
-class Dice {
+class Draws : public Dice {
  public:
-  size_t below(size_t limit) { return engine_() % limit; }
-  template <class T>
-  T pick(std::initializer_list<T> choices) {
-    return choices.begin()[below(choices.size())];
-  }
+  explicit Draws(uint64_t seed = 4) : Dice(seed) {}
 
   std::string value(int depth) {
     if (depth == 0 || below(4) == 0) {
@@ -71,9 +68,6 @@ class Dice {
     }
     return table;
   }
-
- private:
-  std::mt19937_64 engine_{4};
 };
 
 // Exact for every 64-bit integer.
@@ -106,7 +100,7 @@ ValueSet around(const Column& column, size_t row, size_t other) {
 }
 
 TEST(Fuzz, AnalysisNeverRulesOutARow) {
-  Dice dice;
+  Draws dice;
   const Table table = dice.table();
   size_t proofs = 0;
   for (int round = 0; round < 3000; ++round) {
@@ -131,9 +125,51 @@ TEST(Fuzz, AnalysisNeverRulesOutARow) {
   EXPECT_GT(proofs, 10000);
 }
 
+// What a sketch's book would say of a code that has these rows.
+Estimate estimate_of(const Column& column, std::span<const size_t> rows) {
+  const bool is_integer = !is_float(column.field.type);
+  Estimate all{{kInfinity, -kInfinity}, false, is_integer ? ~uint64_t{0} : 0, is_integer ? 0 : -1};
+  for (const size_t row : rows) {
+    const ValueSet one = around(column, row, row);
+    all.nan |= one.nan;
+    if (one.nan) continue;
+    all.range = {std::min(all.range.low, one.hull().low), std::max(all.range.high, one.hull().high)};
+    if (!is_integer) continue;
+    all.bits |= static_cast<Wide>(cell(column, row));
+    all.ones &= static_cast<uint64_t>(static_cast<Wide>(cell(column, row)));
+  }
+  return all;
+}
+
+TEST(Fuzz, AnEstimatorNeverRulesOutWhatARowGives) {
+  for (const uint64_t seed : seeds(3)) {
+    Draws dice(seed);
+    const Table table = dice.table();
+    size_t proofs = 0;
+    for (int round = 0; round < 2000; ++round) {
+      const std::string text = dice.condition(dice.pick({0, 0, 2}));
+      Expression expression;
+      std::vector<uint32_t> passed;
+      if (refusal([&] { passed = passing(expression = cut(text), table); }) != "(accepted)") continue;
+      const Estimator estimator(expression);
+      for (size_t row = 0; row < kRows; row += 1 + dice.below(4)) {
+        const Estimate found = estimator([&](size_t input) {
+          const std::array rows{row, dice.below(kRows), dice.below(kRows)};
+          return estimate_of(*table.find(estimator.inputs()[input].name),
+                             std::span(rows).first(dice.pick({1, 1, 2, 3})));
+        });
+        const bool passes = std::ranges::contains(passed, row);
+        ASSERT_TRUE(found.can_be(passes)) << text << ", seed " << seed << ", row " << row;
+        proofs += !found.can_be(!passes);
+      }
+    }
+    EXPECT_GT(proofs, 10000);
+  }
+}
+
 // The representation of each step is picked from bounds; a wrong bound would wrap.
 TEST(Fuzz, IntegerArithmeticMatches128Bits) {
-  Dice dice;
+  Draws dice;
   const Table table = dice.table();
   using Term = std::pair<std::string, std::vector<Wide>>;
   auto leaf = [&] {
@@ -175,7 +211,7 @@ TEST(Fuzz, IntegerArithmeticMatches128Bits) {
 }
 
 TEST(Fuzz, DamagedTextIsRunOrRefused) {
-  Dice dice;
+  Draws dice;
   const Table table = dice.table();
   std::map<bool, int> outcomes;
   for (int round = 0; round < 15000; ++round) {

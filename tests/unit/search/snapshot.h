@@ -18,6 +18,7 @@ struct Driving {
   uint64_t slice_rows = 0;  // Splits the slices into parts of this many rows, unless 0.
   std::stop_token abandoned;
   bool narrowed = false;  // Each slice is run with only its own part of the scope.
+  std::function<void()> give_way;
 };
 
 struct Answer {
@@ -28,10 +29,12 @@ struct Answer {
 // A snapshot in memory, with a search driver that follows every cursor.
 class TestSnapshot {
  public:
-  // Each table is a run. `segment_rows` gives the size of each segment in turn.
-  TestSnapshot(const std::vector<Table>& runs, const std::function<size_t()>& segment_rows,
-               Nanos watermark = std::numeric_limits<Nanos>::max(), size_t cache_bytes = 256 << 20)
-      : cache_(store_, cache_bytes, counters) {
+  // Each table is a run. `segment_rows` gives the size of each segment in turn, and `level` its format.
+  TestSnapshot(
+      const std::vector<Table>& runs, const std::function<size_t()>& segment_rows,
+      Nanos watermark = std::numeric_limits<Nanos>::max(), size_t cache_bytes = 256 << 20,
+      std::function<Level()> level = [] { return kLevel5; })
+      : level_(std::move(level)), cache_(store_, cache_bytes, counters) {
     replace_runs(runs, segment_rows, watermark);
   }
 
@@ -47,7 +50,7 @@ class TestSnapshot {
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {
         for (std::optional<Cursor> from = Cursor{first}; from;) {
           PageLimits limits{driving.page_bytes, driving.hurried ? Clock::now() : Clock::time_point::max(),
-                            driving.abandoned};
+                            driving.abandoned, driving.give_way};
           Page page = runner.run({*from, std::min(first + step, whole.end)}, limits, cache_);
           check(!page.resume || *page.resume > *from, "a page makes progress");
           answer.rows.append(page.rows);
@@ -70,6 +73,7 @@ class TestSnapshot {
 
   std::shared_ptr<const Timeline> timeline() const { return timeline_; }
   SegmentCache& cache() { return cache_; }
+  MemorySegments& store() { return store_; }
 
   Counters counters;
 
@@ -104,9 +108,10 @@ class TestSnapshot {
     Bytes content;
     for (const Column& column : rows.columns) content += column.data;
     const auto [at, is_new] = stored_.try_emplace(std::move(content));
-    return is_new ? at->second = store_.add(rows) : at->second;
+    return is_new ? at->second = store_.add(rows, level_()) : at->second;
   }
 
+  std::function<Level()> level_;
   MemorySegments store_;
   std::map<Bytes, SegmentInfo> stored_;
   SegmentCache cache_;
