@@ -19,8 +19,7 @@ struct FileSource : ByteSource {
   std::vector<size_t> starts{0};
   size_t reads = 0, bytes = 0;
   void read(const Address& address, std::span<char> out) override {
-    check(pread(file, out.data(), address.length, starts[address.object] + address.offset) == address.length,
-          "read");
+    check(pread(file, out.data(), address.length, starts[address.object] + address.offset) == address.length, "read");
     check(checksum({out.data(), out.size()}) == address.checksum, "checksum");
     ++reads, bytes += address.length;
   }
@@ -39,8 +38,7 @@ int main(int count, char** arguments) {
   Table all;
   for (const Json& field : Json::parse(std::ifstream(folder + "/schema.json"))) {
     const std::string path = folder + "/" + field[0].get<std::string>();
-    Column& column =
-        all.columns.emplace_back(Field{field[0], field[1]}, Bytes(std::filesystem::file_size(path), 0));
+    Column& column = all.columns.emplace_back(Field{field[0], field[1]}, Bytes(std::filesystem::file_size(path), 0));
     std::ifstream(path).read(column.data.data(), column.data.size());
   }
   all.rows = all.columns[0].data.size() / 8;
@@ -61,25 +59,20 @@ int main(int count, char** arguments) {
     check(write(source.file, segment.bytes.data(), segment.bytes.size()) > 0, "write");
     source.starts.push_back(source.starts.back() + segment.bytes.size());
     if (first == 0 || runs[first] != runs[first - 1])
-      timeline->add(
-          {runs[first], 1, first, 0, std::make_shared<Schema>(rows.schema()), {{segment.info.first_time}}});
+      timeline->add({runs[first], 1, first, 0, std::make_shared<Schema>(rows.schema()), {{segment.info.first_time}}});
     Timeline::Run run = timeline->runs.back();
     run.rows += rows.rows, run.recorded[0].end = segment.info.last_time + 1;
     const_cast<Timeline::Run&>(timeline->runs.back()) = run;
-    timeline->segments.push_back(
-        {first, segment.info.rows, uint32_t(timeline->runs.size() - 1), segment.info});
+    timeline->segments.push_back({first, segment.info.rows, uint32_t(timeline->runs.size() - 1), segment.info});
   }
   const double rows = all.rows;
   all = {};
-  std::println("{}: {:.1f} bytes a row, encoded in {:.0f} ns", folder, source.starts.back() / rows,
-               encoding * 1e6 / rows);
+  std::println("{}: {:.1f} bytes a row, encoded in {:.0f} ns", folder, source.starts.back() / rows, encoding * 1e6 / rows);
 
   Counters counters;
   SegmentCache cache(source, rows * option("BYTES", 30), counters);
   std::vector<char> flush(96 << 20);
-  struct Sum {
-    double first = 0, ms = 0, loop = 0, worst = 1e9, pairs = 0, reads = 0, bytes = 0, exact = 0, count = 0;
-  };
+  struct Sum { double tested = 0; double first = 0, ms = 0, loop = 0, worst = 1e9, pairs = 0, reads = 0, bytes = 0, exact = 0, count = 0; };
   std::map<std::string, Sum> sums;
   std::ifstream searches(arguments[2]);
   for (std::string line; std::getline(searches, line);) {
@@ -88,51 +81,39 @@ int main(int count, char** arguments) {
     if (count > 3 && std::find(arguments + 3, arguments + count, kind) == arguments + count) continue;
     const std::string output = getenv("OUTPUT") ?: "count";
     Json request = {{"search", drawn["search"]}, {"output", output}, {"skims", !getenv("EXACT")}};
-    if (output == "histogram")
-      request["axes"] = Json::parse(R"([{"of": "prompt.energy", "bins": 100, "range": [0, 12]}])");
+    if (output == "histogram") request["axes"] = Json::parse(R"([{"of": "prompt.energy", "bins": 100, "range": [0, 12]}])");
     std::vector<double> times;
     Sum& sum = sums[kind];
     try {
-      for (int turn = 0; turn < option("TURNS", 2); ++turn) {
-        if (!getenv("NO_FLUSH"))
-          std::ranges::fill(flush, turn);  // Real data does not fit the processor's cache.
-        source.reads = source.bytes = counters["exact_rows_searched"] = 0;
-        prctl(PR_SET_NAME, turn > 0 ? "timed" : "first");  // For `perf report --comm`.
-        const double start = cpu_ms();
-        const Search search(request, timeline);
-        Tally total;
-        for (const Slice& slice : search.slices())
-          for (std::optional<Cursor> from = slice.from; from;) {
-            Page page = search.run({*from, slice.end}, {4 << 20, Clock::now() + 3ms}, cache);
-            add(total, page.tally);
-            from = page.resume;
-          }
-        prctl(PR_SET_NAME, "other");
-        times.push_back(cpu_ms() - start);
-        if (const Json found = search.report(total)["count"];
-            output != "live_time" && found != drawn["count"])
-          std::println("WRONG: {} for {}", found.dump(), line);
-      }
-    } catch (const Error& error) {
-      std::println("refused: {:.100}", error.what());
-      continue;
+    for (int turn = 0; turn < option("TURNS", 2); ++turn) {
+      if (!getenv("NO_FLUSH")) std::ranges::fill(flush, turn);  // Real data does not fit the processor's cache.
+      source.reads = source.bytes = counters["skim_rows_searched"] = counters["sketch_rows_searched"] = counters["exact_rows_searched"] = 0;
+      prctl(PR_SET_NAME, turn > 0 ? "timed" : "first");  // For `perf report --comm`.
+      const Search search(request, timeline);
+      const double start = cpu_ms();  // A node plans once for all its segments.
+      Tally total;
+      for (const Slice& slice : search.slices())
+        for (std::optional<Cursor> from = slice.from; from;) {
+          Page page = search.run({*from, slice.end}, {4 << 20, Clock::now() + 3ms}, cache);
+          add(total, page.tally);
+          from = page.resume;
+        }
+      prctl(PR_SET_NAME, "other");
+      times.push_back(cpu_ms() - start);
+      if (const Json found = search.report(total)["count"]; output != "live_time" && found != drawn["count"])
+        std::println("WRONG: {} for {}", found.dump(), line);
     }
-    const double ms = *std::min_element(times.begin() + (times.size() > 1), times.end()),
-                 loop = drawn["loop_ms"];
+    } catch (const Error& error) { std::println("refused: {:.100}", error.what()); continue; }
+    const double ms = *std::min_element(times.begin() + (times.size() > 1), times.end()), loop = drawn["loop_ms"];
     if (getenv("EACH"))
-      std::println("{} {:.2f} ms, loop {:.2f}, {} pairs, {} reads: {}", kind, ms, loop, drawn["count"].dump(),
-                   source.reads, drawn["search"].dump());
-    sum.first += times[0], sum.ms += ms, sum.loop += loop, sum.worst = std::min(sum.worst, loop / ms),
-                                                           ++sum.count;
-    sum.pairs += drawn["count"].get<double>(), sum.reads += source.reads, sum.bytes += source.bytes,
-        sum.exact += counters["exact_rows_searched"];
+      std::println("{} {:.2f} ms, loop {:.2f}, {} pairs, {} reads: {}", kind, ms, loop, drawn["count"].dump(), source.reads, drawn["search"].dump());
+    sum.first += times[0], sum.ms += ms, sum.loop += loop, sum.worst = std::min(sum.worst, loop / ms), ++sum.count;
+    sum.tested += counters["skim_rows_searched"] + counters["sketch_rows_searched"];
+    sum.pairs += drawn["count"].get<double>(), sum.reads += source.reads, sum.bytes += source.bytes, sum.exact += counters["exact_rows_searched"];
   }
   for (const auto& [kind, s] : sums)
-    std::println(
-        "  {:16} {:7.3f} ns/row (first {:6.2f})  loop {:7.2f}  gain {:5.1f} (worst {:4.1f})  pairs {:9.0f}  "
-        "reads {:6.0f}  exact rows {:8.0f}  {:5.2f} B/row read",
-        kind, s.ms / s.count * 1e6 / rows, s.first / s.count * 1e6 / rows, s.loop / s.count * 1e6 / rows,
-        s.loop / s.ms, s.worst, s.pairs / s.count, s.reads / s.count, s.exact / s.count,
-        s.bytes / s.count / rows);
+    std::println("  {:16} {:7.3f} ns/row (first {:6.2f})  loop {:7.2f}  gain {:5.1f} (worst {:4.1f})  pairs {:9.0f}  reads {:6.0f}  exact rows {:8.0f}  {:5.2f} B/row read  tested {:.2f}",
+                 kind, s.ms / s.count * 1e6 / rows, s.first / s.count * 1e6 / rows, s.loop / s.count * 1e6 / rows, s.loop / s.ms, s.worst,
+                 s.pairs / s.count, s.reads / s.count, s.exact / s.count, s.bytes / s.count / rows, s.tested / s.count / rows);
   std::println("  cache {:.1f} bytes a row", counters["index_cache_bytes"] / rows);
 }

@@ -9,6 +9,7 @@ Book::Book(const Buffer& stored, uint32_t rows) {
   step_ = std::bit_cast<double>(in.get<uint64_t>());
   const size_t codes = in.get<uint32_t>();
   require_well_formed(codes > 0 && codes <= kCodes, "a code is one byte");
+  last_code_ = codes - 1;
   tree_.assign(2 * std::bit_ceil(codes), Entry::of_no_rows());
   in.bytes(codes * sizeof(Entry)).copy(reinterpret_cast<char*>(&tree_[size()]), codes * sizeof(Entry));
   for (size_t node = size() - 1; node > 0; --node) {

@@ -11,7 +11,8 @@ namespace corrow {
 // What each of a column's one-byte codes stands for, in one segment.
 //
 // Readers rely on three things alone. Each code's entry is true of all its rows. Equal values have equal
-// codes, and NaN has code 0. And on a grid, values whose codes differ by n lie more than n - 1 steps apart.
+// codes, and NaN has code 0. And on a grid, values whose codes differ by n lie more than n - 1 steps apart, and
+// less than n + 1 unless one has code 1 or the last, which take all that lies outside.
 class Book {
  public:
   static constexpr size_t kCodes = 256;
@@ -35,6 +36,7 @@ class Book {
   double step() const { return step_; }
   // A power of two. No row has a higher code.
   size_t size() const { return tree_.size() / 2; }
+  uint8_t last_code() const { return last_code_; }
   // Any code may be asked for.
   const Entry& operator[](uint8_t code) const { return tree_[size() + (code & (size() - 1))]; }
   // Entry 1 is of all rows, and the halves of entry n are 2n and 2n + 1. The codes start at size().
@@ -46,6 +48,7 @@ class Book {
 
  private:
   double step_;
+  uint8_t last_code_;
   std::vector<Entry> tree_;
 };
 

@@ -52,7 +52,7 @@ Address Footer::address_of(const PiecePlace& piece) const {
 Buffer Footer::read(ByteSource& source, const PiecePlace& piece) const {
   require_well_formed(uint64_t{piece.offset} + piece.length <= address.offset + tail.size(),
                       "a piece lies before the table of contents");
-  Buffer bytes(piece.length);
+  Buffer bytes = !is_banded() && piece.offset < block_places.front().offset ? Buffer::for_scans(piece.length) : Buffer(piece.length);
   if (in_tail(piece))
     tail.copy(bytes.as<char>().data(), piece.length, piece.offset - address.offset);
   else

@@ -78,7 +78,7 @@ std::shared_ptr<const Buffer> Layer::obtain_codes(size_t column, Use use) {
     if (is_whole()) return sketch_.read(sketch_.footer().sketch[column].codes);
     const auto [from, chosen] = origin_of(SegmentCache::kCodes, column);
     const std::shared_ptr<const Buffer> all = from.obtain_codes(column, Use::kInPassing);
-    Buffer codes(size());
+    Buffer codes = Buffer::for_scans(size());
     std::ranges::transform(chosen, codes.as<char>().begin(),
                            [bytes = all->data()](uint32_t entry) { return bytes[entry]; });
     return codes;

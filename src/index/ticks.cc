@@ -53,7 +53,7 @@ Ticks::Ticks(Buffer stored, size_t entries)
 
 // Aligned ticks nest, so a tick that is no shorter than an entry's old one holds all of that.
 Ticks::Ticks(const Ticks& all, std::span<const uint32_t> chosen)
-    : buffer_(bytes_for(chosen.size(), sizeof(uint32_t))),
+    : buffer_(Buffer::for_scans(bytes_for(chosen.size(), sizeof(uint32_t)))),
       entries_(chosen.size()),
       words_(parts_for(entries_, kWordEntries)),
       wide_(buffer_.as<uint32_t>().data()),
@@ -70,7 +70,7 @@ Ticks::Ticks(const Ticks& all, std::span<const uint32_t> chosen)
 }
 
 Buffer Ticks::gaps(unsigned unit_bits) const {
-  Buffer buffer(words_ * kWordEntries);
+  Buffer buffer = Buffer::for_scans(words_ * kWordEntries);
   uint8_t* const gaps = buffer.as<uint8_t>().data();
   auto code = [&](uint64_t nanos) {
     return static_cast<uint8_t>(std::min<uint64_t>(nanos >> unit_bits, 255));

@@ -74,9 +74,6 @@ class Ticks {
     const size_t word = word_at(time, guess);
     return std::min(word * kWordEntries + count_before(word, time), entries_);
   }
-  void prefetch(size_t entry) const {
-    wide_ ? __builtin_prefetch(wide_ + entry) : __builtin_prefetch(narrow_ + entry);
-  }
 
   // For each entry, a lower limit on the time to the next, in units of 2^`unit_bits` ns, and at most 255.
   Buffer gaps(unsigned unit_bits) const;
@@ -87,10 +84,10 @@ class Ticks {
   }
   template <class Count>
   static size_t count_below(const Count* counts, uint64_t limit) {
-    if (limit > std::numeric_limits<Count>::max()) return kWordEntries;
-    Count below = 0;
-    for (size_t i = 0; i < kWordEntries; ++i) below += counts[i] < static_cast<Count>(limit);
-    return below;
+    size_t below = 0;
+#pragma GCC unroll 6
+    for (size_t half = kWordEntries / 2; half > 0; half /= 2) below += half & -size_t{counts[below + half - 1] < limit};
+    return below + (counts[below] < limit);
   }
   uint32_t count(size_t entry) const { return wide_ ? wide_[entry] : narrow_[entry]; }
 

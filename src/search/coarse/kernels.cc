@@ -18,8 +18,16 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kWord = 64;
+// A column is read in stretches too short for the processor to learn that it is read in order.
+constexpr size_t kReadAhead = 4096;
+constexpr size_t kWordsAhead = 12;
 constexpr hn::CappedTag<uint8_t, kWord> kBytes;
 using Codes = hn::Vec<decltype(kBytes)>;
+
+HWY_INLINE void read_ahead(const uint8_t* now) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie past the column, where no pointer may go.
+  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(now) + kReadAhead), 0, 2);
+}
 
 // The bits of test(0), test(lanes), ... for a whole word.
 template <class Test>
@@ -61,7 +69,7 @@ HWY_INLINE Mask close_bits(const Closeness& closeness, const Closeness::Columns&
 }
 
 class TargetKernels final : public Kernels {
-  size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks) const override {
+  size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks, bool in_order) const override {
     const Codes low = hn::LoadDup128(kBytes, set.bits[0].data()),
                 high = hn::LoadDup128(kBytes, set.bits[1].data());
     const Codes bit =
@@ -69,6 +77,7 @@ class TargetKernels final : public Kernels {
     size_t left = 0;
     for (size_t word = 0; word < masks.size(); ++word) {
       const uint8_t* some = codes + (word * kWord & -size_t{masks[word] != 0});
+      if (in_order) read_ahead(codes + word * kWord);
       masks[word] &= bits_of([&](size_t at) HWY_ATTR {
         const Codes each = hn::LoadU(kBytes, some + at), index = each & hn::Set(kBytes, 0x8F);
         const Codes row = hn::TableLookupBytesOr0(low, index) |
@@ -114,6 +123,7 @@ class TargetKernels final : public Kernels {
       const uint8_t* gaps = lags.gaps + first + lag - 1;
       for (size_t index = 0; index < count; ++index) {
         const size_t word = open[index];
+        if (lag == 1) read_ahead(gaps + word * kWord);
         const Mask in_time = bits_of([&](size_t at) HWY_ATTR {
           Codes sum = hn::LoadU(kBytes, gaps + word * kWord + at);
           if (lag > 1) sum = hn::SaturatedAdd(sum, hn::Load(kBytes, &sums[word * kWord + at]));
@@ -130,7 +140,13 @@ class TargetKernels final : public Kernels {
         in_reach[still_open] = unmarked;
         still_open += (unmarked != 0) & ((in_time & (partners | Mask{1} << (kWord - 1))) != 0);
       }
+      auto fetch = [&](size_t index) HWY_ATTR {
+        for (const uint8_t* codes : columns)
+          if (codes) __builtin_prefetch(codes + first + tried[index] * kWord), __builtin_prefetch(codes + first + tried[index] * kWord + kWord);
+      };
+      for (size_t index = 0; index < std::min(to_try, kWordsAhead); ++index) fetch(index);
       for (size_t index = 0; index < to_try; ++index) {
+        if (index + kWordsAhead < to_try) fetch(index + kWordsAhead);
         const size_t entry = first + tried[index] * kWord;
         marks[tried[index]] |=
             hits[index] & close_bits(closeness, columns, entry, [&](size_t column, size_t at) HWY_ATTR {
@@ -182,7 +198,7 @@ const Kernels& Kernels::best() { return *HWY_DYNAMIC_DISPATCH(target_kernels)();
 // Codes that differ by n stand for values more than n - 1 steps apart. Each square is rounded down, and the
 // radius has a margin for the rounding of the grid.
 bool Closeness::set_radius(double steps) {
-  const double radius = steps + 1e-6;
+  const double radius = steps + kGridRounding;
   for (shift = 0; (15 << shift) - 1 <= radius; ++shift)
     if (shift == 4) return false;
   for (int index = 0; index < 16; ++index) {

@@ -9,6 +9,9 @@ namespace corrow::coarse {
 // Of 64 entries.
 using Mask = uint64_t;
 
+// In steps. Far more than rounding can move a value on a grid.
+inline constexpr double kGridRounding = 1e-6;
+
 // A set of codes, laid out so that two byte shuffles test a whole vector.
 struct CodeSet {
   std::array<std::array<uint8_t, 16>, 2> bits{};  // By a code's top bit and low four bits.
@@ -37,8 +40,8 @@ class Kernels {
   static const Kernels& best();
 
   // Clears the bits whose codes are not in `set`, and returns how many bits are left. It reads no code of an
-  // empty mask.
-  virtual size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks) const = 0;
+  // empty mask, unless `in_order` says that most codes, and those that follow, will be wanted.
+  virtual size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks, bool in_order) const = 0;
 
   // Copies at most 64 `masks` of the entries from `first` on, less those that are not close to `point`.
   // Returns a bit for each that has any left.

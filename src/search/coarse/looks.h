@@ -45,16 +45,19 @@ class Matcher {
       if ((*same_book_)[code].least != (*same_book_)[code].greatest) all = kMaybe;
     }
     if (centres_) {
-      auto point = [](const auto& axes, uint32_t entry) {
-        return Bounds::Point{axes[0][entry], axes[1][entry], axes[2][entry]};
-      };
-      const expr::Estimate squared = pass_.bounds().squared_distance(
-          point(axes_[0], visitors_.entries[visitor]), point(axes_[1], centres_[anchor]));
-      if (!(squared.range.low <= match_.sphere->squared)) return kNo;
-      all = std::min(
-          all, static_cast<Verdict>(kYes - (squared.nan | (squared.range.high > match_.sphere->squared))));
+      const uint32_t entry = visitors_.entries[visitor], centre = centres_[anchor];
+      uint32_t least = 0, most = 0;
+      bool is_inside = true;
+      for (size_t axis = 0; axis < 3; ++axis) {
+        const int own = axes_[0][axis][entry], other = axes_[1][axis][centre], apart = std::abs(own - other);
+        least += (apart - (apart > 0)) * (apart - (apart > 0));
+        most += (apart + 1) * (apart + 1);
+        is_inside &= (std::min(own, other) > 1) & (std::max(own, other) < last_codes_[axis]);
+      }
+      const bool may_be = (least <= squared_steps_[1]) & (axes_[0][0][entry] != 0) & (axes_[1][0][centre] != 0);
+      all = std::min(all, static_cast<Verdict>(may_be + (is_inside & (most <= squared_steps_[0]))));
     }
-    return match_.rest ? std::min(all, verdict_of(estimate(*match_.rest, anchor, visitor))) : all;
+    return match_.rest && all != kNo ? std::min(all, verdict_of(estimate(*match_.rest, anchor, visitor))) : all;
   }
   expr::Estimate estimate(const Formula& formula, size_t anchor, size_t visitor,
                           std::span<const expr::Estimate> near = {}) const;
@@ -68,6 +71,8 @@ class Matcher {
   // These are the visitors' codes, and then the anchors'.
   std::array<std::array<const uint8_t*, 3>, 2> axes_{};
   std::array<const uint8_t*, 2> same_{};
+  std::array<int, 3> last_codes_{};
+  std::array<uint32_t, 2> squared_steps_{};  // The radius on the grid, rounded down and up.
   const uint32_t* centres_ = nullptr;
   const uint32_t* same_of_ = nullptr;
   const Book* same_book_ = nullptr;

@@ -16,6 +16,10 @@ constexpr double kCostOfLag = 12;
 constexpr double kCostOfLookup = 80;
 constexpr double kCostOfCloseWord = 8;
 
+// With no more than this for each word, testing another column of the members would cost more than it saves.
+constexpr double kFewCloseTests = 0.5;
+constexpr double kFewCandidates = 0.1;
+
 constexpr double kMostEntriesForLags = 8;  // In a window, on average.
 constexpr int64_t kMostWordsTried = 1 << 18;
 
@@ -58,7 +62,7 @@ Pairing::Choice Pairing::choose(Pass& pass) {
                              ? INFINITY
                              : words(common) * (2 * kCostOfMask + kCostOfLag * (1 + 2 * in_reach));
   const double forward = from(prompts, delayed), back = from(delayed, prompts);
-  if (by_lags < std::min(forward, back)) return {kByLags, common, static_cast<size_t>(4 + 3 * in_reach)};
+  if (by_lags < std::min(forward, back)) return {kByLags, common, in_reach};
   return {back < forward ? kBackward : kForward};
 }
 
@@ -68,14 +72,19 @@ Pairing::Pairing(Pass& pass)
       prompts_(select(pass, kPrompts, choice_.common)),
       delayed_(select(pass, kDelayed, choice_.common)),
       dead_{{{pass, pass.plan().dead_times[0]}, {pass, pass.plan().dead_times[1]}}} {
-  if (pass.exact().request.output == SearchOutput::kCutFlow)
-    return;  // It counts the pairs that fail `where` too.
-  const Match& where = pass.plan().pair;
-  const Bounds& bounds = pass.bounds();
-  if (where.same) same_ = bounds.coded(where.same->column);
-  has_sphere_ =
-      where.sphere && bounds.axes() &&
-      closeness_.set_radius(where.sphere->radius / pass.sketch().book(bounds.axes()->front()).step());
+  if (pass.exact().request.output != SearchOutput::kCutFlow) {  // It counts the pairs that fail `where` too.
+    const Match& where = pass.plan().pair;
+    const Bounds& bounds = pass.bounds();
+    if (where.same) same_ = bounds.coded(where.same->column);
+    has_sphere_ = where.sphere && bounds.axes() &&
+                  closeness_.set_radius(where.sphere->radius / pass.sketch().book(bounds.axes()->front()).step());
+  }
+  if (choice_.way != kByLags) return;
+  auto enough_beside = [&](const Selection& other) {
+    return (has_sphere_ ? kFewCloseTests : kFewCandidates) * other.layer().size() / other.sieve().most_rows() / choice_.in_reach;
+  };
+  prompts_->enough = enough_beside(*delayed_);
+  delayed_->enough = enough_beside(*prompts_);
 }
 
 Closeness::Columns Pairing::columns_of(Layer& layer) const {
@@ -129,7 +138,7 @@ bool Pairing::by_lags(size_t first_word, std::span<Mask> prompts, size_t most, C
   const Nanos window = pass_.exact().span().high;
   const unsigned unit_bits = gap_unit_bits(window);
   const Kernels::Lags lags{closeness_, columns_of(layer), layer.gaps(unit_bits),
-                           static_cast<uint8_t>(window >> unit_bits), choice_.most_lags};
+                           static_cast<uint8_t>(window >> unit_bits), static_cast<size_t>(4 + 3 * choice_.in_reach)};
   const Mask* const delayed = delayed_->masks(first_word, first_word + prompts.size() + 1).data();
   std::array<Mask, kMostWords> room;
   const std::span marks = std::span(room).first(prompts.size());

@@ -17,7 +17,7 @@ class Pairing {
   struct Choice {
     Way way = kForward;
     std::optional<Skim> common;  // For kByLags.
-    size_t most_lags = 0;
+    double in_reach = 0;  // Its entries in a window, on average.
   };
   static Choice choose(Pass& pass);
 

@@ -134,18 +134,18 @@ bool Sieve::surely_passes(Layer& layer, uint32_t entry) const {
                              [&](const auto& options) { return std::ranges::any_of(options, passes); });
 }
 
-void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks) {
+void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enough) {
   const Kernels& kernels = Kernels::best();
-  size_t left = 0;
-  for (const Mask mask : masks) left += std::popcount(mask);
+  size_t left = masks.size() * kWordEntries;
+  const auto few = static_cast<size_t>(enough * static_cast<double>(masks.size()));
   for (Table& table : tables_) {
-    if (left == 0) return;
+    if (left <= few && &table != &tables_.front()) return;
     const bool is_idle =
         table.tried >= kTrialBits && (table.tried - table.kept) * kWorthwhileShare < table.tried;
     if (table.rows == rows_ || (is_idle && &table != &tables_.front())) continue;
     table.tried += left;
     table.kept += left =
-        kernels.keep(layer.codes(table.column) + first * kWordEntries, table.may_pass, masks);
+        kernels.keep(layer.codes(table.column) + first * kWordEntries, table.may_pass, masks, masks.size() > kWordEntries && left > masks.size());
   }
   if (!tables_.empty() && tables_.front().rows * kWorthwhileShare < rows_) return;
   for (std::vector<Sieve>& options : choices_) {
@@ -153,7 +153,7 @@ void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks) {
     std::vector<Mask> any(masks.size()), own;
     for (Sieve& option : options) {
       own.assign_range(masks);
-      option.keep(layer, first, own);
+      option.keep(layer, first, own, enough);
       std::ranges::transform(any, own, any.begin(), std::bit_or());
     }
     std::ranges::copy(any, masks.begin());
@@ -189,7 +189,7 @@ void Selection::fill(size_t strip, size_t end) {
   for (size_t word = whole; word < end; ++word)
     masks_[word] = bits_below(size_ - std::min<size_t>(size_, word * kWordEntries));
   const size_t count = std::clamp(words(), first, end) - first;
-  sieve_.keep(layer_, first, {masks_.get() + first, count});
+  if (count > 0) sieve_.keep(layer_, first, {masks_.get() + first, count}, enough);
   words_filled_ += count;
 }
 

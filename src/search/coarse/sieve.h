@@ -23,8 +23,8 @@ class Sieve {
   bool surely_passes(Layer& layer, uint32_t entry) const;
 
   // Clears bits of entries that fail, in the layer's words from `first` on. It stops trying a column that it
-  // has seen to clear few.
-  void keep(Layer& layer, size_t first, std::span<Mask> masks);
+  // has seen to clear few, and tries no more once a word has `enough` bits on average.
+  void keep(Layer& layer, size_t first, std::span<Mask> masks, double enough);
 
   // No more of the segment's rows pass.
   uint32_t most_rows() const { return at_most_ == kNo ? 0 : tables_.empty() ? rows_ : tables_.front().rows; }
@@ -62,6 +62,8 @@ class Selection {
   Selection(Sieve& sieve, Layer& layer, uint32_t end_row, Counter& tested);
   Selection(const Selection&) = delete;
   ~Selection() { tested_ += static_cast<int64_t>(words_filled_ * kWordEntries); }
+
+  double enough = 0;  // See Sieve::keep().
 
   Sieve& sieve() const { return sieve_; }
   Layer& layer() const { return layer_; }
