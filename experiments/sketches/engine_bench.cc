@@ -81,7 +81,7 @@ int main(int count, char** arguments) {
     if (count > 3 && std::find(arguments + 3, arguments + count, kind) == arguments + count) continue;
     const std::string output = getenv("OUTPUT") ?: "count";
     Json request = {{"search", drawn["search"]}, {"output", output}, {"skims", !getenv("EXACT")}};
-    if (output == "histogram") request["axes"] = Json::parse(R"([{"of": "prompt.energy", "bins": 100, "range": [0, 12]}])");
+    if (output == "histogram") request["options"]["axes"] = Json::parse(R"([{"of": "prompt.energy", "bins": 100, "range": [0, 12]}])");
     std::vector<double> times;
     Sum& sum = sums[kind];
     try {

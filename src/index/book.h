@@ -11,8 +11,8 @@ namespace corrow {
 // What each of a column's one-byte codes stands for, in one segment.
 //
 // Readers rely on three things alone. Each code's entry is true of all its rows. Equal values have equal
-// codes, and NaN has code 0. And on a grid, values whose codes differ by n lie more than n - 1 steps apart, and
-// less than n + 1 unless one has code 1 or the last, which take all that lies outside.
+// codes, and NaN has code 0. And on a grid, values whose codes differ by n lie more than n - 1 steps apart,
+// and less than n + 1 unless one has code 1 or the last, which take all that lies outside.
 class Book {
  public:
   static constexpr size_t kCodes = 256;

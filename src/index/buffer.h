@@ -31,7 +31,8 @@ class Buffer {
   }
 
  private:
-  Buffer(size_t size, bool for_scans) : size_(size), data_(std::make_unique_for_overwrite<char[]>(size + kPadding)) {
+  Buffer(size_t size, bool for_scans)
+      : size_(size), data_(std::make_unique_for_overwrite<char[]>(size + kPadding)) {
     if (for_scans && size >= kHugePage / 16) share_huge_pages({data_.get(), size});
     std::memset(data_.get() + size, 0, kPadding);
   }

@@ -36,8 +36,9 @@ void parse_contents(WireReader& in, Footer& footer) {
   footer.block_places = in.get_all<PiecePlace>(footer.blocks.size());
   footer.unit_table = in.get<PiecePlace>();
   footer.ticks = in.get<PiecePlace>();
-  footer.sketch = in.get_all<SketchPlace>(footer.rho_column() + 1);
-  require_well_formed(in.done(), "the contents end with the sketch");
+  footer.sketch = in.get_all<SketchPlace>(footer.sketch_columns());
+  footer.longest_gap = in.get<uint64_t>();
+  require_well_formed(in.done(), "the contents end with the longest gap");
   for (const SketchPlace& column : footer.sketch)
     require_well_formed(column.codes.length == 0 || column.codes.length == footer.rows,
                         "each row has a code");
@@ -52,7 +53,8 @@ Address Footer::address_of(const PiecePlace& piece) const {
 Buffer Footer::read(ByteSource& source, const PiecePlace& piece) const {
   require_well_formed(uint64_t{piece.offset} + piece.length <= address.offset + tail.size(),
                       "a piece lies before the table of contents");
-  Buffer bytes = !is_banded() && piece.offset < block_places.front().offset ? Buffer::for_scans(piece.length) : Buffer(piece.length);
+  Buffer bytes = !is_banded() && piece.offset < block_places.front().offset ? Buffer::for_scans(piece.length)
+                                                                            : Buffer(piece.length);
   if (in_tail(piece))
     tail.copy(bytes.as<char>().data(), piece.length, piece.offset - address.offset);
   else
@@ -76,6 +78,7 @@ Address append_footer(const Footer& footer, Bytes& object) {
     put(object, footer.unit_table);
     put(object, footer.ticks);
     put_all(object, footer.sketch);
+    put(object, footer.longest_gap);
   }
   put(object, Trailer{static_cast<uint32_t>(object.size() - contents),
                       footer.is_banded() ? kLastBandedVersion : kVersion, kMagic});

@@ -39,7 +39,7 @@ struct BlockBounds {
   uint64_t max_event = 0;
 };
 
-// One column of the sketch. Both have no length if the column has none.
+// One column of the sketch. Both have no length if the column has none, and a byte of `time` has no book.
 struct SketchPlace {
   PiecePlace book;
   PiecePlace codes;
@@ -66,9 +66,11 @@ struct Footer {
   std::vector<PiecePlace> block_places;
   PiecePlace unit_table;
   PiecePlace ticks;
-  std::vector<SketchPlace> sketch;  // For the schema's columns, and then `r` and `rho`.
+  std::vector<SketchPlace>
+      sketch;                // For the schema's columns, `r`, `rho` and the two lowest bytes of `time`.
+  uint64_t longest_gap = 0;  // Between two rows' times.
 
-  std::vector<Band> bands;  // In place of those four, in an older segment.
+  std::vector<Band> bands;  // In place of those five, in an older segment.
 
   Address address;  // Where it was read.
   Bytes tail;       // The pieces from `address.offset` on: those of a small segment come in the same read.
@@ -76,6 +78,8 @@ struct Footer {
   bool is_banded() const { return !bands.empty(); }
   size_t r_column() const { return schema.size(); }
   size_t rho_column() const { return schema.size() + 1; }
+  size_t time_byte_column(size_t byte) const { return schema.size() + 2 + byte; }
+  size_t sketch_columns() const { return schema.size() + 4; }
   bool has_codes(size_t column) const { return column < sketch.size() && sketch[column].codes.length > 0; }
   size_t bytes() const { return sizeof(Footer) + schema.size() * sizeof(Field) + address.length; }
 

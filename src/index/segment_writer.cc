@@ -27,7 +27,7 @@ std::vector<BlockBounds> bounds_of_blocks(const Table& table) {
 
 // Of the sketch and the units.
 size_t most_bytes(const Table& table) {
-  size_t row_bytes = 8;
+  size_t row_bytes = 10;
   for (const Column& column : table.columns) row_bytes += width(column.field.type) + 1;
   return parts_for(table.rows, kUnitRows) * (kUnitRows + 2) * row_bytes;
 }
@@ -44,15 +44,27 @@ void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, T
   auto seal = [&](PiecePlace& place) { place.checksum = checksum({&object[place.offset], place.length}); };
   std::vector<std::function<void()>> steps;
 
+  const std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
   footer.ticks = reserve(Ticks::stored_bytes(table.rows));
   steps.emplace_back([&] {
-    Ticks::encode(table.columns[kTimeColumn].values<Nanos>(), &object[footer.ticks.offset]);
+    Ticks::encode(times, &object[footer.ticks.offset]);
     seal(footer.ticks);
+    for (size_t row = 1; row < times.size(); ++row)
+      footer.longest_gap = std::max(footer.longest_gap, time_between(times[row - 1], times[row]));
   });
 
+  footer.sketch.resize(footer.sketch_columns());
+  for (const size_t byte : {0, 1}) {
+    PiecePlace& place = footer.sketch[footer.time_byte_column(byte)].codes = reserve(table.rows);
+    steps.emplace_back([&, byte] {
+      std::ranges::transform(times, &object[place.offset],
+                             [byte](Nanos time) { return static_cast<char>(time >> 8 * byte); });
+      seal(place);
+    });
+  }
+
   const Coder coder(table);
-  footer.sketch.resize(footer.rho_column() + 1);
-  std::vector<Bytes> books(footer.sketch.size());
+  std::vector<Bytes> books(footer.rho_column() + 1);
   for (size_t column = 0; column < books.size(); ++column) {
     if (!coder.has_codes(column)) continue;
     footer.sketch[column].codes = reserve(table.rows);

@@ -109,6 +109,19 @@ std::shared_ptr<const Layer::Rows> Layer::obtain_rows(Use use) {
   return sketch_.cache_.memory().get(key(SegmentCache::kRows), make, use);
 }
 
+std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
+  const uint8_t *low = codes(sketch_.footer().time_byte_column(0)),
+                *high = codes(sketch_.footer().time_byte_column(1));
+  const Ticks& all = ticks();
+  Buffer times(entries.size() * sizeof(Nanos));
+  for (auto&& [entry, time] : std::views::zip(entries, times.as<Nanos>())) {
+    const Moment tick = all[entry];
+    if (tick.low >> 16 != tick.high >> 16) return std::nullopt;
+    time = (tick.low & ~Nanos{0xFFFF}) | high[entry] << 8 | low[entry];
+  }
+  return times;
+}
+
 const uint8_t* Layer::gaps(unsigned unit_bits) {
   std::shared_ptr<const Buffer>& gaps = gaps_[unit_bits];
   if (!gaps) {

@@ -45,6 +45,8 @@ class Layer {
       ticks_ = obtain_ticks(MemoryCache::Use::kWanted);
     return *ticks_;
   }
+  // Their times to the nanosecond. None if any has a tick too long for that.
+  std::optional<Buffer> exact_times(std::span<const uint32_t> entries);
   // Ticks::gaps().
   const uint8_t* gaps(unsigned unit_bits);
   // In the segment.

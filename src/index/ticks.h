@@ -86,7 +86,8 @@ class Ticks {
   static size_t count_below(const Count* counts, uint64_t limit) {
     size_t below = 0;
 #pragma GCC unroll 6
-    for (size_t half = kWordEntries / 2; half > 0; half /= 2) below += half & -size_t{counts[below + half - 1] < limit};
+    for (size_t half = kWordEntries / 2; half > 0; half /= 2)
+      below += half & -size_t{counts[below + half - 1] < limit};
     return below + (counts[below] < limit);
   }
   uint32_t count(size_t entry) const { return wide_ ? wide_[entry] : narrow_[entry]; }

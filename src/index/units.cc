@@ -16,7 +16,7 @@ constexpr uint8_t kHasMask = 32;
 // A block costs as much to read as this many single units. See journal/sketches.md.
 constexpr size_t kUnitsWorthABlock = 24;
 // Each veto passes over the same rows again.
-constexpr size_t kMostHeldBytes = 16 << 20;
+constexpr size_t kMostHeldBytes = 32 << 20;
 
 size_t word_bytes(Type type) { return type == Type::kAddress ? sizeof(uint32_t) : width(type); }
 

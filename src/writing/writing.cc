@@ -12,7 +12,7 @@ namespace {
 
 static_assert(kPackBytes + kMaxRecordBytes <= ObjectWriter::kMaxPackBytes);
 
-constexpr size_t kMaxSegmentBytes = 400 << 20;
+constexpr size_t kMaxSegmentBytes = 416 << 20;
 constexpr size_t kRowsWorthSharing = 1 << 16;
 constexpr int kMostWrites = 5;
 
@@ -66,7 +66,7 @@ void describe_records(RawRecords records, std::span<Address> addresses) {
 }
 
 size_t full_segment_rows(const Context& context, const Schema& schema) {
-  size_t row_bytes = sizeof(Address) + 4;  // The sketch has a byte for each column, and four more.
+  size_t row_bytes = sizeof(Address) + 6;  // The sketch has a byte for each column, and six more.
   for (const Field& field : schema) row_bytes += field.name == kAddress ? 0 : width(field.type) + 1;
   return std::min<size_t>(context.options.segment_rows, kMaxSegmentBytes / row_bytes);
 }

@@ -142,7 +142,9 @@ class TargetKernels final : public Kernels {
       }
       auto fetch = [&](size_t index) HWY_ATTR {
         for (const uint8_t* codes : columns)
-          if (codes) __builtin_prefetch(codes + first + tried[index] * kWord), __builtin_prefetch(codes + first + tried[index] * kWord + kWord);
+          if (codes)
+            __builtin_prefetch(codes + first + tried[index] * kWord),
+                __builtin_prefetch(codes + first + tried[index] * kWord + kWord);
       };
       for (size_t index = 0; index < std::min(to_try, kWordsAhead); ++index) fetch(index);
       for (size_t index = 0; index < to_try; ++index) {

@@ -41,7 +41,8 @@ class Kernels {
 
   // Clears the bits whose codes are not in `set`, and returns how many bits are left. It reads no code of an
   // empty mask, unless `in_order` says that most codes, and those that follow, will be wanted.
-  virtual size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks, bool in_order) const = 0;
+  virtual size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks,
+                      bool in_order) const = 0;
 
   // Copies at most 64 `masks` of the entries from `first` on, less those that are not close to `point`.
   // Returns a bit for each that has any left.

@@ -129,8 +129,10 @@ Matcher::Matcher(Pass& pass, const Match& match, const Anchors& anchors, const E
     const Entries& centres = *anchors.part(match.sphere->centre);
     centres_ = centres.entries.data();
     axes_ = {bounds.positions(*visitors.layer), bounds.positions(*centres.layer)};
-    for (size_t axis = 0; axis < 3; ++axis) last_codes_[axis] = pass.sketch().book((*bounds.axes())[axis]).last_code();
-    const double steps = std::min(match.sphere->radius / pass.sketch().book(bounds.axes()->front()).step(), 1e3);
+    for (size_t axis = 0; axis < 3; ++axis)
+      last_codes_[axis] = pass.sketch().book((*bounds.axes())[axis]).last_code();
+    const double steps =
+        std::min(match.sphere->radius / pass.sketch().book(bounds.axes()->front()).step(), 1e3);
     squared_steps_ = {static_cast<uint32_t>(std::pow(std::max(steps - kGridRounding, 0.0), 2)),
                       static_cast<uint32_t>(std::pow(steps + kGridRounding, 2))};
   }

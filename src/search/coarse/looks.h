@@ -54,10 +54,12 @@ class Matcher {
         most += (apart + 1) * (apart + 1);
         is_inside &= (std::min(own, other) > 1) & (std::max(own, other) < last_codes_[axis]);
       }
-      const bool may_be = (least <= squared_steps_[1]) & (axes_[0][0][entry] != 0) & (axes_[1][0][centre] != 0);
+      const bool may_be =
+          (least <= squared_steps_[1]) & (axes_[0][0][entry] != 0) & (axes_[1][0][centre] != 0);
       all = std::min(all, static_cast<Verdict>(may_be + (is_inside & (most <= squared_steps_[0]))));
     }
-    return match_.rest && all != kNo ? std::min(all, verdict_of(estimate(*match_.rest, anchor, visitor))) : all;
+    return match_.rest && all != kNo ? std::min(all, verdict_of(estimate(*match_.rest, anchor, visitor)))
+                                     : all;
   }
   expr::Estimate estimate(const Formula& formula, size_t anchor, size_t visitor,
                           std::span<const expr::Estimate> near = {}) const;

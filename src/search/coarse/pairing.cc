@@ -76,12 +76,14 @@ Pairing::Pairing(Pass& pass)
     const Match& where = pass.plan().pair;
     const Bounds& bounds = pass.bounds();
     if (where.same) same_ = bounds.coded(where.same->column);
-    has_sphere_ = where.sphere && bounds.axes() &&
-                  closeness_.set_radius(where.sphere->radius / pass.sketch().book(bounds.axes()->front()).step());
+    has_sphere_ =
+        where.sphere && bounds.axes() &&
+        closeness_.set_radius(where.sphere->radius / pass.sketch().book(bounds.axes()->front()).step());
   }
   if (choice_.way != kByLags) return;
   auto enough_beside = [&](const Selection& other) {
-    return (has_sphere_ ? kFewCloseTests : kFewCandidates) * other.layer().size() / other.sieve().most_rows() / choice_.in_reach;
+    return (has_sphere_ ? kFewCloseTests : kFewCandidates) * other.layer().size() /
+           other.sieve().most_rows() / choice_.in_reach;
   };
   prompts_->enough = enough_beside(*delayed_);
   delayed_->enough = enough_beside(*prompts_);
@@ -138,7 +140,8 @@ bool Pairing::by_lags(size_t first_word, std::span<Mask> prompts, size_t most, C
   const Nanos window = pass_.exact().span().high;
   const unsigned unit_bits = gap_unit_bits(window);
   const Kernels::Lags lags{closeness_, columns_of(layer), layer.gaps(unit_bits),
-                           static_cast<uint8_t>(window >> unit_bits), static_cast<size_t>(4 + 3 * choice_.in_reach)};
+                           static_cast<uint8_t>(window >> unit_bits),
+                           static_cast<size_t>(4 + 3 * choice_.in_reach)};
   const Mask* const delayed = delayed_->masks(first_word, first_word + prompts.size() + 1).data();
   std::array<Mask, kMostWords> room;
   const std::span marks = std::span(room).first(prompts.size());

@@ -17,7 +17,7 @@ class Pairing {
   struct Choice {
     Way way = kForward;
     std::optional<Skim> common;  // For kByLags.
-    double in_reach = 0;  // Its entries in a window, on average.
+    double in_reach = 0;         // Its entries in a window, on average.
   };
   static Choice choose(Pass& pass);
 

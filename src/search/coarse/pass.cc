@@ -176,9 +176,12 @@ Pass::Listing Pass::list(size_t role, std::span<const Interval> times, uint32_t 
   Layer& layer = among.layer();
   const uint32_t last = std::min(layer.entry_from(end), among.size());
   Found found = find(role, times, kBlockRows - kWordEntries, layer.entry_from(first), last);
-  for (uint32_t& entry : found.entries) entry = layer.row(entry);
-  if (found.end >= last) return {std::move(found.entries), std::move(found.verdicts), end};
-  return {std::move(found.entries), std::move(found.verdicts), layer.row(found.end), found.until};
+  Listing listed{std::move(found.entries), std::move(found.verdicts), end};
+  if (found.end < last) listed.end = layer.row(found.end), listed.time = found.until;
+  if (exact_.request.output == SearchOutput::kLiveTime && !listed.rows.empty())
+    listed.times = layer.exact_times(listed.rows);
+  for (uint32_t& entry : listed.rows) entry = layer.row(entry);
+  return listed;
 }
 
 }  // namespace corrow::coarse

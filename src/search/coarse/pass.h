@@ -69,6 +69,7 @@ class Pass {
     Verdicts verdicts;
     uint32_t end = 0;             // No row before this was left out.
     Nanos time = kAllTime.start;  // No row from `end` on that may pass is earlier.
+    std::optional<Buffer> times;  // Exact. Only for live time, which needs those of every vetoing event.
   };
   Listing list(size_t role, std::span<const Interval> times, uint32_t first, uint32_t end);
 

@@ -144,8 +144,8 @@ void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enoug
         table.tried >= kTrialBits && (table.tried - table.kept) * kWorthwhileShare < table.tried;
     if (table.rows == rows_ || (is_idle && &table != &tables_.front())) continue;
     table.tried += left;
-    table.kept += left =
-        kernels.keep(layer.codes(table.column) + first * kWordEntries, table.may_pass, masks, masks.size() > kWordEntries && left > masks.size());
+    table.kept += left = kernels.keep(layer.codes(table.column) + first * kWordEntries, table.may_pass, masks,
+                                      masks.size() > kWordEntries && left > masks.size());
   }
   if (!tables_.empty() && tables_.front().rows * kWorthwhileShare < rows_) return;
   for (std::vector<Sieve>& options : choices_) {

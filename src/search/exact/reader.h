@@ -90,6 +90,10 @@ class Reader {
     return static_cast<const T*>(data_[batch * stride_ + column]);
   }
   void load(uint32_t batch, std::span<const size_t> columns);
+  // Values that need no reading.
+  void supply(uint32_t batch, size_t column, Buffer values) {
+    data_[batch * stride_ + column] = batches_[batch].columns.emplace_back(std::move(values)).data();
+  }
   bool has_column(uint32_t batch, size_t column) const;
   // The inputs of `cut`, which reads one event's columns, for all of the batch.
   std::vector<expr::Values> bind(uint32_t batch, const expr::Program& cut);

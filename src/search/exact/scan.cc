@@ -88,7 +88,7 @@ void Scan::read_listed(coarse::Pass& pass, Chunk& chunk) {
       pass.list(role_, reaching(times_, stored.first_time, stored.last_time), first_row(), last_row());
   rows_.first = segment_->first_row + found.end;
   time_ = std::max(time_, found.time);
-  add(std::move(found.rows), found.verdicts, chunk);
+  add(std::move(found.rows), found.verdicts, std::move(found.times), chunk);
 }
 
 void Scan::read_block(Chunk& chunk) {
@@ -120,7 +120,7 @@ void Scan::read_block(Chunk& chunk) {
     end = std::min(end, reader_.rows_before(*segment_, wanted.back().end));
   if (first >= end) return;
   Indices rows(std::from_range, std::views::iota(first, end));
-  add(picks.empty() ? std::move(rows) : picked(std::move(rows), picks), {}, chunk);
+  add(picks.empty() ? std::move(rows) : picked(std::move(rows), picks), {}, {}, chunk);
 }
 
 Indices Scan::picked(Indices rows, std::span<const EventId> picks) {
@@ -155,11 +155,13 @@ void Scan::drop_failing(const expr::Program& cut, uint32_t batch, const Indices&
   passed = indices_where(passes.size(), [&](uint32_t index) { return passes[index]; });
 }
 
-void Scan::add(Indices rows, std::span<const coarse::Verdict> verdicts, Chunk& chunk) {
+void Scan::add(Indices rows, std::span<const coarse::Verdict> verdicts, std::optional<Buffer> times,
+               Chunk& chunk) {
   const size_t count = rows.size();
   if (count == 0) return;
   const Role& role = reader_.plan().roles[role_];
   const uint32_t batch = reader_.open(*segment_, std::move(rows), role.columns);
+  if (times) reader_.supply(batch, kTimeColumn, *std::move(times));
   auto is_sure = [&](uint32_t index) { return !verdicts.empty() && verdicts[index] == coarse::kYes; };
   Indices passed = all_below(count);
   if (role.own_cut) drop_failing(*role.own_cut, batch, indices_where(count, std::not_fn(is_sure)), passed);

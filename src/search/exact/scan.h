@@ -45,7 +45,8 @@ class Scan {
   void read_block(Chunk& chunk);
   Indices picked(Indices rows, std::span<const EventId> picks);
   void drop_failing(const expr::Program& cut, uint32_t batch, const Indices& unsure, Indices& passed);
-  void add(Indices rows, std::span<const coarse::Verdict> verdicts, Chunk& chunk);
+  void add(Indices rows, std::span<const coarse::Verdict> verdicts, std::optional<Buffer> times,
+           Chunk& chunk);
 
   Reader& reader_;
   size_t role_;
