@@ -1,6 +1,7 @@
 #include "expr/estimate.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <functional>
@@ -162,28 +163,32 @@ Estimate estimate_list(std::span<const Estimate> operands, bool decisive) {
   return decisive ? truth(can_decide, true) : truth(true, can_decide);
 }
 
-Estimate squared_length(const Estimate& x, const Estimate& y, const Estimate& z) {
-  const Range a = magnitude(x).range, b = magnitude(y).range, c = magnitude(z).range;
-  return {
-      {a.low * a.low + b.low * b.low + c.low * c.low, a.high * a.high + b.high * b.high + c.high * c.high},
-      x.nan || y.nan || z.nan};
-}
-
-// Step by step as in kernels.cc, since rounding keeps order.
+// The distance for the middle of each range, give or take what the rest can change. Moving either point
+// changes it by no more than that move. Turning the line by a small angle changes it by no more than that
+// angle times the distance between the points.
 Estimate line_distance(std::span<const Estimate> of) {
-  const Estimate unknown{{0, kInfinity}};
   if (!std::ranges::all_of(of, &Estimate::has_numbers)) return {kNoNumber};
-  if (!std::ranges::all_of(of, is_finite, &Estimate::range)) return unknown;
-  const Estimate dx = minus(of[0], of[3]), dy = minus(of[1], of[4]), dz = minus(of[2], of[5]);
-  const Estimate &ux = of[6], &uy = of[7], &uz = of[8];
-  const Estimate across =
-      squared_length(minus(times(dy, uz), times(dz, uy)), minus(times(dz, ux), times(dx, uz)),
-                     minus(times(dx, uy), times(dy, ux)));
-  const Estimate along = squared_length(ux, uy, uz);
-  if (along.range.low == 0 || !is_finite(along.range) || !is_finite(across.range)) return unknown;
-  return {widened({std::sqrt(across.range.low) / std::sqrt(along.range.high),
-                   std::sqrt(across.range.high) / std::sqrt(along.range.low)}),
-          across.nan};
+  std::array<double, 3> d{}, u{};
+  double moved = 0, turned = 0;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const Range &point = of[axis].range, &through = of[3 + axis].range, &along = of[6 + axis].range;
+    const double low = point.low - through.high, high = point.high - through.low;
+    d[axis] = (low + high) / 2;
+    u[axis] = (along.low + along.high) / 2;
+    moved += (high - low) * (high - low) / 4;
+    turned += (along.high - along.low) * (along.high - along.low) / 4;
+  }
+  auto squared = [](double x, double y, double z) { return x * x + y * y + z * z; };
+  const double apart = squared(d[0], d[1], d[2]), length = squared(u[0], u[1], u[2]);
+  // Within these limits nothing overflows or underflows, and the angle is under 1.1 times its sine.
+  if (!(turned < length / 4 && length > 1e-50 && length < 1e50 && apart + moved < 1e50))
+    return {{0, kInfinity}};
+  const double middle = std::sqrt(
+      squared(d[1] * u[2] - d[2] * u[1], d[2] * u[0] - d[0] * u[2], d[0] * u[1] - d[1] * u[0]) / length);
+  constexpr double kRounding = 1e-9;
+  const double error = std::sqrt(moved) * (1 + kRounding) +
+                       std::sqrt(apart) * (1.1 * std::sqrt(turned / length) + kRounding) + kRounding;
+  return {{std::max(middle - error, 0.0), middle + error}, std::ranges::any_of(of, &Estimate::nan)};
 }
 
 Estimate estimate_number(const Number& number) {

@@ -32,27 +32,12 @@ Bounds::Bounds(const corrow::Plan& plan, const Timeline::Segment& segment, Sketc
   add(footer.r_column(), true);
   add(footer.rho_column(), true);
   coded_.push_back(kNoCodes);
+  for (const Field& field : footer.schema) is_unsigned_.push_back(field.type == Type::kUInt64);
+  is_unsigned_.resize(footer.sketch_columns());
   if (plan.position_columns && footer.has_codes(footer.r_column())) {
     const auto [x, y, z] = *plan.position_columns;
     axes_ = {coded_[x], coded_[y], coded_[z]};
-    for (size_t axis = 0; axis < 3; ++axis) axis_books_[axis] = &sketch.book((*axes_)[axis]);
   }
-}
-
-size_t Bounds::coded(const Formula& formula, size_t input) const {
-  const Source source = formula.estimator.inputs()[input].source;
-  return source == Source::kColumn || source == Source::kR || source == Source::kRho
-             ? coded(formula.numbers[input])
-             : kNoCodes;
-}
-
-Estimate Bounds::of(size_t coded_column, const Book::Entry& entry) const {
-  const Schema& schema = sketch_.footer().schema;
-  const bool is_unsigned = coded_column < schema.size() && schema[coded_column].type == Type::kUInt64;
-  return {{entry.least, entry.greatest},
-          entry.nans > 0,
-          entry.ones,
-          is_unsigned ? expr::Wide{entry.bits} : expr::Wide{static_cast<int64_t>(entry.bits)}};
 }
 
 Estimate Bounds::of(const Formula& formula, size_t input) const {
@@ -61,23 +46,33 @@ Estimate Bounds::of(const Formula& formula, size_t input) const {
   const expr::Input& written = formula.estimator.inputs()[input];
   const SegmentInfo& stored = segment_.stored;
   if (written.source == Source::kColumn) {
-    if (formula.numbers[input] == kTimeColumn) return between(stored.first_time, stored.last_time);
-    if (formula.numbers[input] == kRunColumn) return between(run_, run_);
-    if (formula.numbers[input] == kEventColumn) return between(stored.min_event, stored.max_event);
+    if (formula.columns[input] == kTimeColumn) return between(stored.first_time, stored.last_time);
+    if (formula.columns[input] == kRunColumn) return between(run_, run_);
+    if (formula.columns[input] == kEventColumn) return between(stored.min_event, stored.max_event);
   }
   return expr::possible_values(written);
 }
 
-Estimate Bounds::of(const Formula& formula, size_t input, const Subjects& subjects) const {
+// The sum is in the order of the exact one.
+Estimate Bounds::distance(Point to, Point from) const {
+  expr::Range sum{0, 0};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const Book& book = sketch_.book((*axes_)[axis]);
+    const Book::Entry &a = book[to[axis]], &b = book[from[axis]];
+    if (a.nans + b.nans > 0) return {{INFINITY, -INFINITY}};
+    const double up = a.greatest - b.least, down = b.greatest - a.least;
+    if (!std::isfinite(up + down)) return {{0, INFINITY}};
+    const double near = std::min({up, down, 0.0}), far = std::max(up, down);
+    sum = {sum.low + near * near, sum.high + far * far};
+  }
+  return {{std::sqrt(sum.low), std::sqrt(sum.high)}, false};
+}
+
+Estimate Bounds::without_codes(const Formula& formula, size_t input, const Subjects& subjects) const {
   const expr::Input& written = formula.estimator.inputs()[input];
   const Event* event = subjects[written.subject];
-  if (const size_t column = coded(formula, input); column != kNoCodes)
-    return of(column, sketch_.book(column)[event->code(column)]);
-  if (written.source == Source::kDistance && axes_) {
-    Estimate length = squared_distance(point_of(*event), point_of(*subjects[written.from]));
-    if (length.has_numbers()) length.range = {std::sqrt(length.range.low), std::sqrt(length.range.high)};
-    return length;
-  }
+  if (written.source == Source::kDistance && axes_)
+    return distance(point_of(*event), point_of(*subjects[written.from]));
   if (written.source == Source::kDt) {
     const Moment to = event->time(), from = subjects[written.from]->time();
     Nanos low = 0, high = 0;
@@ -85,7 +80,7 @@ Estimate Bounds::of(const Formula& formula, size_t input, const Subjects& subjec
       return expr::possible_values(written);
     return between(low, high);
   }
-  if (written.source == Source::kColumn && formula.numbers[input] == kTimeColumn) {
+  if (written.source == Source::kColumn && formula.columns[input] == kTimeColumn) {
     const Moment time = written.unshifted ? event->own_time : event->time();
     return between(time.low, time.high);
   }

@@ -58,15 +58,26 @@ class Bounds {
   Sketch& sketch() const { return sketch_; }
   // The sketch's number for a column of a Formula, or kNoCodes.
   size_t coded(size_t column) const { return coded_[std::min(column, coded_.size() - 1)]; }
-  size_t coded(const Formula& formula, size_t input) const;
+  size_t coded(const Formula& formula, size_t input) const { return coded(formula.columns[input]); }
   // The same for x, y and z, if all have codes.
   const std::optional<std::array<size_t, 3>>& axes() const { return axes_; }
 
   // An input of a formula: for the rows of a book's entry; for any row; and for these events. The last is not
   // for a class or a near.
-  expr::Estimate of(size_t coded_column, const Book::Entry& entry) const;
+  expr::Estimate of(size_t coded_column, const Book::Entry& entry) const {
+    return {
+        {entry.least, entry.greatest},
+        entry.nans > 0,
+        entry.ones,
+        is_unsigned_[coded_column] ? expr::Wide{entry.bits} : expr::Wide{static_cast<int64_t>(entry.bits)}};
+  }
   expr::Estimate of(const Formula& formula, size_t input) const;
-  expr::Estimate of(const Formula& formula, size_t input, const Subjects& subjects) const;
+  expr::Estimate of(const Formula& formula, size_t input, const Subjects& subjects) const {
+    const size_t column = coded(formula, input);
+    if (column == kNoCodes) return without_codes(formula, input, subjects);
+    return of(column,
+              sketch_.book(column)[subjects[formula.estimator.inputs()[input].subject]->code(column)]);
+  }
 
   using Point = std::array<uint8_t, 3>;
   // Only given axes().
@@ -76,31 +87,17 @@ class Bounds {
   Point point_of(const Event& event) const {
     return {event.code((*axes_)[0]), event.code((*axes_)[1]), event.code((*axes_)[2])};
   }
-  // The sum is in the order of the exact one. It has no number if a coordinate is NaN.
-  expr::Estimate squared_distance(Point to, Point from) const {
-    expr::Estimate sum{{0, 0}, false};
-    double finite = 0;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      const Book::Entry &a = (*axis_books_[axis])[to[axis]], &b = (*axis_books_[axis])[from[axis]];
-      const double up = a.greatest - b.least, down = b.greatest - a.least;
-      const double near = std::min(std::min(up, down), 0.0), far = std::max(up, down);
-      sum.range = {sum.range.low + near * near, sum.range.high + far * far};
-      finite += up + down;
-    }
-    if (std::isfinite(finite)) [[likely]]
-      return sum;
-    return std::ranges::contains(to, 0) || std::ranges::contains(from, 0)
-               ? expr::Estimate{{INFINITY, -INFINITY}}
-               : expr::Estimate{{0, INFINITY}};
-  }
 
  private:
+  expr::Estimate without_codes(const Formula& formula, size_t input, const Subjects& subjects) const;
+  expr::Estimate distance(Point to, Point from) const;
+
   Sketch& sketch_;
   const Timeline::Segment& segment_;
   const uint32_t run_;
   std::vector<size_t> coded_;
   std::optional<std::array<size_t, 3>> axes_;
-  std::array<const Book*, 3> axis_books_{};
+  std::vector<uint8_t> is_unsigned_;  // Of 64 bits. By the sketch's columns.
 };
 
 }  // namespace corrow::coarse

@@ -89,12 +89,17 @@ class TargetKernels final : public Kernels {
     return left;
   }
 
-  Mask find_close(const Closeness& closeness, const std::array<uint8_t, 4>& point,
+  Mask find_close(const Closeness& closeness, const Closeness::Columns& anchors, size_t anchor,
                   const Closeness::Columns& columns, size_t first, std::span<const Mask> masks,
                   Mask* HWY_RESTRICT out) const override {
     const Closeness own = closeness;
     const Closeness::Columns codes = columns;
-    auto of_point = [at = point](size_t column, size_t) HWY_ATTR { return hn::Set(kBytes, at[column]); };
+    auto code = [&](size_t column)
+                    HWY_ATTR { return hn::Set(kBytes, anchors[column] ? anchors[column][anchor] : 0); };
+    const Codes x = code(0), y = code(1), z = code(2), same = code(3);
+    auto of_point = [&](size_t column, size_t) HWY_ATTR {
+      return column == 0 ? x : column == 1 ? y : column == 2 ? z : same;
+    };
     Mask filled = 0;
     for (size_t word = 0; word < masks.size(); ++word) {
       out[word] = masks[word] & close_bits(own, codes, first + word * kWord, of_point);

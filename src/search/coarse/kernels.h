@@ -44,9 +44,9 @@ class Kernels {
   virtual size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks,
                       bool in_order) const = 0;
 
-  // Copies at most 64 `masks` of the entries from `first` on, less those that are not close to `point`.
+  // Copies at most 64 `masks` of the entries from `first` on, less those that are not close to the anchor.
   // Returns a bit for each that has any left.
-  virtual Mask find_close(const Closeness& closeness, const std::array<uint8_t, 4>& point,
+  virtual Mask find_close(const Closeness& closeness, const Closeness::Columns& anchors, size_t anchor,
                           const Closeness::Columns& columns, size_t first, std::span<const Mask> masks,
                           Mask* out) const = 0;
 

@@ -169,18 +169,22 @@ bool Pairing::by_lags(size_t first_word, std::span<Mask> prompts, size_t most, C
   return true;
 }
 
-void Pairing::add_close(Layer& anchors, uint32_t anchor, Layer& others, size_t first,
-                        std::span<const Mask> masks, Moment times, bool is_prompt, Candidates& out) {
-  const Closeness::Columns columns = columns_of(others);
-  std::array<uint8_t, 4> point{};
-  if (has_sphere_) std::ranges::copy(pass_.bounds().point_of({&anchors, anchor}), point.begin());
-  if (columns[3]) point[3] = anchors.codes(same_)[anchor];
-  const Ticks& ticks = others.ticks();
+const Pairing::Sides& Pairing::sides(bool from_prompts) {
+  if (sides_) return *sides_;
+  Layer &anchors = (from_prompts ? prompts_ : delayed_)->layer(),
+        &others = (from_prompts ? delayed_ : prompts_)->layer();
+  return sides_.emplace(from_prompts, columns_of(anchors), columns_of(others), anchors.ticks(),
+                        others.ticks());
+}
+
+void Pairing::add_close(const Sides& sides, uint32_t anchor, size_t first, std::span<const Mask> masks,
+                        Moment times, Candidates& out) {
+  const auto& [is_prompt, anchors, columns, anchor_ticks, ticks] = sides;
   std::array<Mask, kWordEntries> close;
   words_left_ -= std::ssize(masks) + 1;
   for (size_t done = 0; done < masks.size(); done += close.size()) {
     const size_t count = std::min(close.size(), masks.size() - done);
-    Mask filled = kernels_.find_close(closeness_, point, columns, (first + done) * kWordEntries,
+    Mask filled = kernels_.find_close(closeness_, anchors, anchor, columns, (first + done) * kWordEntries,
                                       masks.subspan(done, count), close.data());
     for (; filled != 0; filled &= filled - 1) {
       const size_t at = done + std::countr_zero(filled), word = first + at;
@@ -197,8 +201,8 @@ void Pairing::add_close(Layer& anchors, uint32_t anchor, Layer& others, size_t f
 
 bool Pairing::forward(std::span<const uint32_t> prompts, size_t most, Candidates& out) {
   if (prompts.empty()) return true;
-  Layer &own = prompts_->layer(), &others = delayed_->layer();
-  const Ticks &own_ticks = own.ticks(), &ticks = others.ticks();
+  const Sides& both = sides(true);
+  const Ticks &own_ticks = both.anchor_ticks, &ticks = both.ticks;
   const std::vector<Offsets>& stretches = pass_.exact().stretches;
   for (const uint32_t prompt : prompts) {
     const Moment time = own_ticks[prompt];
@@ -208,7 +212,7 @@ bool Pairing::forward(std::span<const uint32_t> prompts, size_t most, Candidates
       const size_t first = std::min(delayed_->word_at(window.low), delayed_->words());
       size_t end = first;
       while (end < delayed_->words() && ticks.start_of(end) <= window.high) ++end;
-      add_close(own, prompt, others, first, delayed_->masks(first, end), window, true, out);
+      add_close(both, prompt, first, delayed_->masks(first, end), window, out);
       if (out.size() > most || words_left_ < 0) return false;
     }
     if (stretches.size() > 1) {  // A long tick may reach into two.
@@ -223,8 +227,8 @@ bool Pairing::backward(size_t first_word, std::span<Mask> prompts, size_t most, 
   auto is_filled = [](Mask mask) { return mask != 0; };
   prompts = {prompts.begin(), std::ranges::find_if(prompts | std::views::reverse, is_filled).base()};
   if (prompts.empty()) return true;
-  Layer &own = delayed_->layer(), &others = prompts_->layer();
-  const Ticks &own_ticks = own.ticks(), &ticks = others.ticks();
+  const Sides& both = sides(false);
+  const Ticks &own_ticks = both.anchor_ticks, &ticks = both.ticks;
   const Offsets window = pass_.exact().span();
   const size_t end_word = first_word + prompts.size(), before = out.size();
   const Nanos latest =
@@ -237,15 +241,14 @@ bool Pairing::backward(size_t first_word, std::span<Mask> prompts, size_t most, 
     if (end == word) break;
     const std::span<Mask> anchors(room.begin(),
                                   std::ranges::copy(delayed_->masks(word, end), room.begin()).out);
-    dead_[1].thin(own, word, anchors);
+    dead_[1].thin(delayed_->layer(), word, anchors);
     for (const uint32_t anchor : entries_of(word, anchors)) {
       const Moment time = own_ticks[anchor];
       const Moment times{shifted(time.low, -window.high), shifted(time.high, -window.low)};
       low = std::max(first_word, ticks.word_at(times.low, low));
       if (low >= end_word) break;
       while (high < end_word && ticks.start_of(high) <= times.high) ++high;
-      if (high > low)
-        add_close(own, anchor, others, low, prompts.subspan(low - first_word, high - low), times, false, out);
+      if (high > low) add_close(both, anchor, low, prompts.subspan(low - first_word, high - low), times, out);
       if (out.size() > most || words_left_ < 0) return false;
     }
   }

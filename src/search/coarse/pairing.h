@@ -40,9 +40,19 @@ class Pairing {
   bool by_lags(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out);
   bool backward(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out);
   bool forward(std::span<const uint32_t> prompts, size_t most, Candidates& out);
+  // The layers of the member from which it looks, and of the other.
+  struct Sides {
+    bool from_prompts;
+    Closeness::Columns anchors;
+    Closeness::Columns others;
+    const Ticks& anchor_ticks;
+    const Ticks& ticks;
+  };
+  // A search looks from one side only.
+  const Sides& sides(bool from_prompts);
   // Appends the entries of `masks`, from word `first` on, that may lie in `times` and be close to the anchor.
-  void add_close(Layer& anchors, uint32_t anchor, Layer& others, size_t first, std::span<const Mask> masks,
-                 Moment times, bool is_prompt, Candidates& out);
+  void add_close(const Sides& sides, uint32_t anchor, size_t first, std::span<const Mask> masks, Moment times,
+                 Candidates& out);
   std::span<const uint32_t> entries_of(size_t first_word, std::span<const Mask> masks);
 
   Pass& pass_;
@@ -55,6 +65,7 @@ class Pairing {
   bool has_sphere_ = false;
   size_t same_ = Bounds::kNoCodes;
   int64_t words_left_ = 0;  // That add() may still look through.
+  std::optional<Sides> sides_;
   std::vector<uint32_t> entries_;
 };
 

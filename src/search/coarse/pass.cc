@@ -42,11 +42,11 @@ expr::Estimate Pass::estimate(const Formula& formula, const Subjects& subjects,
                               std::span<const expr::Estimate> near) {
   return formula.estimator([&](size_t input) -> expr::Estimate {
     const expr::Input& written = formula.estimator.inputs()[input];
-    if (written.source == expr::Source::kNear) return near[formula.numbers[input]];
+    if (written.source == expr::Source::kNear) return near[formula.others[input]];
     if (written.source != expr::Source::kClass) return bounds_.of(formula, input, subjects);
     const Event& event = *subjects[written.subject];
     const Verdict verdict =
-        in_class(formula.numbers[input], {event.layer, {event.entry}, {event.own_time}}, {0}).front();
+        in_class(formula.others[input], {event.layer, {event.entry}, {event.own_time}}, {0}).front();
     return {{verdict == kYes ? 1.0 : 0.0, verdict == kNo ? 0.0 : 1.0}, false};
   });
 }

@@ -37,11 +37,12 @@ class Planner {
     Formula formula{expr::Estimator(expression)};
     const size_t columns = exact_.schema().size();
     for (const expr::Input& input : formula.estimator.inputs()) {
-      formula.numbers.push_back(input.source == Source::kColumn  ? index_of(exact_.schema(), input.name)
-                                : input.source == Source::kClass ? index_of(exact_.classes, input.name)
-                                : input.source == Source::kNear  ? index_of(exact_.near_schema, input.name)
-                                : input.source == Source::kR     ? columns + Formula::kR
-                                                                 : columns + Formula::kRho);
+      formula.columns.push_back(input.source == Source::kColumn ? index_of(exact_.schema(), input.name)
+                                : input.source == Source::kR    ? columns + Formula::kR
+                                : input.source == Source::kRho  ? columns + Formula::kRho
+                                                                : SIZE_MAX);
+      formula.others.push_back(input.source == Source::kClass ? index_of(exact_.classes, input.name)
+                                                              : index_of(exact_.near_schema, input.name));
     }
     return formula;
   }
@@ -60,7 +61,7 @@ class Planner {
       return filter.classes.push_back({index_of(exact_.classes, node.input.name), negated});
     Formula whole = formula_of(negated ? cut.negated() : cut);
     if ((node.op != Op::kAnd && node.op != Op::kOr) ||
-        (whole.numbers.size() == 1 && whole.estimator.inputs()[0].source != Source::kClass))
+        (whole.columns.size() == 1 && whole.estimator.inputs()[0].source != Source::kClass))
       return filter.terms.push_back(std::move(whole));
     const bool needs_all = (node.op == Op::kAnd) != negated;
     std::vector<Filter> choice;
@@ -96,7 +97,7 @@ class Planner {
 
   Match match_of(const Expression& where, const std::optional<Condition::Sphere>& sphere, Subject visitor) {
     Match match{.visitor = visitor};
-    if (sphere) match.sphere = {sphere->centre, sphere->radius, sphere->squared};
+    if (sphere) match.sphere = {sphere->centre, sphere->radius};
     std::vector<Expression> rest;
     for (const Expression& part : (sphere ? sphere->rest_cut : where).conjuncts())
       if (match.same || !(match.same = same_in(part, visitor))) rest.push_back(part);

@@ -29,13 +29,14 @@ namespace corrow::coarse {
 enum Verdict : uint8_t { kNo, kMaybe, kYes };
 inline Verdict negation(Verdict verdict) { return static_cast<Verdict>(kYes - verdict); }
 
-// An expression, with the number of each input's column, class or near column.
+// An expression, with what each of its inputs reads.
 struct Formula {
   // The columns are the plan's, and then these.
   enum Extra : uint8_t { kR, kRho, kExtras };
 
   expr::Estimator estimator;
-  std::vector<size_t> numbers;
+  std::vector<size_t> columns;  // SIZE_MAX for an input that is none.
+  std::vector<size_t> others;   // Of a class or a near column: its number.
 };
 
 // A cut on one event. It passes if every term and class does, and one filter of each choice.
@@ -55,7 +56,6 @@ struct Match {
   struct Sphere {
     expr::Subject centre;
     double radius;
-    double squared;
   };
   struct Same {
     expr::Subject other;

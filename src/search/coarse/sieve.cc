@@ -66,7 +66,7 @@ Sieve::Table& Sieve::table_for(size_t column) {
 // others are.
 void Sieve::add_term(const Formula& term, const Bounds& bounds) {
   std::vector<expr::Estimate> any;
-  for (size_t input = 0; input < term.numbers.size(); ++input) any.push_back(bounds.of(term, input));
+  for (size_t input = 0; input < term.columns.size(); ++input) any.push_back(bounds.of(term, input));
   const Verdict of_all = verdict_of(term.estimator([&](size_t input) { return any[input]; }));
   if (of_all != kMaybe) {
     at_most_ = std::min(at_most_, of_all);
