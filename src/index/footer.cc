@@ -39,9 +39,6 @@ void parse_contents(WireReader& in, Footer& footer) {
   footer.sketch = in.get_all<SketchPlace>(footer.sketch_columns());
   footer.longest_gap = in.get<uint64_t>();
   require_well_formed(in.done(), "the contents end with the longest gap");
-  for (const SketchPlace& column : footer.sketch)
-    require_well_formed(column.codes.length == 0 || column.codes.length == footer.rows,
-                        "each row has a code");
 }
 
 }  // namespace

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 
 #include "base/fresh_pages.h"
 #include "base/parallel.h"
 #include "index/bands.h"
+#include "index/code_column.h"
 #include "index/coder.h"
 #include "index/ticks.h"
 #include "index/units.h"
@@ -32,75 +34,86 @@ size_t most_bytes(const Table& table) {
   return parts_for(table.rows, kUnitRows) * (kUnitRows + 2) * row_bytes;
 }
 
-// The sketch has a known size, so its columns are written in place. A block has its place once all before it
-// are encoded, and the thread that finds so copies it there.
-void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, ThreadPool* helpers) {
-  object.resize_and_overwrite(most_bytes(table), [](char*, size_t size) { return size; });
-  size_t end = 0;
-  auto reserve = [&](size_t length) {
-    check(end + length <= object.size(), "a segment's pieces fit the room made for them");
-    return PiecePlace{static_cast<uint32_t>(std::exchange(end, end + length)), static_cast<uint32_t>(length)};
-  };
-  auto seal = [&](PiecePlace& place) { place.checksum = checksum({&object[place.offset], place.length}); };
-  std::vector<std::function<void()>> steps;
+// A piece, and where the footer notes its place.
+struct Part {
+  PiecePlace* place;
+  std::function<Bytes()> encode;
+};
 
+// A part has its place once all before it are encoded. The thread that finds so copies it there.
+void write_parts(std::span<const Part> parts, size_t most_bytes, Bytes& object, ThreadPool* helpers) {
+  object.resize_and_overwrite(most_bytes, [](char*, size_t size) { return size; });
+  std::vector<Bytes> waiting(parts.size());
+  std::mutex mutex;
+  size_t placed = 0;  // Parts, and their bytes.
+  uint32_t end = 0;
+  for_each_index(helpers, parts.size(), [&](size_t index) {
+    Bytes encoded = parts[index].encode();
+    *parts[index].place = {.length = static_cast<uint32_t>(encoded.size()), .checksum = checksum(encoded)};
+    std::unique_lock lock(mutex);
+    waiting[index] = std::move(encoded);
+    const size_t first = placed;
+    for (; placed < parts.size() && !waiting[placed].empty(); ++placed) {
+      check(end + waiting[placed].size() <= object.size(), "a segment's pieces fit the room made for them");
+      parts[placed].place->offset = std::exchange(end, end + waiting[placed].size());
+    }
+    const size_t last = placed;
+    lock.unlock();
+    for (size_t next = first; next < last; ++next) {
+      const Bytes bytes = std::move(waiting[next]);
+      bytes.copy(&object[parts[next].place->offset], bytes.size());
+    }
+  });
+  object.resize(end);
+}
+
+Bytes filled(size_t size, auto fill) {
+  Bytes bytes;
+  bytes.resize_and_overwrite(size, fill);
+  return bytes;
+}
+
+void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, ThreadPool* helpers) {
   const std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
-  footer.ticks = reserve(Ticks::stored_bytes(table.rows));
-  steps.emplace_back([&] {
-    Ticks::encode(times, &object[footer.ticks.offset]);
-    seal(footer.ticks);
+  std::vector<Part> parts;
+  parts.emplace_back(&footer.ticks, [&] {
     for (size_t row = 1; row < times.size(); ++row)
       footer.longest_gap = std::max(footer.longest_gap, time_between(times[row - 1], times[row]));
+    return filled(Ticks::stored_bytes(table.rows),
+                  [&](char* out, size_t size) { return Ticks::encode(times, out), size; });
   });
 
-  footer.sketch.resize(footer.sketch_columns());
-  for (const size_t byte : {0, 1}) {
-    PiecePlace& place = footer.sketch[footer.time_byte_column(byte)].codes = reserve(table.rows);
-    steps.emplace_back([&, byte] {
-      std::ranges::transform(times, &object[place.offset],
-                             [byte](Nanos time) { return static_cast<char>(time >> 8 * byte); });
-      seal(place);
-    });
-  }
-
   const Coder coder(table);
+  footer.sketch.resize(footer.sketch_columns());
   std::vector<Bytes> books(footer.rho_column() + 1);
   for (size_t column = 0; column < books.size(); ++column) {
     if (!coder.has_codes(column)) continue;
-    footer.sketch[column].codes = reserve(table.rows);
-    steps.emplace_back([&, column] {
-      PiecePlace& codes = footer.sketch[column].codes;
-      books[column] = coder.encode(column, reinterpret_cast<uint8_t*>(&object[codes.offset]));
-      seal(codes);
+    parts.emplace_back(&footer.sketch[column].codes, [&, column] {
+      return filled(table.rows, [&](char* out, size_t size) {
+        const std::span codes(reinterpret_cast<uint8_t*>(out), size);
+        books[column] = coder.encode(column, codes.data());
+        return pack_codes(codes);
+      });
+    });
+  }
+  for (const size_t byte : {0, 1}) {
+    parts.emplace_back(&footer.sketch[footer.time_byte_column(byte)].codes, [&, byte] {
+      return Bytes(std::from_range, times | std::views::transform([byte](Nanos time) {
+                                      return static_cast<char>(time >> 8 * byte);
+                                    }));
     });
   }
 
   std::vector<UnitPlace> units(parts_for(table.rows, kUnitRows));
-  std::vector<Bytes> waiting(footer.blocks.size());
-  footer.block_places.resize(waiting.size());
-  std::mutex mutex;
-  size_t placed = 0;
-  for (size_t block = 0; block < waiting.size(); ++block) {
-    steps.emplace_back([&, block] {
+  footer.block_places.resize(footer.blocks.size());
+  for (size_t block = 0; block < footer.blocks.size(); ++block) {
+    parts.emplace_back(&footer.block_places[block], [&, block] {
       const std::span own = std::span(units).subspan(block * kBlockUnits);
-      Bytes encoded = encode_block(table, block * kBlockRows, own.first(std::min(own.size(), kBlockUnits)));
-      std::unique_lock lock(mutex);
-      waiting[block] = std::move(encoded);
-      const size_t first = placed;
-      for (; placed < waiting.size() && !waiting[placed].empty(); ++placed)
-        footer.block_places[placed] = reserve(waiting[placed].size());
-      const size_t last = placed;
-      lock.unlock();
-      for (size_t next = first; next < last; ++next) {
-        const Bytes bytes = std::move(waiting[next]);
-        bytes.copy(&object[footer.block_places[next].offset], bytes.size());
-        seal(footer.block_places[next]);
-      }
+      return encode_block(table, block * kBlockRows, own.first(std::min(own.size(), kBlockUnits)));
     });
   }
 
-  run_all(helpers, steps);
-  object.resize(end);
+  write_parts(parts, most_bytes(table), object, helpers);
   footer.unit_table = append_piece(bytes_of(std::span(units)), object);
   for (size_t column = 0; column < books.size(); ++column)
     if (coder.has_codes(column)) footer.sketch[column].book = append_piece(books[column], object);

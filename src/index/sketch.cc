@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "index/code_column.h"
 #include "index/encode_kernels.h"
 
 namespace corrow {
@@ -75,7 +76,7 @@ void Layer::hold_codes(size_t column) {
 std::shared_ptr<const Buffer> Layer::obtain_codes(size_t column, Use use) {
   auto make = [&] {
     const Stopwatch stopwatch(sketch_.loading);
-    if (is_whole()) return sketch_.read(sketch_.footer().sketch[column].codes);
+    if (is_whole()) return unpack_codes(sketch_.read(sketch_.footer().sketch[column].codes), size());
     const auto [from, chosen] = origin_of(SegmentCache::kCodes, column);
     const std::shared_ptr<const Buffer> all = from.obtain_codes(column, Use::kInPassing);
     Buffer codes = Buffer::for_scans(size());

@@ -13,6 +13,10 @@ constexpr uint8_t kSizeBits = 15;  // The bytes of each stored word.
 constexpr uint8_t kHasBase = 16;
 constexpr uint8_t kHasMask = 32;
 
+// Records mostly follow each other, so an offset is stored less the end of the record in the row before.
+constexpr size_t kOffsetLane = offsetof(Address, offset) / sizeof(uint32_t);
+constexpr size_t kLengthLane = offsetof(Address, length) / sizeof(uint32_t);
+
 // A block costs as much to read as this many single units. See journal/sketches.md.
 constexpr size_t kUnitsWorthABlock = 24;
 // Each veto passes over the same rows again.
@@ -82,6 +86,8 @@ char* encode_column(const Column& column, bool is_event, size_t first, size_t co
       // Events mostly count up with the rows, so they are stored less their row number.
       for (size_t row = 0; row < count; ++row)
         words[row] = all[row * lanes + lane] - is_event * (first + row);
+      for (size_t row = 1; lane == kOffsetLane && row < count; ++row)
+        words[row] -= all[(row - 1) * lanes + kOffsetLane] + all[(row - 1) * lanes + kLengthLane];
       out = encode_lane(std::span<const Word>(words).first(count), out);
     }
   });
@@ -93,6 +99,11 @@ struct Lane {
   uint64_t base;
   uint64_t mask;
   size_t size;
+
+  uint64_t operator[](size_t row) const {
+    const uint64_t up_to = mask << (kUnitRows - 1 - row);
+    return base + (load(words + std::popcount(up_to << 1) * size) & low_bytes(size) & -(up_to >> 63));
+  }
 };
 
 class UnitSource : public RowSource {
@@ -193,14 +204,26 @@ class UnitSource : public RowSource {
     const uint64_t counts_up = wanted.column == kEventColumn ? ~uint64_t{0} : 0;
     visit_word(widths_[first_lane], [&]<class Word>(Word) {
       for (size_t index = 0; index < lanes; ++index) {
-        const auto [words, base, mask, size] = lanes_[first_lane + index];
-        const uint64_t bits = low_bytes(size);
-        char* out = wanted.out + (first * lanes + index) * sizeof(Word);
-        for (const uint32_t row : rows.subspan(first)) {
-          const uint64_t up_to = mask << (kUnitRows - 1 - row % kUnitRows);
-          const uint64_t stored = load(words + std::popcount(up_to << 1) * size) & bits & -(up_to >> 63);
-          const auto word = static_cast<Word>(base + stored + (row & counts_up));
-          std::memcpy(std::exchange(out, out + lanes * sizeof word), &word, sizeof word);
+        const Lane lane = lanes_[first_lane + index];
+        auto write = [&](auto word_of) {
+          char* out = wanted.out + (first * lanes + index) * sizeof(Word);
+          for (const uint32_t row : rows.subspan(first)) {
+            const auto word = static_cast<Word>(word_of(row));
+            std::memcpy(std::exchange(out, out + lanes * sizeof word), &word, sizeof word);
+          }
+        };
+        if (index == kOffsetLane) {
+          write([&, &lengths = lanes_[first_lane + kLengthLane], sum = lane[0],
+                 at = size_t{0}](uint32_t row) mutable {
+            for (; at < row % kUnitRows; ++at) sum += lengths[at] + lane[at + 1];
+            return sum;
+          });
+        } else if (lane.mask == ~uint64_t{0}) {
+          write([&, bits = low_bytes(lane.size)](uint32_t row) {
+            return lane.base + (load(lane.words + row % kUnitRows * lane.size) & bits) + (row & counts_up);
+          });
+        } else {
+          write([&](uint32_t row) { return lane[row % kUnitRows] + (row & counts_up); });
         }
       }
     });

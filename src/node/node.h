@@ -19,7 +19,7 @@ struct NodeOptions {
   Kv::Lineage lineage;  // Of the catalog's store.
   std::string admin_token_sha256;
   unsigned cores = core_count();
-  size_t cache_bytes = 512 << 20;
+  size_t cache_bytes = usable_memory() / 2;
 };
 
 // Everything that a node does, on any file system, catalog store and transport.
