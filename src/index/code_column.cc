@@ -4,6 +4,8 @@
 #include <bit>
 #include <ranges>
 
+#include "index/encode_kernels.h"
+
 namespace corrow {
 namespace {
 
@@ -19,14 +21,14 @@ size_t pack_codes(std::span<uint8_t> codes) {
       std::ranges::max(sample, {}, [&](uint8_t code) { return std::ranges::count(sample, code); });
   const size_t others = codes.size() - std::ranges::count(codes, usual);
   if (codes.size() < kMaskRows || others * kOthersShare > codes.size()) return codes.size();
-  Bytes masks, rest(1, static_cast<char>(usual));
-  for (const auto some : codes | std::views::chunk(kMaskRows)) {
-    uint64_t mask = 0;
-    for (size_t row = 0; row < some.size(); ++row) mask |= uint64_t{some[row] != usual} << row;
-    put(masks, mask);
-    for (; mask != 0; mask &= mask - 1) put(rest, some[std::countr_zero(mask)]);
+  std::vector<uint64_t> masks(parts_for(codes.size(), kMaskRows));
+  Bytes rest(1, static_cast<char>(usual));
+  for (const uint32_t row : EncodeKernels::best().outside(codes, usual, usual, others)) {
+    masks[row / kMaskRows] |= uint64_t{1} << row % kMaskRows;
+    rest.push_back(static_cast<char>(codes[row]));
   }
-  return std::ranges::copy(masks + rest, codes.begin()).out - codes.begin();
+  return std::ranges::copy(rest, std::ranges::copy(bytes_of(std::span(masks)), codes.begin()).out).out -
+         codes.begin();
 }
 
 Buffer unpack_codes(Buffer stored, size_t rows) {

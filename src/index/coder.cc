@@ -27,6 +27,7 @@ constexpr double kMostFlagBits = 2.5;
 constexpr size_t kOutlierShare = 1024;
 
 constexpr size_t kBatch = 1024;
+constexpr size_t kStretch = 64;
 
 // Even in time, so that a burst does not choose the codes for the rest of its segment.
 std::vector<uint32_t> sample_rows(std::span<const Nanos> times) {
@@ -91,7 +92,9 @@ class Tally {
   }
 
   // A code's limits soon settle, so the branch is predicted, and a run of one code waits for no store.
-  void add(std::span<const T> values, const uint8_t* codes) {
+  // `repeats` more rows are like the first.
+  void add(std::span<const T> values, const uint8_t* codes, size_t repeats) {
+    rows_[0][codes[0]] += repeats;
     for (size_t row = 0; row < values.size(); ++row) {
       Seen& seen = seen_[codes[row]];
       const T value = values[row];
@@ -144,8 +147,16 @@ Bytes encode_batches(size_t rows, auto values, auto code, uint8_t* codes, double
   Tally<T> tally;
   for (size_t first = 0; first < rows; first += kBatch) {
     const std::span<const T> batch = values(first, std::min(kBatch, rows - first));
-    code(batch, codes + first);
-    tally.add(batch, codes + first);
+    // Many columns seldom change, and one row then stands for a stretch.
+    for (size_t at = 0; at < batch.size(); at += kStretch) {
+      const std::span<const T> some = batch.subspan(at, std::min(kStretch, batch.size() - at));
+      uint8_t* const out = codes + first + at;
+      const bool is_constant = std::memcmp(some.data(), some.data() + 1, some.size_bytes() - sizeof(T)) == 0;
+      const size_t count = is_constant ? 1 : some.size();
+      code(some.first(count), out);
+      tally.add(some.first(count), out, some.size() - count);
+      std::fill(out + count, out + some.size(), *out);
+    }
   }
   return tally.book(step);
 }
@@ -161,7 +172,7 @@ auto by_rank(const std::vector<double>& edges) {
   }
   std::sort(narrow.begin(), narrow.begin() + edges.size());
   return [narrow]<class T>(std::span<const T> values, uint8_t* out) {
-    std::array<float, kBatch> keys;
+    std::array<float, kStretch> keys;
     std::ranges::transform(values, keys.begin(), [](T value) { return static_cast<float>(value); });
     EncodeKernels::best().rank(std::span(keys).first(values.size()), narrow, out);
   };
@@ -197,9 +208,14 @@ auto by_frequency(std::span<const T> values, size_t codes) {
 
 template <class T>
 auto on_grid(double origin, double step, double last) {
-  return [=](std::span<const T> values, uint8_t* out) {
-    for (const double value : values)
-      *out++ = std::isnan(value) ? 0 : static_cast<uint8_t>(std::clamp((value - origin) / step, 1.0, last));
+  return [=, per_step = 1 / step](std::span<const T> values, uint8_t* __restrict out) {
+    for (size_t row = 0; row < values.size(); ++row) {
+      const double steps = (values[row] - origin) * per_step;
+      out[row] = static_cast<int32_t>(steps > last ? last
+                                      : steps >= 1 ? steps
+                                      : steps < 1  ? 1
+                                                   : 0);  // NaN is 0.
+    }
   };
 }
 
@@ -236,7 +252,7 @@ std::optional<Coder::Grid> Coder::choose_grid() const {
     const double end = std::min(sample.at(1 - 1.0 / kOutlierShare), high + (high - low));
     grid.step = std::max(grid.step, (end - grid.origins[axis]) / static_cast<double>(codes_ - 3));
   }
-  if (!std::isnormal(grid.step)) grid.step = 1;
+  if (!std::isnormal(grid.step) || !std::isnormal(1 / grid.step)) grid.step = 1;
   for (double& origin : grid.origins)
     origin = std::isfinite(origin - 2 * grid.step) ? origin - 2 * grid.step : 0;
   return grid;

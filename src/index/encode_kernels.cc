@@ -17,7 +17,30 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
+template <class Word>
+EncodeKernels::Spread spread_of(std::span<const Word> words) {
+  constexpr hn::CappedTag<Word, 64> kWords;
+  auto load = [&](size_t at) HWY_ATTR {
+    return at + hn::Lanes(kWords) <= words.size()
+               ? hn::LoadU(kWords, &words[at])
+               : hn::LoadNOr(hn::Set(kWords, words[0]), kWords, &words[at], words.size() - at);
+  };
+  auto least = load(0), greatest = least;
+  for (size_t at = hn::Lanes(kWords); at < words.size(); at += hn::Lanes(kWords))
+    least = hn::Min(least, load(at)), greatest = hn::Max(greatest, load(at));
+  least = hn::MinOfLanes(kWords, least);
+  uint64_t others = 0;
+  for (size_t at = 0; at < words.size(); at += hn::Lanes(kWords))
+    others |= hn::BitsFromMask(kWords, load(at) != least) << at;
+  return {hn::GetLane(least), hn::ReduceMax(kWords, greatest), others & ~uint64_t{0} >> (64 - words.size())};
+}
+
 class TargetEncodeKernels final : public EncodeKernels {
+  Spread spread(std::span<const uint8_t> words) const override { return spread_of(words); }
+  Spread spread(std::span<const uint16_t> words) const override { return spread_of(words); }
+  Spread spread(std::span<const uint32_t> words) const override { return spread_of(words); }
+  Spread spread(std::span<const uint64_t> words) const override { return spread_of(words); }
+
   std::pair<int64_t, int64_t> extremes(std::span<const uint64_t> words) const override {
     int64_t least = std::numeric_limits<int64_t>::max();
     int64_t most = std::numeric_limits<int64_t>::min();
@@ -46,16 +69,17 @@ class TargetEncodeKernels final : public EncodeKernels {
     }
   }
 
-  std::vector<uint32_t> at_least(std::span<const uint8_t> codes, uint8_t least,
-                                 size_t expected) const override {
+  std::vector<uint32_t> outside(std::span<const uint8_t> codes, uint8_t low, uint8_t high,
+                                size_t expected) const override {
     constexpr hn::CappedTag<uint32_t, 16> kWords;
     constexpr hn::Rebind<uint8_t, decltype(kWords)> kBytes;
     std::vector<uint32_t> found(expected + 1 + hn::Lanes(kWords));
     size_t count = 0;
     for (size_t at = 0; at < codes.size() && count <= expected; at += hn::Lanes(kWords)) {
-      const auto passes =
-          hn::And(hn::PromoteTo(kWords, hn::LoadU(kBytes, codes.data() + at)) >= hn::Set(kWords, least),
-                  hn::FirstN(kWords, std::min(codes.size() - at, hn::Lanes(kWords))));
+      const auto some = at + hn::Lanes(kWords) <= codes.size()
+                            ? hn::LoadU(kBytes, &codes[at])
+                            : hn::LoadNOr(hn::Set(kBytes, low), kBytes, &codes[at], codes.size() - at);
+      const auto passes = hn::PromoteTo(kWords, some - hn::Set(kBytes, low)) > hn::Set(kWords, high - low);
       hn::StoreU(hn::Compress(hn::Iota(kWords, at), passes), kWords, &found[count]);
       count += hn::CountTrue(kWords, passes);
     }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <ranges>
 
 #include "base/fresh_pages.h"
 #include "base/parallel.h"
@@ -98,9 +97,11 @@ void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, T
   }
   for (const size_t byte : {0, 1}) {
     parts.emplace_back(&footer.sketch[footer.time_byte_column(byte)].codes, [&, byte] {
-      return Bytes(std::from_range, times | std::views::transform([byte](Nanos time) {
-                                      return static_cast<char>(time >> 8 * byte);
-                                    }));
+      return filled(table.rows, [&](char* __restrict out, size_t size) {
+        const char* bytes = table.columns[kTimeColumn].data.data() + byte;
+        for (size_t row = 0; row < size; ++row) out[row] = bytes[row * sizeof(Nanos)];
+        return size;
+      });
     });
   }
 

@@ -63,7 +63,7 @@ Layer::Origin Layer::origin_of(SegmentCache::Kind kind, size_t detail) {
   std::vector<uint32_t>& chosen = chosen_[from];
   if (chosen.empty()) {
     const std::shared_ptr<const Buffer> codes = from->obtain_codes(skim_.column, Use::kInPassing);
-    chosen = EncodeKernels::best().at_least(codes->as<uint8_t>(), skim_.least, size());
+    chosen = EncodeKernels::best().outside(codes->as<uint8_t>(), 0, skim_.least - 1, size());
     require_well_formed(chosen.size() == size(), "a book counts the rows of each code");
   }
   return {*from, chosen};

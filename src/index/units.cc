@@ -5,6 +5,8 @@
 #include <deque>
 #include <unordered_map>
 
+#include "index/encode_kernels.h"
+
 namespace corrow {
 namespace {
 
@@ -50,18 +52,13 @@ uint64_t low_bytes(size_t count) { return count < 8 ? (uint64_t{1} << 8 * count)
 // are stored.
 template <class Word>
 char* encode_lane(std::span<const Word> words, char* out) {
-  Word base = words[0], most = words[0];
-  for (const Word word : words) base = std::min(base, word), most = std::max(most, word);
-  size_t others = 0;
-  for (const Word word : words) others += word != base;
-  const size_t size = parts_for(std::bit_width(Word(most - base)), 8);
-  const bool masked = (words.size() - others) * size > sizeof(uint64_t);
+  auto [base, most, mask] = EncodeKernels::best().spread(words);
+  const size_t size = parts_for(std::bit_width(most - base), 8);
+  const bool masked = (words.size() - std::popcount(mask)) * size > sizeof(uint64_t);
   if (size == sizeof(Word) && !masked) base = 0;
   *out++ = static_cast<char>(size | (base != 0 ? kHasBase : 0) | (masked ? kHasMask : 0));
   if (base != 0) out = store(out, base, sizeof(Word));
   if (masked) {
-    uint64_t mask = 0;
-    for (size_t row = 0; row < words.size(); ++row) mask |= uint64_t{words[row] != base} << row;
     out = store(out, mask, sizeof mask);
     for (; mask != 0; mask &= mask - 1) out = store(out, words[std::countr_zero(mask)] - base, size);
   } else if (size == sizeof(Word) && base == 0) {
