@@ -185,6 +185,10 @@ void parse_bands(WireReader& in, uint32_t version, const SegmentInfo& segment, F
   }
   require_well_formed(rows == segment.rows && rows > 0, "the bands hold every row");
   footer.blocks = bounds_by_row(footer, segment);
+  for (size_t block = 0; block < footer.blocks.size(); ++block) {
+    const Nanos next = footer.blocks[std::min(block + 1, footer.blocks.size() - 1)].last_time;
+    footer.longest_gap = std::max(footer.longest_gap, time_between(footer.blocks[block].first_time, next));
+  }
 }
 
 void put_bands(const Footer& footer, Bytes& object) {

@@ -232,18 +232,15 @@ Coder::Coder(const Table& rows)
     : rows_(rows),
       sample_(sample_rows(rows.columns[kTimeColumn].values<Nanos>())),
       codes_(std::clamp(rows.rows / kRowsPerCode, kFewestCodes, Book::kCodes)),
-      grid_(choose_grid()) {}
+      axes_(position_columns(rows.schema())) {}
 
 // One step for all three axes, so that a distance can be bounded from differences of codes.
-std::optional<Coder::Grid> Coder::choose_grid() const {
+Coder::Grid Coder::choose_grid() const {
   Grid grid{.step = 0};
   for (size_t axis = 0; axis < 3; ++axis) {
-    const Column* column = rows_.find(std::string(1, "xyz"[axis]));
-    if (!column || !is_float(column->field.type)) return std::nullopt;
-    grid.columns[axis] = column - rows_.columns.data();
     const Sample sample = sample_of(sample_, [&](uint32_t row) {
       double value = 0;
-      widen(*column, row, {&value, 1});
+      widen(rows_.columns[(*axes_)[axis]], row, {&value, 1});
       return std::isinf(value) ? NAN : value;
     });
     if (sample.others.empty()) continue;
@@ -258,9 +255,9 @@ std::optional<Coder::Grid> Coder::choose_grid() const {
   return grid;
 }
 
-bool Coder::has_codes(size_t column) const {
-  if (column >= rows_.columns.size()) return grid_.has_value();
-  return column >= kFirstSelectionColumn && rows_.columns[column].field.type != Type::kAddress;
+void encode_time_byte(const Table& rows, size_t byte, char* __restrict out) {
+  const char* bytes = rows.columns[kTimeColumn].data.data() + byte;
+  for (size_t row = 0; row < rows.rows; ++row) out[row] = bytes[row * sizeof(Nanos)];
 }
 
 Bytes Coder::encode(size_t column, uint8_t* codes) const {
@@ -269,7 +266,7 @@ Bytes Coder::encode(size_t column, uint8_t* codes) const {
     std::array<double, kBatch> sums, axis;
     auto lengths = [&, axes = column == rows_.columns.size() ? 3 : 2](size_t first, size_t count) {
       std::fill_n(sums.begin(), count, 0);
-      for (const size_t each : grid_->columns | std::views::take(axes)) {
+      for (const size_t each : *axes_ | std::views::take(axes)) {
         widen(rows_.columns[each], first, std::span(axis).first(count));
         for (size_t i = 0; i < count; ++i) sums[i] += axis[i] * axis[i];
       }
@@ -289,10 +286,10 @@ Bytes Coder::encode(size_t column, uint8_t* codes) const {
       };
       if constexpr (std::is_integral_v<T>) {
         if (holds_flags(values, sample_)) return with(by_frequency(values, codes_));
-      } else if (grid_ && std::ranges::contains(grid_->columns, column)) {
-        const size_t axis = std::ranges::find(grid_->columns, column) - grid_->columns.begin();
-        return with(on_grid<T>(grid_->origins[axis], grid_->step, static_cast<double>(codes_ - 1)),
-                    grid_->step);
+      } else if (axes_ && std::ranges::contains(*axes_, column)) {
+        const size_t axis = std::ranges::find(*axes_, column) - axes_->begin();
+        const Grid grid = choose_grid();
+        return with(on_grid<T>(grid.origins[axis], grid.step, static_cast<double>(codes_ - 1)), grid.step);
       }
       return with(by_rank(rank_edges(sample_of(sample_, [&](uint32_t row) { return values[row]; }), codes_)));
     }

@@ -14,24 +14,25 @@ class Coder {
   // Keeps a reference to `rows`, which are in event order.
   explicit Coder(const Table& rows);
 
-  // Columns are numbered as in Footer::sketch.
-  bool has_codes(size_t column) const;
-  // Writes a code for each row, and returns the stored book. Safe to call from many threads.
+  // Writes a code for each row, and returns the stored book. Columns are numbered as in Footer::sketch. It
+  // reads only `time` and that column, or for a position all three. Safe to call from many threads.
   Bytes encode(size_t column, uint8_t* codes) const;
 
  private:
   struct Grid {
-    std::array<size_t, 3> columns;
     std::array<double, 3> origins;
     double step;
   };
 
-  std::optional<Grid> choose_grid() const;
+  Grid choose_grid() const;
 
   const Table& rows_;
   std::vector<uint32_t> sample_;
   size_t codes_;  // A small segment gets fewer, so that its books stay smaller than its rows.
-  std::optional<Grid> grid_;
+  std::optional<std::array<size_t, 3>> axes_;
 };
+
+// Writes byte 0 or 1 of each row's time.
+void encode_time_byte(const Table& rows, size_t byte, char* out);
 
 }  // namespace corrow

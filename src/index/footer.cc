@@ -43,6 +43,21 @@ void parse_contents(WireReader& in, Footer& footer) {
 
 }  // namespace
 
+std::optional<std::array<size_t, 3>> position_columns(const Schema& schema) {
+  std::array<size_t, 3> columns{};
+  for (size_t axis = 0; axis < columns.size(); ++axis) {
+    const auto field = std::ranges::find(schema, std::string_view("xyz").substr(axis, 1), &Field::name);
+    if (field == schema.end() || !is_float(field->type)) return std::nullopt;
+    columns[axis] = field - schema.begin();
+  }
+  return columns;
+}
+
+bool Footer::has_codes(size_t column) const {
+  if (column >= schema.size()) return position_columns(schema).has_value();
+  return column >= kFirstSelectionColumn && schema[column].type != Type::kAddress;
+}
+
 Address Footer::address_of(const PiecePlace& piece) const {
   return {address.volume, address.object, address.fragment, piece.offset, piece.length, piece.checksum};
 }

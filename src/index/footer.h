@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <optional>
 #include <vector>
 
 #include "base/table.h"
@@ -57,6 +59,9 @@ struct Band {
   std::vector<PiecePlace> pieces;  // By column, then block. The row numbers follow the schema's columns.
 };
 
+// Those of x, y and z, if the schema has them all as floats.
+std::optional<std::array<size_t, 3>> position_columns(const Schema& schema);
+
 // A segment's table of contents.
 struct Footer {
   Schema schema;
@@ -68,9 +73,9 @@ struct Footer {
   PiecePlace ticks;
   std::vector<SketchPlace>
       sketch;                // For the schema's columns, `r`, `rho` and the two lowest bytes of `time`.
-  uint64_t longest_gap = 0;  // Between two rows' times.
+  uint64_t longest_gap = 0;  // No two neighbouring rows lie further apart in time.
 
-  std::vector<Band> bands;  // In place of those five, in an older segment.
+  std::vector<Band> bands;  // In place of the first four, in an older segment.
 
   Address address;  // Where it was read.
   Bytes tail;       // The pieces from `address.offset` on: those of a small segment come in the same read.
@@ -80,7 +85,8 @@ struct Footer {
   size_t rho_column() const { return schema.size() + 1; }
   size_t time_byte_column(size_t byte) const { return schema.size() + 2 + byte; }
   size_t sketch_columns() const { return schema.size() + 4; }
-  bool has_codes(size_t column) const { return column < sketch.size() && sketch[column].codes.length > 0; }
+  // Of those before the bytes of `time`.
+  bool has_codes(size_t column) const;
   size_t bytes() const { return sizeof(Footer) + schema.size() * sizeof(Field) + address.length; }
 
   bool in_tail(const PiecePlace& piece) const { return piece.offset >= address.offset; }

@@ -45,25 +45,12 @@ uint32_t SegmentCache::rows_before(const SegmentInfo& segment, Nanos time,
 
 bool SegmentCache::preload(const SegmentInfo& segment) {
   const std::shared_ptr<const Footer> contents = footer(segment);
-  if (contents->is_banded()) return true;
   const std::unique_ptr<ByteSource> own = session();
   try {
     return Sketch(*this, contents, own.get()).preload();
   } catch (const SketchLost&) {
     return true;
   }
-}
-
-// `measure` may give its core away, so no other thread must wait for it.
-uint64_t SegmentCache::longest_gap(const SegmentInfo& segment, const std::function<uint64_t()>& measure) {
-  static constexpr uint64_t kUnknown = UINT64_MAX;
-  struct Gap {
-    std::unique_ptr<std::atomic<uint64_t>> nanos = std::make_unique<std::atomic<uint64_t>>(kUnknown);
-    size_t bytes() const { return sizeof *nanos; }
-  };
-  const auto gap = memory_.get({segment.footer, kLongestGap}, [] { return Gap(); });
-  if (*gap->nanos == kUnknown) *gap->nanos = measure();
-  return *gap->nanos;
 }
 
 }  // namespace corrow

@@ -9,18 +9,7 @@ namespace corrow {
 class SegmentCache {
  public:
   // Of the keys in memory().
-  enum Kind : uint8_t {
-    kFooter,
-    kPiece,
-    kRowsBefore,
-    kBook,
-    kCodes,
-    kTicks,
-    kGaps,
-    kRows,
-    kValues,
-    kLongestGap
-  };
+  enum Kind : uint8_t { kFooter, kPiece, kRowsBefore, kBook, kCodes, kTicks, kGaps, kRows };
 
   SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
 
@@ -35,9 +24,6 @@ class SegmentCache {
   // The number of the segment's rows before `time`, from `count` unless it is remembered. A good-run list
   // asks for the same times in search after search.
   uint32_t rows_before(const SegmentInfo& segment, Nanos time, const std::function<uint32_t()>& count);
-
-  // The longest time between two neighbouring rows of the segment, from `measure` unless it is remembered.
-  uint64_t longest_gap(const SegmentInfo& segment, const std::function<uint64_t()>& measure);
 
   // Reads the parts of the segment's sketch that most searches test. False if no room is free for them.
   bool preload(const SegmentInfo& segment);

@@ -86,7 +86,7 @@ void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, T
   footer.sketch.resize(footer.sketch_columns());
   std::vector<Bytes> books(footer.rho_column() + 1);
   for (size_t column = 0; column < books.size(); ++column) {
-    if (!coder.has_codes(column)) continue;
+    if (!footer.has_codes(column)) continue;
     parts.emplace_back(&footer.sketch[column].codes, [&, column] {
       return filled(table.rows, [&](char* out, size_t size) {
         const std::span codes(reinterpret_cast<uint8_t*>(out), size);
@@ -97,11 +97,8 @@ void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, T
   }
   for (const size_t byte : {0, 1}) {
     parts.emplace_back(&footer.sketch[footer.time_byte_column(byte)].codes, [&, byte] {
-      return filled(table.rows, [&](char* __restrict out, size_t size) {
-        const char* bytes = table.columns[kTimeColumn].data.data() + byte;
-        for (size_t row = 0; row < size; ++row) out[row] = bytes[row * sizeof(Nanos)];
-        return size;
-      });
+      return filled(table.rows,
+                    [&](char* out, size_t size) { return encode_time_byte(table, byte, out), size; });
     });
   }
 
@@ -117,7 +114,7 @@ void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, T
   write_parts(parts, most_bytes(table), object, helpers);
   footer.unit_table = append_piece(bytes_of(std::span(units)), object);
   for (size_t column = 0; column < books.size(); ++column)
-    if (coder.has_codes(column)) footer.sketch[column].book = append_piece(books[column], object);
+    if (footer.has_codes(column)) footer.sketch[column].book = append_piece(books[column], object);
 }
 
 }  // namespace

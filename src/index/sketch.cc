@@ -36,7 +36,7 @@ Layer::Rows::Rows(std::span<const uint32_t> rows) : lows_(rows.begin(), rows.end
 }
 
 Layer::Layer(Sketch& sketch, Skim skim)
-    : sketch_(sketch), skim_(skim), codes_(sketch.footer().sketch.size()) {}
+    : sketch_(sketch), skim_(skim), codes_(sketch.footer().sketch_columns()) {}
 
 MemoryCache::Key Layer::key(SegmentCache::Kind kind, size_t detail) const {
   return {sketch_.footer().address, uint64_t{skim_.column} << 16 | uint64_t{skim_.least} << 8 | kind, detail};
@@ -76,7 +76,7 @@ void Layer::hold_codes(size_t column) {
 std::shared_ptr<const Buffer> Layer::obtain_codes(size_t column, Use use) {
   auto make = [&] {
     const Stopwatch stopwatch(sketch_.loading);
-    if (is_whole()) return unpack_codes(sketch_.read(sketch_.footer().sketch[column].codes), size());
+    if (is_whole()) return sketch_.read_codes(column);
     const auto [from, chosen] = origin_of(SegmentCache::kCodes, column);
     const std::shared_ptr<const Buffer> all = from.obtain_codes(column, Use::kInPassing);
     Buffer codes = Buffer::for_scans(size());
@@ -90,7 +90,9 @@ std::shared_ptr<const Buffer> Layer::obtain_codes(size_t column, Use use) {
 std::shared_ptr<const Ticks> Layer::obtain_ticks(Use use) {
   auto make = [&] {
     const Stopwatch stopwatch(sketch_.loading);
-    if (is_whole()) return Ticks(sketch_.read(sketch_.footer().ticks), size());
+    if (is_whole())
+      return Ticks(sketch_.sketcher_ ? sketch_.sketcher_->ticks() : sketch_.read(sketch_.footer().ticks),
+                   size());
     const auto [from, chosen] = origin_of(SegmentCache::kTicks);
     ++sketch_.cache_.skims_built;
     return Ticks(*from.obtain_ticks(Use::kInPassing), chosen);
@@ -135,7 +137,16 @@ const uint8_t* Layer::gaps(unsigned unit_bits) {
 }
 
 Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session)
-    : cache_(cache), footer_(std::move(footer)), session_(session), books_(footer_->sketch.size()) {}
+    : cache_(cache), footer_(std::move(footer)), session_(session), books_(footer_->sketch_columns()) {
+  if (footer_->is_banded())
+    sketcher_.emplace(
+        *footer_, [this](const PiecePlace& piece) { return std::make_shared<const Buffer>(read(piece)); });
+}
+
+Buffer Sketch::read_codes(size_t column) {
+  return sketcher_ ? sketcher_->codes(column)
+                   : unpack_codes(read(footer_->sketch[column].codes), footer_->rows);
+}
 
 Buffer Sketch::read(const PiecePlace& piece) {
   try {
@@ -148,7 +159,8 @@ Buffer Sketch::read(const PiecePlace& piece) {
 
 void Sketch::load_book(size_t column) {
   books_[column] = cache_.memory().get({footer_->address, SegmentCache::kBook, column}, [&] {
-    return Book(read(footer_->sketch[column].book), footer_->rows);
+    const Stopwatch stopwatch(loading);
+    return Book(sketcher_ ? sketcher_->book(column) : read(footer_->sketch[column].book), footer_->rows);
   });
 }
 
@@ -176,16 +188,18 @@ Layer& Sketch::layer(Skim skim) {
 // Skims are made from these in a few milliseconds, and without the disk.
 bool Sketch::preload() {
   std::vector<size_t> columns;
-  for (size_t column = 0; column <= footer_->r_column(); ++column) {
-    if (!footer_->has_codes(column)) continue;
-    const bool is_usual = column == footer_->r_column() || book(column).step() > 0 ||
-                          footer_->schema[column].name == "energy" || footer_->schema[column].name == "flags";
-    if (is_usual) columns.push_back(column);
+  for (size_t column = kFirstSelectionColumn; column < footer_->schema.size(); ++column)
+    if (const std::string& name = footer_->schema[column].name; name == "energy" || name == "flags")
+      columns.push_back(column);
+  if (const auto axes = position_columns(footer_->schema)) {
+    columns.append_range(*axes);
+    columns.push_back(footer_->r_column());
   }
-  if (cache_.memory().room() < footer_->ticks.length + columns.size() * footer_->rows) return false;
+  if (cache_.memory().room() < Ticks::stored_bytes(footer_->rows) + columns.size() * footer_->rows)
+    return false;
   Layer& all = layer(whole());
   all.obtain_ticks(Use::kInPassing);
-  for (const size_t column : columns) all.obtain_codes(column, Use::kInPassing);
+  for (const size_t column : columns) book(column), all.obtain_codes(column, Use::kInPassing);
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "index/band_sketcher.h"
 #include "index/book.h"
 #include "index/segment_cache.h"
 #include "index/ticks.h"
@@ -106,8 +107,9 @@ class Layer {
 // One thread's view of a segment's sketch. Columns are numbered as in Footer::sketch.
 class Sketch {
  public:
-  // The footer is not banded. `session` may be null.
+  // `session` may be null.
   Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session);
+  Sketch(const Sketch&) = delete;
 
   const Footer& footer() const { return *footer_; }
   // Throws SketchLost.
@@ -133,12 +135,14 @@ class Sketch {
 
   void load_book(size_t column);
   Buffer read(const PiecePlace& piece);
+  Buffer read_codes(size_t column);
   // The widest first, which is whole().
   std::vector<Skim> skims_of(size_t column);
 
   SegmentCache& cache_;
   const std::shared_ptr<const Footer> footer_;
   ByteSource* const session_;
+  std::optional<BandSketcher> sketcher_;
   std::vector<std::shared_ptr<const Book>> books_;
   std::map<std::pair<uint16_t, uint8_t>, Layer> layers_;
 };

@@ -32,11 +32,7 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
 }
 
 Sketch* PageReads::sketch() {
-  if (has_sketch_ && !sketch_) {
-    const std::shared_ptr<const Footer> footer = of(home_).footer;
-    has_sketch_ = !footer->is_banded();
-    if (has_sketch_) sketch_.emplace(cache_, footer, session());
-  }
+  if (has_sketch_ && !sketch_) sketch_.emplace(cache_, of(home_).footer, session());
   return has_sketch_ ? &*sketch_ : nullptr;
 }
 

@@ -25,7 +25,7 @@ class PageReads {
   // Valid until the next call.
   const Stored& of(const Timeline::Segment& segment);
 
-  // That of `home`; null if it has none, or it was given up.
+  // That of `home`; null once it is given up.
   Sketch* sketch();
   void give_up_sketch() { has_sketch_ = false; }
 

@@ -32,7 +32,7 @@ using expr::Subject;
 using expr::Wide;
 using Cell = LiveCells::Cell;
 
-constexpr uint64_t kRowsPerStep = 1 << 20;
+constexpr uint64_t kRowsPerStep = 1 << 19;
 constexpr size_t kProbesAtOnce = 1 << 15;
 
 // What is tallied for each cell.

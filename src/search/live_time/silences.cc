@@ -21,18 +21,6 @@ void for_each_time(Reader& reader, TimeSet times, RowRange rows, Visit visit) {
   }
 }
 
-// The snapshot has all of the segment's rows.
-uint64_t longest_gap_in(Reader& reader, const Timeline::Segment& segment) {
-  return reader.cache().longest_gap(segment.stored, [&] {
-    uint64_t longest = 0;
-    Nanos last = segment.stored.first_time;
-    for_each_time(reader, {kAllTime}, {segment.first_row, segment.first_row + segment.rows}, [&](Nanos time) {
-      longest = std::max(longest, time_between(std::exchange(last, time), time));
-    });
-    return longest;
-  });
-}
-
 // A run without events is held against the last that has some.
 double longest_by_chance(const Timeline& timeline, size_t run) {
   if (timeline.runs[run].vouched) return expr::kInfinity;
@@ -101,7 +89,7 @@ void refuse_silences(Reader& reader, RowRange rows, Interval owned, std::span<co
   const bool is_whole = segment.rows == segment.stored.rows;
   if (is_whole && !judge.too_long({owned.start, segment.stored.first_time}) &&
       !judge.too_long({segment.stored.last_time + 1, owned.end}) &&
-      judge.passes(longest_gap_in(reader, segment)))
+      judge.passes(reader.footer(segment)->longest_gap))
     return;
 
   // With a time before all rows, and one after them, so that `times[1 + row - first]` is a row's.

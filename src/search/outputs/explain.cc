@@ -16,8 +16,7 @@ struct Words {
 constexpr std::array<Words, 3> kWords = {{
     {kSkim, "skim", "its cut passes only high or rare values of one column, so it tests a skim"},
     {kSketch, "sketch", "no skim holds all that its cut passes, so it tests the whole sketch"},
-    {kExact, "exact",
-     "it reads exact values, since skims are off, few rows are in scope, or the segment has no sketch yet"},
+    {kExact, "exact", "it reads exact values, since skims are off or few rows are in scope"},
 }};
 
 // Reads footers and books only. Tallies, for each role and layer, the rows that it would test.
