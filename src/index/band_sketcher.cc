@@ -3,9 +3,20 @@
 #include <ranges>
 
 #include "index/bands.h"
+#include "index/code_column.h"
 #include "index/ticks.h"
 
 namespace corrow {
+
+namespace {
+
+Buffer buffer_of(std::string_view bytes) {
+  Buffer buffer(bytes.size());
+  std::ranges::copy(bytes, buffer.as<char>().begin());
+  return buffer;
+}
+
+}  // namespace
 
 BandSketcher::BandSketcher(const Footer& footer, PieceReader read)
     : footer_(footer), source_(band_source(footer, std::move(read))), rows_(Table::zeros(footer.schema)) {
@@ -45,15 +56,14 @@ std::pair<Bytes, Buffer> BandSketcher::encode(size_t column) {
   Buffer codes = Buffer::for_scans(rows_.rows);
   Bytes book = Coder(rows_).encode(column, codes.as<uint8_t>().data());
   if (!is_place) std::exchange(rows_.columns[column].data, {});
-  return {std::move(book), std::move(codes)};
+  const size_t length = pack_codes(codes.as<uint8_t>());
+  return {std::move(book), length < codes.size() ? buffer_of({codes.data(), length}) : std::move(codes)};
 }
 
 Buffer BandSketcher::book(size_t column) {
   auto [bytes, codes] = encode(column);
   codes_.insert_or_assign(column, std::move(codes));
-  Buffer stored(bytes.size());
-  std::ranges::copy(bytes, stored.as<char>().begin());
-  return stored;
+  return buffer_of(bytes);
 }
 
 Buffer BandSketcher::codes(size_t column) {

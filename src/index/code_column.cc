@@ -10,7 +10,7 @@ namespace corrow {
 namespace {
 
 constexpr size_t kMaskRows = 64;
-// With more than one row in so many to store, unpacking would cost more than it saves in reading.
+// With more than one row in so many to store, packing would cost a search more time than it saves memory.
 constexpr size_t kOthersShare = 4;
 
 }  // namespace
@@ -31,23 +31,26 @@ size_t pack_codes(std::span<uint8_t> codes) {
          codes.begin();
 }
 
-Buffer unpack_codes(Buffer stored, size_t rows) {
-  if (stored.size() == rows) return stored;
-  const size_t words = parts_for(rows, kMaskRows);
-  WireReader in({stored.data(), stored.size()});
-  in.bytes(words * sizeof(uint64_t));
-  Buffer codes = Buffer::for_scans(rows);
-  char* out = codes.as<char>().data();
-  std::memset(out, in.get<uint8_t>(), rows);
-  for (uint64_t mask : stored.as<uint64_t>().first(words)) {
-    for (const char code : in.bytes(std::popcount(mask))) {
-      out[std::countr_zero(mask)] = code;
-      mask &= mask - 1;
-    }
-    out += kMaskRows;
-  }
-  require_well_formed(in.done(), "codes end with their last row");
-  return codes;
+CodeColumn::CodeColumn(Buffer stored, size_t entries)
+    : codes(stored.as<uint8_t>().data()), stored_(std::move(stored)), entries_(entries) {
+  if (stored_.size() == entries) return;
+  before_.resize(parts_for(entries, kMaskRows));
+  const size_t head = before_.size() * sizeof(uint64_t) + 1;
+  require_well_formed(stored_.size() >= head, "packed codes have their masks");
+  others = stored_.as<uint64_t>().data();
+  before = before_.data();
+  codes += head;
+  usual = codes[-1];
+  size_t count = 0;
+  for (size_t word = 0; word < before_.size(); ++word)
+    before_[word] = std::exchange(count, count + std::popcount(others[word]));
+  require_well_formed(head + count == stored_.size(), "packed codes end with their last row");
+}
+
+Buffer CodeColumn::unpacked() const {
+  Buffer all = Buffer::for_scans(entries_);
+  for (size_t entry = 0; entry < entries_; ++entry) all.as<uint8_t>()[entry] = (*this)[entry];
+  return all;
 }
 
 }  // namespace corrow

@@ -9,7 +9,7 @@ namespace corrow {
 class SegmentCache {
  public:
   // Of the keys in memory().
-  enum Kind : uint8_t { kFooter, kPiece, kRowsBefore, kBook, kCodes, kTicks, kGaps, kRows };
+  enum Kind : uint8_t { kFooter, kPiece, kRowsBefore, kBook, kCodes, kUnpacked, kTicks, kRows, kDemand };
 
   SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
 
@@ -29,6 +29,9 @@ class SegmentCache {
   bool preload(const SegmentInfo& segment);
 
   MemoryCache& memory() { return memory_; }
+
+  // See Sketch::skim_from(). Set it before any search.
+  uint32_t pages_before_skim = 32;
 
   // For searches to add to.
   Counter& sketch_rows;  // That they tested in whole sketches.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "index/code_column.h"
 #include "index/encode_kernels.h"
 
 namespace corrow {
@@ -14,6 +13,7 @@ using Use = MemoryCache::Use;
 // See journal/sketches.md.
 constexpr uint32_t kSkimRatio = 3;
 constexpr int kSkimsOfColumn = 4;
+constexpr size_t kSkimEntryBytes = 32;  // Twice what its usual parts take, which leaves room for others.
 
 // Adds the time that it lives to `total`, in place of what those inside it have added.
 class Stopwatch {
@@ -62,27 +62,38 @@ Layer::Origin Layer::origin_of(SegmentCache::Kind kind, size_t detail) {
   }
   std::vector<uint32_t>& chosen = chosen_[from];
   if (chosen.empty()) {
-    const std::shared_ptr<const Buffer> codes = from->obtain_codes(skim_.column, Use::kInPassing);
-    chosen = EncodeKernels::best().outside(codes->as<uint8_t>(), 0, skim_.least - 1, size());
+    const std::shared_ptr<const CodeColumn> codes = from->obtain_codes(skim_.column, Use::kInPassing);
+    const Buffer plain = codes->others ? codes->unpacked() : Buffer(0);
+    chosen = EncodeKernels::best().outside(
+        {codes->others ? plain.as<uint8_t>().data() : codes->codes, from->size()}, 0, skim_.least - 1,
+        size());
     require_well_formed(chosen.size() == size(), "a book counts the rows of each code");
   }
   return {*from, chosen};
 }
 
-void Layer::hold_codes(size_t column) {
-  codes_[column] = held_.emplace_back(obtain_codes(column, Use::kWanted))->as<uint8_t>().data();
+const uint8_t* Layer::plain_codes(size_t column) {
+  const CodeColumn& own = codes(column);
+  if (!own.others) return own.codes;
+  std::shared_ptr<const Buffer>& plain = unpacked_[column];
+  if (!plain)
+    plain = sketch_.cache_.memory().get(key(SegmentCache::kUnpacked, column), [&] { return own.unpacked(); });
+  return plain->as<uint8_t>().data();
 }
 
-std::shared_ptr<const Buffer> Layer::obtain_codes(size_t column, Use use) {
-  auto make = [&] {
+std::shared_ptr<const CodeColumn> Layer::obtain_codes(size_t column, Use use) {
+  auto make = [&]() -> CodeColumn {
     const Stopwatch stopwatch(sketch_.loading);
-    if (is_whole()) return sketch_.read_codes(column);
+    if (is_whole())
+      return {sketch_.sketcher_ ? sketch_.sketcher_->codes(column)
+                                : sketch_.read(sketch_.footer().sketch[column].codes),
+              size()};
     const auto [from, chosen] = origin_of(SegmentCache::kCodes, column);
-    const std::shared_ptr<const Buffer> all = from.obtain_codes(column, Use::kInPassing);
+    const std::shared_ptr<const CodeColumn> all = from.obtain_codes(column, Use::kInPassing);
     Buffer codes = Buffer::for_scans(size());
-    std::ranges::transform(chosen, codes.as<char>().begin(),
-                           [bytes = all->data()](uint32_t entry) { return bytes[entry]; });
-    return codes;
+    std::ranges::transform(chosen, codes.as<uint8_t>().begin(),
+                           [&](uint32_t entry) { return (*all)[entry]; });
+    return {std::move(codes), size()};
   };
   return sketch_.cache_.memory().get(key(SegmentCache::kCodes, column), make, use);
 }
@@ -113,8 +124,8 @@ std::shared_ptr<const Layer::Rows> Layer::obtain_rows(Use use) {
 }
 
 std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
-  const uint8_t *low = codes(sketch_.footer().time_byte_column(0)),
-                *high = codes(sketch_.footer().time_byte_column(1));
+  const CodeColumn &low = codes(sketch_.footer().time_byte_column(0)),
+                   &high = codes(sketch_.footer().time_byte_column(1));
   const Ticks& all = ticks();
   Buffer times(entries.size() * sizeof(Nanos));
   for (auto&& [entry, time] : std::views::zip(entries, times.as<Nanos>())) {
@@ -125,27 +136,11 @@ std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
   return times;
 }
 
-const uint8_t* Layer::gaps(unsigned unit_bits) {
-  std::shared_ptr<const Buffer>& gaps = gaps_[unit_bits];
-  if (!gaps) {
-    gaps = sketch_.cache_.memory().get(key(SegmentCache::kGaps, unit_bits), [&] {
-      const Stopwatch stopwatch(sketch_.loading);
-      return ticks().gaps(unit_bits);
-    });
-  }
-  return gaps->as<uint8_t>().data();
-}
-
 Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session)
     : cache_(cache), footer_(std::move(footer)), session_(session), books_(footer_->sketch_columns()) {
   if (footer_->is_banded())
     sketcher_.emplace(
         *footer_, [this](const PiecePlace& piece) { return std::make_shared<const Buffer>(read(piece)); });
-}
-
-Buffer Sketch::read_codes(size_t column) {
-  return sketcher_ ? sketcher_->codes(column)
-                   : unpack_codes(read(footer_->sketch[column].codes), footer_->rows);
 }
 
 Buffer Sketch::read(const PiecePlace& piece) {
@@ -175,17 +170,34 @@ std::vector<Skim> Sketch::skims_of(size_t column) {
   return skims;
 }
 
+bool Sketch::serves(Skim skim, bool is_wanted) {
+  struct Demand {
+    std::unique_ptr<std::atomic<uint32_t>> pages = std::make_unique<std::atomic<uint32_t>>();
+    size_t bytes() const { return sizeof *pages; }
+  };
+  const auto [known, is_new] = serves_.try_emplace({skim.column, skim.least});
+  if (!is_new) return known->second;
+  MemoryCache& memory = cache_.memory();
+  const Layer& own = layer(skim);
+  if (memory.has(own.key(SegmentCache::kTicks))) return known->second = true;
+  if (!is_wanted || memory.room() < size_t{skim.rows} * kSkimEntryBytes) return false;
+  std::atomic<uint32_t>& pages = *memory.get(own.key(SegmentCache::kDemand), [] { return Demand(); })->pages;
+  if (pages++ < cache_.pages_before_skim) return false;
+  pages = 0;
+  return known->second = true;
+}
+
 Skim Sketch::skim_from(size_t column, size_t least) {
-  const std::vector<Skim> skims = skims_of(column);
-  return *std::ranges::find_if(skims | std::views::reverse,
-                               [&](const Skim& skim) { return skim.least <= least; });
+  bool is_wanted = true;
+  for (const Skim& skim : skims_of(column) | std::views::drop(1) | std::views::reverse)
+    if (skim.least <= least && serves(skim, std::exchange(is_wanted, false))) return skim;
+  return whole();
 }
 
 Layer& Sketch::layer(Skim skim) {
   return layers_.try_emplace({skim.column, skim.least}, *this, skim).first->second;
 }
 
-// Skims are made from these in a few milliseconds, and without the disk.
 bool Sketch::preload() {
   std::vector<size_t> columns;
   for (size_t column = kFirstSelectionColumn; column < footer_->schema.size(); ++column)

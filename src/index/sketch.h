@@ -4,6 +4,7 @@
 
 #include "index/band_sketcher.h"
 #include "index/book.h"
+#include "index/code_column.h"
 #include "index/segment_cache.h"
 #include "index/ticks.h"
 
@@ -35,12 +36,13 @@ class Layer {
   size_t words() const { return parts_for(size(), kWordEntries); }
   bool is_whole() const { return skim_.least == 0; }
 
-  // These are not for a layer without entries. Two words of readable bytes follow the last entry's code.
-  const uint8_t* codes(size_t column) {
+  // These are not for a layer without entries. The second is never packed.
+  const CodeColumn& codes(size_t column) {
     if (!codes_[column]) [[unlikely]]
-      hold_codes(column);
-    return codes_[column];
+      codes_[column] = obtain_codes(column, MemoryCache::Use::kWanted);
+    return *codes_[column];
   }
+  const uint8_t* plain_codes(size_t column);
   const Ticks& ticks() {
     if (!ticks_) [[unlikely]]
       ticks_ = obtain_ticks(MemoryCache::Use::kWanted);
@@ -48,8 +50,6 @@ class Layer {
   }
   // Their times to the nanosecond. None if any has a tick too long for that.
   std::optional<Buffer> exact_times(std::span<const uint32_t> entries);
-  // Ticks::gaps().
-  const uint8_t* gaps(unsigned unit_bits);
   // In the segment.
   uint32_t row(uint32_t entry) { return is_whole() ? entry : rows()[entry]; }
   // The first entry from that row on.
@@ -88,19 +88,17 @@ class Layer {
       rows_ = obtain_rows(MemoryCache::Use::kWanted);
     return *rows_;
   }
-  void hold_codes(size_t column);
-  std::shared_ptr<const Buffer> obtain_codes(size_t column, MemoryCache::Use use);
+  std::shared_ptr<const CodeColumn> obtain_codes(size_t column, MemoryCache::Use use);
   std::shared_ptr<const Ticks> obtain_ticks(MemoryCache::Use use);
   std::shared_ptr<const Rows> obtain_rows(MemoryCache::Use use);
   Origin origin_of(SegmentCache::Kind kind, size_t detail = 0);
 
   Sketch& sketch_;
   const Skim skim_;
-  std::vector<const uint8_t*> codes_;
-  std::vector<std::shared_ptr<const Buffer>> held_;
+  std::vector<std::shared_ptr<const CodeColumn>> codes_;
   std::shared_ptr<const Ticks> ticks_;
   std::shared_ptr<const Rows> rows_;
-  std::map<unsigned, std::shared_ptr<const Buffer>> gaps_;
+  std::map<size_t, std::shared_ptr<const Buffer>> unpacked_;
   std::map<const Layer*, std::vector<uint32_t>> chosen_;
 };
 
@@ -120,7 +118,11 @@ class Sketch {
   }
 
   Skim whole() const { return {.rows = footer_->rows}; }
-  // The smallest that has every row whose code is at least `least`.
+  // The smallest that has every row whose code is at least `least`, of those that are in memory or worth
+  // making.
+  //
+  // Making a skim costs what it saves some dozens of searches, and the whole sketch serves every search. So
+  // one is made only once it has been asked for that often, and only in memory that is free.
   Skim skim_from(size_t column, size_t least);
   Layer& layer(Skim skim);
 
@@ -135,7 +137,7 @@ class Sketch {
 
   void load_book(size_t column);
   Buffer read(const PiecePlace& piece);
-  Buffer read_codes(size_t column);
+  bool serves(Skim skim, bool is_wanted);
   // The widest first, which is whole().
   std::vector<Skim> skims_of(size_t column);
 
@@ -145,6 +147,7 @@ class Sketch {
   std::optional<BandSketcher> sketcher_;
   std::vector<std::shared_ptr<const Book>> books_;
   std::map<std::pair<uint16_t, uint8_t>, Layer> layers_;
+  std::map<std::pair<uint16_t, uint8_t>, bool> serves_;  // So that a page asks once, and keeps to the answer.
 };
 
 }  // namespace corrow

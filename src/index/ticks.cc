@@ -69,28 +69,4 @@ Ticks::Ticks(const Ticks& all, std::span<const uint32_t> chosen)
   });
 }
 
-Buffer Ticks::gaps(unsigned unit_bits) const {
-  Buffer buffer = Buffer::for_scans(words_ * kWordEntries);
-  uint8_t* const gaps = buffer.as<uint8_t>().data();
-  auto code = [&](uint64_t nanos) {
-    return static_cast<uint8_t>(std::min<uint64_t>(nanos >> unit_bits, 255));
-  };
-  auto fill = [&](const auto* counts) {
-    for (size_t word = 0; word < words_; ++word) {
-      const size_t first = word * kWordEntries, last = first + kWordEntries - 1;
-      const unsigned up = shifts_[word] - std::min<unsigned>(shifts_[word], unit_bits);
-      const unsigned down = std::min(unit_bits + up - shifts_[word], 31U);
-      for (size_t i = first; i <= last; ++i) {
-        const uint32_t between = std::clamp<uint32_t>(counts[i + 1] - counts[i], 1, 1U << 31) - 1;
-        gaps[i] = std::min(std::min(between >> down, 255U) << std::min(up, 8U), 255U);
-      }
-      const Nanos latest = (*this)[last].high;
-      gaps[last] =
-          word + 1 < words_ && firsts_[word + 1] > latest ? code(time_between(latest, firsts_[word + 1])) : 0;
-    }
-  };
-  wide_ ? fill(wide_) : fill(narrow_);
-  return buffer;
-}
-
 }  // namespace corrow

@@ -75,8 +75,11 @@ class Ticks {
     return std::min(word * kWordEntries + count_before(word, time), entries_);
   }
 
-  // For each entry, a lower limit on the time to the next, in units of 2^`unit_bits` ns, and at most 255.
-  Buffer gaps(unsigned unit_bits) const;
+  // Calls `visit` with the counts of ticks of all entries, of either width.
+  void visit_counts(auto visit) const { wide_ ? visit(wide_) : visit(narrow_); }
+  // A tick of the word lasts 2 to this power, in nanoseconds.
+  unsigned shift_of(size_t word) const { return shifts_[word]; }
+  size_t words() const { return words_; }
 
  private:
   static size_t bytes_for(size_t entries, size_t count_bytes) {

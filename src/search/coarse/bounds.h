@@ -82,7 +82,7 @@ class Bounds {
   using Point = std::array<uint8_t, 3>;
   // Only given axes().
   std::array<const uint8_t*, 3> positions(Layer& layer) const {
-    return {layer.codes((*axes_)[0]), layer.codes((*axes_)[1]), layer.codes((*axes_)[2])};
+    return {layer.plain_codes((*axes_)[0]), layer.plain_codes((*axes_)[1]), layer.plain_codes((*axes_)[2])};
   }
   Point point_of(const Event& event) const {
     return {event.code((*axes_)[0]), event.code((*axes_)[1]), event.code((*axes_)[2])};

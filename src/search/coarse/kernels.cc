@@ -68,67 +68,234 @@ HWY_INLINE Mask close_bits(const Closeness& closeness, const Closeness::Columns&
   });
 }
 
+// The lowest bits of `bits`, in the places of the bits of `mask`.
+HWY_INLINE Mask deposit(Mask bits, Mask mask) {
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
+  return _pdep_u64(bits, mask);
+#else
+  Mask placed = 0;
+  for (; mask != 0; mask &= mask - 1, bits >>= 1) placed |= mask & -mask & -(bits & 1);
+  return placed;
+#endif
+}
+
+unsigned unit_bits_of(Nanos window) { return std::bit_width(static_cast<uint64_t>(window) / 255); }
+
+// Entries whose ticks differ by n lie more than n - 1 ticks apart.
+template <class Count>
+HWY_INLINE void find_gaps(const Ticks& ticks, const Count* all, size_t word, unsigned unit_bits,
+                          uint8_t* HWY_RESTRICT gaps) {
+  constexpr hn::CappedTag<Count, kWord> kCounts;
+  constexpr hn::Rebind<uint8_t, decltype(kCounts)> kNarrow;
+  constexpr unsigned kBits = 8 * sizeof(Count);
+  const Count* counts = all + word * kWord;
+  const unsigned shift = ticks.shift_of(word);
+  const int down = std::min(unit_bits - std::min(unit_bits, shift), kBits - 1),
+            up = std::min(shift - std::min(unit_bits, shift), 8U);
+  const auto one = hn::Set(kCounts, 1), most = hn::Set(kCounts, unit_bits >= shift + kBits ? 0 : 255);
+  HWY_UNROLL(4)
+  for (size_t at = 0; at < kWord; at += hn::MaxLanes(kCounts)) {
+    const auto between =
+        hn::Max(hn::LoadU(kCounts, counts + at + 1) - hn::LoadU(kCounts, counts + at), one) - one;
+    const auto units = hn::ShiftLeftSame(hn::Min(hn::ShiftRightSame(between, down), most), up);
+    hn::StoreU(hn::TruncateTo(kNarrow, hn::Min(units, most)), kNarrow, gaps + at);
+  }
+  const auto latest = static_cast<Nanos>(
+      ((static_cast<uint64_t>(ticks.start_of(word) >> shift) + counts[kWord - 1] + 1) << shift) - 1);
+  const Nanos next = std::max(latest, ticks.start_of(std::min(word + 1, ticks.words() - 1)));
+  gaps[kWord - 1] = std::min<uint64_t>(time_between(latest, next) >> unit_bits, 255);
+}
+
+// Kernels::neighbours() but for closeness. Writes the indices of the anchors that need that test to `left`,
+// and returns how many. The neighbours may lie in two words, each with its own ticks.
+template <bool kForward, class Count>
+HWY_INLINE size_t in_time(const Kernels::Reach& reach, const Count* counts, std::span<const uint32_t> anchors,
+                          size_t first_word, std::span<const Mask> others, uint32_t* HWY_RESTRICT out,
+                          uint16_t* HWY_RESTRICT left) {
+  constexpr uint32_t kFew = Kernels::kNeighbours, kAll = (1 << kFew) - 1;
+  constexpr hn::CappedTag<Count, kFew> kCounts;
+  const Ticks& ticks = reach.ticks;
+  const Nanos window = reach.window;
+  const size_t base = first_word * kWord;
+  size_t count = 0, index = 0;
+  for (; !kForward && index < anchors.size() && anchors[index] < base + kFew; ++index)
+    out[index] = Kernels::kBeyond;
+  for (; index < anchors.size(); ++index) {
+    __builtin_prefetch(counts + anchors[std::min(index + 2 * kWordsAhead, anchors.size() - 1)] +
+                       (kForward ? kFew / 2 : 0));
+    const size_t anchor = anchors[index], first = kForward ? anchor + 1 : anchor - kFew;
+    const unsigned shift = ticks.shift_of(anchor / kWord);
+    const uint64_t tick = static_cast<uint64_t>(ticks.start_of(anchor / kWord) >> shift) + counts[anchor];
+    const Nanos limit = kForward ? shifted(static_cast<Nanos>(((tick + 1) << shift) - 1), window)
+                                 : shifted(static_cast<Nanos>(tick << shift), -window);
+    auto in_word = [&](size_t word) HWY_ATTR {
+      const Nanos own = limit >> ticks.shift_of(word), start = ticks.start_of(word) >> ticks.shift_of(word);
+      const auto last = hn::Set(kCounts, std::min<uint64_t>(time_between(start, std::max(own, start)),
+                                                            std::numeric_limits<Count>::max()));
+      uint32_t bits = 0;
+      HWY_UNROLL(4)
+      for (size_t at = 0; at < kFew; at += hn::MaxLanes(kCounts)) {
+        const auto some = hn::LoadU(kCounts, counts + first + at);
+        bits |= hn::BitsFromMask(kCounts, kForward ? some <= last : some >= last) << at;
+      }
+      return bits;
+    };
+    const size_t word = std::min(first / kWord, ticks.words() - 1), bit = first % kWord;
+    uint32_t bits = in_word(word);
+    Mask wanted = others[first / kWord - first_word] >> bit;
+    if (bit > kWord - kFew) {
+      const uint32_t own = (1U << (kWord - bit)) - 1;
+      bits = (bits & own) | (in_word(std::min(word + 1, ticks.words() - 1)) & ~own);
+      wanted |= others[first / kWord + 1 - first_word] << (kWord - bit);
+    }
+    const bool beyond = bits >> (kForward ? kFew - 1 : 0) & 1;
+    bits &= wanted & kAll;
+    out[index] = beyond ? Kernels::kBeyond : bits;
+    left[count] = index;
+    count += !beyond & (bits != 0);
+  }
+  return count;
+}
+
 class TargetKernels final : public Kernels {
-  size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks, bool in_order) const override {
+  size_t keep(const CodeColumn& column, size_t first_word, const CodeSet& set, std::span<Mask> masks,
+              bool in_order) const override {
     const Codes low = hn::LoadDup128(kBytes, set.bits[0].data()),
                 high = hn::LoadDup128(kBytes, set.bits[1].data());
     const Codes bit =
         hn::Dup128VecFromValues(kBytes, 1, 2, 4, 8, 16, 32, 64, 128, 1, 2, 4, 8, 16, 32, 64, 128);
-    size_t left = 0;
-    for (size_t word = 0; word < masks.size(); ++word) {
-      const uint8_t* some = codes + (word * kWord & -size_t{masks[word] != 0});
-      if (in_order) read_ahead(codes + word * kWord);
-      masks[word] &= bits_of([&](size_t at) HWY_ATTR {
+    auto in_set = [&](const uint8_t* some) HWY_ATTR {
+      return bits_of([&](size_t at) HWY_ATTR {
         const Codes each = hn::LoadU(kBytes, some + at), index = each & hn::Set(kBytes, 0x8F);
         const Codes row = hn::TableLookupBytesOr0(low, index) |
                           hn::TableLookupBytesOr0(high, index ^ hn::Set(kBytes, 0x80));
         return hn::TestBit(row, hn::TableLookupBytes(bit, hn::ShiftRight<4>(each)));
       });
-      left += std::popcount(masks[word]);
+    };
+    size_t left = 0;
+    if (column.others) {
+      const Mask usual = set.has(column.usual) ? ~Mask{0} : 0;
+      const uint8_t* const codes = column.codes;
+      const Mask* const others = column.others + first_word;
+      const uint32_t* const before = column.before + first_word;
+      for (size_t word = 0; word < masks.size(); ++word)
+        left += std::popcount(masks[word] &=
+                              deposit(in_set(codes + before[word]), others[word]) | (usual & ~others[word]));
+      return left;
+    }
+    const uint8_t* const codes = column.codes + first_word * kWord;
+    for (size_t word = 0; word < masks.size(); ++word) {
+      if (in_order) read_ahead(codes + word * kWord);
+      left += std::popcount(masks[word] &= in_set(codes + (word * kWord & -size_t{masks[word] != 0})));
     }
     return left;
   }
 
-  Mask find_close(const Closeness& closeness, const Closeness::Columns& anchors, size_t anchor,
-                  const Closeness::Columns& columns, size_t first, std::span<const Mask> masks,
-                  Mask* HWY_RESTRICT out) const override {
-    const Closeness own = closeness;
-    const Closeness::Columns codes = columns;
-    auto code = [&](size_t column)
-                    HWY_ATTR { return hn::Set(kBytes, anchors[column] ? anchors[column][anchor] : 0); };
-    const Codes x = code(0), y = code(1), z = code(2), same = code(3);
-    auto of_point = [&](size_t column, size_t) HWY_ATTR {
-      return column == 0 ? x : column == 1 ? y : column == 2 ? z : same;
-    };
-    Mask filled = 0;
-    for (size_t word = 0; word < masks.size(); ++word) {
-      out[word] = masks[word] & close_bits(own, codes, first + word * kWord, of_point);
-      filled |= Mask{out[word] != 0} << word;
+  bool join_lists(const Closeness& given, const Closeness::Columns& anchors, const Closeness::Columns& others,
+                  std::span<const uint32_t> first, std::span<const uint32_t> end, size_t most,
+                  std::vector<uint64_t>& out) const override {
+    const Closeness closeness = given;
+    const Closeness::Columns columns = others;
+    for (uint64_t anchor = 0; anchor < first.size(); ++anchor) {
+      auto code = [&](size_t column)
+                      HWY_ATTR { return hn::Set(kBytes, anchors[column] ? anchors[column][anchor] : 0); };
+      const Codes x = code(0), y = code(1), z = code(2), same = code(3);
+      auto of_anchor = [&](size_t column, size_t) HWY_ATTR {
+        return column == 0 ? x : column == 1 ? y : column == 2 ? z : same;
+      };
+      for (size_t at = first[anchor], last = end[anchor]; at < last; at += kWord) {
+        Mask close =
+            close_bits(closeness, columns, at, of_anchor) & ~Mask{0} >> (kWord - std::min(last - at, kWord));
+        for (; close != 0; close &= close - 1) out.push_back(anchor << 32 | (at + std::countr_zero(close)));
+      }
+      if (out.size() > most) return false;
     }
-    return filled;
+    return true;
+  }
+
+  // First by time, and then by closeness for the few that are left, so that nothing branches on the data.
+  void neighbours(const Reach& reach, std::span<const uint32_t> anchors, bool forward, size_t first_word,
+                  std::span<const Mask> others, uint32_t* out) const override {
+    constexpr size_t kAtOnce = 512;
+    constexpr hn::FixedTag<uint8_t, kNeighbours> kFew;
+    const Closeness closeness = reach.closeness;
+    const Closeness::Columns columns = reach.columns;
+    const uint32_t step = forward ? 1 : -kNeighbours;
+    for (size_t done = 0; done < anchors.size(); done += kAtOnce) {
+      const std::span some = anchors.subspan(done, std::min(kAtOnce, anchors.size() - done));
+      std::array<uint16_t, kAtOnce + 1> left;
+      size_t count = 0;
+      reach.ticks.visit_counts([&](const auto* counts) HWY_ATTR {
+        count = forward ? in_time<true>(reach, counts, some, first_word, others, out + done, left.data())
+                        : in_time<false>(reach, counts, some, first_word, others, out + done, left.data());
+      });
+      if (!columns[0] && !columns[3]) continue;
+      auto fetch = [&](size_t index) HWY_ATTR {
+        for (const uint8_t* codes : columns)
+          if (codes) __builtin_prefetch(codes + some[left[index]]);
+      };
+      for (size_t index = 0; index < std::min(count, kWordsAhead); ++index) fetch(index);
+      for (size_t index = 0; index < count; ++index) {
+        if (index + kWordsAhead < count) fetch(index + kWordsAhead);
+        const uint32_t anchor = some[left[index]], first = anchor + step;
+        out[done + left[index]] &= hn::BitsFromMask(
+            kFew, are_close(
+                      kFew, closeness, columns,
+                      [&](size_t column) HWY_ATTR { return hn::LoadU(kFew, columns[column] + first); },
+                      [&](size_t column) HWY_ATTR { return hn::Set(kFew, columns[column][anchor]); }));
+      }
+    }
   }
 
   // A lag at a time, over lists of the words that are left, so that nothing branches on the data.
-  void mark_by_lags(const Lags& lags, size_t first, std::span<const Mask> prompts, const Mask* delayed,
-                    Mask* marks) const override {
+  void mark_by_lags(const Reach& lags, size_t most_lags, size_t first_word, std::span<Mask> prompts,
+                    const Mask* delayed) const override {
+    // For each entry, a lower limit on the time to the next, in units of which the window has under 255.
+    alignas(kWord) std::array<uint8_t, (kMostLagWords + 2) * kWord> all_gaps;
+    std::array<Mask, kMostLagWords> marks;
     const Closeness closeness = lags.closeness;
     const Closeness::Columns columns = lags.columns;
-    const Codes reach = hn::Set(kBytes, lags.reach);
+    const unsigned unit_bits = unit_bits_of(lags.window);
+    const Codes reach = hn::Set(kBytes, lags.window >> unit_bits);
+    const size_t first = first_word * kWord;
     alignas(kWord) std::array<uint8_t, kMostLagWords * kWord> sums;
     std::array<uint16_t, kMostLagWords + 1> open, tried;
     std::array<Mask, kMostLagWords + 1> hits, in_reach;
-    size_t count = 0;
+    std::array<uint16_t, kMostLagWords + 2> timed;
+    size_t count = 0, to_time = 0;
+    bool follows_open = false;
+    // Whether a window from the word may reach beyond the next.
+    auto outreaches = [&](size_t word) HWY_ATTR {
+      const size_t own = first_word + word;
+      if (own + 2 >= lags.ticks.words()) return false;
+      const Nanos latest = lags.ticks.start_of(own + 1) | ((Nanos{1} << lags.ticks.shift_of(own + 1)) - 1);
+      return lags.ticks.start_of(own + 2) <= shifted(latest, lags.window);
+    };
     for (size_t word = 0; word < prompts.size(); ++word) {
+      const bool is_open =
+          (prompts[word] != 0) & (((delayed[word] | delayed[word + 1]) != 0) | outreaches(word));
       marks[word] = 0;
-      open[count] = word;
-      count += prompts[word] != 0;
+      open[count] = timed[to_time] = word;
+      count += is_open;
+      to_time += is_open | std::exchange(follows_open, is_open);
     }
-    for (size_t lag = 1; count > 0 && lag <= lags.most; ++lag) {
+    timed[to_time] = prompts.size();
+    to_time += follows_open;
+    lags.ticks.visit_counts([&]<class Count>(const Count* counts) HWY_ATTR {
+      for (size_t index = 0; index < to_time; ++index) {
+        const Count* ahead = counts + first + timed[std::min(index + kWordsAhead, to_time - 1)] * kWord;
+        for (size_t at = 0; at < kWord; at += 64 / sizeof(Count)) __builtin_prefetch(ahead + at);
+        const size_t word = first_word + timed[index];
+        uint8_t* const gaps = &all_gaps[timed[index] * kWord];
+        word < lags.ticks.words() ? find_gaps(lags.ticks, counts, word, unit_bits, gaps)
+                                  : static_cast<void>(std::fill_n(gaps, kWord, 255));
+      }
+    });
+    for (size_t lag = 1; count > 0 && lag <= most_lags; ++lag) {
       size_t still_open = 0, to_try = 0;
-      const uint8_t* gaps = lags.gaps + first + lag - 1;
+      const uint8_t* gaps = all_gaps.data() + lag - 1;
       for (size_t index = 0; index < count; ++index) {
         const size_t word = open[index];
-        if (lag == 1) read_ahead(gaps + word * kWord);
         const Mask in_time = bits_of([&](size_t at) HWY_ATTR {
           Codes sum = hn::LoadU(kBytes, gaps + word * kWord + at);
           if (lag > 1) sum = hn::SaturatedAdd(sum, hn::Load(kBytes, &sums[word * kWord + at]));
@@ -163,26 +330,7 @@ class TargetKernels final : public Kernels {
       count = still_open;
     }
     for (size_t index = 0; index < count; ++index) marks[open[index]] |= in_reach[index];
-  }
-
-  void followers(const Lags& lags, std::span<const uint32_t> prompts, uint32_t* out) const override {
-    constexpr hn::FixedTag<uint8_t, kFollowers> kFew;
-    const Closeness closeness = lags.closeness;
-    const Closeness::Columns columns = lags.columns;
-    const auto reach = hn::Set(kFew, lags.reach);
-    for (const uint32_t prompt : prompts) {
-      auto sums = hn::LoadU(kFew, lags.gaps + prompt);
-      sums = hn::SaturatedAdd(sums, hn::ShiftLeftBytes<1>(kFew, sums));
-      sums = hn::SaturatedAdd(sums, hn::ShiftLeftBytes<2>(kFew, sums));
-      sums = hn::SaturatedAdd(sums, hn::ShiftLeftBytes<4>(kFew, sums));
-      sums = hn::SaturatedAdd(sums, hn::ShiftLeftBytes<8>(kFew, sums));
-      const auto in_reach = static_cast<uint32_t>(hn::BitsFromMask(kFew, sums <= reach));
-      const auto close = are_close(
-          kFew, closeness, columns,
-          [&](size_t column) HWY_ATTR { return hn::LoadU(kFew, columns[column] + prompt + 1); },
-          [&](size_t column) HWY_ATTR { return hn::Set(kFew, columns[column][prompt]); });
-      *out++ = (in_reach & hn::BitsFromMask(kFew, close)) | (in_reach << 1 & kBeyond);
-    }
+    std::copy_n(marks.begin(), prompts.size(), prompts.begin());
   }
 };
 

@@ -3,6 +3,10 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <vector>
+
+#include "index/code_column.h"
+#include "index/ticks.h"
 
 namespace corrow::coarse {
 
@@ -16,6 +20,7 @@ inline constexpr double kGridRounding = 1e-6;
 struct CodeSet {
   std::array<std::array<uint8_t, 16>, 2> bits{};  // By a code's top bit and low four bits.
 
+  bool has(uint8_t code) const { return bits[code / 128][code % 16] >> code / 16 % 8 & 1; }
   void insert(uint8_t code) { bits[code / 128][code % 16] |= 1 << code / 16 % 8; }
 };
 
@@ -41,34 +46,37 @@ class Kernels {
 
   // Clears the bits whose codes are not in `set`, and returns how many bits are left. It reads no code of an
   // empty mask, unless `in_order` says that most codes, and those that follow, will be wanted.
-  virtual size_t keep(const uint8_t* codes, const CodeSet& set, std::span<Mask> masks,
+  virtual size_t keep(const CodeColumn& column, size_t first_word, const CodeSet& set, std::span<Mask> masks,
                       bool in_order) const = 0;
 
-  // Copies at most 64 `masks` of the entries from `first` on, less those that are not close to the anchor.
-  // Returns a bit for each that has any left.
-  virtual Mask find_close(const Closeness& closeness, const Closeness::Columns& anchors, size_t anchor,
-                          const Closeness::Columns& columns, size_t first, std::span<const Mask> masks,
-                          Mask* out) const = 0;
+  // Appends each anchor, in the high half, with each of the others from `first[anchor]` to before
+  // `end[anchor]` that may be close to it. False once `out` has over `most`.
+  virtual bool join_lists(const Closeness& closeness, const Closeness::Columns& anchors,
+                          const Closeness::Columns& others, std::span<const uint32_t> first,
+                          std::span<const uint32_t> end, size_t most, std::vector<uint64_t>& out) const = 0;
 
-  static constexpr size_t kMostLagWords = 256;
-  struct Lags {
+  // Which entries of one layer may make a pair.
+  struct Reach {
     const Closeness& closeness;
     Closeness::Columns columns;
-    const uint8_t* gaps;  // See Ticks::gaps().
-    uint8_t reach;        // In the same units.
-    size_t most;          // Under 64.
+    const Ticks& ticks;
+    Nanos window;  // Its end.
   };
-  // Marks each of `prompts`, from entry `first` on, that may have a close entry of `delayed` within reach
-  // after it. It tries the entries 1, 2, ... away for a whole word at once, and marks what `lags.most` leaves
-  // open. `delayed` has one more word.
-  virtual void mark_by_lags(const Lags& lags, size_t first, std::span<const Mask> prompts,
-                            const Mask* delayed, Mask* marks) const = 0;
 
-  // The entries after `prompt` that may be in reach and close: bit n stands for lag n + 1. kBeyond is set if
-  // others may lie further on.
-  static constexpr size_t kFollowers = 16;
-  static constexpr uint32_t kBeyond = 1 << kFollowers;
-  virtual void followers(const Lags& lags, std::span<const uint32_t> prompts, uint32_t* out) const = 0;
+  // For each anchor, a bit for each of the 16 entries after it, or before it, that is in reach and in
+  // `others`. Those are the masks from `first_word` on. It sets kBeyond instead if an entry further off may
+  // be, or lies before those.
+  static constexpr size_t kNeighbours = 16;
+  static constexpr uint32_t kBeyond = 1 << kNeighbours;
+  virtual void neighbours(const Reach& reach, std::span<const uint32_t> anchors, bool forward,
+                          size_t first_word, std::span<const Mask> others, uint32_t* out) const = 0;
+
+  // Clears the bits of the prompts, in at most kMostLagWords from `first_word` on, that have no entry of
+  // `delayed` in reach. It tries the entries 1, 2, ... away for a whole word at once, and keeps what
+  // `most_lags`, which is under 64, leave open. `delayed` has one more word.
+  static constexpr size_t kMostLagWords = 256;
+  virtual void mark_by_lags(const Reach& reach, size_t most_lags, size_t first_word, std::span<Mask> prompts,
+                            const Mask* delayed) const = 0;
 
  protected:
   ~Kernels() = default;

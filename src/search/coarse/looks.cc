@@ -1,7 +1,5 @@
 #include "search/coarse/looks.h"
 
-#include "search/exact/window.h"
-
 namespace corrow::coarse {
 namespace {
 
@@ -22,7 +20,7 @@ class Surroundings {
         among_(among),
         windows_(windows_of(look, anchors, among)),
         events_(find(pass)),
-        spans_(locate_spans()),
+        spans_(spans_of(events_, windows_)),
         matcher_(pass, look.match, anchors, events_),
         known_{pass.alone().low,
                std::min(pass.alone().high, shifted(events_.until, -(events_.until != kAllTime.end)))} {}
@@ -68,17 +66,6 @@ class Surroundings {
     return pass.find(look_.filter, windows_.united(), kMostFound);
   }
 
-  // A long tick may end after the short ones that follow it.
-  Spans locate_spans() const {
-    std::vector<Nanos> lows(events_.size()), highs(events_.size());
-    Nanos latest = kAllTime.start;
-    for (size_t index = 0; index < events_.size(); ++index) {
-      lows[index] = events_.times[index].low;
-      highs[index] = latest = std::max(latest, events_.times[index].high);
-    }
-    return {locate(highs, windows_.start), locate(lows, windows_.end)};
-  }
-
   bool is_own(uint32_t anchor, const Event& event) const {
     auto is = [&](const Entries* part) { return part && (*part)[anchor].is(event); };
     return is(anchors_.prompt) || is(anchors_.delayed) || is(anchors_.event);
@@ -121,6 +108,17 @@ void estimate_near(const Near& near, std::span<const std::unique_ptr<Surrounding
 
 }  // namespace
 
+// A long tick may end after the short ones that follow it.
+Spans spans_of(const Entries& events, const Windows& windows) {
+  std::vector<Nanos> lows(events.size()), highs(events.size());
+  Nanos latest = kAllTime.start;
+  for (size_t index = 0; index < events.size(); ++index) {
+    lows[index] = events.times[index].low;
+    highs[index] = latest = std::max(latest, events.times[index].high);
+  }
+  return {locate(highs, windows.start), locate(lows, windows.end)};
+}
+
 Matcher::Matcher(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors)
     : pass_(pass), match_(match), anchors_(anchors), visitors_(visitors) {
   if (visitors.size() == 0) return;
@@ -140,7 +138,7 @@ Matcher::Matcher(Pass& pass, const Match& match, const Anchors& anchors, const E
       column != Bounds::kNoCodes) {
     const Entries& others = *anchors.part(match.same->other);
     same_of_ = others.entries.data();
-    same_ = {visitors.layer->codes(column), others.layer->codes(column)};
+    same_ = {visitors.layer->plain_codes(column), others.layer->plain_codes(column)};
     same_book_ = &pass.sketch().book(column);
   }
   if ((match.sphere && !centres_) || (match.same && !same_book_)) unknown_ = kMaybe;

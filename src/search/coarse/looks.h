@@ -1,6 +1,7 @@
 #pragma once
 
 #include "search/coarse/pass.h"
+#include "search/exact/window.h"
 
 // What the sketch says of the events around others: for `where`, vetoes, classes and nears.
 namespace corrow::coarse {
@@ -30,6 +31,9 @@ struct Anchors {
                   : own;
   }
 };
+
+// For each window, those of `events`, which are in order, that may lie in it.
+Spans spans_of(const Entries& events, const Windows& windows);
 
 // Holds events of one list against anchors.
 class Matcher {

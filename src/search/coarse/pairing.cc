@@ -2,6 +2,7 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include "search/coarse/looks.h"
 #include "search/exact/plan.h"
 
 namespace corrow::coarse {
@@ -11,24 +12,16 @@ constexpr size_t kPrompts = corrow::Plan::kPromptRole;
 constexpr size_t kDelayed = corrow::Plan::kDelayedRole;
 
 // In cycles. See journal/sketches.md.
-constexpr double kCostOfMask = 8;
-constexpr double kCostOfLag = 12;
-constexpr double kCostOfLookup = 80;
-constexpr double kCostOfCloseWord = 8;
-
+constexpr double kCostOfGaps = 30;  // For a word.
+constexpr double kCostOfLag = 12;   // Likewise.
+constexpr double kCostOfNeighbours = 20;
 // With no more than this for each word, testing another column of the members would cost more than it saves.
 constexpr double kFewCloseTests = 0.5;
 constexpr double kFewCandidates = 0.1;
+constexpr double kFewAnchors = 0.5;
 
-constexpr double kMostEntriesForLags = 8;  // In a window, on average.
-constexpr int64_t kMostWordsTried = 1 << 18;
-
-// Few units serve all windows, so that searches share their gaps.
-unsigned gap_unit_bits(Nanos window) {
-  unsigned bits = 14;
-  while (window >> bits >= 255) bits += 4;
-  return bits;
-}
+constexpr double kMostEntriesInReach = Kernels::kNeighbours / 2.0;  // On average.
+constexpr int64_t kEffort = 1 << 19;
 
 uint64_t candidate(uint64_t prompt, uint32_t delayed) { return prompt << 32 | delayed; }
 
@@ -37,33 +30,48 @@ std::unique_ptr<Selection> select(Pass& pass, size_t role, std::optional<Skim> c
   return pass.select(role, common ? *common : pass.sieve(role).skim_with(pass.sieve(role), pass.sketch()));
 }
 
+// Appends to the first `count` of `room`, and returns them all.
+std::span<const uint32_t> entries_of(size_t first_word, std::span<const Mask> masks,
+                                     std::vector<uint32_t>& room, size_t count = 0) {
+  if (const size_t most = count + masks.size() * kWordEntries + kBitsAtOnce; room.size() < most)
+    room.resize(most);
+  std::array<uint16_t, Pairing::kMostWords + 1> words;
+  size_t filled = 0;
+  for (size_t word = 0; word < masks.size(); ++word) {
+    words[filled] = word;
+    filled += masks[word] != 0;
+  }
+  uint32_t* end = room.data() + count;
+  for (const size_t word : std::span(words).first(filled))
+    end = append_bits(masks[word], (first_word + word) * kWordEntries, end);
+  return {room.data(), end};
+}
+
+void set_bits(std::span<Mask> masks, size_t first, size_t end) {
+  for (size_t word = first / kWordEntries; word < masks.size() && word * kWordEntries < end; ++word)
+    masks[word] |=
+        bits_from(first - std::min(first, word * kWordEntries)) & bits_below(end - word * kWordEntries);
+}
+
 }  // namespace
 
 Pairing::Choice Pairing::choose(Pass& pass) {
   const corrow::Plan& plan = pass.exact();
   if (!plan.search().window || plan.stretches.size() > 1) return {};
-  Sketch& sketch = pass.sketch();
   const Sieve &prompts = pass.sieve(kPrompts), &delayed = pass.sieve(kDelayed);
   if (prompts.most_rows() == 0 || delayed.most_rows() == 0) return {};
 
   const SegmentInfo& stored = pass.segment().stored;
-  const double lasts = static_cast<double>(time_between(stored.first_time, stored.last_time)) + 1;
-  const Offsets window = plan.span();
-  auto words = [](Skim skim) { return static_cast<double>(skim.rows) / kWordEntries; };
-  auto from = [&](const Sieve& anchors, const Sieve& others) {
-    const Skim own = anchors.skim_with(anchors, sketch), its = others.skim_with(others, sketch);
-    const double in_window = words(its) * static_cast<double>(window.high - window.low) / lasts;
-    return (words(own) + words(its)) * kCostOfMask +
-           anchors.most_rows() * (kCostOfLookup + kCostOfCloseWord * in_window);
-  };
-  const Skim common = prompts.skim_with(delayed, sketch);
-  const double in_reach = common.rows * static_cast<double>(window.high) / lasts;
-  const double by_lags = in_reach > kMostEntriesForLags
-                             ? INFINITY
-                             : words(common) * (2 * kCostOfMask + kCostOfLag * (1 + 2 * in_reach));
-  const double forward = from(prompts, delayed), back = from(delayed, prompts);
-  if (by_lags < std::min(forward, back)) return {kByLags, common, in_reach};
-  return {back < forward ? kBackward : kForward};
+  const double share = static_cast<double>(plan.span().high) /
+                       (static_cast<double>(time_between(stored.first_time, stored.last_time)) + 1);
+  if (std::max(prompts.most_rows(), delayed.most_rows()) * share > kMostEntriesInReach) return {};
+  const Skim common = prompts.skim_with(delayed, pass.sketch());
+  const double in_reach = common.rows * share;
+  if (in_reach > kMostEntriesInReach) return {};
+  // By Way, from kForward on.
+  const std::array costs{kCostOfNeighbours * prompts.most_rows(), kCostOfNeighbours * delayed.most_rows(),
+                         (kCostOfGaps + kCostOfLag * (1 + 2 * in_reach)) * common.rows / kWordEntries};
+  return {static_cast<Way>(kForward + (std::ranges::min_element(costs) - costs.begin())), common, in_reach};
 }
 
 Pairing::Pairing(Pass& pass)
@@ -72,6 +80,8 @@ Pairing::Pairing(Pass& pass)
       prompts_(select(pass, kPrompts, choice_.common)),
       delayed_(select(pass, kDelayed, choice_.common)),
       dead_{{{pass, pass.plan().dead_times[0]}, {pass, pass.plan().dead_times[1]}}} {
+  lists_[0].layer = &prompts().layer();
+  lists_[1].layer = &delayed().layer();
   if (pass.exact().request.output != SearchOutput::kCutFlow) {  // It counts the pairs that fail `where` too.
     const Match& where = pass.plan().pair;
     const Bounds& bounds = pass.bounds();
@@ -80,35 +90,23 @@ Pairing::Pairing(Pass& pass)
         where.sphere && bounds.axes() &&
         closeness_.set_radius(where.sphere->radius / pass.sketch().book(bounds.axes()->front()).step());
   }
-  if (choice_.way != kByLags) return;
+  if (choice_.way == kByLists) return;
   auto enough_beside = [&](const Selection& other) {
     return (has_sphere_ ? kFewCloseTests : kFewCandidates) * other.layer().size() /
            other.sieve().most_rows() / choice_.in_reach;
   };
   prompts_->enough = enough_beside(*delayed_);
   delayed_->enough = enough_beside(*prompts_);
+  if (choice_.way == kByLags) return;
+  double& of_anchors = (choice_.way == kForward ? prompts_ : delayed_)->enough;
+  of_anchors = std::min(of_anchors, kFewAnchors);
 }
 
 Closeness::Columns Pairing::columns_of(Layer& layer) const {
   Closeness::Columns columns{};
   if (has_sphere_) std::ranges::copy(pass_.bounds().positions(layer), columns.begin());
-  if (same_ != Bounds::kNoCodes) columns[3] = layer.codes(same_);
+  if (same_ != Bounds::kNoCodes) columns[3] = layer.plain_codes(same_);
   return columns;
-}
-
-std::span<const uint32_t> Pairing::entries_of(size_t first_word, std::span<const Mask> masks) {
-  std::array<uint16_t, kMostWords + 1> words;
-  size_t count = 0, bits = 0;
-  for (size_t word = 0; word < masks.size(); ++word) {
-    words[count] = word;
-    count += masks[word] != 0;
-    bits += std::popcount(masks[word]);
-  }
-  if (entries_.size() < bits + kBitsAtOnce) entries_.resize(bits + kBitsAtOnce);
-  uint32_t* end = entries_.data();
-  for (const size_t word : std::span(words).first(count))
-    end = append_bits(masks[word], (first_word + word) * kWordEntries, end);
-  return {entries_.data(), end};
 }
 
 bool Pairing::add(uint32_t first, uint32_t end, size_t most, Candidates& out) {
@@ -120,139 +118,143 @@ bool Pairing::add(uint32_t first, uint32_t end, size_t most, Candidates& out) {
       std::ranges::copy(prompts_->masks(first_word, parts_for(end, kWordEntries)), room.begin()).out);
   masks.front() &= bits_from(first % kWordEntries);
   masks.back() &= bits_below((end - 1) % kWordEntries + 1);
-  words_left_ = kMostWordsTried;
+  effort_ = kEffort;
   bool fits = true;
   if (!delayed_) {
-    for (const uint32_t entry : entries_of(first_word, masks)) out.push_back(candidate(entry, entry));
-  } else if (choice_.way == kByLags) {
-    fits = by_lags(first_word, masks, most, out);
+    for (const uint32_t entry : entries_of(first_word, masks, entries_[0]))
+      out.push_back(candidate(entry, entry));
+  } else if (choice_.way != kByLists) {
+    fits = by_neighbours(first_word, masks, most, out);
   } else {
     dead_[0].thin(prompts_->layer(), first_word, masks);
-    fits = choice_.way == kBackward ? backward(first_word, masks, most, out)
-                                    : forward(entries_of(first_word, masks), most, out);
+    fits = by_lists(entries_of(first_word, masks, entries_[0]), most, out);
   }
   if (!fits) out.resize(before);
+  if (!std::is_sorted(out.begin() + before, out.end()))
+    hwy::VQSort(out.data() + before, out.size() - before, hwy::SortAscending());
+  // A long tick may reach into two stretches of shifts.
+  out.erase(std::unique(out.begin() + before, out.end()), out.end());
   return fits;
 }
 
-bool Pairing::by_lags(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out) {
+void Pairing::mark_backward(size_t first_word, std::span<Mask> prompts) {
+  const Ticks& ticks = reach_->ticks;
+  const size_t base = first_word * kWordEntries, end_word = first_word + prompts.size();
+  std::array<Mask, kMostWords + 1> marks{};
+  // Those after the last prompt are too few to be worth a test, or too many.
+  const Nanos after = end_word < ticks.words() ? ticks.start_of(end_word) : kAllTime.end;
+  if (after != kAllTime.end)
+    set_bits(marks, std::max(base, ticks.first_from(shifted(after, -reach_->window), end_word - 1)) - base,
+             prompts.size() * kWordEntries);
+
+  const auto anchors = entries_of(first_word, delayed_->masks(first_word, end_word), entries_[1]);
+  found_.resize(std::max(found_.size(), anchors.size()));
+  kernels_.neighbours(*reach_, anchors, /*forward=*/false, first_word, prompts, found_.data());
+  size_t marked = base;  // All that are in reach of a later anchor are marked, up to here.
+  for (size_t at = 0; at < anchors.size(); ++at) {
+    if (found_[at] == 0) continue;
+    const size_t anchor = anchors[at];
+    if (found_[at] & Kernels::kBeyond) {
+      if (marked + kWordEntries < anchor)
+        marked = std::max(
+            marked, ticks.first_from(shifted(ticks[anchor].low, -reach_->window), anchor / kWordEntries));
+      set_bits(marks, marked - base, anchor - base);
+      marked = anchor;
+    } else {
+      const size_t first = anchor - Kernels::kNeighbours - base;
+      marks[first / kWordEntries] |= Mask{found_[at]} << first % kWordEntries;
+      marks[first / kWordEntries + 1] |= Mask{found_[at]} >> 1 >> (kWordEntries - 1 - first % kWordEntries);
+    }
+  }
+  std::ranges::transform(prompts, marks, prompts.begin(), std::bit_and());
+}
+
+bool Pairing::by_neighbours(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out) {
   Layer& layer = prompts_->layer();
-  const Nanos window = pass_.exact().span().high;
-  const unsigned unit_bits = gap_unit_bits(window);
-  const Kernels::Lags lags{closeness_, columns_of(layer), layer.gaps(unit_bits),
-                           static_cast<uint8_t>(window >> unit_bits),
-                           static_cast<size_t>(4 + 3 * choice_.in_reach)};
-  const Mask* const delayed = delayed_->masks(first_word, first_word + prompts.size() + 1).data();
+  if (!reach_) reach_.emplace(closeness_, columns_of(layer), layer.ticks(), pass_.exact().span().high);
+  const std::span<const Mask> delayed = delayed_->masks(first_word, first_word + prompts.size() + 1);
+  if (choice_.way == kBackward) mark_backward(first_word, prompts);
+  if (choice_.way == kByLags)
+    kernels_.mark_by_lags(*reach_, static_cast<size_t>(4 + 3 * choice_.in_reach), first_word, prompts,
+                          delayed.data());
+  dead_[0].thin(layer, first_word, prompts);
+
+  const std::span<const uint32_t> marked = entries_of(first_word, prompts, entries_[0]);
+  found_.resize(std::max(found_.size(), marked.size()));
+  kernels_.neighbours(*reach_, marked, /*forward=*/true, first_word, delayed, found_.data());
+  size_t crowded = 0;
+  for (size_t at = 0; at < marked.size(); ++at) {
+    const uint32_t prompt = marked[at];
+    if (found_[at] & Kernels::kBeyond) {
+      entries_[0][crowded++] = prompt;
+      continue;
+    }
+    for (uint32_t bits = found_[at]; bits != 0; bits &= bits - 1)
+      out.push_back(candidate(prompt, prompt + 1 + std::countr_zero(bits)));
+  }
+  return out.size() <= most && by_lists(marked.first(crowded), most, out);
+}
+
+void Pairing::complete(List& list) const {
+  list.find_times();
+  const Closeness::Columns all = columns_of(*list.layer);
+  for (size_t column = 0; column < all.size(); ++column) {
+    if (!all[column]) continue;
+    list.codes[column].resize(list.size() + kWordEntries);
+    std::ranges::transform(list.entries, list.codes[column].begin(),
+                           [codes = all[column]](uint32_t entry) { return codes[entry]; });
+    list.columns[column] = list.codes[column].data();
+  }
+}
+
+bool Pairing::list_delayed(Moment times, List& list) {
+  const Ticks& ticks = delayed_->layer().ticks();
   std::array<Mask, kMostWords> room;
-  const std::span marks = std::span(room).first(prompts.size());
-  kernels_.mark_by_lags(lags, first_word * kWordEntries, prompts, delayed, marks.data());
-  dead_[0].thin(layer, first_word, marks);
-
-  const std::span<const uint32_t> marked = entries_of(first_word, marks);
-  std::array<uint32_t, 512> followers;
-  for (const auto some : marked | std::views::chunk(followers.size())) {
-    kernels_.followers(lags, some, followers.data());
-    for (size_t at = 0; at < some.size(); ++at) {
-      const uint32_t prompt = some[at];
-      if (followers[at] & Kernels::kBeyond) [[unlikely]] {
-        if (!forward({&prompt, 1}, most, out)) return false;
-        continue;
-      }
-      const Mask* const words = delayed + (prompt / kWordEntries - first_word);
-      const size_t bit = prompt % kWordEntries;
-      for (Mask found = followers[at] & (words[0] >> bit >> 1 | words[1] << (kWordEntries - 1 - bit));
-           found != 0; found &= found - 1)
-        out.push_back(candidate(prompt, prompt + 1 + std::countr_zero(found)));
-    }
-    if (out.size() > most) return false;
-  }
-  return true;
-}
-
-const Pairing::Sides& Pairing::sides(bool from_prompts) {
-  if (sides_) return *sides_;
-  Layer &anchors = (from_prompts ? prompts_ : delayed_)->layer(),
-        &others = (from_prompts ? delayed_ : prompts_)->layer();
-  return sides_.emplace(from_prompts, columns_of(anchors), columns_of(others), anchors.ticks(),
-                        others.ticks());
-}
-
-void Pairing::add_close(const Sides& sides, uint32_t anchor, size_t first, std::span<const Mask> masks,
-                        Moment times, Candidates& out) {
-  const auto& [is_prompt, anchors, columns, anchor_ticks, ticks] = sides;
-  std::array<Mask, kWordEntries> close;
-  words_left_ -= std::ssize(masks) + 1;
-  for (size_t done = 0; done < masks.size(); done += close.size()) {
-    const size_t count = std::min(close.size(), masks.size() - done);
-    Mask filled = kernels_.find_close(closeness_, anchors, anchor, columns, (first + done) * kWordEntries,
-                                      masks.subspan(done, count), close.data());
-    for (; filled != 0; filled &= filled - 1) {
-      const size_t at = done + std::countr_zero(filled), word = first + at;
-      Mask mask = close[at - done];
-      if (at == 0) mask &= bits_from(ticks.count_before(word, times.low));
-      if (at + 1 == masks.size() && mask != 0) mask &= bits_below(ticks.count_up_to(word, times.high));
-      for (; mask != 0; mask &= mask - 1) {
-        const uint32_t other = word * kWordEntries + std::countr_zero(mask);
-        out.push_back(is_prompt ? candidate(anchor, other) : candidate(other, anchor));
-      }
-    }
-  }
-}
-
-bool Pairing::forward(std::span<const uint32_t> prompts, size_t most, Candidates& out) {
-  if (prompts.empty()) return true;
-  const Sides& both = sides(true);
-  const Ticks &own_ticks = both.anchor_ticks, &ticks = both.ticks;
-  const std::vector<Offsets>& stretches = pass_.exact().stretches;
-  for (const uint32_t prompt : prompts) {
-    const Moment time = own_ticks[prompt];
-    const size_t before = out.size();
-    for (const auto& [low, high] : stretches) {
-      const Moment window{shifted(time.low, low), shifted(time.high, high)};
-      const size_t first = std::min(delayed_->word_at(window.low), delayed_->words());
-      size_t end = first;
-      while (end < delayed_->words() && ticks.start_of(end) <= window.high) ++end;
-      add_close(both, prompt, first, delayed_->masks(first, end), window, out);
-      if (out.size() > most || words_left_ < 0) return false;
-    }
-    if (stretches.size() > 1) {  // A long tick may reach into two.
-      std::sort(out.begin() + before, out.end());
-      out.erase(std::unique(out.begin() + before, out.end()), out.end());
-    }
-  }
-  return true;
-}
-
-bool Pairing::backward(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out) {
-  auto is_filled = [](Mask mask) { return mask != 0; };
-  prompts = {prompts.begin(), std::ranges::find_if(prompts | std::views::reverse, is_filled).base()};
-  if (prompts.empty()) return true;
-  const Sides& both = sides(false);
-  const Ticks &own_ticks = both.anchor_ticks, &ticks = both.ticks;
-  const Offsets window = pass_.exact().span();
-  const size_t end_word = first_word + prompts.size(), before = out.size();
-  const Nanos latest =
-      shifted(ticks[(end_word - 1) * kWordEntries + std::bit_width(prompts.back()) - 1].high, window.high);
-  size_t low = first_word + (std::ranges::find_if(prompts, is_filled) - prompts.begin()),
-         high = low;  // The last window's words.
-  std::array<Mask, kMostWords> room;
-  for (size_t word = delayed_->word_at(shifted(ticks.start_of(low), window.low)), end = word;; word = end) {
-    while (end < std::min(delayed_->words(), word + kMostWords) && own_ticks.start_of(end) <= latest) ++end;
+  std::span<const uint32_t> all;
+  for (size_t word = delayed_->word_at(times.low), end = word; effort_ >= 0; word = end) {
+    while (end < std::min(delayed_->words(), word + kMostWords) && ticks.start_of(end) <= times.high) ++end;
     if (end == word) break;
-    const std::span<Mask> anchors(room.begin(),
-                                  std::ranges::copy(delayed_->masks(word, end), room.begin()).out);
-    dead_[1].thin(delayed_->layer(), word, anchors);
-    for (const uint32_t anchor : entries_of(word, anchors)) {
-      const Moment time = own_ticks[anchor];
-      const Moment times{shifted(time.low, -window.high), shifted(time.high, -window.low)};
-      low = std::max(first_word, ticks.word_at(times.low, low));
-      if (low >= end_word) break;
-      while (high < end_word && ticks.start_of(high) <= times.high) ++high;
-      if (high > low) add_close(both, anchor, low, prompts.subspan(low - first_word, high - low), times, out);
-      if (out.size() > most || words_left_ < 0) return false;
+    const std::span<Mask> masks(room.begin(),
+                                std::ranges::copy(delayed_->masks(word, end), room.begin()).out);
+    dead_[1].thin(delayed_->layer(), word, masks);
+    const size_t before = all.size();
+    all = entries_of(word, masks, entries_[1], before);
+    effort_ -= static_cast<int64_t>(masks.size() + 2 * (all.size() - before));
+  }
+  if (--effort_ < 0) return false;
+  list.entries.assign_range(all);
+  complete(list);
+  return true;
+}
+
+bool Pairing::by_lists(std::span<const uint32_t> entries, size_t most, Candidates& out) {
+  if (entries.empty()) return true;
+  auto& [prompts, delayed] = lists_;
+  prompts.entries.assign_range(entries);
+  complete(prompts);
+  for (const auto& [low, high] : pass_.exact().stretches) {
+    if (!list_delayed({shifted(prompts.times.front().low, low), shifted(prompts.times.back().high, high)},
+                      delayed))
+      return false;
+    const bool forward = prompts.size() <= delayed.size();
+    const List &anchors = forward ? prompts : delayed, &others = forward ? delayed : prompts;
+    Windows windows{std::vector<Nanos>(anchors.size()), std::vector<Nanos>(anchors.size())};
+    for (size_t at = 0; at < anchors.size(); ++at) {
+      windows.start[at] = shifted(anchors.times[at].low, forward ? low : -high);
+      windows.end[at] = shifted(anchors.times[at].high, 1 + (forward ? high : -low));
+    }
+    const Spans spans = spans_of(others, windows);
+    effort_ -= static_cast<int64_t>(anchors.size() + spans.total(anchors.size()) / kWordEntries);
+    const size_t before = out.size();
+    if (effort_ < 0 ||
+        !kernels_.join_lists(closeness_, anchors.columns, others.columns, spans.first, spans.end, most, out))
+      return false;
+    for (uint64_t& pair : std::span(out).subspan(before)) {
+      const uint32_t anchor = anchors.entries[pair >> 32],
+                     other = others.entries[static_cast<uint32_t>(pair)];
+      pair = forward ? candidate(anchor, other) : candidate(other, anchor);
     }
   }
-  hwy::VQSort(out.data() + before, out.size() - before, hwy::SortAscending());
   return true;
 }
 

@@ -4,20 +4,23 @@
 
 namespace corrow::coarse {
 
-// Finds the candidates: entries of both members that may be in time and close. Of three ways, it takes the
-// one that the books' counts show to be the cheapest.
+// Finds the candidates: entries of both members that may be in time and close. It takes the way that the
+// books' counts show to be the cheapest.
 class Pairing {
  public:
   static constexpr size_t kMostWords = Kernels::kMostLagWords;
+  // In all but the first, both members lie in one layer, which has few entries in a window. They differ in
+  // how they mark the prompts whose next entries are then looked at.
   enum Way : uint8_t {
-    kForward,   // From each prompt.
-    kBackward,  // From each delayed event, since those are rarer.
-    kByLags,    // Both members lie in one layer, which has few entries in a window.
+    kByLists,   // The members' codes are copied side by side, and each of one meets 64 of the other at once.
+    kForward,   // Every prompt.
+    kBackward,  // From each delayed event, since those are rare.
+    kByLags,    // A whole word at once, since neither is.
   };
   struct Choice {
-    Way way = kForward;
-    std::optional<Skim> common;  // For kByLags.
-    double in_reach = 0;         // Its entries in a window, on average.
+    Way way = kByLists;
+    std::optional<Skim> common;
+    double in_reach = 0;  // The entries of `common` in a window, on average.
   };
   static Choice choose(Pass& pass);
 
@@ -35,25 +38,20 @@ class Pairing {
   bool add(uint32_t first, uint32_t end, size_t most, Candidates& out);
 
  private:
-  // A test of a layer's entries that passes all that may pass `where`.
-  Closeness::Columns columns_of(Layer& layer) const;
-  bool by_lags(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out);
-  bool backward(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out);
-  bool forward(std::span<const uint32_t> prompts, size_t most, Candidates& out);
-  // The layers of the member from which it looks, and of the other.
-  struct Sides {
-    bool from_prompts;
-    Closeness::Columns anchors;
-    Closeness::Columns others;
-    const Ticks& anchor_ticks;
-    const Ticks& ticks;
+  // Entries, with their codes side by side.
+  struct List : Entries {
+    std::array<std::vector<uint8_t>, 4> codes;
+    Closeness::Columns columns{};
   };
-  // A search looks from one side only.
-  const Sides& sides(bool from_prompts);
-  // Appends the entries of `masks`, from word `first` on, that may lie in `times` and be close to the anchor.
-  void add_close(const Sides& sides, uint32_t anchor, size_t first, std::span<const Mask> masks, Moment times,
-                 Candidates& out);
-  std::span<const uint32_t> entries_of(size_t first_word, std::span<const Mask> masks);
+
+  Closeness::Columns columns_of(Layer& layer) const;
+  bool by_neighbours(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out);
+  // Clears the bits of the prompts that no delayed event follows closely.
+  void mark_backward(size_t first_word, std::span<Mask> prompts);
+  bool by_lists(std::span<const uint32_t> prompts, size_t most, Candidates& out);
+  // False if they are too many.
+  bool list_delayed(Moment times, List& list);
+  void complete(List& list) const;
 
   Pass& pass_;
   const Kernels& kernels_ = Kernels::best();
@@ -64,9 +62,11 @@ class Pairing {
   Closeness closeness_;
   bool has_sphere_ = false;
   size_t same_ = Bounds::kNoCodes;
-  int64_t words_left_ = 0;  // That add() may still look through.
-  std::optional<Sides> sides_;
-  std::vector<uint32_t> entries_;
+  std::optional<Kernels::Reach> reach_;
+  int64_t effort_ = 0;  // What add() has left, in words.
+  std::array<std::vector<uint32_t>, 2> entries_;
+  std::vector<uint32_t> found_;
+  std::array<List, 2> lists_;
 };
 
 }  // namespace corrow::coarse

@@ -9,6 +9,7 @@ namespace {
 using expr::Subject;
 
 constexpr size_t kMostWordsFound = 1 << 16;
+constexpr size_t kWordsAtOnce = 512;
 // Looking around an event costs about as much as listing so many.
 constexpr size_t kEventsPerLookup = 4;
 
@@ -135,23 +136,30 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
   uint32_t next = first;  // No entry before it is still to come.
   for (const auto& [start, stop] : narrowed ? *narrowed : times) {
     const size_t first_word = std::max<size_t>(among.word_at(start), next / kWordEntries);
-    for (size_t word = first_word; word * kWordEntries < end && ticks.start_of(word) < stop; ++word) {
-      const uint32_t base = word * kWordEntries;
-      if (count >= most || ++words > kMostWordsFound) {
-        found.end = std::max(base, next);
+    size_t end_word = among.word_at(stop);
+    while (end_word < among.words() && ticks.start_of(end_word) < stop) ++end_word;
+    end_word = std::min(end_word, parts_for(end, kWordEntries));
+    for (size_t word = first_word; word < end_word;) {
+      if (count >= most || words > kMostWordsFound) {
+        found.end = std::max<uint32_t>(word * kWordEntries, next);
         found.until = ticks[std::min(found.end, end - 1)].low;
         break;
       }
-      Mask mask = among[word] & bits_from(next - std::min(next, base)) & bits_below(end - base);
-      if (mask == 0) continue;
-      if (word == first_word) mask &= bits_from(ticks.count_before(word, start));
-      const bool is_last = word + 1 == among.words() || ticks.start_of(word + 1) >= stop;
-      if (is_last && mask != 0) mask &= bits_below(ticks.count_up_to(word, stop - 1));
-      if (mask == 0) continue;
-      if (entries.size() < count + kWordEntries + kBitsAtOnce)
-        entries.resize(2 * count + kWordEntries + kBitsAtOnce);
-      count = append_bits(mask, base, &entries[count]) - entries.data();
-      next = entries[count - 1] + 1;
+      const std::span<const Mask> masks = among.masks(word, std::min(end_word, word + kWordsAtOnce));
+      words += masks.size();
+      for (const Mask all : masks) {
+        const uint32_t base = word++ * kWordEntries;
+        if (all == 0) continue;
+        Mask mask = all & bits_from(next - std::min(next, base)) & bits_below(end - base);
+        if (word - 1 == first_word) mask &= bits_from(ticks.count_before(word - 1, start));
+        if (word == end_word && mask != 0) mask &= bits_below(ticks.count_up_to(word - 1, stop - 1));
+        if (mask == 0) continue;
+        if (entries.size() < count + kWordEntries + kBitsAtOnce)
+          entries.resize(2 * count + kWordEntries + kBitsAtOnce);
+        count = append_bits(mask, base, &entries[count]) - entries.data();
+        next = entries[count - 1] + 1;
+        if (count >= most) break;
+      }
     }
     if (found.until != kAllTime.end) break;
   }

@@ -118,7 +118,7 @@ void Sieve::lower(const Entries& events, std::span<const uint32_t> among, Verdic
   if (among.empty()) return;
   const uint32_t* entries = events.entries.data();
   for (const Table& table : tables_) {
-    const uint8_t* codes = events.layer->codes(table.column);
+    const CodeColumn& codes = events.layer->codes(table.column);
     for (const uint32_t index : among)
       verdicts[index] = std::min(verdicts[index], table.verdicts[codes[entries[index]]]);
   }
@@ -144,7 +144,7 @@ void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enoug
         table.tried >= kTrialBits && (table.tried - table.kept) * kWorthwhileShare < table.tried;
     if (table.rows == rows_ || (is_idle && &table != &tables_.front())) continue;
     table.tried += left;
-    table.kept += left = kernels.keep(layer.codes(table.column) + first * kWordEntries, table.may_pass, masks,
+    table.kept += left = kernels.keep(layer.codes(table.column), first, table.may_pass, masks,
                                       masks.size() > kWordEntries && left > masks.size());
   }
   if (!tables_.empty() && tables_.front().rows * kWorthwhileShare < rows_) return;
@@ -161,15 +161,20 @@ void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enoug
 }
 
 Skim Sieve::skim_with(const Sieve& other, Sketch& sketch) const {
-  Skim best = sketch.whole();
+  // Only the skim that would be the best is asked for.
+  const Table* lead = nullptr;
+  size_t least = 0, fewest = rows_;
   for (const Table& table : tables_) {
     const Table* its = other.find(table.column);
     if (!its) continue;
-    if (const Skim skim = sketch.skim_from(table.column, std::min(table.least, its->least));
-        skim.rows < best.rows)
-      best = skim;
+    const size_t code = std::min(table.least, its->least);
+    size_t rows = 0;
+    for (const Book& book = sketch.book(table.column);
+         const Book::Entry& entry : book.tree().subspan(book.size() + code))
+      rows += entry.rows;
+    if (rows < fewest) lead = &table, least = code, fewest = rows;
   }
-  return best;
+  return lead ? sketch.skim_from(lead->column, least) : sketch.whole();
 }
 
 Selection::Selection(Sieve& sieve, Layer& layer, uint32_t end_row, Counter& tested)
