@@ -102,10 +102,7 @@ namespace corrow {
 
 HWY_EXPORT(target_encode_kernels);
 
-const EncodeKernels& EncodeKernels::best() {
-  static const EncodeKernels* const kernels = HWY_DYNAMIC_DISPATCH(target_encode_kernels)();
-  return *kernels;
-}
+const EncodeKernels& EncodeKernels::best() { return *HWY_DYNAMIC_DISPATCH(target_encode_kernels)(); }
 
 }  // namespace corrow
 #endif
