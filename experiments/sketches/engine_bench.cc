@@ -70,8 +70,7 @@ int main(int count, char** arguments) {
   std::println("{}: {:.1f} bytes a row, encoded in {:.0f} ns", folder, source.starts.back() / rows, encoding * 1e6 / rows);
 
   Counters counters;
-  SegmentCache cache(source, rows * option("BYTES", 30), counters);
-  cache.pages_before_skim = option("SKIM_AFTER", 1e9);
+  SegmentCache cache(source, rows * option("BYTES", 30), option("SKIM_AFTER", 1e9), counters);
   std::vector<char> flush(96 << 20);
   struct Sum { double tested = 0; double first = 0, ms = 0, loop = 0, worst = 1e9, pairs = 0, reads = 0, bytes = 0, exact = 0, count = 0; };
   std::map<std::string, Sum> sums;

@@ -11,7 +11,7 @@ class SegmentCache {
   // Of the keys in memory().
   enum Kind : uint8_t { kFooter, kPiece, kRowsBefore, kBook, kCodes, kUnpacked, kTicks, kRows, kDemand };
 
-  SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
+  SegmentCache(ByteSource& source, size_t capacity, uint32_t skim_after, Counters& counters);
 
   std::shared_ptr<const Footer> footer(const SegmentInfo& segment);
   // For the reads below: see ByteSource::session().
@@ -30,8 +30,7 @@ class SegmentCache {
 
   MemoryCache& memory() { return memory_; }
 
-  // See Sketch::skim_from(). Set it before any search.
-  uint32_t pages_before_skim = 32;
+  const uint32_t pages_before_skim;  // See Sketch::skim_from().
 
   // For searches to add to.
   Counter& sketch_rows;  // That they tested in whole sketches.

@@ -25,6 +25,7 @@ class HostileEvents {
     draw_integers<int64_t>("big");
     const uint64_t bad = dice_.pick({1, 2, 50});
     for (bool& good : column<bool>("good")) good = !dice_.one_in(bad);
+    draw_addresses();
   }
 
   const Table& all() const { return all_; }
@@ -89,6 +90,7 @@ class HostileEvents {
     usual_gap_ = dice_.pick<Nanos>({4, 900, 70'000, 1'000'000, 1'000'000, 1 << 30, kHour / 20});
     const Nanos clock = std::max<Nanos>(1, dice_.pick<Nanos>({1, 1, 1, 16, usual_gap_ / 4, usual_gap_}));
     const Nanos longest = dice_.pick<Nanos>({0, 300 * usual_gap_, 5 * kHour, 9000 * kHour});
+    const Nanos pause = dice_.one_in(3) ? std::min(kHour, usual_gap_ << dice_.pick({12, 16, 20})) : 0;
     const uint64_t bursts = dice_.pick({0, 1, 3}), runs = dice_.pick({0, 1, 4});
     const uint64_t event_step = dice_.pick({1, 1, 3, 1 << 20});
     uint64_t event = dice_.pick<uint64_t>({0, (1ULL << 53) - count / 2, 1ULL << 63});
@@ -102,6 +104,7 @@ class HostileEvents {
       const double mean = static_cast<double>(usual_gap_) / static_cast<double>(in_burst > 0 ? squeeze : 1);
       in_burst -= in_burst > 0;
       time += static_cast<Nanos>(dice_.exponential() * mean) + (dice_.below(count) < 4 ? longest : 0);
+      time += dice_.one_in(150) ? pause : 0;
       times[row] = time / clock * clock;
       run += row > 0 && times[row] > times[row - 1] && dice_.below(count) < runs;
       column<uint32_t>("run")[row] = run;
@@ -178,6 +181,17 @@ class HostileEvents {
     const uint64_t least =
         dice_.pick<int64_t>({0, 0, -2, Limits::max() / 1024 - 2, Limits::max() - 4, Limits::min()});
     for (T& value : column<T>(name)) value = static_cast<T>(least + dice_.below(spread));
+  }
+
+  // Records mostly follow each other, and some events have none.
+  void draw_addresses() {
+    Address next{.volume = 7};
+    for (Address& address : column<Address>("address")) {
+      if (dice_.one_in(50)) continue;
+      if (dice_.one_in(300)) next.object += 1, next.offset = dice_.bits();
+      next.offset += std::exchange(next.length, 1 + dice_.below(70'000));
+      address = next;
+    }
   }
 
   Dice dice_;

@@ -167,6 +167,45 @@ TEST(Fuzz, AnEstimatorNeverRulesOutWhatARowGives) {
   }
 }
 
+// Each of the nine numbers lies at an end of its range, or inside.
+TEST(Fuzz, AnEstimatorHoldsTheDistanceToALine) {
+  const std::array<std::string, 6> names{"x", "y", "z", "ux", "uy", "uz"};
+  size_t proofs = 0;
+  for (const uint64_t seed : seeds(200)) {
+    Dice dice(seed);
+    Schema schema;
+    for (const std::string& name : names) schema.push_back({name, Type::kFloat64});
+    const double size = dice.pick({1e-200, 1.0, 1e4, 1e4, 1e4, 1e30, 1e200}),
+                 along = dice.pick({1e-200, 1.0, 1.0, 1e3});
+    const Expression test =
+        cut(std::format("line_distance(prompt, x, y, z, ux, uy, uz) < {} mm", size * dice.between(0.2, 1.5)),
+            Context::kVeto);
+    const Estimator estimator(test);
+    const Program program(test, Layout::of(schema, "run 7"));
+    for (int round = 0; round < 500; ++round) {
+      std::map<Input, double> numbers;
+      std::vector<Values> bound;
+      const double moves = dice.pick({0.0, 1e-3, 0.1}), turns = dice.pick({0.0, 1e-3, 0.1, 1.0});
+      auto is_direction = [](const Input& input) { return input.name.starts_with('u'); };
+      for (const Input& input : program.inputs())
+        bound.push_back(
+            {&(numbers[input] =
+                   dice.one_in(10) ? 0 : dice.between(-1, 1) * (is_direction(input) ? along : size))});
+      std::vector<uint32_t> passed;
+      program.select(bound, 1, passed);
+      const Estimate found = estimator([&](size_t index) -> Estimate {
+        const Input& input = estimator.inputs()[index];
+        const double width = is_direction(input) ? turns * along : moves * size,
+                     share = dice.pick({0.0, 1.0, 0.3});
+        return {{numbers.at(input) - share * width, numbers.at(input) + (1 - share) * width}, false};
+      });
+      ASSERT_TRUE(found.can_be(!passed.empty())) << "seed " << seed << ", round " << round;
+      proofs += !found.can_be(passed.empty());
+    }
+  }
+  EXPECT_GT(proofs, 10000);
+}
+
 // The representation of each step is picked from bounds; a wrong bound would wrap.
 TEST(Fuzz, IntegerArithmeticMatches128Bits) {
   Draws dice;

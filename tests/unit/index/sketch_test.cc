@@ -33,7 +33,7 @@ struct Stored {
 };
 
 std::vector<size_t> coded_columns(const Footer& footer) {
-  return {std::from_range, std::views::iota(size_t{0}, footer.sketch.size()) |
+  return {std::from_range, std::views::iota(size_t{0}, footer.rho_column() + 1) |
                                std::views::filter([&](size_t column) { return footer.has_codes(column); })};
 }
 
@@ -66,8 +66,10 @@ TEST(Sketch, EachBookIsTrueOfItsRows) {
           ASSERT_TRUE((bits & ~entry.bits) == 0 && (~bits & entry.ones) == 0);
         }
         const size_t other = dice.below(stored.info.rows);
-        if (const int apart = codes[row] - codes[other]; book.step() > 0 && apart > 0 && codes[other] > 0) {
-          ASSERT_GT(value - stored.value(column, other), (apart - 1 - 1e-9) * book.step());
+        if (const int apart = codes[row] - codes[other]; book.step() > 0 && apart >= 0 && codes[other] > 0) {
+          ASSERT_TRUE(apart == 0 || value - stored.value(column, other) > (apart - 1 - 1e-9) * book.step());
+          ASSERT_TRUE(codes[other] == 1 || codes[row] == book.last_code() ||
+                      value - stored.value(column, other) < (apart + 1 + 1e-9) * book.step());
         }
       }
       for (size_t code = 0; code < book.size(); ++code) ASSERT_EQ(book[code].rows, rows[code]);
@@ -77,7 +79,7 @@ TEST(Sketch, EachBookIsTrueOfItsRows) {
 
 // A skim is made from a wider one if that is in memory, so they are asked for in any order.
 TEST(Sketch, ASkimHasExactlyTheRowsFromItsCodeOn) {
-  size_t skims = 0;
+  size_t skims = 0, exact_times = 0;
   for (const uint64_t seed : seeds(12)) {
     Dice dice(seed);
     Stored stored(seed, seed % 6 == 0 ? 140'000 : 5000, dice.pick({0, 100'000, 64 << 20, 64 << 20}));
@@ -101,12 +103,17 @@ TEST(Sketch, ASkimHasExactlyTheRowsFromItsCodeOn) {
         ASSERT_EQ(layer.row(entry), row);
         ASSERT_EQ(layer.codes(other)[entry], all.codes(other)[row]);
         ASSERT_TRUE(layer.ticks()[entry].low <= time && time <= layer.ticks()[entry].high);
+        if (std::optional<Buffer> exact = layer.exact_times({&entry, 1})) {
+          ASSERT_EQ(exact->as<Nanos>()[0], time);
+          ++exact_times;
+        }
         ++entry;
       }
       ASSERT_EQ(entry, layer.size());
     }
   }
   EXPECT_GT(skims, 50);
+  EXPECT_GT(exact_times, 10'000);
 }
 
 TEST(Sketch, EveryInstructionSetWritesTheSameBytes) {

@@ -16,10 +16,17 @@ class DrawnSearch {
     Json search = Json::object();
     if (form_.one_in(5)) add_calibration(search);
     for (size_t left = form_.pick({0, 0, 1, 2, 3}); left > 0; --left) add_class(search);
-    const std::string shared = form_.one_in(2) ? threshold() + " and " : "";
-    search["prompt"] = shared + cut(1);
+    const char* column = skimmed_column();
+    const bool share_a_column = form_.one_in(2);
+    auto member = [&] {
+      std::string drawn = form_.one_in(4) ? threshold() : cut(form_.pick({0, 1}));
+      if (share_a_column) drawn += " and " + threshold(1, column);
+      if (classes_ > 0 && form_.one_in(2)) drawn += " and " + some_class();
+      return drawn;
+    };
+    search["prompt"] = prompt_ = member();
     if (has_pairs_) {
-      search["delayed"] = shared + (form_.one_in(4) ? threshold() : cut(1));
+      search["delayed"] = member();
       const Nanos start = form_.one_in(3) ? gap(form_.pick({1, 1, 200})) : 0;
       search["window"] = {start, start + gap(form_.pick({1, 1, 3, 12}))};
       if (form_.one_in(6)) search["shifts"] = shifts();
@@ -81,6 +88,9 @@ class DrawnSearch {
   std::string limit(std::string_view name, size_t among = 1, bool greatest = true) {
     const long double value = extreme(name, among, greatest);
     const char* unit = name.size() == 1 ? " mm" : name == "time" ? " ns" : "";
+    if (name != "time" && form_.one_in(4))
+      return std::format("({:.1f}{})",
+                         std::clamp(static_cast<double>(std::isnan(value) ? 0 : value), -1e30, 1e30), unit);
     return is_float(events_.all().find(name)->field.type) ? written(static_cast<double>(value), unit)
                                                           : std::format("({:.0f}{})", value, unit);
   }
@@ -109,15 +119,21 @@ class DrawnSearch {
     return std::format("({}{} & {})", of, form_.pick({"flags", "flags", "mask", "module", "big"}),
                        form_.pick({"1", "1", "2", "3", "20", "0x80000000", "0x8000000000000001"}));
   }
+  const char* skimmed_column() { return form_.pick({"energy", "energy", "energy", "psd", "big", "z"}); }
   // The sort of cut that a skim serves.
-  std::string threshold(size_t rarity = 1) {
-    const char* name = form_.pick({"energy", "energy", "energy", "psd", "big", "z"});
+  std::string threshold(size_t rarity = 1, const char* name = nullptr) {
+    if (!name) name = skimmed_column();
     return std::format("{} {} {}", name, form_.pick({">", ">="}),
                        limit(name, rarity * form_.pick({1, 3, 8, 30})));
   }
   std::string rare(size_t rarity) {
     return form_.pick({threshold(4 * rarity), bits() + " != 0 and " + threshold(rarity),
                        threshold(2 * rarity) + " and " + cut(1)});
+  }
+
+  std::string some_class() {
+    const bool negated = form_.one_in(2);
+    return std::format("{}c{}", negated ? "not " : "", form_.below(classes_));
   }
 
   // It mostly passes.
@@ -160,9 +176,7 @@ class DrawnSearch {
       case 10:
       case 11:
       case 12:
-        if (classes_ > 0)
-          return std::format("{}c{}", form_.pick({"", "not ", "not "}), form_.below(classes_));
-        return "true";
+        return classes_ > 0 ? some_class() : "true";
       default:
         return std::format("{} {} {}", name, less, limit(name, 4));
     }
@@ -218,19 +232,23 @@ class DrawnSearch {
   void add_class(Json& search) {
     Json drawn = {{"events", form_.one_in(2) ? "true" : cut(0)}};
     if (!form_.one_in(4)) {
-      drawn["with"] = rare(1);
-      const Nanos start = -gap(form_.pick({2, 15}));
+      drawn["with"] = form_.one_in(3) ? threshold() : rare(1);
+      const Nanos start = -gap(form_.pick({2, 15, 100}));
       drawn["window"] = {start, form_.pick<Nanos>({0, -1 + (start == 0), start / 2, gap(3)})};
       if (form_.one_in(3)) drawn["where"] = relation("", "other", "distance", "dt");
-      if (form_.one_in(4)) drawn["at_least"] = 2;
+      if (form_.one_in(3)) drawn["at_least"] = 2;
     }
     search["classes"][std::format("c{}", classes_++)] = drawn;
   }
 
   Json look(size_t rarity) {
     const size_t rows = form_.pick({1, 4, 4, 30, 700});
-    Json drawn = {
-        {"events", rows < 10 && rarity == 1 && form_.one_in(2) ? cut(0) : rare(rarity * (1 + rows / 30))}};
+    // Some look at many events, of which few match.
+    const bool sifts = rows > 500 && rarity == 1 && form_.one_in(2);
+    const bool is_common = rows < 10 && rarity < 3 && form_.one_in(2);
+    Json drawn = {{"events", sifts       ? "true"
+                             : is_common ? form_.pick({cut(0), prompt_})
+                                         : rare(rarity * (1 + rows / 30))}};
     const Nanos before = gap(rows), start = -before;
     const Nanos end = form_.pick<Nanos>({0, 0, start / 2, -(before > 0), gap(2)});
     auto member = [&] { return has_pairs_ ? form_.pick({"prompt", "delayed"}) : "prompt"; };
@@ -245,7 +263,9 @@ class DrawnSearch {
     } else {
       drawn["window"] = {from(member(), start), from(member(), end)};
     }
-    if (form_.one_in(2))
+    if (sifts)
+      drawn["where"] = std::format("dt({}) > {} ns", other, before - gap(1));
+    else if (form_.one_in(2))
       drawn["where"] = relation("", other, std::format("distance({})", other), std::format("dt({})", other));
     return drawn;
   }
@@ -267,6 +287,7 @@ class DrawnSearch {
   Dice form_;
   Dice numbers_;
   const bool has_pairs_;
+  std::string prompt_;
   bool has_calibration_ = false;
   size_t classes_ = 0;
 };
