@@ -1,12 +1,12 @@
 #include "index/coder.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
 #include <bit>
 #include <numeric>
 #include <ranges>
+#include <unordered_map>
 
 #include "index/encode_kernels.h"
 
@@ -180,7 +180,7 @@ auto by_rank(const std::vector<double>& edges) {
 
 template <class T>
 bool holds_flags(std::span<const T> values, std::span<const uint32_t> sample) {
-  absl::flat_hash_map<uint64_t, uint32_t> counts;
+  std::unordered_map<uint64_t, uint32_t> counts;
   for (const uint32_t row : sample) ++counts[+values[row]];
   const auto [usual, rows] =
       *std::ranges::max_element(counts, {}, [](auto& each) { return std::pair(each.second, each.first); });
@@ -193,7 +193,7 @@ bool holds_flags(std::span<const T> values, std::span<const uint32_t> sample) {
 // The commonest value first, so that rare flags have high codes. The rarest share the last.
 template <class T>
 auto by_frequency(std::span<const T> values, size_t codes) {
-  absl::flat_hash_map<T, uint32_t> counts;
+  std::unordered_map<T, uint32_t> counts;
   for (const auto equal : values | std::views::chunk_by(std::equal_to()))
     counts[equal.front()] += equal.size();
   std::vector<std::pair<uint32_t, T>> order;
