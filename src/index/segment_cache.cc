@@ -6,7 +6,7 @@ namespace corrow {
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, uint32_t skim_after, Counters& counters)
     : pages_before_skim(skim_after),
- sketch_rows(counters["sketch_rows_searched"]),
+      sketch_rows(counters["sketch_rows_searched"]),
       skim_rows(counters["skim_rows_searched"]),
       exact_rows(counters["exact_rows_searched"]),
       skims_built(counters["skims_built"]),

@@ -13,7 +13,7 @@ namespace {
 
 struct Stored {
   Stored(uint64_t seed, size_t rows, size_t cache_bytes = 64 << 20)
-      : events(seed, rows), info(store.add(events.all())), cache(store, cache_bytes, counters) {}
+      : events(seed, rows), info(store.add(events.all())), cache(store, cache_bytes, 0, counters) {}
 
   Sketch sketch() { return {cache, cache.footer(info), nullptr}; }
 
@@ -48,7 +48,7 @@ TEST(Sketch, EachBookIsTrueOfItsRows) {
     for (const size_t column : coded_columns(sketch.footer())) {
       SCOPED_TRACE(std::format("seed {}, column {}", seed, column));
       const Book& book = sketch.book(column);
-      const uint8_t* codes = sketch.layer(sketch.whole()).codes(column);
+      const CodeColumn& codes = sketch.layer(sketch.whole()).codes(column);
       std::map<long double, uint8_t> code_of;
       std::vector<uint32_t> rows(book.size());
       for (size_t row = 0; row < stored.info.rows; ++row) {

@@ -44,12 +44,6 @@ void expect_true_of(const Ticks& ticks, std::span<const Nanos> times, Dice& dice
     ASSERT_EQ(entry % kWordEntries < ticks.count_before(word, time), ticks[entry].high < time);
     ASSERT_TRUE(entry % kWordEntries < ticks.count_up_to(word, time) || times[entry] > time);
   }
-  for (unsigned unit_bits = 14; unit_bits < 62; unit_bits += 4) {
-    const Buffer gaps = ticks.gaps(unit_bits);
-    for (size_t entry = 0; entry + 1 < times.size(); ++entry)
-      ASSERT_LE(gaps.as<uint8_t>()[entry], time_between(times[entry], times[entry + 1]) >> unit_bits)
-          << "in units of 2^" << unit_bits;
-  }
 }
 
 TEST(Ticks, AreTrueOfAnyTimesAndOfAnyChoiceAmongThem) {

@@ -146,7 +146,8 @@ class CoarsePass : public testing::Test {
     for (const char* name :
          {"sketch_rows_searched", "skim_rows_searched", "exact_rows_searched", "skims_built", "live_times"})
       EXPECT_GT(totals[name], 0) << name;
-    for (const auto way : {coarse::Pairing::kForward, coarse::Pairing::kBackward, coarse::Pairing::kByLags})
+    for (const auto way : {coarse::Pairing::kByLists, coarse::Pairing::kForward, coarse::Pairing::kBackward,
+                           coarse::Pairing::kByLags})
       EXPECT_GT(ways[way], 0) << int{way};
   }
 
