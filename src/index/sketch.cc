@@ -181,9 +181,9 @@ bool Sketch::serves(Skim skim, bool is_wanted) {
   const Layer& own = layer(skim);
   if (memory.has(own.key(SegmentCache::kTicks))) return known->second = true;
   if (!is_wanted || memory.room() < size_t{skim.rows} * kSkimEntryBytes) return false;
-  std::atomic<uint32_t>& pages = *memory.get(own.key(SegmentCache::kDemand), [] { return Demand(); })->pages;
-  if (pages++ < cache_.pages_before_skim) return false;
-  pages = 0;
+  const auto demand = memory.get(own.key(SegmentCache::kDemand), [] { return Demand(); });
+  if ((*demand->pages)++ < cache_.pages_before_skim) return false;
+  *demand->pages = 0;
   return known->second = true;
 }
 
