@@ -170,7 +170,7 @@ std::vector<Interval> run_spans(const Timeline& timeline) {
   for (const Timeline::Segment& segment : timeline.segments) {
     Interval& span = spans[segment.run];
     span = {std::min(span.start, segment.stored.first_time),
-            std::max(span.end, shifted(segment.stored.last_time, 1))};
+            std::max(span.end, std::min(shifted(segment.stored.last_time, 1), timeline.watermark))};
   }
   return spans;
 }

@@ -113,6 +113,17 @@ TEST(Splitting, AWindowMayExceedAChunk) {
   EXPECT_EQ(rows.find("all_id")->values<uint64_t>()[1], kCount - 1);
 }
 
+TEST(Splitting, RowsBeyondTheWatermarkBringNoRunIntoReach) {
+  std::vector<Table> runs = runs_of({{0, 1, 0}, {100, 2, 1}, {200, 2, 2}});
+  runs[1].columns.insert(runs[1].columns.begin() + 3, {{"extra", Type::kUInt8}, Bytes(2, 1)});
+  for (const size_t segment_rows : {1, 2}) {
+    TestSnapshot snapshot(runs, [&] { return segment_rows; }, 101);
+    const Table rows = snapshot.search(Json::parse(R"({"search": {"times": [[0, 1], [150, 250]]}})")).rows;
+    EXPECT_EQ(rows.rows, 1);
+    EXPECT_FALSE(rows.find("prompt_extra")) << segment_rows;
+  }
+}
+
 TEST(Splitting, PicksFindTheirEventsInAnyOrderOfNumbers) {
   std::vector<TestEvent> events(20'000);
   for (uint32_t i = 0; i < events.size(); ++i)
