@@ -52,7 +52,7 @@ def with_a_full_run(folder, bug):
 
 
 def in_a_test(folder, bug):
-    """A test in C++ that stops a disk or a node at each step."""
+    """A test in C++, such as one that stops a disk or a node at each step."""
     command = [bug.program, f"--gtest_filter={bug.options['tests']}", "--gtest_fail_fast"]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     return [line for line in output.splitlines() if line.startswith("[  FAILED  ]") and " ms)" in line]
@@ -324,6 +324,29 @@ BUGS |= {
         "src/repair/recode_job.cc",
         "commit_object(transaction, object) == Commit::kSealed",
         "false",
+    ),
+}
+
+
+def in_the_coarse_pass(file, before, code):
+    return by_test("coarse_pass_test", "*", f"src/search/coarse/{file}", before, code, EXACT)
+
+
+BUGS |= {
+    "takes_a_pair_at_the_windows_end_for_sure": in_the_coarse_pass(
+        "join.cc", "& (gap.high <= window.high)", "& (gap.low <= window.high)"
+    ),
+    "sees_nothing_in_the_segment_before": in_the_coarse_pass(
+        "looks.cc", "known_.low <= windows_.start[at] &&", ""
+    ),
+    "rounds_a_sphere_inward": in_the_coarse_pass(
+        "kernels.cc", "std::max((index << shift) - 1, 0)", "(index << shift)"
+    ),
+    "takes_a_maybe_for_a_dead_time": in_the_coarse_pass(
+        "dead_time.cc", " && among.sieve().surely_passes(among.layer(), entry)", ""
+    ),
+    "sketches_past_the_watermark": in_the_coarse_pass(
+        "sieve.cc", "layer.entry_from(end_row)", "layer.size()"
     ),
 }
 BUGS |= by_schedule("counts_a_retried_page_twice", ["kill", "isolate"])

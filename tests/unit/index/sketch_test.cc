@@ -12,8 +12,8 @@ namespace corrow {
 namespace {
 
 struct Stored {
-  Stored(uint64_t seed, size_t rows, size_t cache_bytes = 64 << 20)
-      : events(seed, rows), info(store.add(events.all())), cache(store, cache_bytes, 0, counters) {}
+  Stored(uint64_t seed, size_t rows, size_t cache_bytes = 64 << 20, uint32_t skim_after = 0)
+      : events(seed, rows), info(store.add(events.all())), cache(store, cache_bytes, skim_after, counters) {}
 
   Sketch sketch() { return {cache, cache.footer(info), nullptr}; }
 
@@ -82,7 +82,7 @@ TEST(Sketch, ASkimHasExactlyTheRowsFromItsCodeOn) {
   size_t skims = 0, exact_times = 0;
   for (const uint64_t seed : seeds(12)) {
     Dice dice(seed);
-    Stored stored(seed, seed % 6 == 0 ? 140'000 : 5000, dice.pick({0, 100'000, 64 << 20, 64 << 20}));
+    Stored stored(seed, seed % 6 == 0 ? 140'000 : 5000, dice.pick({100'000, 2 << 20, 64 << 20, 64 << 20}));
     for (int turn = 0; turn < 20; ++turn) {
       SCOPED_TRACE(std::format("seed {}, turn {}", seed, turn));
       Sketch sketch = stored.sketch();
@@ -101,7 +101,7 @@ TEST(Sketch, ASkimHasExactlyTheRowsFromItsCodeOn) {
         if (all.codes(by)[row] < skim.least) continue;
         const Nanos time = stored.events.times()[row];
         ASSERT_EQ(layer.row(entry), row);
-        ASSERT_EQ(layer.codes(other)[entry], all.codes(other)[row]);
+        ASSERT_EQ(layer.codes(other)[entry], all.plain_codes(other)[row]);
         ASSERT_TRUE(layer.ticks()[entry].low <= time && time <= layer.ticks()[entry].high);
         if (std::optional<Buffer> exact = layer.exact_times({&entry, 1})) {
           ASSERT_EQ(exact->as<Nanos>()[0], time);
@@ -114,6 +114,19 @@ TEST(Sketch, ASkimHasExactlyTheRowsFromItsCodeOn) {
   }
   EXPECT_GT(skims, 50);
   EXPECT_GT(exact_times, 10'000);
+}
+
+TEST(Sketch, ASkimIsMadeOnlyOnceItIsOftenWantedAndHasRoom) {
+  for (const size_t cache_bytes : {64 << 20, 30'000}) {
+    Stored stored(3, 20'000, cache_bytes, 3);
+    for (int page = 0; page < 6; ++page) {
+      Sketch sketch = stored.sketch();
+      const Skim skim =
+          sketch.skim_from(kFirstSelectionColumn, sketch.book(kFirstSelectionColumn).last_code());
+      EXPECT_EQ(skim.least > 0, page >= 3 && cache_bytes > 30'000) << page;
+      sketch.layer(skim).ticks();
+    }
+  }
 }
 
 TEST(Sketch, EveryInstructionSetWritesTheSameBytes) {

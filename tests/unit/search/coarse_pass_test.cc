@@ -41,7 +41,8 @@ class Trial {
                                      : 1 + dice_.below(conditions.largest_segment);
             },
             watermark_, conditions.cache_bytes,
-            [&] { return kLevel5 - (conditions.has_old_segments && dice_.one_in(3)); }) {}
+            [&] { return kLevel5 - (conditions.has_old_segments && dice_.one_in(2)); },
+            dice_.pick({0, 0, 3, 1 << 30})) {}
 
   // Returns its number of pairs, or nullopt if it is refused. Safe to call from many threads.
   std::optional<int64_t> check(uint64_t number, const std::function<void()>& give_way = {}) {
@@ -73,7 +74,7 @@ class Trial {
     return counted["count"];
   }
 
-  // How the first segment with a sketch finds the candidates of that search.
+  // How the first segment finds the candidates of that search.
   std::optional<coarse::Pairing::Way> way_of(uint64_t number) {
     const uint64_t form = seed_ << 16 | number;
     const Plan plan(Json{{"search", DrawnSearch(events_, form, ~form).search()}}, sketched.timeline());
@@ -184,7 +185,7 @@ TEST_F(CoarsePass, AgreesInLargeSegments) {
   }
 }
 
-TEST_F(CoarsePass, AgreesBesideSegmentsWithoutASketch) {
+TEST_F(CoarsePass, AgreesInOldSegmentsBesideNewOnes) {
   for (const uint64_t seed : seeds(6)) {
     Trial trial(3'000'000 + seed, {.largest_segment = 700, .has_old_segments = true});
     run(trial);

@@ -26,7 +26,7 @@ class DrawnSearch {
     };
     search["prompt"] = prompt_ = member();
     if (has_pairs_) {
-      search["delayed"] = member();
+      search["delayed"] = member() + (form_.one_in(4) ? " and " + threshold(4) : "");
       const Nanos start = form_.one_in(3) ? gap(form_.pick({1, 1, 200})) : 0;
       search["window"] = {start, start + gap(form_.pick({1, 1, 3, 12}))};
       if (form_.one_in(6)) search["shifts"] = shifts();

@@ -214,6 +214,27 @@ TEST(Sketches, NothingKeptDependsOnANeighbourOrTheWatermark) {
   expect_as_without(snapshot, search);
 }
 
+// Where a member's events crowd, those in the dead time after another are passed over in bulk.
+TEST(Sketches, DeadTimesSpareWhatNoVetoDrops) {
+  TestSnapshot snapshot(runs_of(quiet_events(12)), [] { return 25'000; });
+  for (const char* prompt : {"energy > 0.3", "energy > 3"}) {
+    for (const char* delayed : {"energy > 0.3", "energy > 3"}) {
+      for (const char* end : {"2 ms", "40 ms"}) {
+        const Json pairs = {{"prompt", prompt}, {"delayed", delayed}, {"window", {"0 ns", end}}};
+        Json search = pairs;
+        // The prompt itself lies in this window, and vetoes nothing.
+        search["vetoes"] = {{{"events", prompt}, {"around", "delayed"}, {"window", {"-3 ms", "0 ns"}}}};
+        EXPECT_GT(expect_as_without(snapshot, search), 10);
+        search = pairs;
+        search["prompt"] = std::format("{} and not crowded", prompt);
+        search["classes"]["crowded"] = {
+            {"with", "energy > 0.7"}, {"window", {"-10 ms", "0 ns"}}, {"at_least", 2}};
+        EXPECT_GT(expect_as_without(snapshot, search), 10);
+      }
+    }
+  }
+}
+
 TEST(Sketches, ABurstCostsOnlyItsOwnRows) {
   std::vector<TestEvent> events = random_events({200'000, 1e6, 20000}, 5);
   for (size_t row = 0; row < events.size(); ++row) {
