@@ -17,10 +17,10 @@ MUON = "(flags & 1) != 0"
 
 
 @pytest.fixture(scope="module")
-def check(cluster):
+def check(skimming_cluster):
     """Checks a search, and returns whether a skim serves its prompts."""
     sample = random_events.sparse(np.random.default_rng(0), 100_000)
-    snapshot = cluster.connect("sketches").load(sample.table)
+    snapshot = skimming_cluster.connect("sketches").load(sample.table)
 
     def check(spec):
         assert len(check_search(snapshot, sample.table, spec)) > 0, spec
@@ -59,7 +59,7 @@ def test_a_search_like_the_last_reads_no_sketch_again_and_few_exact_values(make_
             "near": {"muon": {"events": MUON, "window": ["prompt - 4.5 s", "delayed"]}},
         }
 
-    with make_cluster(nodes=7).connect() as db:
+    with make_cluster(nodes=7, skim_after=0).connect() as db:
         snapshot = db.load(table)
         assert {role["skim"] for role in snapshot.explain(**spec())["roles"]} == {"skim"}
 

@@ -96,9 +96,9 @@ def test_dense_events(make_cluster, segment_rows):
 
 
 @pytest.fixture(scope="module")
-def sparse(cluster):
+def sparse(skimming_cluster):
     sample = random_events.sparse(np.random.default_rng(0), 40_000)
-    return sample, cluster.connect("sweeps").load(sample.table)
+    return sample, skimming_cluster.connect("sweeps").load(sample.table)
 
 
 def test_sparse_events_with_skims(sparse):
@@ -142,9 +142,9 @@ def test_scales_and_classes_may_vary(sparse):
     assert check_sweep(snapshot, sample.table, searches)
 
 
-def test_a_sweep_makes_no_more_skims_than_one_search(cluster, sparse):
+def test_a_sweep_makes_no_more_skims_than_one_search(skimming_cluster, sparse):
     sample, _ = sparse
-    db = cluster.connect("skims")
+    db = skimming_cluster.connect("skims")
     snapshot = db.load(sample.table)
 
     def skims_for(column, radii):

@@ -221,7 +221,7 @@ def test_a_new_calibration_is_served_by_the_plain_searchs_skim(make_cluster):
         cuts = {"prompt": "0.7 <= e <= 12", "delayed": "1.9 <= e <= 2.5"}
         return pairs | CALIBRATED | cuts | {"tables": {"scale": scale, "shape": shape}}
 
-    with make_cluster().connect() as db:
+    with make_cluster(skim_after=0).connect() as db:
         snapshot = db.load(table)
         assert snapshot.explain(**calibrated())["rows"] < len(table) / 2, "it tests skims"
 
