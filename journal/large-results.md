@@ -36,3 +36,22 @@ A stream that is left takes its count of entries with it, so the client gets tha
 
 A search that needed a second call was marked as long, even if only its rows had not fitted the window. Now a call is long if the search has already
 had 60 ms of that node's processor, or has run out of time there. Hedging no longer depends on it.
+
+## When parts begin
+
+On twelve real machines 0.4.0 gave 0.4 to 1.3 million pairs a second. Parts began only above 100 MB/s, or 0.54 million pairs, which was meant to keep a
+slow link to one stream. But a gateway of one busy core is that slow too. Now the client takes one stream for each 10 MB/s, and begins after 8 MB if
+64 MB seem to be still to come. That this was the real run's cause is not proven.
+
+Ten million pairs of 184 bytes, from twelve nodes pinned to a core each, at a load of 150 to 180. Three runs each:
+
+| | Million pairs a second | CPU ns a pair: busiest node | Client |
+|---|---|---|---|
+| One gateway | 1.1 to 1.2 | 690 to 760 | 380 to 440 |
+| Parts, by the old rule | 2.0 to 2.6 | 190 to 220 | 330 to 420 |
+| By the new rule | 2.1 to 2.5 | 210 to 220 | 340 to 450 |
+| That, with LZ4 | 2.9 to 3.5 | 170 to 190 | 210 |
+| That, uncompressed | 3.2 to 4.0 | 130 | 200 to 290 |
+
+The rule gains nothing here, where one gateway passes the old mark. A link of 660 MB/s carries 3.6 million pairs uncompressed, so these are 58 to 69% of it,
+against a target of 70%. Zstandard is 53% of a gateway's time and 61% of the client's. It stays, since it is the only choice that is also good on a slower link.

@@ -22,7 +22,7 @@ with sketches. The three ran side by side on a shared machine, and the second fi
 | One comes back, with a disk of 25 ms | 0.38, 0.29 | 0.50, 0.34 | 0.54, 0.51 |
 | All start cold; timed from when they are ready | 3.06, 1.77 | 0.53, 0.28 | 0.45, 0.38 |
 
-The restart shows no gain. The first guess is that gateways still avoided that node as silent or slow, which was not checked. With three faults some
+The restart shows no gain. Probably the old rules took a node that read such small sketches for slow, and went round it too; that was not checked. With three faults some
 segments have only the slow holder left.
 
 ## What went

@@ -47,5 +47,14 @@ from being taken for lost.
 | 0.4.0, heavy searches | 1.7 | 0 | | 194 |
 | Oldest first, own queue; light searches | 67 | 40 | 5.3 s | 302 |
 | And the busiest node's queue; light searches, two runs | 76, 57 | 54, 53 | 1.2 s | 137 |
+| The same with sketches, for a minute, at a load of 200 | 163 | 209 | 0.5 s | 554 |
 
 With 64 users who each put four heavy searches at once, through the Python client, 5.4 finished a second against 3.5 with eight at once.
+
+In the last row eight at once did not fill the cores, so 163 is less than the best rate. A search that finished cost 20 CPU ms against 14, with seven refusals
+beside it, which suggests 70% of the best rate. Five seconds after the flood the p99 was 43 ms, as before it.
+
+## What remains
+
+- A refusal costs about 1 ms, most of it gRPC's, at the priority of all other calls. At 1,400 a second the live run's median append went from 52 to 166 ms.
+- The Python client tries again until its timeout. So its users see a wait and not a refusal, and they keep the cluster full for that long after a flood.

@@ -41,12 +41,13 @@ def main():
     parser.add_argument("--nodes", type=int, default=24)
     parser.add_argument("--searches", type=int, default=500)
     parser.add_argument("--kinds", nargs="+", default=KINDS)
+    parser.add_argument("--segments", type=int, default=42, help="for each node")
     options = parser.parse_args()
     fresh = not options.folder.exists()
     with LocalCluster.up(options.folder, options.nodes, {"cores": 1, "segment_rows": 1050}) as cluster:
         if fresh:
-            load = f"corrow-sim --runs {options.nodes} --run-seconds 42 --config {cluster.config}"
-            subprocess.run(load.split(), check=True)
+            load = f"corrow-sim --runs {options.nodes} --run-seconds {options.segments}"
+            subprocess.run([*load.split(), "--config", cluster.config], check=True)
         snapshot = cluster.connect().through(options.nodes - 1).snapshot()
         time.sleep(3)
         before = used(cluster)

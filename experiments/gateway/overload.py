@@ -39,7 +39,7 @@ def single_try(config, snapshot, draw):
     nodes = [Node(address, config) for address in config.nodes]
 
     def ask():
-        request = {"op": "search", "snapshot": snapshot, "output": "count", "skims": False, "search": draw()}
+        request = {"op": "search", "snapshot": snapshot, "output": "count", "search": draw()}
         list(Call(random.choice(nodes)).download(encode(request)))
 
     return ask
@@ -47,7 +47,7 @@ def single_try(config, snapshot, draw):
 
 def with_retries(path, snapshot, draw):
     pinned = corrow.connect(path).snapshot(snapshot)
-    return lambda: pinned.count(**draw(), skims=False)
+    return lambda: pinned.count(**draw())
 
 
 def spread(seconds):
