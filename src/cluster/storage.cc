@@ -17,6 +17,8 @@ namespace corrow {
 namespace {
 
 constexpr Duration kTick = 250ms;
+// Or a tenth of a smaller disk.
+constexpr uint64_t kSpareBytes = uint64_t{8} << 30;
 
 StorageOptions checked(StorageOptions options) {
   const uint64_t data = options.raw_data_fragments;
@@ -113,6 +115,12 @@ ObjectReader& Storage::reader() { return state_->reader; }
 std::map<uint64_t, size_t> Storage::ranks() const { return state_->map.ranks(); }
 
 void Storage::add_operations(Api& api) { cluster::add_node_operations(state_->context, api); }
+bool Storage::has_spare_room() const {
+  return std::ranges::any_of(state_->store.report(), [](const Disks::Report& disk) {
+    return disk.for_index && disk.space.available > std::min(kSpareBytes, disk.space.capacity / 10);
+  });
+}
+
 Json Storage::disks() const { return cluster::disk_status(state_->store); }
 Json Storage::status(const std::set<NodeId>& silent) const {
   return cluster::storage_status(state_->context, state_->directory, silent);

@@ -42,6 +42,8 @@ class Storage {
   Json status(const std::set<NodeId>& silent = {}) const;
   // This node's own, as they are now: a node's "disks" in that status.
   Json disks() const;
+  // Whether this node could take more of the index, and leave the live run and repair their room.
+  bool has_spare_room() const;
 
  private:
   struct State;

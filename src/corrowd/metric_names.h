@@ -53,6 +53,7 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"repair_bytes_written", "Written for repair, draining and rebalancing."},
     {"rows_appended", "Rows appended through this node."},
     {"rows_compacted", "Rows in the inputs of this node's merges."},
+    {"rows_converted", "Rows that this node rewrote in the present stored format."},
     {"rows_loaded", "Rows loaded through this node."},
     {"runs_merged", "Loaded runs that were out of order."},
     {"scrub_bytes_read", "Reread to find rot."},

@@ -3,6 +3,7 @@
 #include "catalog/restore.h"
 #include "live/appends.h"
 #include "live/compaction.h"
+#include "live/conversion.h"
 #include "load/loads.h"
 #include "load/publication.h"
 #include "recovery/recovery.h"
@@ -35,6 +36,9 @@ struct Datasets::State {
           stagings.upkeep();
         } while (compactor.step() && !stop.stop_requested());
       });
+  dataset::Converter converter{context};
+  std::jthread conversion = run_periodically("conversion", 10 * context.options.upkeep_period,
+                                             std::bind_front(&dataset::Converter::upkeep, &converter));
 };
 
 Datasets::Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
@@ -94,5 +98,10 @@ std::vector<std::shared_ptr<const Timeline>> Datasets::latest_seen() {
 }
 
 Json Datasets::status() const { return state_->snapshots.status(); }
+
+Json Datasets::to_convert() const {
+  const auto [segments, rows] = state_->context.old_segments.totals(state_->context.catalog.view());
+  return {{"segments", segments}, {"rows", rows}};
+}
 
 }  // namespace corrow

@@ -33,6 +33,8 @@ class Datasets {
 
   // The key "datasets" of the status in docs/protocol.md.
   Json status() const;
+  // The key "to_convert" of its "upgrade".
+  Json to_convert() const;
 
  private:
   struct State;

@@ -140,7 +140,8 @@ EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helper
                   .last_time = times.back(),
                   .min_event = std::ranges::min(footer.blocks, {}, &BlockBounds::min_event).min_event,
                   .max_event = std::ranges::max(footer.blocks, {}, &BlockBounds::max_event).max_event,
-                  .footer = append_footer(footer, segment.bytes)};
+                  .footer = append_footer(footer, segment.bytes),
+                  .sketched = !footer.is_banded()};
   return segment;
 }
 

@@ -18,6 +18,7 @@ struct SegmentInfo {
   uint64_t min_event = 0;
   uint64_t max_event = 0;
   Address footer;  // Every other piece of the segment lies in the same object, and the footer addresses it.
+  bool sketched = false;  // It has stored format 4.
 };
 
 // A snapshot as one sequence of rows in event order, numbered from 0, and where they lie just now.

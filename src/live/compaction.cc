@@ -4,9 +4,8 @@
 #include <numeric>
 #include <ranges>
 
-#include "snapshots/bulk_read.h"
+#include "live/rewrite.h"
 #include "writing/notes.h"
-#include "writing/row_buffer.h"
 #include "writing/writing.h"
 
 namespace corrow::dataset {
@@ -37,37 +36,15 @@ void count_merge(Context& context, Transaction& transaction, const pb::Untidy& j
 
 void merge(Context& context, const pb::Untidy& job, std::span<const SegmentInfo> inputs, uint64_t first_row,
            bool live) {
-  RowBuffer buffer;
-  const size_t rows =
-      std::ranges::fold_left(inputs | std::views::transform(&SegmentInfo::rows), size_t{0}, std::plus());
-  for (const SegmentInfo& input : inputs)
-    buffer.add(read_rows_in_bulk(context.reader, input, 0, input.rows), rows);
-  Table all = buffer.take(rows);
-  std::vector<EncodedSegment> encoded = encode_segments(context, all, rows);
-  std::exchange(all, {});  // Frees the rows before the write.
-  // What is merged is deleted with its labels, so what replaces it must speak for all batches so far.
-  pb::Note so_far = describe_so_far(context.catalog.view(), job.dataset(), version_id(job));
-  label_segment(context, encoded.front(), std::move(so_far), first_row);
-  std::vector<SegmentInfo> merged;
-  const auto write = [&] { return objects_of(merged = write_segments(context, encoded, {.steady = live})); };
-  write_and_commit(context, write, [&](Transaction& transaction) {
-    // Without this record, nodes take the run's segments to be final.
+  const auto count = [&](Transaction& transaction) {
+    // Without this record, nodes expect no merge in the run.
     if (!transaction.get<pb::Untidy>(key::untidy(version_id(job)))) return false;
-    std::vector<std::string> keys;
-    uint64_t row = first_row;
-    for (const SegmentInfo& input : inputs) {
-      const auto saved = transaction.get<pb::Segment>(keys.emplace_back(key::segment(version_id(job), row)));
-      if (!saved || from_record(*saved).footer != input.footer) return false;
-      row += input.rows;
-    }
-    for (const std::string& key : keys) transaction.erase(key);
-    for (const SegmentInfo& input : inputs) release_object(transaction, object_of(input));
-    transaction.put(keys.front(), to_record(merged.front(), first_row));
     count_merge(context, transaction, job);
     return true;
-  });
+  };
+  rewrite_segments(context, {job.dataset(), version_id(job), first_row, inputs}, {.steady = live}, count);
   context.counters["segments_compacted"] += std::ssize(inputs);
-  context.counters["rows_compacted"] += static_cast<int64_t>(rows);
+  for (const SegmentInfo& input : inputs) context.counters["rows_compacted"] += input.rows;
 }
 
 // Replaces the notes of batches without events, if there are enough of them. False if not.

@@ -42,6 +42,12 @@ std::vector<NodeId> behind(const CatalogView& view, uint32_t level) {
   return nodes;
 }
 
+void put_own_level(Transaction& transaction, Levels levels) {
+  levels.set_in_force(this_release().level);
+  levels.set_release(this_release().name);
+  transaction.put(kKey, std::move(levels));
+}
+
 void finalise(Transaction& transaction, const std::string& release) {
   const Release& own = this_release();
   Levels levels = admit(transaction);
@@ -62,9 +68,7 @@ void finalise(Transaction& transaction, const std::string& release) {
     member.clear_incarnation();  // It was removed. If its process only hung, it stops when it wakes.
     transaction.put(key, std::move(member));
   });
-  levels.set_in_force(own.level);
-  levels.set_release(own.name);
-  transaction.put(kKey, std::move(levels));
+  put_own_level(transaction, std::move(levels));
 }
 
 }  // namespace
@@ -73,6 +77,11 @@ Level level_in_force(const CatalogView& view) {
   const auto levels = view.get<Levels>(kKey);
   check(levels != nullptr, "a cluster has a level once a node has joined it");
   return levels->in_force();
+}
+
+void finalise_again(Transaction& transaction, Level level) {
+  if (Levels levels = admit(transaction); levels.in_force() < level)
+    put_own_level(transaction, std::move(levels));
 }
 
 void enrol_release(Transaction& transaction, Member& member, bool is_new) {

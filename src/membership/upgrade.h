@@ -21,6 +21,9 @@ class KeptOut : public Error {
   explicit KeptOut(const std::string& why) : Error(Fault::kRetry, why) {}
 };
 
+// For a recovery that finds data of `level`: the upgrade to it was finalised, even if the backup is older.
+void finalise_again(Transaction& transaction, Level level);
+
 // For the transaction that enrols this node as `member`. Throws KeptOut.
 void enrol_release(Transaction& transaction, cluster::Member& member, bool is_new);
 

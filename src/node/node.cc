@@ -6,8 +6,9 @@ namespace {
 constexpr Duration kTrustInOldAccounts = 5min;
 constexpr Duration kLongestCatchUp = 1s;
 
-DatasetOptions with_clock(DatasetOptions options, std::function<Nanos()> clock) {
+DatasetOptions wired(DatasetOptions options, const Storage& storage, std::function<Nanos()> clock) {
   options.cluster_clock = std::move(clock);
+  options.has_spare_room = std::bind_front(&Storage::has_spare_room, &storage);
   return options;
 }
 
@@ -20,7 +21,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       upgrade_(catalog_),
       restore_(catalog_, options.lineage),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
-      datasets_(with_clock(options.datasets, [this] { return monitor_.cluster_clock(); }), catalog_,
+      datasets_(wired(options.datasets, storage_, [this] { return monitor_.cluster_clock(); }), catalog_,
                 storage_.writer(), storage_.reader(), storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, options.skim_after, counters),
       warming_({.snapshots = [this] { return datasets_.latest_seen(); },
@@ -65,6 +66,7 @@ Json Node::status(bool activity) {
   }
   status["restore"] = restore_.status(running);
   upgrade_.describe(status);
+  status["upgrade"]["to_convert"] = datasets_.to_convert();
   if (activity) monitor_.add_activity(status);
   return status;
 }

@@ -5,6 +5,7 @@
 
 #include "live/compaction.h"
 #include "live/live_steps.h"
+#include "membership/upgrade.h"
 #include "snapshots/losses.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
@@ -73,13 +74,13 @@ std::vector<Swap> plan_swaps(std::span<const pb::Segment> saved, std::span<const
 }
 
 // Nodes lay their snapshots out anew, and this one compacts the run if need be.
-void note_moved_rows(Transaction& transaction, const std::string& dataset, VersionId id, NodeId self) {
+void note_moved_rows(Transaction& transaction, const std::string& dataset, const RunState& run, NodeId self) {
   const auto saved = transaction.get<pb::Layout>(key::layout(dataset));
   pb::Layout layout = saved ? *saved : pb::Layout();
   layout.set_live_merges(layout.live_merges() + 1);
   layout.set_closed_merges(layout.closed_merges() + 1);
   transaction.put(key::layout(dataset), std::move(layout));
-  claim_compaction(transaction, dataset, id, self);
+  if (watermark_of(run.version)) claim_compaction(transaction, dataset, run.id, self);
 }
 
 // The saved pages stay.
@@ -100,6 +101,7 @@ void put_swap(Transaction& transaction, const RunState& run, const Swap& swap) {
   }
   for (const pb::Segment& segment : swap.in)
     transaction.put(key::segment(run.id, segment.first_row()), segment);
+  if (std::ranges::any_of(swap.in, &pb::Segment::sketched)) finalise_again(transaction, kLevel5);
 }
 
 void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step) {
@@ -233,7 +235,8 @@ void Reinstatement::put_runs(const std::string& dataset, std::span<const RunStat
         const size_t keys = 2 * swap.out.size() + swap.in.size() + kKeysBesides;
         commits.add(keys, last ? run.version.ByteSizeLong() : 0, [&, last](Transaction& transaction) {
           put_swap(transaction, run, swap);
-          if (watermark_of(run.version)) note_moved_rows(transaction, dataset, run.id, context_.options.self);
+          if (watermark_of(run.version) || !swap.out.empty())
+            note_moved_rows(transaction, dataset, run, context_.options.self);
           if (!last) return;
           if (run.version.has_live()) return put_once_live(transaction, dataset, run.id, run.version);
           transaction.put(key::version(run.id), run.version);

@@ -17,7 +17,7 @@ namespace {
 // Their changes follow them into the catalog once this many runs are gathered.
 constexpr size_t kRunsAtOnce = 1024;
 
-// It was live, and has been compacted. Nodes rely on its segments staying as they are.
+// It was live, and has been compacted. Only save_compactions() changes its segments.
 bool is_final(const CatalogView& view, VersionId id) {
   const auto saved = view.get<pb::Version>(key::version(id));
   return saved && watermark_of(*saved) && view.find(key::untidy(id)) == nullptr;
@@ -118,7 +118,8 @@ void Replay::save_steps() {
   save();
 }
 
-// Runs may have been compacted without any change of the table, also in the history of an earlier restore.
+// Runs may have been compacted or converted without any change of the table, also in the history of an
+// earlier restore.
 void Replay::save_compactions() {
   std::set<VersionId> moved;
   context_.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
@@ -127,7 +128,7 @@ void Replay::save_compactions() {
   const auto is_found = [&](const SegmentInfo& segment) { return findings_.has(object_of(segment)); };
   for (const auto& [id, run] : evidence_.runs) {
     const CatalogView view = context_.catalog.view();
-    if (run.dataset == dataset_ && is_final(view, id) &&
+    if (run.dataset == dataset_ && view.find(key::version(id)) != nullptr &&
         !std::ranges::all_of(segments_of(view, id), is_found))
       moved.insert(id);
   }

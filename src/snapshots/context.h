@@ -3,6 +3,7 @@
 #include "base/api.h"
 #include "base/counters.h"
 #include "base/threads.h"
+#include "snapshots/old_segments.h"
 #include "snapshots/options.h"
 #include "snapshots/run_table.h"
 
@@ -16,6 +17,7 @@ struct Context {
   ObjectReader& reader;
   Counters& counters;
   RunTables tables;
+  OldSegments old_segments{catalog, options.upkeep_period};
   std::mutex noting;  // Held while changes are noted, so that those who wait share the next note.
 
   // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step

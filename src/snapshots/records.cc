@@ -73,6 +73,7 @@ pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row) {
   record.set_min_event(segment.min_event);
   record.set_max_event(segment.max_event);
   record.set_footer(&segment.footer, sizeof(Address));
+  record.set_sketched(segment.sketched);
   return record;
 }
 
@@ -81,7 +82,8 @@ SegmentInfo from_record(const pb::Segment& segment) {
                    .first_time = segment.first_time(),
                    .last_time = segment.last_time(),
                    .min_event = segment.min_event(),
-                   .max_event = segment.max_event()};
+                   .max_event = segment.max_event(),
+                   .sketched = segment.sketched()};
   check(segment.footer().size() == sizeof(Address), "a segment's record holds an address");
   std::memcpy(&info.footer, segment.footer().data(), sizeof(Address));
   return info;

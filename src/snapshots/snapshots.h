@@ -9,7 +9,8 @@ namespace corrow::dataset {
 // Safe to use from many threads.
 class Snapshots {
  public:
-  explicit Snapshots(Context& context) : context_(context), timelines_(context.tables) {}
+  explicit Snapshots(Context& context)
+      : context_(context), timelines_(context.tables, context.old_segments) {}
 
   // See Datasets::resolve.
   Snapshot resolve(const std::string& dataset, const std::string& name);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/restore.h"
 #include "snapshots/events.h"
 
 namespace corrow::dataset {
@@ -119,10 +120,10 @@ void lay_out_closed(const CatalogView& view, ClosedRuns& closed, const ClosedRun
 
 }  // namespace
 
-Timelines::Closed Timelines::known_closed(uint64_t secret, uint64_t merges) {
+Timelines::Closed Timelines::known_closed(uint64_t secret, Rewrites seen) {
   std::lock_guard lock(mutex_);
   const Closed known = closed_.find(secret).value_or(nullptr);
-  return known && known->merges == merges ? known : nullptr;
+  return known && known->seen == seen ? known : nullptr;
 }
 
 std::shared_ptr<const RunTable> Timelines::table_at(const CatalogView& view, const std::string& dataset,
@@ -136,9 +137,9 @@ std::shared_ptr<const RunTable> Timelines::table_at(const CatalogView& view, con
 }
 
 Timelines::Closed Timelines::make_closed(const CatalogView& view, const std::string& dataset,
-                                         const SnapshotId& id, uint64_t secret, uint64_t merges) {
+                                         const SnapshotId& id, uint64_t secret, Rewrites seen) {
   std::lock_guard turn(making_);
-  if (Closed known = known_closed(secret, merges)) return known;
+  if (Closed known = known_closed(secret, seen)) return known;
   std::unique_lock lock(mutex_);
   auto nearest = closed_.values() |
                  std::views::filter([&](const Closed& known) { return known->dataset == dataset; }) |
@@ -149,9 +150,12 @@ Timelines::Closed Timelines::make_closed(const CatalogView& view, const std::str
   });
 
   const auto closed =
-      std::make_shared<ClosedRuns>(dataset, merges, table_at(view, dataset, id.revision, nearest));
+      std::make_shared<ClosedRuns>(dataset, seen, table_at(view, dataset, id.revision, nearest));
   if (!holds_snapshot(view, *closed->table, id)) return nullptr;
-  lay_out_closed(view, *closed, nearest.empty() ? nullptr : nearest.front().get());
+  const auto known =
+      std::ranges::find(nearest, seen.conversions, [](const Closed& each) { return each->seen.conversions; });
+  lay_out_closed(view, *closed, known == nearest.end() ? nullptr : known->get());
+  if (pending_recovery(view)) std::ranges::fill(closed->settled, std::nullopt);  // It may swap any segment.
   lock.lock();
   closed_.insert(secret, closed, closed->own_bytes);
   return closed;
@@ -163,14 +167,15 @@ std::optional<Snapshot> Timelines::find(const CatalogView& view, const std::stri
   if (!change) return std::nullopt;
   const auto stored_layout = view.get<pb::Layout>(key::layout(dataset));
   const pb::Layout& layout = stored_layout ? *stored_layout : pb::Layout::default_instance();
-  const WholeKey key{change->secret(), id, layout.closed_merges(), layout.live_merges()};
+  const Rewrites seen{layout.closed_merges(), old_segments_.converted()};
+  const WholeKey key{change->secret(), id, seen, layout.live_merges()};
 
   // Looked up even if the whole is known, so that it counts as used.
-  Closed closed = known_closed(change->secret(), layout.closed_merges());
+  Closed closed = known_closed(change->secret(), seen);
   std::unique_lock lock(mutex_);
   if (auto known = whole_.find(key)) return known;
   lock.unlock();
-  if (!closed) closed = make_closed(view, dataset, id, change->secret(), layout.closed_merges());
+  if (!closed) closed = make_closed(view, dataset, id, change->secret(), seen);
   if (!closed || !holds_snapshot(view, *closed->table, id)) return std::nullopt;
   Snapshot snapshot{id, closed->table, lay_out_whole(view, *closed->table, closed->timeline, id)};
   lock.lock();

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/recently_used.h"
+#include "snapshots/old_segments.h"
 #include "snapshots/snapshot_id.h"
 
 namespace corrow::dataset {
@@ -13,13 +14,20 @@ struct Snapshot {
   std::shared_ptr<const Timeline> timeline;
 };
 
+// What has moved the rows of closed runs so far.
+struct Rewrites {
+  uint64_t merges = 0;
+  uint64_t conversions = 0;
+  auto operator<=>(const Rewrites&) const = default;
+};
+
 // The closed runs of one revision, as a timeline.
 struct ClosedRuns {
   std::string dataset;
-  uint64_t merges = 0;  // The compactions that its layout has seen.
+  Rewrites seen;
   std::shared_ptr<const RunTable> table;
   Timeline timeline;
-  // For each entry of the table, its place in the timeline if its segments can no longer change.
+  // For each entry of the table, its place in the timeline if only a conversion can change its segments.
   struct Place {
     size_t run;
     size_t first_segment;
@@ -33,25 +41,26 @@ struct ClosedRuns {
 // differ from the nearest revision that it has, and shares or copies the rest. Safe to use from many threads.
 class Timelines {
  public:
-  explicit Timelines(RunTables& tables) : tables_(tables) {}
+  Timelines(RunTables& tables, OldSegments& old_segments) : tables_(tables), old_segments_(old_segments) {}
 
   // nullopt if `view` does not hold that snapshot.
   std::optional<Snapshot> find(const CatalogView& view, const std::string& dataset, const SnapshotId& id);
 
  private:
   using Closed = std::shared_ptr<const ClosedRuns>;
-  // The secret of the revision, the id, and the counts of compactions of closed runs and of the live one.
-  using WholeKey = std::tuple<uint64_t, SnapshotId, uint64_t, uint64_t>;
+  // The secret of the revision, the id, the rewrites, and the count of compactions of the live run.
+  using WholeKey = std::tuple<uint64_t, SnapshotId, Rewrites, uint64_t>;
   static constexpr size_t kClosedBytes = 64 << 20;
 
-  Closed known_closed(uint64_t secret, uint64_t merges);
+  Closed known_closed(uint64_t secret, Rewrites seen);
   // Null if `view` does not hold that snapshot.
   Closed make_closed(const CatalogView& view, const std::string& dataset, const SnapshotId& id,
-                     uint64_t secret, uint64_t merges);
+                     uint64_t secret, Rewrites seen);
   std::shared_ptr<const RunTable> table_at(const CatalogView& view, const std::string& dataset,
                                            uint64_t revision, std::span<const Closed> nearest);
 
   RunTables& tables_;
+  OldSegments& old_segments_;
   std::mutex making_;  // One at a time, since many calls want the same. Taken before `mutex_`.
   std::mutex mutex_;   // Only for the caches.
   RecentlyUsed<uint64_t, Closed> closed_{kClosedBytes};  // By the secret of the revision.

@@ -202,6 +202,28 @@ def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
         assert unfinished.load({"time": [1], "run": [1], "event": [1]}).count() == 1
 
 
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_path):
+    with Stored(archive, tmp_path).running() as stored:
+        db = stored.cluster.connect()
+        db.snapshot()  # It waits for the recovery.
+        if stored.format == 3:  # Earlier releases had no level, and so leave nothing to finalise.
+            assert db.status()["upgrade"]["next"] == corrow.__version__
+            assert db.status()["upgrade"]["to_convert"]["segments"] > 0
+            db.action("finalise", release=corrow.__version__)
+        assert db.status()["upgrade"]["finalised"] == corrow.__version__
+        eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
+        assert (total(db, "rows_converted") > 0) == (stored.format < 4)
+
+        for dataset in stored.contents["datasets"]:
+            for snapshot, _, events in stored.snapshots(dataset):
+                check_rows_and_records(snapshot, events)
+        saved = corrow.read_result(stored.folder / "results/pairs.parquet", db)
+        before = total(db, "sketch_rows_searched")
+        reference.assert_same(saved.snapshot.search(**saved.search).table, saved.table)
+        assert total(db, "sketch_rows_searched") > before
+
+
 def test_a_write_off_and_the_removal_of_a_user_remain(tmp_path):
     with Stored(Path(__file__).with_name("removals-2.tar.xz"), tmp_path).running() as stored:
         db = stored.cluster.connect()
@@ -210,6 +232,7 @@ def test_a_write_off_and_the_removal_of_a_user_remain(tmp_path):
 
         eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
         assert db.status()["redundancy"]["written_off_objects"] == 2
+        eventually(lambda: db.status()["upgrade"]["to_convert"]["segments"] == 0)
         *_, (snapshot, _, events) = stored.snapshots("main")
         assert list(snapshot.losses()) == [
             {"run": 1, "events": 60, "records": 0},

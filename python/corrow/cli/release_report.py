@@ -30,6 +30,7 @@ def lines(status: Json) -> list[str]:
         ]
     return [
         _upgrade(status["upgrade"]),
+        *_conversion(status["upgrade"]),
         *(
             f"KEPT OUT for running release {release}: {_named(numbers)}"
             for release, numbers in by_release.items()
@@ -46,6 +47,14 @@ def _upgrade(upgrade: Json) -> str:
     return (
         f"{line}; all nodes run {upgrade['next']}, and can go back until `corrow finalise {upgrade['next']}`"
     )
+
+
+def _conversion(upgrade: Json) -> list[str]:
+    left = upgrade.get("to_convert")  # A node of 0.4.0 does not say.
+    if not left or not left["segments"]:
+        return []
+    when = "still to convert" if upgrade["next"] is None else "to convert once the upgrade is finalised"
+    return [f"Old format, slow to search: {left['rows']:,} rows in {left['segments']:,} segments, {when}"]
 
 
 def _named(numbers: list[int]) -> str:

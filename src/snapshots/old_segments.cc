@@ -1,0 +1,58 @@
+#include "snapshots/old_segments.h"
+
+namespace corrow::dataset {
+
+OldSegments::OldSegments(Catalog& catalog, Duration lag)
+    : lag_(lag),
+      subscription_(catalog.subscribe(std::string(key::kSegments), [this, &catalog](const std::string& key) {
+        note(key, catalog.view().read<pb::Segment>(key).get());
+      })) {
+  catalog.view().scan<pb::Segment>(
+      key::kSegments, [&](const std::string& key, const auto& record) { note(key, record.get()); });
+}
+
+void OldSegments::note(const std::string& key, const pb::Segment* record) {
+  std::lock_guard lock(mutex_);
+  if (record == nullptr) {
+    entries_.erase(key);
+  } else if (record->sketched()) {
+    converted_ += entries_.erase(key);
+  } else {
+    entries_[key] = {record->first_row(), from_record(*record)};
+  }
+}
+
+uint64_t OldSegments::converted() {
+  std::lock_guard lock(mutex_);
+  if (shown_ != converted_ && Clock::now() - shown_at_ >= lag_) {
+    shown_ = converted_;
+    shown_at_ = Clock::now();
+  }
+  return shown_;
+}
+
+void OldSegments::visit(const CatalogView& view, std::string_view prefix,
+                        const std::function<void(const Entry&)>& each) const {
+  const bool any_lost = has_write_offs(view);
+  std::lock_guard lock(mutex_);
+  for (auto at = entries_.lower_bound(prefix); at != entries_.end() && at->first.starts_with(prefix); ++at) {
+    if (!any_lost || !is_written_off(view, object_of(at->second.stored))) each(at->second);
+  }
+}
+
+OldSegments::Totals OldSegments::totals(const CatalogView& view) const {
+  Totals totals;
+  visit(view, key::kSegments, [&](const Entry& entry) {
+    ++totals.segments;
+    totals.rows += entry.stored.rows;
+  });
+  return totals;
+}
+
+std::vector<OldSegments::Entry> OldSegments::of(const CatalogView& view, VersionId id) const {
+  std::vector<Entry> entries;
+  visit(view, key::segments(id), [&](const Entry& entry) { entries.push_back(entry); });
+  return entries;
+}
+
+}  // namespace corrow::dataset
