@@ -54,6 +54,7 @@ def build_shim(folder):
 class Machine:
     def __init__(self, node, shim):
         self.node, self.id, self.shim = node, node.id, shim
+        self.program = shutil.which("corrowd")
         self.controls, self.sync_log = node.folder / "controls", SyncLog(node.folder / "synced")
         self.controls.write_bytes(bytes(8 * len(CONTROLS)))
         config = tomllib.loads((node.folder / "node.toml").read_text())
@@ -70,7 +71,10 @@ class Machine:
         }
         # Not through os.environ: changing that crashes gRPC's threads, which read it.
         spawn = partial(subprocess.Popen, env=os.environ | faults)
-        with mock.patch("corrow.local.node.subprocess", Popen=spawn, DEVNULL=subprocess.DEVNULL):
+        with (
+            mock.patch("corrow.local.node.subprocess", Popen=spawn, DEVNULL=subprocess.DEVNULL),
+            mock.patch("corrow.local.node.shutil", which=lambda _: self.program),
+        ):
             self.node.start()
 
     def control(self, name, value):
@@ -175,16 +179,17 @@ def wait_for_redundancy(cluster, survivors, seconds=RECOVERY_SECONDS):
 
 
 @contextmanager
-def faulty_cluster(folder, nodes=7, disks=None, late=0, **settings):
+def faulty_cluster(folder, nodes=7, disks=None, late=0, program=None, **settings):
     """Ends the nodes whatever happens. Their data is deleted, and their logs stay.
 
-    The last `late` of them wait for `add_late_ones`.
+    The last `late` of them wait for `add_late_ones`. The others start with `program`, if it is given.
     """
     cluster = LocalCluster(folder)
     cluster.configure(nodes, SETTINGS | settings, disks)
     machines = Machines(cluster, late)
     try:
         for machine in machines:
+            machine.program = program or machine.program
             machine.start()
         machines.recover()
         yield machines

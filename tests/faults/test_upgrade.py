@@ -1,47 +1,76 @@
-"""This release and a stand-in for the next one, side by side."""
+"""The release before and this one, side by side, and then the conversion of its segments."""
 
 import itertools
 import shutil
-from unittest import mock
+import time
+from random import Random
 
 import corrow
+import numpy as np
 import pytest
 from corrow.cli import run as command
 from corrow.cli.status_report import report
 
 from tests.waiting import eventually
 
-from . import checker, next_release
-from .machines import faulty_cluster
+from . import checker, previous_release, schedule
+from .machines import SETTINGS, faulty_cluster
 from .record import Record
+from .transitions import PATIENCE, destroy_two
 from .workload import Workload
 
-THIS, NEXT = corrow.__version__, next_release.NAME
+OLD, NEW = previous_release.NAME, corrow.__version__
 LONGEST_STALL_SECONDS = 2
+
+pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
 
 
 @pytest.fixture(scope="module")
-def programs(tmp_path_factory):
-    return {THIS: shutil.which("corrowd"), NEXT: next_release.build(tmp_path_factory.mktemp("next"))}
+def old_checkout():
+    return previous_release.checkout()
+
+
+@pytest.fixture(scope="module")
+def programs(old_checkout):
+    return {OLD: previous_release.server(old_checkout), NEW: shutil.which("corrowd")}
 
 
 def restart(machine, program):
     machine.node.stop()
-    with mock.patch("corrow.local.node.shutil", which=lambda _: program):
-        machine.start()
+    machine.program = program
+    machine.start()
 
 
-def finalise(cluster, release):
-    return command(["finalise", release, "--config", str(cluster.config)])
+def finalise(cluster):
+    assert command(["finalise", NEW, "--config", str(cluster.config)]) == 0
 
 
-def wrote_the_next_format(machines):
-    return any(next_release.NEW_FORMAT in machine.node.log.read_text() for machine in machines)
+def rows_left(db):
+    return eventually(lambda: db.status(counters=False).get("upgrade"), PATIENCE)["to_convert"]["rows"]
 
 
-def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(programs, tmp_path):
-    with faulty_cluster(tmp_path / "cluster", 7) as machines, machines.cluster.connect() as db:
-        workload = Workload(machines.cluster.config, tmp_path / "record", seed=0)
+def expect_no_violation(folder):
+    problems = checker.check(folder)
+    assert not problems, "\n".join(map(str, problems[:20]))
+
+
+def expect_no_pause(folder):
+    record = Record(folder)
+    assert record.answered("search") and record.answered("fetch") and record.answered("reprocess")
+    assert not [call for call in record.sent("snapshot", "search", "count", "fetch") if "error" in call]
+    saved = sorted(call["end"] for call in record.answered("append", "resend", "open_run", "close_run"))
+    longest = max(later - earlier for earlier, later in itertools.pairwise(saved))
+    print(f"{folder.name}: {len(record.answered('search', 'count'))} searches; longest stall {longest:.2f} s")
+    assert longest < LONGEST_STALL_SECONDS
+
+
+def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout, programs, tmp_path):
+    with (
+        faulty_cluster(tmp_path / "cluster", 7, program=programs[OLD]) as machines,
+        machines.cluster.connect() as db,
+        previous_release.busy_clients(old_checkout, machines.cluster.config, tmp_path / "old-clients"),
+    ):
+        workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0)
 
         def move(numbers, release):
             for number in numbers:
@@ -51,40 +80,78 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(programs, tm
                 workload.await_batches(5)
 
         def upgrade():
-            move(range(4), NEXT)
+            workload.await_batches(20)
+            move(range(4), NEW)
             status = db.status()
-            assert [node["release"] for node in status["nodes"]] == [NEXT] * 4 + [THIS] * 3
-            assert f"still to move to {NEXT}: nodes 4, 5, 6" in report(status)
+            assert [node["release"] for node in status["nodes"]] == [NEW] * 4 + [OLD] * 3
+            assert f"still to move to {NEW}: nodes 4, 5, 6" in report(status)
             for gateway in [0, 6]:
                 with db.through(gateway) as one, pytest.raises(corrow.ConflictError):
-                    one.action("finalise", release=NEXT)
+                    one.action("finalise", release=NEW)
 
-            move(range(4, 7), NEXT)
-            assert f"can go back until `corrow finalise {NEXT}`" in report(db.status())
-            move([2], THIS)
-            with corrow.connect(machines.cluster.config, workload.dataset).through(2) as gone_back:
-                assert gone_back.snapshot().count() > 0
-            move([2], NEXT)
-            assert not wrote_the_next_format(machines)
+            move(range(4, 7), NEW)
+            assert f"can go back until `corrow finalise {NEW}`" in report(db.status())
+            assert "to convert once the upgrade is finalised" in report(db.status())
+            workload.await_batches(20)
+            move(range(7), OLD)
+            assert f"Release: finalised at {OLD}\n" in report(db.status())
+            workload.audit(np.random.default_rng(0))  # The old release reads all that the new one wrote.
 
-            assert finalise(machines.cluster, NEXT) == 0
-            assert f"Release: finalised at {NEXT}\n" in report(db.status())
-            eventually(lambda: wrote_the_next_format(machines))
+            move(reversed(range(7)), NEW)
+            finalise(machines.cluster)
+            assert f"Release: finalised at {NEW}\n" in report(db.status())
+            start, whole = time.monotonic(), db.status()["upgrade"]["to_convert"]
+            eventually(lambda: rows_left(db) == 0, PATIENCE)
+            print(f"converted {whole} in {time.monotonic() - start:.0f} s")
 
-            restart(machines[5], programs[THIS])
-            eventually(lambda: db.status()["kept_out"] == [{"node": 5, "release": THIS}])
+            restart(machines[5], programs[OLD])
+            eventually(lambda: db.status()["kept_out"] == [{"node": 5, "release": OLD}])
             eventually(lambda: 5 not in db.status()["catalog"]["voters"])
             eventually(lambda: db.status()["nodes"][5]["state"] == "down")
-            assert f"KEPT OUT for running release {THIS}: node 5" in report(db.status())
+            assert f"KEPT OUT for running release {OLD}: node 5" in report(db.status())
             workload.await_batches(20)
-            move([5], NEXT)
+            move([5], NEW)
+            assert "Old format" not in report(db.status())
 
         workload.run(upgrade)
 
-    problems = checker.check(tmp_path / "record")
-    assert not problems, "\n".join(map(str, problems[:20]))
-    record = Record(tmp_path / "record")
-    assert record.answered("search") and record.answered("fetch")
-    assert not [call for call in record.sent("snapshot", "search", "count", "fetch") if "error" in call]
-    saved = sorted(call["end"] for call in record.answered("append", "resend", "open_run", "close_run"))
-    assert max(later - earlier for earlier, later in itertools.pairwise(saved)) < LONGEST_STALL_SECONDS
+    expect_no_violation(tmp_path / "new-clients")
+    expect_no_pause(tmp_path / "new-clients")
+    expect_no_pause(tmp_path / "old-clients")
+
+
+@pytest.mark.parametrize(
+    "hand", [["power_cut"], ["kill", "pause"], ["wipe", "mute"], ["full_disk", "isolate"]], ids="-".join
+)
+def test_promises_hold_while_old_segments_are_converted(programs, tmp_path, hand):
+    with (
+        faulty_cluster(tmp_path / "cluster", 7, program=programs[OLD], segment_rows=20) as machines,
+        machines.cluster.connect(timeout=PATIENCE) as db,
+    ):
+        workload = Workload(machines.cluster.config, tmp_path / "record", seed=0, patience=PATIENCE)
+
+        def strike():
+            workload.await_batches(60)
+            workload.note("fault", kind="power_cut")
+            machines.cut_power(machines)
+            for machine in machines:
+                machine.program = programs[NEW]
+                machine.start()
+            machines.recover(PATIENCE)
+            for machine in machines:
+                machine.control("sync_delay_ms", 100)  # So that the conversion outlasts the faults' start.
+            whole = rows_left(db)
+            finalise(machines.cluster)
+            eventually(lambda: rows_left(db) < whole, PATIENCE)
+            left = rows_left(db)
+            assert left > 0
+            print(f"{left} of {whole} rows are left as the faults begin")
+            schedule.run_episode(machines, workload, hand, 0, hold=(6,))
+            for machine in machines:
+                machine.control("sync_delay_ms", 0)
+            eventually(lambda: rows_left(db) == 0, PATIENCE)
+            time.sleep(2 * SETTINGS["sweep_grace_seconds"])  # The old segments are gone by then.
+            destroy_two(machines, workload, Random(0))
+
+        workload.run(strike)
+    expect_no_violation(tmp_path / "record")

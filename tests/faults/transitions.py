@@ -1,9 +1,9 @@
 """Faults while a cluster changes how its data is stored. Each trial ends with the loss of two machines."""
 
 import itertools
+import shutil
 import time
 from random import Random
-from unittest import mock
 
 from tests.waiting import eventually
 
@@ -25,10 +25,9 @@ def destroy_two(machines, workload, rng):
 def convert(folder, seed, old_program, nodes=7, cuts=8):
     """An earlier release takes writes and stops. The power then fails while this one converts the disks."""
     rng = Random(seed)
-    old = mock.patch("corrow.local.node.shutil", which=lambda _: old_program)
-    old.start()
-    with faulty_cluster(folder / "cluster", nodes, segment_rows=large_runs.SEGMENT_ROWS) as machines:
-        old.stop()
+    with faulty_cluster(
+        folder / "cluster", nodes, program=old_program, segment_rows=large_runs.SEGMENT_ROWS
+    ) as machines:
         workload = Workload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
 
         def strike():
@@ -36,6 +35,7 @@ def convert(folder, seed, old_program, nodes=7, cuts=8):
             workload.note("fault", kind="power_cut")
             for machine in machines:
                 machine.node.stop()
+                machine.program = shutil.which("corrowd")
                 machine.control("sync_delay_ms", 50)
             for _ in range(cuts):
                 if not (left := old_files(machines)):

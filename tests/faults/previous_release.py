@@ -1,0 +1,49 @@
+"""The release before this one, built from the history: its server, and its own workload on its own client."""
+
+import fcntl
+import os
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+from bench.harness.versions import built_checkout
+
+NAME, COMMIT = "0.4.0", "70d5247"
+
+# It works until its input ends, and then checks its record.
+WORKLOAD = f"""
+import pathlib, sys, warnings
+import corrow
+from tests.faults import checker
+from tests.faults.workload import Workload
+
+assert corrow.__version__ == "{NAME}"
+warnings.simplefilter("ignore")
+config, record = map(pathlib.Path, sys.argv[1:])
+Workload(config, record, seed=1, readers=1).run(sys.stdin.read)
+sys.exit("\\n".join(map(str, checker.check(record)[:20])) or None)
+"""
+
+
+def checkout():
+    with Path(__file__).open() as turn:  # Tests run side by side, and the first builds it.
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        return built_checkout(COMMIT)
+
+
+def server(checkout):
+    return checkout / "build/release/bin/corrowd"
+
+
+@contextmanager
+def busy_clients(checkout, config, record):
+    command = [sys.executable, "-B", "-c", WORKLOAD, config, record]
+    environment = os.environ | {"PYTHONPATH": str(checkout / "python")}
+    with subprocess.Popen(command, cwd=checkout, env=environment, stdin=subprocess.PIPE) as clients:
+        try:
+            yield
+        except BaseException:
+            clients.kill()
+            raise
+    assert clients.returncode == 0, f"the clients of {NAME} have found the violations above"
