@@ -21,7 +21,7 @@ from .workload import Workload
 
 RUN_SECONDS, LOADED_RUNS, ANALYSTS = 40, range(1, 7), 4
 BATCH_SPAN = SECOND // 4
-SMALL_PARTS = {"_PART_BYTES": 1 << 17, "_LONG_STREAM_BYTES": 1 << 17, "_PARTS_FROM_BYTES_A_SECOND": 0}
+SMALL_PARTS = {"_PART_BYTES": 1 << 17, "_LONG_STREAM_BYTES": 1 << 17, "_STREAM_BYTES_A_SECOND": 1}
 
 
 def with_columns(table, **columns):
