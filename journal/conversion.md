@@ -45,9 +45,22 @@ that takes in a segment of format 4 therefore finalises again.
 `experiments/upgrade/conversion.py`: five local nodes, eight full segments loaded by `70d5247`, on a machine with
 four times as much work as cores.
 
-| | |
+| Two runs | First | Second |
+|---|---|---|
+| 32 million rows, of which up to 5 s pass before the nodes look | 11 s | 17 s |
+| CPU of all nodes for each row, with three copies written | 1.0 us | 1.1 us |
+| Most memory that a node added | 572 MB | 659 MB |
+| Index for each row and copy: 26 bytes before, and 30 s after | 39 | 40 |
+
+Between the two runs, old segments gained a sketch that is made in memory. The nodes' CPU for four searches in turn, in the second:
+
+| | ms |
 |---|---|
-| 32 million rows | 11 s, of which up to 5 s pass before the nodes look |
-| CPU of all nodes, with three copies written | 1.0 us a row |
-| Most memory that a node added | 572 MB |
-| Index, for each row and copy | 26 bytes before, 39 after |
+| 0.4.0 | 148, 55, 13, 14 |
+| 0.5.0, not finalised | 14,472, 273, 195, 117 |
+| 0.5.0, converted | 35, 29, 29, 15 |
+
+So each node's first search after its restart is a hundred times dearer than before the upgrade, until its segments are converted.
+
+In `test_upgrade.py` on the same machine, 3,370 tiny segments took 47 s beside both releases' workloads. None of 5,341 searches failed.
+The longest stalls of ingest were 1.6 and 1.8 s, and neither fell in the conversion.

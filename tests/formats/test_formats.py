@@ -105,7 +105,7 @@ def stored(request, tmp_path_factory):
 
 
 def test_there_is_a_fixture_for_each_format():
-    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in (1, 2, 3)]
+    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in (1, 2, 3, 4)]
 
 
 def test_every_snapshot_has_its_runs_rows_and_records(stored):
