@@ -89,6 +89,11 @@ A holder read them one by one, and two bulk reads slipped in before each. It now
 p99s 225, 323 and 212 ms, the last beside 90 MB/s. Alone they take 47 ms. The cap's 100 ms is most of the difference, so this stand-in can't show what the change gains.
 0.4.0 had a median of 239 ms, in a run whose ingest fell behind. Only a bulk fetch that left the disks partly idle would meet 0.15 s here.
 
+## A warm fetch
+
+Three local clusters of twelve nodes took turns, ten times each, at a load average of 140. For 15,220 records the medians were 2.08 s with these changes, 2.09 s
+without, and 1.98 s in 0.4.0. For 40 they were 23, 25 and 22 ms. Runs one after another had looked up to twice as slow as 0.4.0, while the machine's load fell.
+
 ## Repair
 
 | | MB/s | |

@@ -300,7 +300,12 @@ BUGS |= {
         RAW,
     ),
     "never_has_a_rotten_share_checked": by_test(
-        "cluster_test", "Rebuilding.*", "src/volumes/gather.cc", "!progress_[ask.want].doubted &&", "", RAW
+        "cluster_test",
+        "Rebuilding.*",
+        "src/volumes/gather.cc",
+        "!std::exchange(progress_[index].doubted, true)",
+        "false",
+        RAW,
     ),
     "follows_no_volume_that_is_recoded_during_a_read": by_test(
         "cluster_test",
