@@ -233,7 +233,7 @@ ObjectId Staging::store_scratch(Bytes bytes) {
   open();
   cluster::append_label(bytes, {});  // Or a user's bytes might pass for a label.
   ObjectId object;
-  store([&] { return std::vector{object = context_.writer.write_segment(bytes, 0, persistence_)}; }, {});
+  store([&] { return std::vector{object = context_.writer.write_segment(bytes, persistence_)}; }, {});
   return object;
 }
 

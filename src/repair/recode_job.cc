@@ -149,7 +149,7 @@ class RecodeJob {
     Bytes labelled;
     append_label(labelled, Bytes(kMapMark) + bytes);
     ObjectId object;
-    store([&] { return object = writer_.write_segment(labelled, 0, {}); });
+    store([&] { return object = writer_.write_segment(labelled, {}); });
     return address_of_map(object, bytes);
   }
 

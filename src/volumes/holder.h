@@ -10,7 +10,7 @@ namespace corrow::cluster {
 // A put's request is this header and the bytes of one part of a fragment. Its reply says that they are
 // synced, and by which incarnation, in decimal. Release 0.3.0 names none.
 inline constexpr std::string_view kPutMethod = "storage.put";
-// The same, for a part that is not worth a place in the cache.
+// The same, for a part that is not worth a place in the cache. Only release 0.4.0 sends it.
 inline constexpr std::string_view kPutUncachedMethod = "storage.put_uncached";
 struct PutHeader {
   FragmentId id;

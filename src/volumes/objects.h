@@ -42,10 +42,8 @@ class ObjectWriter {
   static constexpr size_t kMaxPackBytes = 64 << 20;
 
   virtual ~ObjectWriter() = default;
-  // Stored as copies, on other machines than the segment before it. Few will read its first `seldom_read`
-  // bytes, so the holders need not cache those.
-  virtual ObjectId write_segment(std::string_view bytes, size_t seldom_read,
-                                 const Persistence& persistence) = 0;
+  // Stored as copies, on other machines than the segment before it.
+  virtual ObjectId write_segment(std::string_view bytes, const Persistence& persistence) = 0;
   // At most kMaxPackBytes in all. read_pack_contents() gives the label back, unless it is empty.
   virtual Pack write_pack(std::span<const std::string_view> records, std::string_view label,
                           const Persistence& persistence) = 0;

@@ -59,7 +59,7 @@ Duration usual_among(std::vector<Duration> took) {
 }
 
 std::optional<UploadFailure> upload(Peers& peers, const Place& place,
-                                    std::span<const std::string_view> fragments, size_t uncached, int tries) {
+                                    std::span<const std::string_view> fragments, int tries) {
   Health& health = peers.health();
   const WritePatience patience(health, tries, fragments.back().size());
   std::vector<Stream> streams;
@@ -80,9 +80,7 @@ std::optional<UploadFailure> upload(Peers& peers, const Place& place,
   while (!std::ranges::all_of(streams, &Stream::done)) {
     for (Stream& stream : streams) {
       while (stream.may_send()) {
-        const std::string_view method =
-            (stream.sent + 1) * kCallBytes <= uncached ? kPutUncachedMethod : kPutMethod;
-        calls.start(parts.size(), stream.node, method, stream.next_part(), patience.part);
+        calls.start(parts.size(), stream.node, kPutMethod, stream.next_part(), patience.part);
         parts.emplace_back(&stream, Clock::now());
       }
       if (stream.done() || !peers.stalled(stream.node)) stream.last_alive = Clock::now();

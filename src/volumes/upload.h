@@ -40,9 +40,8 @@ struct UploadFailure {
 
 // Sends each node its fragment, or all of them the only one, in parts of bounded size, and notes their
 // health. Returns nullopt once all have synced. Gives up as soon as one fails, or outlasts the patience of
-// try number `tries`; a small write also once it would gain by using the spare. The nodes don't cache the
-// parts that lie within the first `uncached` bytes.
+// try number `tries`; a small write also once it would gain by using the spare.
 std::optional<UploadFailure> upload(Peers& peers, const Place& place,
-                                    std::span<const std::string_view> fragments, size_t uncached, int tries);
+                                    std::span<const std::string_view> fragments, int tries);
 
 }  // namespace corrow::cluster

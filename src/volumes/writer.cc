@@ -9,9 +9,6 @@
 namespace corrow::cluster {
 namespace {
 
-// A smaller segment costs the cache too little to make its first reader wait for the disk.
-constexpr size_t kLeastUncachedSegment = 32 << 20;
-
 template <class Attempt>
 auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt attempt) {
   std::optional<Clock::time_point> deadline;
@@ -32,13 +29,13 @@ auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt
 }  // namespace
 
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
-                       size_t uncached, int tries, const Persistence& persistence) {
+                       int tries, const Persistence& persistence) {
   // Going round each node that is busy for a moment opens ever more volumes, and fills the disks unevenly.
   const Duration least_silence =
       persistence.urgent ? 0s : WritePatience(context_.peers.health(), tries, 0).silence;
   const Place place =
       volumes.reserve(code, fragments.back().size() * code.data, persistence.steady, least_silence);
-  if (const auto failure = upload(context_.peers, place, fragments, uncached, tries)) {
+  if (const auto failure = upload(context_.peers, place, fragments, tries)) {
     ++context_.counters["writes_moved"];
     spdlog::info("a write leaves node {}: {}", failure->node, failure->reason);
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
@@ -56,11 +53,10 @@ Code Writer::raw_code() const {
 }
 
 // It survives as many losses as the packs that it points to.
-ObjectId Writer::write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) {
+ObjectId Writer::write_segment(std::string_view bytes, const Persistence& persistence) {
   check(bytes.size() < uint64_t{1} << 32, "a segment's offsets fit an address");
-  if (bytes.size() < kLeastUncachedSegment) seldom_read = 0;
   return persist(segments_, persistence, [&](int tries) {
-    return write(segments_, {.parity = raw_code().parity}, {&bytes, 1}, seldom_read, tries, persistence);
+    return write(segments_, {.parity = raw_code().parity}, {&bytes, 1}, tries, persistence);
   });
 }
 
@@ -70,7 +66,7 @@ ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
     const Code code = raw_code();
     PackLayout layout = lay_out_pack(records, label, code);
     const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
-    const ObjectId object = write(packs_, code, fragments, 0, tries, persistence);
+    const ObjectId object = write(packs_, code, fragments, tries, persistence);
     for (Address& address : layout.addresses) {
       address.volume = object.volume;
       address.object = object.number;

@@ -8,7 +8,7 @@ class Writer : public ObjectWriter {
  public:
   explicit Writer(Context context) : context_(context) {}
 
-  ObjectId write_segment(std::string_view bytes, size_t seldom_read, const Persistence& persistence) override;
+  ObjectId write_segment(std::string_view bytes, const Persistence& persistence) override;
   Pack write_pack(std::span<const std::string_view> records, std::string_view label,
                   const Persistence& persistence) override;
   uint32_t data_fragments() const override { return raw_code().data; }
@@ -17,8 +17,8 @@ class Writer : public ObjectWriter {
 
  private:
   // One try, on one volume. Throws kRetry.
-  ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
-                 size_t uncached, int tries, const Persistence& persistence);
+  ObjectId write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments, int tries,
+                 const Persistence& persistence);
 
   Context context_;
   OpenVolumes segments_{context_, kIndex};

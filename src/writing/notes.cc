@@ -95,7 +95,7 @@ void label_segment(Context& context, EncodedSegment& segment, pb::Note note, uin
 ObjectId write_note(Context& context, pb::Note note, const Persistence& persistence) {
   Bytes object;
   cluster::append_label(object, serialise(context, note));
-  return context.writer.write_segment(object, 0, persistence);
+  return context.writer.write_segment(object, persistence);
 }
 
 void put_run_note(Transaction& transaction, VersionId id, ObjectId note) {

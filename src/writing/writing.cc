@@ -95,7 +95,7 @@ std::vector<SegmentInfo> write_segments(Context& context, std::span<const Encode
                                         const Persistence& persistence) {
   std::vector<SegmentInfo> segments;
   for (const EncodedSegment& segment : encoded) {
-    const ObjectId object = context.writer.write_segment(segment.bytes, 0, persistence);
+    const ObjectId object = context.writer.write_segment(segment.bytes, persistence);
     Address& footer = segments.emplace_back(segment.info).footer;
     footer.volume = object.volume;
     footer.object = object.number;

@@ -157,7 +157,6 @@ def after_a_power_cut(folder):
         machines.cut_power(machines)
         holders = [each for each in machines if any(f.size >= 32 << 20 for f in fragments(each.node.data))]
         assert len(holders) >= 3
-        assert sum(machine.sync_log.direct_bytes() >= 16 << 20 for machine in holders) >= 3
         for machine in holders[:2]:
             machine.node.wipe()
         for machine in machines:

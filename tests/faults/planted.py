@@ -145,7 +145,7 @@ BUGS = {
     ),
     "lets_a_stale_member_vote": Bug(
         "src/etcd/member.cc",
-        "if (!fs::exists(backup_)) return;",
+        "if (!fs::exists(path)) return;",
         """if (fs::exists(data_)) {
              Order order;
              order.set_kind(Order::RESUME);
@@ -157,7 +157,7 @@ BUGS = {
     "writes_directly_after_the_last_sync": Bug(
         "src/store/extent.cc",
         "FragmentFile(part.id, part.length, file, frame.start()).write(part, caching);",
-        """if (caching == Caching::kOff && part.offset > 0) {
+        """if (part.offset > 0) {
              std::lock_guard lock(guard);
              late.insert({part.id, {part.offset, Bytes(part.bytes)}});
            } else {

@@ -1,4 +1,4 @@
-"""Segments of the default size, most of which are written past the kernel's cache."""
+"""Segments of the default size, which are written in many parts."""
 
 from .full_runs import after_a_power_cut
 

@@ -1,3 +1,4 @@
+#include "membership/calls.h"
 #include "test_cluster.h"
 #include "volumes/holder.h"
 
@@ -35,18 +36,20 @@ TEST(ReadWrite, ALargeSegmentCrossesInParts) {
   for (const NodeId node : cluster.running()) EXPECT_TRUE(cluster.read_back(node));
 }
 
-TEST(ReadWrite, OnlyALargeSegmentHasUncachedPartsAndItReadsBackWhole) {
+// As release 0.4.0 sends most of a large segment.
+TEST(ReadWrite, UncachedPartsReadBackWhole) {
   TestCluster cluster(5);
-  cluster.saved = {cluster.write_segment(0, 32 << 20)};
   for (const NodeId node : cluster.running()) {
-    cluster[node].peers.serve(
-        std::string(kPutUncachedMethod),
-        [](const Bytes&, const std::stop_token&) -> Bytes { fail(Fault::kRetry, "an uncached part"); });
+    Peers& peers = cluster[node].peers;
+    peers.serve(std::string(kPutMethod), [&peers, node](const Bytes& request, const std::stop_token&) {
+      Calls calls(peers);
+      calls.start(0, node, kPutUncachedMethod, request, 1min);
+      return calls.wait(2min).at(0).reply.value();
+    });
   }
-  cluster.saved.push_back(cluster.write_segment(0, 24 << 20));
-  for (const Saved& one : cluster.saved) ASSERT_EQ(cluster.commit(one.object()), Commit::kDone);
+  cluster.saved = {cluster.write_segment(0, 2 * kCallBytes + 5)};
+  ASSERT_EQ(cluster.commit(cluster.saved[0].object()), Commit::kDone);
   EXPECT_TRUE(cluster.read_back(1));
-  EXPECT_THROW(cluster.write_segment(0, 32 << 20), Error);
 }
 
 TEST(ReadWrite, WhatWasWrittenSurvivesAPowerCutEverywhereAndTwoDisks) {

@@ -104,7 +104,7 @@ class TestCluster {
 
   Saved write_segment(NodeId via, size_t size, const Persistence& persistence = {}) {
     Bytes bytes = random_bytes(size);
-    const ObjectId object = (*this)[via].storage.writer().write_segment(bytes, size / 2, persistence);
+    const ObjectId object = (*this)[via].storage.writer().write_segment(bytes, persistence);
     return {{object.volume, object.number, 0, 0, static_cast<uint32_t>(size), checksum(bytes)}, bytes};
   }
   std::vector<Saved> write_pack(NodeId via, size_t count, size_t largest) {

@@ -126,9 +126,8 @@ class WatchedWriter : public ObjectWriter {
     return written_;
   }
 
-  ObjectId write_segment(std::string_view bytes, size_t seldom_read,
-                         const Persistence& persistence) override {
-    const ObjectId object = writer_.write_segment(bytes, seldom_read, persistence);
+  ObjectId write_segment(std::string_view bytes, const Persistence& persistence) override {
+    const ObjectId object = writer_.write_segment(bytes, persistence);
     note(object, after_segment_);
     return object;
   }
