@@ -58,6 +58,8 @@ uint32_t Reader::rows_before(const Timeline::Segment& segment, Nanos time) {
 
 coarse::Pass* Reader::coarse(const Timeline::Segment& segment) {
   if (&segment != &reads_.home() || !plan_.coarse) return nullptr;
+  // The coarse pass names the time before the next segment's first, and there may be none.
+  if (segment.stored.last_time == kAllTime.start) return nullptr;
   if (!pass_) {
     Sketch* sketch = reads_.sketch();
     const bool pays = sketch && is_worth_sketching(sketch->footer(),

@@ -54,6 +54,12 @@ TEST(EdgeCases, HoldAtEverySegmentSize) {
   }
 }
 
+TEST(EdgeCases, ATieAtTheFirstNanosecondSpansSegments) {
+  constexpr Nanos kFirst = std::numeric_limits<Nanos>::min();
+  TestSnapshot snapshot(runs_of({{kFirst, 1, 0}, {kFirst, 1, 1}}), [] { return 1; });
+  EXPECT_EQ(snapshot.search({{"search", {{"window", {0, 0}}}}}).rows.rows, 1);
+}
+
 TEST(EdgeCases, WindowsHoldAtTheEndsOfTime) {
   constexpr Nanos kFirst = std::numeric_limits<Nanos>::min();
   constexpr Nanos kLast = std::numeric_limits<Nanos>::max() - 1;
