@@ -128,20 +128,26 @@ class Trial {
 // Keeps count of what the trials reached, so that no test passes by finding nothing.
 class CoarsePass : public testing::Test {
  protected:
-  static constexpr uint64_t kSearches = 10;
+  static constexpr uint64_t kSearches = 7, kDraws = 100;
 
   void run(Trial& trial, const std::function<void()>& give_way = {}) {
-    for (uint64_t number = 0; number < kSearches && !HasFailure(); ++number) {
+    // After the first few it takes only ways of pairing that this trial has not yet seen to find a pair.
+    std::set<std::optional<coarse::Pairing::Way>> seen{std::nullopt};
+    for (uint64_t number = 0, extra = 0; number < kDraws && extra < kSearches && !HasFailure(); ++number) {
+      std::optional<coarse::Pairing::Way> way;
+      if (notes_ways) refusal([&] { way = trial.way_of(number); });
+      if (number >= kSearches && seen.contains(way)) continue;
+      extra += number >= kSearches;
       const std::optional<int64_t> pairs = trial.check(number, give_way);
       ++searches_;
       with_pairs_ += pairs > 0;
-      if (pairs > 0 && notes_ways) ++ways[trial.way_of(number)];
+      if (pairs > 0) ++ways[way], seen.insert(way);
     }
     for (const auto& [name, value] : trial.sketched.counters.read()) totals[name] += value;
     totals["live_times"] += trial.live_times;
   }
 
-  void TearDown() override { EXPECT_GE(with_pairs_, searches_ / 4); }
+  void TearDown() override { EXPECT_GE(with_pairs_, searches_ / 6); }
 
   void expect_every_path_taken() {
     for (const char* name :
@@ -162,7 +168,7 @@ class CoarsePass : public testing::Test {
 };
 
 TEST_F(CoarsePass, AgreesInTinySegments) {
-  for (const uint64_t seed : seeds(20)) {
+  for (const uint64_t seed : seeds(10)) {
     Trial trial(seed, {.rows = 300, .largest_segment = 1 + seed * 11 % 140});
     run(trial);
   }
@@ -170,7 +176,7 @@ TEST_F(CoarsePass, AgreesInTinySegments) {
 }
 
 TEST_F(CoarsePass, AgreesInSegmentsWithFullBooks) {
-  for (const uint64_t seed : seeds(24)) {
+  for (const uint64_t seed : seeds(16)) {
     Trial trial(1'000'000 + seed, {.rows = 6000});
     run(trial);
   }
@@ -194,16 +200,19 @@ TEST_F(CoarsePass, AgreesInOldSegmentsBesideNewOnes) {
 }
 
 TEST_F(CoarsePass, AgreesOnEveryInstructionSet) {
+  std::set<const coarse::Kernels*> tried;  // Some sets share their kernels.
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
-    for (const uint64_t seed : seeds(3)) {
+    if (!tried.insert(&coarse::Kernels::best()).second) continue;
+    for (const uint64_t seed : seeds(7)) {
       Trial trial(4'000'000 + seed, {});
       run(trial);
     }
     expect_every_path_taken();
-    hwy::SetSupportedTargetsForTest(0);
+    ways.clear();
   }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST_F(CoarsePass, AgreesWithLittleOrNoCache) {

@@ -38,6 +38,7 @@ class DrawnSearch {
     if (where != "true") search["where"] = where;
     for (size_t left = form_.pick({0, 0, 1, 1, 2, 3, 10}), share = left; left > 0; --left)
       search["vetoes"].push_back(look(share));
+    if (is_costly_) search["prompt"] = prompt_ + " and " + threshold(20);
     if (form_.one_in(6)) {
       std::array<Nanos, 4> ends;
       for (Nanos& end : ends) end = events_.times()[form_.below(events_.all().rows)];
@@ -245,6 +246,7 @@ class DrawnSearch {
     const size_t rows = form_.pick({1, 4, 4, 30, 700});
     // Some look at many events, of which few match.
     const bool sifts = rows > 500 && rarity == 1 && form_.one_in(2);
+    is_costly_ |= sifts;
     const bool is_common = rows < 10 && rarity < 3 && form_.one_in(2);
     Json drawn = {{"events", sifts       ? "true"
                              : is_common ? form_.pick({cut(0), prompt_})
@@ -288,6 +290,7 @@ class DrawnSearch {
   Dice numbers_;
   const bool has_pairs_;
   std::string prompt_;
+  bool is_costly_ = false;  // For each pair.
   bool has_calibration_ = false;
   size_t classes_ = 0;
 };
