@@ -8,7 +8,7 @@ namespace corrow::expr {
 // two cuts with plain limits on what is stored: a looser, which it implies, and a stricter, which implies it.
 // With a `scale` from 0.98 to 1.02, `energy * scale > 2` lies between `energy > 1.96` and `energy > 2.05`.
 //
-// Only a table's least and greatest values go into them, so derived data need never know of a table. The
+// Only a table's least and greatest values go into them, so a skim can serve the cut. The
 // stricter cut holds only for the runs that the tables list.
 Expression bracketed(const Expression& cut);
 

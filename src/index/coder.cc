@@ -143,7 +143,7 @@ class Tally {
 
 // `values(first, count)` gives a batch, and `code(batch, out)` its codes.
 template <class T>
-Bytes encode_batches(size_t rows, auto values, auto code, uint8_t* codes, double step = 0) {
+Bytes encode_batches(size_t rows, auto values, const auto& code, uint8_t* codes, double step = 0) {
   Tally<T> tally;
   for (size_t first = 0; first < rows; first += kBatch) {
     const std::span<const T> batch = values(first, std::min(kBatch, rows - first));
@@ -279,10 +279,10 @@ Bytes Coder::encode(size_t column, uint8_t* codes) const {
   return visit_type(rows_.columns[column].field.type, [&]<class T>(T) -> Bytes {
     if constexpr (std::is_arithmetic_v<T>) {
       const std::span<const T> values = rows_.columns[column].values<T>();
-      auto with = [&](auto code, double step = 0) {
+      auto with = [&](const auto& code, double step = 0) {
         return encode_batches<T>(
-            values.size(), [&](size_t first, size_t count) { return values.subspan(first, count); },
-            std::move(code), codes, step);
+            values.size(), [&](size_t first, size_t count) { return values.subspan(first, count); }, code,
+            codes, step);
       };
       if constexpr (std::is_integral_v<T>) {
         if (holds_flags(values, sample_)) return with(by_frequency(values, codes_));

@@ -46,7 +46,10 @@ void DeadTimes::thin(Layer& layer, size_t first, std::span<Mask> masks) {
     const Ticks& ticks = layer.ticks();
     for (size_t index = 0; index < all_.size() && std::popcount(masks[word]) >= kCrowd; ++index) {
       Tried& tried = all_[index];
-      if (tried.wait > 0 && tried.wait-- > 0) continue;
+      if (tried.wait > 0) {
+        --tried.wait;
+        continue;
+      }
       const int before = std::popcount(masks[word]);
       int leaps = 0;
       // Its first entries may be strays, or the start of the crowd, so a few misses are forgiven.

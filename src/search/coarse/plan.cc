@@ -99,8 +99,12 @@ class Planner {
     Match match{.visitor = visitor};
     if (sphere) match.sphere = {sphere->centre, sphere->radius};
     std::vector<Expression> rest;
-    for (const Expression& part : (sphere ? sphere->rest_cut : where).conjuncts())
-      if (match.same || !(match.same = same_in(part, visitor))) rest.push_back(part);
+    for (const Expression& part : (sphere ? sphere->rest_cut : where).conjuncts()) {
+      if (const auto same = same_in(part, visitor); same && !match.same)
+        match.same = same;
+      else
+        rest.push_back(part);
+    }
     if (!rest.empty()) match.rest = formula_of(Expression::all_of(rest));
     return match;
   }

@@ -4,7 +4,7 @@
 
 #include "search/spec/spec.h"
 
-// Proofs that one search's cut passes nothing which another's fails. Derived data serves a search only by
+// Proofs that one search's cut passes nothing which another's fails. A sweep's searches share work only by
 // such a proof, so these must never be true wrongly. False means only that no proof was found.
 //
 // A cut is taken apart into `and`, `or` and `not`. What is left are classes, compared by their definitions,
