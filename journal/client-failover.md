@@ -56,3 +56,22 @@ With the middle two: 1.4 to 2.0 GB/s at load 30, and 0.65 at load 75. With the g
   exit, after which 36 such scripts ended cleanly.
 - Arrow imports pandas wherever it is installed, which took 0.24 s of a fetch command. Setting its entry in
   `sys.modules` to None made Arrow fail instead of doing without; an import hook that refuses it works.
+
+## Details of 0.5.0, moved from the manual
+
+All of a user's programs on one machine keep to eight gateways, chosen by a hash of the token and the machine's name.
+Each connection picks one of them at random for its searches, and uses others only in place of those that fail. A fetch
+or a write first finds a node that answers a ping.
+
+| If | Then |
+|---|---|
+| A call fails | It goes on through another node from where it had got to, or for a load from the first row, until `timeout` seconds pass without progress. |
+| A search is not answered within a few times the usual delay (20 ms at least) | It is also put to a second node. The slow one is avoided until it answers. |
+| A gateway falls silent during a fetch | Its requests move after 0.5 s, or as little as 0.15 s once the fetch has proved quick. |
+| A gateway falls silent half way through a search | The search moves after 0.75 s, or later if the link is slow or much work would be lost. |
+
+`db.fetch(addresses)` yields batches of `address` and `raw` in the order asked. Every record is checked against the
+CRC in its address. An event without a record has a null address, which gives a null `raw`. A fetch runs up to 16
+streams through eight nodes, and holds about 130 MB ahead of its reader.
+After a download of over 256 MB, or an uploaded batch of over 1 MB, the process keeps the memory that it frees for
+use again: about 1 GB after a large fetch.

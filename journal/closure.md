@@ -62,3 +62,24 @@ with a few hundred events. If they leave over half of the volume unseen, the sea
 ## What no check can see
 
 A pause of under 40 mean gaps. A module that is off, in a search over all modules: that looks like a lower rate. A run in which a cut fails, if it is the only run in scope.
+
+## The refusals of 0.5.0 in full, moved from the manual
+
+| The search has | Write |
+|---|---|
+| `events`; a cut on `event`; a test of `time` that is no plain limit, such as `time % 1 d < 12 h` | `runs` or `times` |
+| A cut or table that shuts a module out of some runs, and passes other modules | One module at a time |
+| A class or near that drops only some pairs, such as `mu_gap > 1 s`, which also asks for a muon. With `shifts`, any near that drops pairs, or a class that drops one member only | A veto |
+| `not crowded`, for a class with `at_least` above 1; a cut on a near's sum | Leave it out, as an efficiency. A veto whose `events` is such a class is fine |
+| A veto that reads a member's column other than time and position, unless the cuts fix its value | A cut that fixes it; or leave the veto out, as an efficiency |
+| With a veto by position, a volume that changes with the run | Each volume's runs apart |
+| Shifts that reach recorded time outside `runs` or `times` | `scope_of` |
+
+| The events show | Refused from | Write |
+|---|---|---|
+| That the live time depends on `dt` | 2% between its least and its greatest | `dt` |
+| A member outside recorded time | One event | `times`, with `scope_of = "both"` |
+| A silence: a pause, a missing file, a stray time | 40 of the run's mean gaps, and 40 times most of the 64 gaps around it. Never in time that `live` declared for these events | `times` or `max_silence` |
+| A run in which nothing passes a member's cuts, plain limits on energy and position aside | 50 events missing, by the other runs | `runs` |
+| With a veto by position: a volume that reaches beyond the detector, or a cut such as `module == 1` that stands for a place | 3% of the volume, and 70 events missing; or 20 in one of 512 cells. Judged on about the first 130,000 events in scope | That place, as a cut or as `volume` |
+| Too few events to judge that | They leave half of the volume unseen | `volume` |

@@ -74,3 +74,40 @@ but those shared their Python process; that was not taken apart.
 - Repair's share of a disk's sequential speed is not measured. Its steps don't overlap reading and writing, except among its four workers.
 - An extent's reserved tail, up to a 64th of it, is never given back.
 - A recoding that is cut short starts its volume again.
+
+## Details of 0.5.0, moved from the manual
+
+The extent alone is enough. The other two files only save time, and whatever is lost of them is found again:
+
+| File | Holds | Without it |
+|---|---|---|
+| Table | 16 bytes for each frame, added once the frame is synced: object, first block, `L`, and a checksum of the fragment's name and those last two. Object 2³² − 1 marks blocks that hold nothing, and has their count for `L`. A later row for an object replaces an earlier one. | The node searches the blocks that no row covers. A frame found there counts only if all its checksums match. |
+| Summary | A checksum, and how far the scrub has come (24 bytes). Then for each extent: volume (8), fragment (4), number of bounds (4), the sizes of extent, table and frames (8 each), and the bounds of its ranges of objects (4 each). It is replaced every 30 s. | The node reads every table. |
+
+A start lists the folder, and reads only the tables of extents whose sizes differ from the summary. A frame that reaches beyond the end of its extent is lost.
+Any other table is read at its first use, and stays in memory, so that a record takes one read.
+
+Formats 1 and 2 have each frame in a file `VOLUME/OBJECT.FRAGMENT`. A starting node moves those into extents, 64 MiB at a time, and
+deletes each file once its bytes are synced. It may be stopped at any point.
+
+### Projections
+
+The next table is for three years, with twelve disks of 150 MB and 150 operations a second in each machine. It was not run either.
+
+| | | From |
+|---|---|---|
+| Files on a machine | 3,700 | Two for each extent. A volume ends at 256 GiB or 65,536 packs; each node restarts monthly |
+| Memory for the extents' tables | 0.25 GB a machine | 8 bytes a fragment, with packs of 6 MB |
+| Reads at a start | For each disk: one folder, one summary, and the tables of its open extents | |
+| More after a power cut | What was written in the last half minute | The kernel writes tables back that often |
+| A pass of the scrub | 40 hours | 2.4 TB a disk at 16 MiB/s |
+| Repair of a lost disk | 10 to 20 minutes | About 100 extents of up to 28 GB go to different machines, each as one stream |
+| Repair of a lost machine | 20 to 40 minutes | Each other machine writes 100 GB and reads 700 GB, at 10 Gbit/s and in half of its disks' time |
+| Cold fetches | 150 records a second from each disk | One seek each |
+
+Each gateway that writes raw records opens up to twelve volumes, and leaves them after a day without writes. So many small
+loads through many gateways make more files than that.
+
+## A start with many files, moved from the manual
+
+On one machine, a node with 50,000 sparse files, whose inodes were cached, served 0.4 s after its start (`./dev bench extents`).

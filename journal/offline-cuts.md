@@ -61,3 +61,15 @@ Every call took a `Database`, which imported the calls. They now take a `Connect
 and a result gives its snapshot. A type parameter or `Any` would have hidden it at the cost of users' type checks. So `Pairs` has everything but that
 property, and `Result` stands beside `Snapshot`. The imports that remain inside functions are there for the command's start-up time, and
 tests/client/test_imports.py counts them like any other.
+
+## The refusals of 0.5.0 in full, moved from the manual
+
+These are input errors, raised before any record is read. `trust_numbers=True` (`--trust-numbers`) lifts the last two.
+
+| The table has | |
+|---|---|
+| An event that the snapshot lacks | The message counts them and names the first. |
+| `event` without `run`, a null, a NaN or a fraction | |
+| Floats of 2<sup>24</sup> or more in float32, or 2<sup>53</sup> in float64 | They may have been rounded to another event's number. |
+| No `time`, and numbers that are all round, as float32, float64 or printing 6 or 15 digits would leave them | The same, converted back. They pass if the snapshot's own numbers are as round. |
+| A `time` to which another event is nearer | The events were numbered afresh. A Corrow result is held against its own snapshot too: an event with the same record passes, and one with another record must be the only nearest. |

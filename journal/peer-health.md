@@ -10,7 +10,7 @@ Besides, five pieces of the server each judged slowness in their own way, and th
 ## The model
 
 `cluster/health` gives each peer a standing for each kind of work: silent, failing, and a lag. Callers rank by it, so there is no point at which it switches off.
-[The storage format](../docs/formats/storage.md#health) has the rules.
+[The storage format](#details-of-050-moved-from-the-manual) has the rules.
 
 | Before | Now |
 |---|---|
@@ -55,3 +55,18 @@ Speed followed the load: 0.9 to 2.7 GB/s before and 0.8 to 2.3 after, on a healt
 - A coded pack still waits for a slow node that it needs: the third of twelve. Copies would get round it, but stay copies for good.
 - A node always reads its own disk first, however slow. Judging that by time was rejected on paper: a thread that merely lost its core would send reads over the
   network just when the machine is busiest.
+
+## Details of 0.5.0, moved from the manual
+
+A peer is **silent** from an unanswered call or ping until its next answer. A node pings a peer whose call is slow, and so tells a
+paused machine from a busy one. For each kind of work, a peer is **failing** after an error, and has a **lag** after a late call: the
+time that the call took.
+
+| Work | A call is late after | But not before |
+|---|---|---|
+| Read | 4 times the median of recent reads of its size. Fetches of 4 MiB or more are counted apart. | 3 ms |
+| Write | 4 times the median of recent writes, or of this write's other nodes; plus 0.5 s for each 8 MiB after the first | 0.3 s |
+| Search | It has had under a quarter of the share of a core that the search's other nodes give | 40 ms |
+
+A lag or failure is held against the peer for four times as long as the call took, and four times longer at each relapse, up to 30 s.
+An answer on time clears it. Peers rank as sound, then by lag, then failing, then silent.

@@ -281,3 +281,23 @@ waits for it. The runs on 40 machines and at full size were not made, since thes
 
 Two traps. One search without vetoes, for the large result, filled the cache and spoilt the trial's restart. And a disk was still
 slowed when two machines were destroyed, which spoilt that run.
+
+## The sizing of 0.4.0, moved from the manual
+
+| | | Where |
+|---|---|---|
+| Index, one copy | 9 to 21 bytes an entry by detector, and about 6 more with the addresses of 63 kB records | performance, 0.3.0 |
+| A standard search with vetoes, from shortlists | About 12 ms of one core for each 200 million entries, on `harsh` | scale |
+| Ten years' catalog, filled with records alone | 53 MB; a gateway is ready in 1.4 s | 0.3.0 |
+| The largest cluster, with an earlier release | 471 machines with 95 billion entries; 1,000 nodes with 70,000 small segments | journal |
+
+| | Three years | Ten years |
+|---|---|---|
+| Entries; segments | 95 billion; 23,000 | 315 billion; 75,000 |
+| Raw records; on disk | 6 PB; 8.7 PB | 20 PB; 29 PB |
+| Raw disk for each machine, filled to 80% | 36 TB | 121 TB |
+| Index for each machine, four copies | 35 GB | 116 GB |
+| `cache_bytes`, at 4 bytes an entry | 1.3 GB | 4.2 GB |
+| Entries that each machine searches | 317 million | 1.05 billion |
+| Cores for each machine: 50 standard searches a second at 30% load | 4 | 11 |
+| A standard search's result, before compression | 13 MB | 42 MB |

@@ -90,3 +90,58 @@ holder keeps the skims resident, so it would help only scans. [That changed](hom
 At commit `5893c44`, seeds 1001 to 3000 passed, and seeds 5001 to 5120 passed under
 ThreadSanitizer with no report. Its one failure before that was its own: a dead node's handler could still reply. A seed fixes
 the data and the faults but not the threads' order, so a failure may not repeat.
+
+## Details of 0.5.0, moved from the manual
+
+A slow reader holds a bounded window of rows in its gateway, and no worker. A search whose client or gateway has gone is
+abandoned on every node. A node keeps one TLS connection to each other node, on which messages take turns, so a ping does
+not wait for a write.
+
+| Size | |
+|---|---|
+| A unit of work; a call | 3 ms; 500 ms |
+| A piece of a dense slice | 1 MB of results |
+| A search's window | 32 MiB, or its share of 128 MiB. It may hold three |
+| A result that comes in parts | Over 64 MB. One gateway for each 10 MB/s that the client takes in, up to eight |
+
+### Sharing a node
+
+A node runs searches in three lanes.
+
+| Lane | Whose work | Who goes next |
+|---|---|---|
+| Short | Any search, at first | The oldest search. A user's place slips back with the work that they have just had |
+| Long, at a low priority | A search that has had 60 ms of the node, or a whole call. All of a user who keeps the node busy | The user who has had the least lately. Seven turns in eight are kept for the six users with the oldest searches |
+| Flood, on half the cores | A user with over eight calls on the node, while others search | The same. It slows down while short searches need more than the other half |
+
+With a window of an hour, one batch of events may take minutes. Such work takes turns in the long lane, and holds its memory
+meanwhile. So it needs a place in the node's budget, for which it waits up to 10 s.
+
+Under overload a gateway refuses new searches at once, retryably, and the rest go on finishing at the usual rate. It goes by
+the busiest node that it knows of. A search that resumes is always let in.
+
+| Calls in hand on that node | A new search is refused |
+|---|---|
+| A quarter of the limit, from one user | If it is that user's. No more than this counts against the others |
+| The limit: 48, plus 2 for each core | If its user has any there |
+| Twice the limit | Always |
+
+### Cold nodes
+
+A node reads the sketches of its own segments ahead of searches, one at a time: at its start, and whenever
+new ones come. Until it has read one after a start, it hands that slice back, and a spare does it. If all holders have just
+started, the home does it. While its cache is under a quarter full, a node also reads the sketches for which it is a spare.
+Otherwise a spare reads one when it first gets its slice.
+
+### Slow and lost machines
+
+Each node keeps one model of its peers' health, which reads, writes, searches and the status share. A search sends a node's
+slices to their spares as well if the node is silent or slow, and the first answer counts. Later searches avoid that node for a while.
+
+| A node is | When |
+|---|---|
+| Silent | It has answered neither its calls nor a ping for 100 ms. A busy node answers pings |
+| Slow | After 100 ms, a call has had under a quarter of the share of a core that other nodes give, and the node is not busy |
+| Busy | 40% of its cores are at work, or for 40% of the time its disk reads at a sound pace: 15 ms a read, plus 40 MB/s |
+
+A gateway that hears from no holder of a slice for 0.4 s refuses with a retryable error, and the client resumes on another.

@@ -43,3 +43,31 @@ the nodes' profile and checksums 1.4%; the rest was the kernel, gRPC, TLS and me
 it took a page fault for every page received, and gave up Python's lock for each record's checksum. With freed
 memory kept and ISA-L's checksum, a trial reached 1.5, 2.05 and 2.07 GB/s (50,000 records, load average 72). The
 runs above, at higher load, did not come near that.
+
+## Details of 0.5.0, moved from the manual
+
+A node reads from its own disk if it can, and otherwise makes one call to each holder. It asks another holder
+as well, or rebuilds the range from seven other fragments, when:
+
+- the holder fails, lacks the bytes, or leaves a ping unanswered;
+- the call is late, as long as such reads stay under 2% of the
+  bytes read;
+- it is twice as late as that and 20 ms old, as long as they are no more than 8 MiB over that share; or
+- it is four times as late, and half a second old.
+
+A call for raw records is not late while its holder says that its disks are **merely busy**: they have reads to make, and
+take under 40 ms for each.
+
+Reads of 4 MiB or more, and the parts of a large fetch, keep their share apart from smaller ones. Later reads avoid a holder of copies that lags or is silent. Rebuilding
+reads seven times the bytes, so they avoid a coded holder only if it lags by 0.5 s or is silent, and large reads only after a silence as long as their calls usually take, from 0.1 to 1 s. A repair bears with a late or silent holder for 2 s.
+A rebuild takes its seven shares from the holders that owe this node the fewest reads. Only the record is checked, against its address. If that fails, the shares are read again
+with their block checksums, which cost a seek each.
+A small read fails with "try again" once all who could answer it have been silent for 0.5 s, since the reader may be the one that is cut off.
+
+A holder reads a call's ranges in the order of each extent, and those within 32 KiB of each other as one. Each disk has a queue:
+
+| Work | Waits for |
+|---|---|
+| Writes, searches and small fetches | Nothing. Up to 16 reads of a small fetch go to the disk at once |
+| Large fetches | Small fetches, and each other: two go at a time |
+| Repair, scrubbing and recoding, in steps of 4 MiB that pass the kernel's cache by | Small fetches, and each other: three go at a time. While the disk has other work one does, and then rests for as long as it took. |

@@ -62,3 +62,97 @@ after a few seconds would also have put slots in the wrong rack whenever the rig
 
 Small sealed volumes are never merged. A restart seals the open volumes that the node is part of, so a rolling
 restart leaves up to 12 raw volumes behind for each gateway that is writing.
+
+## Details of 0.5.0, moved from the manual
+
+### Incarnations
+
+Each start of a node draws an **incarnation**, and puts it in the member record. Only the latest counts, since an earlier one may
+still run, on a machine that was replaced:
+
+- Every transaction and heartbeat of a process is conditional on that record. One that finds another's incarnation there exits.
+- A holder's answer to a write names its incarnation. The writer accepts only the one that was in the record when it opened the volume.
+- A starting node asks other nodes whether a process already serves at its address, and exits if so.
+
+### Disks
+
+Each of a node's disks has such a folder `objects`, and beside it a file `label` of 16 random hexadecimal digits, filled with noise
+to 16 KiB so that no file system keeps it in its metadata. The label only
+tells a running node that the disk still answers and is still the same one. A node's slot of a volume lies on one disk, which the node finds by listing them.
+
+When a disk goes out of service, its node seals the disk's volumes and records all their objects as missing. A slot on a retiring disk, or one that
+lacks objects on a disk that takes no writes, is marked as **leaving**, and another node takes it over.
+
+### Writing
+
+A node opens a volume on nodes dealt in turn, in distinct racks where there are enough, and is its only writer
+ever. It takes turns on several: for segments as many as there are nodes (at most 256), for packs up to 12.
+Live batches add one every 10 s at most, unless none will do. Each node has its share of the data slots of coded volumes, since only those are fetched from.
+A writer leaves a volume at 64 MiB of segments, or at 1 to 256 GiB of packs, the more the larger the cluster's data.
+
+A write goes to the nodes that rank best, and returns once every slot has synced. If a node fails, or stays silent
+for as long as makes a write late, the writer starts again in another volume under a new name. A write of up to 8 MiB a node also leaves a
+node that is late by more than the lag of the best spare. A load's writes don't, and bear at least 1.2 s of silence.
+
+The object exists once a transaction commits it, which fails if the volume is
+**sealed**. Sealing is the only fence:
+
+| Who seals | When | So that |
+|---|---|---|
+| A starting node | Before it checks its disk | Nothing that it lost can be committed later |
+| An heir | Before it copies a slot | Nothing is committed that it did not copy |
+| A holder | Before it deletes an uncommitted fragment | A paused writer can't commit what is gone |
+| The first holder | Before it recodes the volume | Nothing is committed that it did not recode |
+| A holder | When the volume has been idle for the grace period (144 times that if it has live packs) | An empty volume can be erased |
+
+A node takes no writes while less than 1 GiB, or a twentieth of a smaller disk, is free, and takes them again
+once there is room; likewise after any other failure to write. After a failed sync it takes none until it restarts. Either way it is `unwritable` and
+still serves reads.
+
+### Recoding
+
+A volume of copied packs is recoded once new packs are coded, the volume is whole, and its record has not changed for the grace period.
+The holder of its first slot does that, one volume at a time, at the rate of repair:
+
+1. It seals the volume, enters a new attempt in its record, and releases what any earlier attempt wrote.
+2. It lays the live objects end to end, and cuts them into **cells** of up to 4 MiB. Each seven cells are a coded pack, a **stripe**.
+   The transaction that commits a stripe notes it in the volume's record.
+3. It stores the **map** like a segment: a label of `CRWM` and the message `Stripes`. A restored catalog finds the recoding again by it.
+4. One transaction moves the record to `recoded/ID`. The copies are deleted after the grace period.
+
+Addresses stay the same: a reader translates them through the map, and one that finds the copies gone looks the volume up again.
+A record that lies across two cells takes two reads. The stripes are released once every pack of the volume is.
+
+### Repair
+
+A holder records in its slot the objects that it lacks. It finds them by listing its disks at each start, by a
+failed read, and by scrubbing, which reads each disk's extents in order and goes on after a restart where it was. It then fetches them itself.
+
+Another node takes over a slot whose holder has been down for the repair delay, is draining, can't write what it
+lacks, or has lost the whole of a slot of over 64 MiB. All nodes rank the candidates by rack and by a hash of
+volume and node; the first claims the slot as its **heir**, and every 2 s one more may, up to eight (in a worse rack, after 5 min). The heir copies or
+rebuilds every live object and then swaps itself in. If the holder comes back first, it keeps the slot. Each node
+works on four volumes at once, those that can lose the fewest more machines first.
+
+When more than two nodes that hold data, and more than a tenth of all nodes, are down at once, the likelier cause is a
+starved catalog or a broken switch. Each of them is then awaited for 15 repair delays, or until the crowd has shrunk.
+A node that had been down for a whole delay before the crowd formed is not.
+
+An object is **stranded** if the nodes that are up have too few of its fragments. The heir copies all the others, takes
+the slot with the stranded ones as missing, and names the old holder as its **former** holder. That node keeps its
+files, and is asked for the missing objects, until the slot is whole. The volume counts as degraded until then.
+An operator may write stranded objects off. They stay live, so no fragment of them is
+deleted, but repair and the status pass over them.
+
+A node deletes a fragment that is released, uncommitted in a sealed volume, or no longer its to hold, once it has
+seen it so for the grace period. It keeps the last kind while the volume is degraded, and names itself a former holder
+if it has a stranded fragment.
+
+### Adding and removing nodes
+
+A new node takes writes as soon as it is up. While nothing is left that can be repaired, a node with less than 85% of the mean
+bytes of segments, or of packs, takes over slots from fuller nodes. For packs, it is the mean for a node of its capacity.
+
+`drain` moves all of a node's slots to others, with no loss of redundancy meanwhile. It is refused if fewer than
+five nodes would stay, or fewer than two more than the widest volume has slots. Once the node holds no volumes
+and is stopped, `remove_node` drops it from the status.

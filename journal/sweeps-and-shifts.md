@@ -83,3 +83,19 @@ would gain only a factor of three.
 Runs are cut at the intervals' edges into cells, and each row adds up neighbouring cells, so overlapping alerts cost nothing twice. One
 scan of the vetoing events serves all the cells in a step. The least number of probes for a cell falls from 64 as cells grow many,
 which keeps the cost at 1.0 to 1.1 times one call.
+
+## Details of 0.5.0, moved from the manual
+
+| Searches that differ in | Cost |
+|---|---|
+| The numbers in `prompt`, `delayed`, `where`, `window` and `vetoes`, or in the quantities and plain classes that those use | They share one search. Pair windows must overlap or touch. |
+| For live time: the window or `where` of a veto by distance; cuts on energy or `distance` | They share their probes. |
+| Anything else, such as the form of a cut, the scope, a table, a near or a class with `with`; or any search with `pick = "all"` | Each is searched on its own, in the same pass. |
+
+With a near or a histogram, a change to `define` or `classes` counts as anything else. An error names its search, as in `sweep[3]`, counting from 0.
+
+Where shifted windows overlap, a pair comes once for each shift, the least first. Shifts that leave no gap of over 10 s cost
+about as much as one search of their whole span.
+
+In a burst, a near without `where` does not visit each event around each pair. That holds for its count, its sums of the
+event's own values, and its first, last or closest by distance. Anything else costs a step for each event in each window.
