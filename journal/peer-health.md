@@ -10,7 +10,7 @@ Besides, five pieces of the server each judged slowness in their own way, and th
 ## The model
 
 `cluster/health` gives each peer a standing for each kind of work: silent, failing, and a lag. Callers rank by it, so there is no point at which it switches off.
-[The storage format](#details-of-050-moved-from-the-manual) has the rules.
+[The last section](#details-of-050-moved-from-the-manual) has the rules.
 
 | Before | Now |
 |---|---|
