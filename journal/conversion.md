@@ -62,5 +62,10 @@ Between the two runs, old segments gained a sketch that is made in memory. The n
 
 So each node's first search after its restart is a hundred times dearer than before the upgrade, until its segments are converted.
 
-In `test_upgrade.py` on the same machine, 3,370 tiny segments took 47 s beside both releases' workloads. None of 5,341 searches failed.
-The longest stalls of ingest were 1.6 and 1.8 s, and neither fell in the conversion.
+Three runs of the rolling upgrade in `test_upgrade.py`, on the same machine. None had a failed search or a violation.
+
+| Tiny segments converted | Longest stall of ingest | |
+|---|---|---|
+| 3,370 in 47 s | 1.8 s | |
+| 3,455 in 28 s | **2.4 s**, over the limit | As a node of 0.4.0 stopped, with three other suites running. A call to the catalog timed out, and a write left that node only after 1.2 s. |
+| 3,998 in 49 s | 0.8 s | The same code, without those suites. |
