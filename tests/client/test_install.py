@@ -15,7 +15,7 @@ import tables
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
 
-from tests.client.samples import SEARCH, SEARCH_TOML, events
+from tests.client.samples import SEARCH, SEARCH_TOML, T0, events
 
 ROOT = Path(__file__).resolve().parents[2]
 OFFLINE = ["--quiet", "--no-index", "--no-build-isolation", "--disable-pip-version-check"]
@@ -71,7 +71,7 @@ USES_OF_EXTRA = {
     None: "result.save('a.csv'); repr(corrow.read_result('a.csv', db)); list(result.fetch('1 ms'))",
     "root": "result.to_awkward(); result.save('a.root'); result.save_records('b.root'); other.load('b.root')",
     "hdf5": "db.load('events.h5')",
-    "plot": "result.plot('a.png'); result.snapshot.histogram({'of': 'dt', 'edges': [0, 1]}, **search)",
+    "plot": "result.plot('a.png'); db.snapshot().histogram({'of': 'dt', 'edges': [0, '1 ms']}, **search)",
     "pandas": "result.to_pandas()",
 }
 
@@ -88,7 +88,7 @@ def test_each_extra_brings_all_that_its_features_import(cluster, db, tmp_path, e
     assert "polars" in hidden
     db.load(events())
     with tables.open_file(tmp_path / "events.h5", "w") as file:
-        file.create_table("/", "events", np.rec.fromrecords([(2, 0, 0)], names="run,event,time"))
+        file.create_table("/", "events", np.rec.fromrecords([(2, 0, T0 + 10**13)], names="run,event,time"))
     program = f"""
 import sys
 from importlib.machinery import PathFinder
