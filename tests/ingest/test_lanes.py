@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.lanes import Lane
+from corrow.sources import open_events
 from corrow.wire import Call, Node, encode
 from pyarrow import flight
 
@@ -52,11 +53,16 @@ def test_lanes_keep_the_rows_and_their_order(db, before_write):
 
 
 @pytest.mark.parametrize("row", [5_500, 299_999])
-def test_a_bad_row_in_a_lane_is_reported_and_nothing_is_saved(db, before_write, row):
+@pytest.mark.parametrize("finder", ["client", "cluster"])
+def test_a_bad_row_in_a_lane_is_reported_and_nothing_is_saved(db, before_write, monkeypatch, row, finder):
+    message = f"'hits': row {row} is a null int32"
+    if finder == "cluster":
+        monkeypatch.setattr("corrow.loading.open_loadable", open_events)
+        message = f"'hits' is null in row {row};"
     saved = db.load(make_run(1, 10))
     run = make_run(2, 300_000, raw=False)
     holed = run.append_column("hits", pa.array(np.ones(len(run), "i4"), mask=np.arange(len(run)) == row))
-    with pytest.raises(corrow.InputError, match=f"'hits' is null in row {row};"):
+    with pytest.raises(corrow.InputError, match=message):
         db.load(in_batches(holed))
     assert db.snapshot().id == saved.id
 
