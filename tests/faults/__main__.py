@@ -10,7 +10,19 @@ from collections import Counter
 from pathlib import Path
 from random import Random
 
-from . import checker, planted, report, restores, schedule, statuses, transitions, write_off
+from . import (
+    checker,
+    mixed_releases,
+    planted,
+    previous_release,
+    report,
+    restores,
+    schedule,
+    sketch_faults,
+    statuses,
+    transitions,
+    write_off,
+)
 from .full_runs import FullRuns
 from .harsh import HarshWorkload
 from .workload import Workload
@@ -18,14 +30,33 @@ from .workload import Workload
 HARSH = "a harsh detector's events, and analysts who tune their cuts"
 
 
+def settings(arguments):
+    given = {name: getattr(arguments, name) for name in ["cache_bytes", "skim_after"]}
+    return {name: value for name, value in given.items() if value is not None}
+
+
 def local(arguments):
     """Run seeded faults on a new local cluster, and check the record."""
     plan = [arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes]
     aimed = arguments.episodes // 4 if arguments.large else 0
     options = {"large": arguments.large, "aimed": aimed, "harsh": arguments.harsh}
-    if arguments.cache_bytes is not None:
-        options["cache_bytes"] = arguments.cache_bytes
-    return judge(arguments, schedule.run(arguments.folder, *plan, **options))
+    return judge(arguments, schedule.run(arguments.folder, *plan, **options, **settings(arguments)))
+
+
+def sketches(arguments):
+    """Damage sketches, interrupt their reading and overload a local cluster, and check the record."""
+    trial = [arguments.folder, arguments.seed, arguments.nodes]
+    problems, refused = sketch_faults.run(*trial, **settings(arguments))
+    print(f"at least {refused} searches were refused for overload")
+    return judge(arguments, problems) or not refused
+
+
+def upgrade(arguments):
+    """Upgrade a local cluster from the release before, with faults at each stage, and check the record."""
+    old_program = arguments.old_program or previous_release.server(previous_release.checkout())
+    return judge(
+        arguments, mixed_releases.run(arguments.folder, arguments.seed, old_program, arguments.nodes)
+    )
 
 
 def workload(arguments):
@@ -120,6 +151,10 @@ def parse():
         options.set_defaults(run=run)
         return options.add_argument
 
+    def node_settings(option):
+        option("--cache-bytes", type=int, help="each node's; a few million make it evict sketches")
+        option("--skim-after", type=int, help="each node's; with 0 it makes skims at once")
+
     for run, kinds, flag, meaning in [
         (local, schedule.KINDS, "--large", "large runs and segments too, instead of many small segments"),
         (status, statuses.KINDS, "--empty", "no data, so that only the catalog sets the limit"),
@@ -132,7 +167,14 @@ def parse():
         option(flag, action="store_true", help=meaning)
         if run is local:
             option("--harsh", action="store_true", help=HARSH)
-            option("--cache-bytes", type=int, help="each node's; a few million make it evict sketches")
+            node_settings(option)
+    for run in [sketches, upgrade]:
+        option = command(run)
+        option("--seed", type=int, default=1)
+        option("--nodes", type=int, default=7)
+        if run is sketches:
+            node_settings(option)
+    option("--old-program", help=f"corrowd of {previous_release.NAME}; by default it is built")
     for option in [command(full), command(workload)]:
         option("--config", type=Path, required=True, help="the cluster's client.toml")
         option("--seconds", type=float, default=600, help="it also ends once the file FOLDER/stop exists")

@@ -15,6 +15,7 @@ from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
 from .machines import SETTINGS, faulty_cluster
+from .mixed_releases import rows_left
 from .record import Record
 from .transitions import PATIENCE, destroy_two
 from .workload import Workload
@@ -43,10 +44,6 @@ def restart(machine, program):
 
 def finalise(cluster):
     assert command(["finalise", NEW, "--config", str(cluster.config)]) == 0
-
-
-def rows_left(db):
-    return eventually(lambda: db.status(counters=False).get("upgrade"), PATIENCE)["to_convert"]["rows"]
 
 
 def expect_no_violation(folder):

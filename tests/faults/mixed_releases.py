@@ -1,0 +1,66 @@
+"""The harsh workload under faults, at each stage of an upgrade from the release before."""
+
+import shutil
+import time
+from random import Random
+
+import corrow
+
+from tests.waiting import eventually
+
+from . import checker, large_runs, schedule
+from .harsh import HarshWorkload
+from .machines import faulty_cluster
+from .transitions import PATIENCE, destroy_two
+
+WHILE_MIXED = [["kill", "pause"], ["wipe", "isolate"], ["power_cut"], ["flip_bytes", "mute"]]
+WHILE_CONVERTING = [["power_cut_and_disks"], ["flip_bytes", "kill"]]
+
+
+def rows_left(db):
+    return eventually(lambda: db.status(counters=False).get("upgrade"), PATIENCE)["to_convert"]["rows"]
+
+
+def run(folder, seed, old_program, nodes=7):
+    rng, settings = Random(seed), {"segment_rows": large_runs.SEGMENT_ROWS}
+    with (
+        faulty_cluster(folder / "cluster", nodes, program=old_program, **settings) as machines,
+        machines.cluster.connect(timeout=PATIENCE) as db,
+    ):
+        workload = HarshWorkload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
+        workload.asks_live_time = False  # The old release lacks the options that it needs.
+
+        def move(some):
+            for machine in some:
+                workload.note("fault", kind="restart", node=machine.id)
+                machine.node.stop()
+                machine.program = shutil.which("corrowd")
+                machine.start()
+                machines.recover(PATIENCE)
+                workload.note("calm")
+
+        def suffer(hands):
+            for hand in hands:
+                schedule.run_episode(machines, workload, hand, rng.random(), hold=(2, 6))
+
+        def strike():
+            workload.await_batches(100)
+            order = rng.sample(machines, nodes)
+            move(order[: nodes // 2])
+            suffer(WHILE_MIXED)
+            move(order[nodes // 2 :])
+            for machine in machines:
+                machine.copy_disk()
+                machine.control("sync_delay_ms", 300)  # So that the conversion outlasts the faults' start.
+            whole = rows_left(db)
+            db.action("finalise", release=corrow.__version__)
+            workload.asks_live_time = True
+            eventually(lambda: rows_left(db) < whole, PATIENCE)
+            print(f"{rows_left(db)} of {whole} rows are left as the faults begin", flush=True)
+            suffer(WHILE_CONVERTING)
+            eventually(lambda: rows_left(db) == 0, PATIENCE)
+            time.sleep(10)  # The old segments are deleted.
+            destroy_two(machines, workload, rng)
+
+        workload.run(strike)
+    return checker.check(folder / "record")
