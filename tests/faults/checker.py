@@ -138,10 +138,15 @@ class Checker:
         )
 
     def lost_with_its_catalog(self, call):
-        """Its snapshot showed a write, and the whole catalog was lost before that was acknowledged."""
+        """Its snapshot showed a write, and the whole catalog was lost before that was acknowledged.
+
+        An id that a writer was given, then or after the recovery, must stay.
+        """
         name = call["request"].get("snapshot") or call["request"].get("name")
         shown = next((each for each in self.record.calls if each.get("answer", {}).get("id") == name), None)
         if not name or not shown or call["error"]["kind"] != "InputError":
+            return False
+        if any(write["answer"]["id"] == name for write in self.record.answered("append", "resend", *SWAPS)):
             return False
         return "has no snapshot" in call["error"]["message"] and any(
             write["start"] < shown["end"]

@@ -162,13 +162,21 @@ def made_up(folder, *calls):
 
 
 @pytest.mark.parametrize(
-    ("acknowledged", "runs", "lost", "excused"),
-    [(9, [[1, 1]], 5, True), (4, [[1, 1]], 5, False), (9, [], 5, False), (9, [[1, 1]], 1.5, False)],
+    ("acknowledged", "given", "runs", "lost", "excused"),
+    [
+        (9, "later", [[1, 1]], 5, True),
+        (9, "shown", [[1, 1]], 5, False),
+        (4, "later", [[1, 1]], 5, False),
+        (9, "later", [], 5, False),
+        (9, "later", [[1, 1]], 1.5, False),
+    ],
 )
-def test_only_a_snapshot_of_an_unacknowledged_write_may_be_lost(tmp_path, acknowledged, runs, lost, excused):
+def test_only_a_snapshot_of_an_unacknowledged_write_may_be_lost(
+    tmp_path, acknowledged, given, runs, lost, excused
+):
     judge = made_up(
         tmp_path,
-        ("load", 1, acknowledged, {"run": 1}, {"id": "later", "watermark": 2}),
+        ("load", 1, acknowledged, {"run": 1}, {"id": given, "watermark": 2}),
         ("snapshot", 2, 3, {"name": None}, {"id": "shown", "watermark": 2, "runs": runs}),
         ("catalog_lost", lost, lost, {}, {}),
         ("snapshot", 10, 11, {"name": "shown"}, "dataset 'main' has no snapshot shown"),

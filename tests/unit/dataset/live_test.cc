@@ -271,7 +271,9 @@ TEST(LiveRun, AClosedRunIsCompactedThoughItsNodeIsLost) {
   const Writer writer{site, 1};
   writer.open();
   for (size_t row = 0; row < 10; row += 2) writer.append(part(events, row, row + 2), events[row + 2].time);
-  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "the node is being lost"); });
+  site[0].writer.after_next_segment([&] {  // The note of the closing comes before the merge.
+    site[0].writer.after_next_segment([] { fail(Fault::kRetry, "the node is being lost"); });
+  });
   until_answered([&] { return writer.close(); });
   site[0].datasets.reset();
   ASSERT_TRUE(eventually([&] { return site[1].count_keys("untidy/") == 0; }));
