@@ -253,9 +253,9 @@ TEST(Sketches, ABurstCostsOnlyItsOwnRows) {
                    snapshot.search({{"search", analyst.vetoed()}, {"skims", false}}).rows);
 }
 
-TEST(Sketches, AnswersAreRightWhileThreadsEvictEachOthersSkims) {
+TEST(Sketches, AnswersAreRightWhileThreadsEvictEachOthersSketches) {
   const std::vector<Table> runs = runs_of(quiet_events(6));
-  for (const size_t cache_bytes : {0, 400'000}) {
+  for (const size_t cache_bytes : {0, 400'000, 800'000}) {
     TestSnapshot snapshot(runs, [] { return 9000; }, std::numeric_limits<Nanos>::max(), cache_bytes);
     std::vector<std::jthread> threads;
     for (uint64_t seed = 0; seed < 4; ++seed) {
@@ -265,7 +265,8 @@ TEST(Sketches, AnswersAreRightWhileThreadsEvictEachOthersSkims) {
       });
     }
     threads.clear();
-    EXPECT_GT(snapshot.counters["skims_built"], 100);
+    EXPECT_EQ(snapshot.counters["skims_built"] > 0, cache_bytes > 0) << "they are made only in free memory";
+    EXPECT_GT(snapshot.counters["index_bytes_searched"], 10 * cache_bytes);
     EXPECT_LE(snapshot.counters["index_cache_bytes"], cache_bytes);
   }
 }
