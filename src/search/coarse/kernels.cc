@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #define HWY_DISABLED_TARGETS \
   (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2 | HWY_SCALAR)
@@ -213,6 +214,30 @@ class TargetKernels final : public Kernels {
     return true;
   }
 
+  Mask close_to(const Closeness& closeness, std::array<uint8_t, 4> own, const Closeness::Columns& others,
+                size_t first) const override {
+    return close_bits(closeness, others, first,
+                      [&](size_t column, size_t) HWY_ATTR { return hn::Set(kBytes, own[column]); });
+  }
+
+  // What is infinite or NaN compares false, and so passes.
+  Mask near_lines(const Lines::Ball& point, const Lines& lines, size_t first, size_t count) const override {
+    constexpr hn::CappedTag<double, kWord> kReals;
+    Mask far = 0;
+    for (size_t at = 0; at < count; at += hn::MaxLanes(kReals)) {
+      auto load = [&](const std::vector<double>& all) HWY_ATTR { return hn::LoadU(kReals, &all[first + at]); };
+      auto apart = [&](size_t axis)
+                       HWY_ATTR { return hn::Set(kReals, point.centre[axis]) - load(lines.through[axis]); };
+      const auto x = apart(0), y = apart(1), z = apart(2);
+      const auto ux = load(lines.along[0]), uy = load(lines.along[1]), uz = load(lines.along[2]);
+      const auto cx = y * uz - z * uy, cy = z * ux - x * uz, cz = x * uy - y * ux;
+      const auto reach = load(lines.width) + hn::Set(kReals, point.radius * (1 + Lines::kRounding)) +
+                         load(lines.spread) * (hn::Abs(x) + hn::Abs(y) + hn::Abs(z));
+      far |= hn::BitsFromMask(kReals, cx * cx + cy * cy + cz * cz > reach * reach) << at;
+    }
+    return ~far;
+  }
+
   // First by time, and then by closeness for the few that are left, so that nothing branches on the data.
   void neighbours(const Reach& reach, std::span<const uint32_t> anchors, bool forward, size_t first_word,
                   std::span<const Mask> others, uint32_t* out) const override {
@@ -349,6 +374,22 @@ namespace corrow::coarse {
 HWY_EXPORT(target_kernels);
 
 const Kernels& Kernels::best() { return *HWY_DYNAMIC_DISPATCH(target_kernels)(); }
+
+Lines::Lines(size_t count) : width(count + kWordEntries), spread(width) {
+  through.fill(width), along.fill(width);
+}
+
+void Lines::set(size_t index, const Ball& point, const Ball& direction, double radius) {
+  const auto [x, y, z] = direction.centre;
+  const double length = std::sqrt(x * x + y * y + z * z), inverse = 1 / length;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    through[axis][index] = point.centre[axis];
+    along[axis][index] = direction.centre[axis] * inverse;
+  }
+  const bool is_bounded = direction.radius < length / 2 && length > 1e-25 && length < 1e25;
+  width[index] = is_bounded ? (std::max(radius, 0.0) + point.radius) * (1 + kRounding) + kRounding : INFINITY;
+  spread[index] = 1.1 * direction.radius * inverse + kRounding;
+}
 
 // Codes that differ by n stand for values more than n - 1 steps apart. Each square is rounded down, and the
 // radius has a margin for the rounding of the grid.

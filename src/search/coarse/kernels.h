@@ -39,6 +39,24 @@ struct Closeness {
   bool set_radius(double steps);
 };
 
+// Tubes around lines that are known only roughly, side by side. See line_distance() in expr/estimate.cc for
+// the bound.
+struct Lines {
+  struct Ball {
+    std::array<double, 3> centre;
+    double radius;
+  };
+  // Far more than rounding can move a distance, as a share of its terms.
+  static constexpr double kRounding = 1e-6;
+
+  explicit Lines(size_t count);
+  void set(size_t index, const Ball& through, const Ball& direction, double radius);
+
+  std::array<std::vector<double>, 3> through, along;  // The direction has length 1.
+  // At some distance from `through`, a tube reaches no further than its width and its spread times that.
+  std::vector<double> width, spread;
+};
+
 // The coarse pass's inner loops, compiled for this processor. Every processor gives the same results.
 class Kernels {
  public:
@@ -54,6 +72,12 @@ class Kernels {
   virtual bool join_lists(const Closeness& closeness, const Closeness::Columns& anchors,
                           const Closeness::Columns& others, std::span<const uint32_t> first,
                           std::span<const uint32_t> end, size_t most, std::vector<uint64_t>& out) const = 0;
+
+  // Those of a word's `others`, from `first` on, that may be close to the entry with the codes `own`.
+  virtual Mask close_to(const Closeness& closeness, std::array<uint8_t, 4> own,
+                        const Closeness::Columns& others, size_t first) const = 0;
+  // Those of at least `count` tubes, from `first` on, that may hold the point.
+  virtual Mask near_lines(const Lines::Ball& point, const Lines& lines, size_t first, size_t count) const = 0;
 
   // Which entries of one layer may make a pair.
   struct Reach {

@@ -1,12 +1,14 @@
 #include "search/coarse/looks.h"
 
+#include "search/coarse/screen.h"
+
 namespace corrow::coarse {
 namespace {
 
 using expr::Estimate;
 using expr::Subject;
 
-// An anchor with more events in its window gets a maybe, unless these settle it.
+// An anchor that takes more tests, of an event or of a screen's word, gets a maybe.
 constexpr size_t kMostTried = 512;
 // With fewer events than this for each window, it is quicker to list those between the windows too.
 constexpr double kEventsWorthALookup = 3;
@@ -23,27 +25,41 @@ class Surroundings {
         spans_(spans_of(events_, windows_)),
         matcher_(pass, look.match, anchors, events_),
         known_{pass.alone().low,
-               std::min(pass.alone().high, shifted(events_.until, -(events_.until != kAllTime.end)))} {}
+               std::min(pass.alone().high, shifted(events_.until, -(events_.until != kAllTime.end)))} {
+    // A screen takes a look at each event and at each anchor.
+    if (const Match& match = look.match; (match.sphere || match.same || match.tube) &&
+        spans_.total(among.size()) >= std::max(events_.size(), 2 * among.size()))
+      screen_.emplace(pass, match, anchors, events_);
+  }
 
   // Calls `visit(event, verdict)`, while that returns true, for the events that may match anchor `at` of
   // `among`. Returns whether there can be no others.
   template <class Visit>
-  bool for_each(size_t at, bool latest_first, Visit visit) const {
+  bool for_each(size_t at, bool latest_first, Visit visit) {
     const uint32_t anchor = among_[at], first = spans_.first[at], count = spans_.length(at);
     const bool is_known = windows_.start[at] >= windows_.end[at] ||
                           (known_.low <= windows_.start[at] && windows_.end[at] - 1 <= known_.high);
     if (count == 0) return is_known;
     const Moment surely{shifted(anchors_.time(look_.from.anchor, anchor).high, look_.from.offset),
                         shifted(anchors_.time(look_.to.anchor, anchor).low, look_.to.offset)};
-    for (uint32_t step = 0; step < std::min<size_t>(count, kMostTried); ++step) {
-      const uint32_t index = first + (latest_first ? count - 1 - step : step);
-      Verdict verdict = std::min(events_.verdicts[index], matcher_(anchor, index));
-      const Event event = events_[index];
-      if (verdict == kNo || is_own(anchor, event)) continue;
-      if (event.own_time.low < surely.low || event.own_time.high > surely.high) verdict = kMaybe;
-      if (!visit(index, verdict)) return is_known;
+    if (screen_) screen_->aim_at(anchor);
+    size_t tried = 0;
+    for (uint32_t done = 0; done < count; done += kWordEntries) {
+      const uint32_t some = std::min<uint32_t>(count - done, kWordEntries);
+      const uint32_t start = first + (latest_first ? count - done - some : done);
+      for (Mask left = screen_ ? screen_->passes(start, some) : bits_below(some); left != 0; ++tried) {
+        const uint32_t bit = latest_first ? std::bit_width(left) - 1 : std::countr_zero(left);
+        left ^= Mask{1} << bit;
+        const uint32_t index = start + bit;
+        Verdict verdict = std::min(events_.verdicts[index], matcher_(anchor, index));
+        const Event event = events_[index];
+        if (verdict == kNo || is_own(anchor, event)) continue;
+        if (event.own_time.low < surely.low || event.own_time.high > surely.high) verdict = kMaybe;
+        if (!visit(index, verdict)) return is_known;
+      }
+      if (++tried > kMostTried) return false;
     }
-    return is_known && count <= kMostTried;
+    return is_known;
   }
 
   const Matcher& matcher() const { return matcher_; }
@@ -79,6 +95,7 @@ class Surroundings {
   const Spans spans_;
   const Matcher matcher_;
   const Moment known_;  // The times in which it has every event.
+  std::optional<Screen> screen_;
 };
 
 // Fills in a near's columns for anchor `at`.
@@ -163,7 +180,7 @@ Estimate Matcher::estimate(const Formula& formula, size_t anchor, size_t visitor
 Verdicts sees(Pass& pass, const Look& look, const Anchors& anchors, std::span<const uint32_t> among) {
   Verdicts verdicts(among.size());
   if (among.empty()) return verdicts;
-  const Surroundings around(pass, look, anchors, among);
+  Surroundings around(pass, look, anchors, among);
   for (size_t at = 0; at < among.size(); ++at) {
     uint32_t sure = 0, possible = 0;
     const bool saw_all = around.for_each(at, true, [&](uint32_t, Verdict verdict) {

@@ -79,20 +79,14 @@ Pairing::Pairing(Pass& pass)
       choice_(choose(pass)),
       prompts_(select(pass, kPrompts, choice_.common)),
       delayed_(select(pass, kDelayed, choice_.common)),
-      dead_{{{pass, pass.plan().dead_times[0]}, {pass, pass.plan().dead_times[1]}}} {
+      dead_{{{pass, pass.plan().dead_times[0]}, {pass, pass.plan().dead_times[1]}}},
+      // A cut flow counts the pairs that fail `where` too.
+      close_(pass, pass.exact().request.output == SearchOutput::kCutFlow ? Match{} : pass.plan().pair) {
   lists_[0].layer = &prompts().layer();
   lists_[1].layer = &delayed().layer();
-  if (pass.exact().request.output != SearchOutput::kCutFlow) {  // It counts the pairs that fail `where` too.
-    const Match& where = pass.plan().pair;
-    const Bounds& bounds = pass.bounds();
-    if (where.same) same_ = bounds.coded(where.same->column);
-    has_sphere_ =
-        where.sphere && bounds.axes() &&
-        closeness_.set_radius(where.sphere->radius / pass.sketch().book(bounds.axes()->front()).step());
-  }
   if (choice_.way == kByLists) return;
   auto enough_beside = [&](const Selection& other) {
-    return (has_sphere_ ? kFewCloseTests : kFewCandidates) * other.layer().size() /
+    return (close_.has_sphere() ? kFewCloseTests : kFewCandidates) * other.layer().size() /
            other.sieve().most_rows() / choice_.in_reach;
   };
   prompts_->enough = enough_beside(*delayed_);
@@ -100,13 +94,6 @@ Pairing::Pairing(Pass& pass)
   if (choice_.way == kByLags) return;
   double& of_anchors = (choice_.way == kForward ? prompts_ : delayed_)->enough;
   of_anchors = std::min(of_anchors, kFewAnchors);
-}
-
-Closeness::Columns Pairing::columns_of(Layer& layer) const {
-  Closeness::Columns columns{};
-  if (has_sphere_) std::ranges::copy(pass_.bounds().positions(layer), columns.begin());
-  if (same_ != Bounds::kNoCodes) columns[3] = layer.plain_codes(same_);
-  return columns;
 }
 
 bool Pairing::add(uint32_t first, uint32_t end, size_t most, Candidates& out) {
@@ -171,7 +158,7 @@ void Pairing::mark_backward(size_t first_word, std::span<Mask> prompts) {
 
 bool Pairing::by_neighbours(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out) {
   Layer& layer = prompts_->layer();
-  if (!reach_) reach_.emplace(closeness_, columns_of(layer), layer.ticks(), pass_.exact().span().high);
+  if (!reach_) reach_.emplace(close_.closeness(), close_.columns_of(layer), layer.ticks(), pass_.exact().span().high);
   const std::span<const Mask> delayed = delayed_->masks(first_word, first_word + prompts.size() + 1);
   if (choice_.way == kBackward) mark_backward(first_word, prompts);
   if (choice_.way == kByLags)
@@ -197,14 +184,7 @@ bool Pairing::by_neighbours(size_t first_word, std::span<Mask> prompts, size_t m
 
 void Pairing::complete(List& list) const {
   list.find_times();
-  const Closeness::Columns all = columns_of(*list.layer);
-  for (size_t column = 0; column < all.size(); ++column) {
-    if (!all[column]) continue;
-    list.codes[column].resize(list.size() + kWordEntries);
-    std::ranges::transform(list.entries, list.codes[column].begin(),
-                           [codes = all[column]](uint32_t entry) { return codes[entry]; });
-    list.columns[column] = list.codes[column].data();
-  }
+  close_.gather(list, list);
 }
 
 bool Pairing::list_delayed(Moment times, List& list) {
@@ -247,7 +227,7 @@ bool Pairing::by_lists(std::span<const uint32_t> entries, size_t most, Candidate
     effort_ -= static_cast<int64_t>(anchors.size() + spans.total(anchors.size()) / kWordEntries);
     const size_t before = out.size();
     if (effort_ < 0 ||
-        !kernels_.join_lists(closeness_, anchors.columns, others.columns, spans.first, spans.end, most, out))
+        !kernels_.join_lists(close_.closeness(), anchors.columns, others.columns, spans.first, spans.end, most, out))
       return false;
     for (uint64_t& pair : std::span(out).subspan(before)) {
       const uint32_t anchor = anchors.entries[pair >> 32],

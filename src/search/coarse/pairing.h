@@ -1,6 +1,7 @@
 #pragma once
 
 #include "search/coarse/dead_time.h"
+#include "search/coarse/screen.h"
 
 namespace corrow::coarse {
 
@@ -39,12 +40,8 @@ class Pairing {
 
  private:
   // Entries, with their codes side by side.
-  struct List : Entries {
-    std::array<std::vector<uint8_t>, 4> codes;
-    Closeness::Columns columns{};
-  };
+  struct List : Entries, CloseTest::Gathered {};
 
-  Closeness::Columns columns_of(Layer& layer) const;
   bool by_neighbours(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out);
   // Clears the bits of the prompts that no delayed event follows closely.
   void mark_backward(size_t first_word, std::span<Mask> prompts);
@@ -59,9 +56,7 @@ class Pairing {
   const std::unique_ptr<Selection> prompts_;
   const std::unique_ptr<Selection> delayed_;
   std::array<DeadTimes, 2> dead_;
-  Closeness closeness_;
-  bool has_sphere_ = false;
-  size_t same_ = Bounds::kNoCodes;
+  const CloseTest close_;
   std::optional<Kernels::Reach> reach_;
   int64_t effort_ = 0;  // What add() has left, in words.
   std::array<std::vector<uint32_t>, 2> entries_;

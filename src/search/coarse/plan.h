@@ -15,8 +15,7 @@
 // 2. An expression is estimated from those by interval arithmetic, in the order in which it is worked out.
 //    Rounding keeps order, so the estimate holds the true value. What has no bound, such as a near's sum,
 //    may be anything.
-// 3. Masks, skims, closeness and lags only pass over entries to which 2 would say no. They decide nothing
-// else.
+// 3. Masks, skims, screens and lags only pass over entries that can't match. They decide nothing else.
 // 4. A veto or a class says yes for events that surely match, and no only if none may. Where its window may
 //    reach another segment, or would take long, it says maybe instead.
 // 5. A prompt whose pair window may reach another segment is left to the exact engine, and so is a crowd.
@@ -62,10 +61,18 @@ struct Match {
     size_t column;
   };
 
+  // The centre lies within the radius of the visitor's line. It is part of `rest` too.
+  struct Tube {
+    expr::Subject centre;
+    double radius;
+    std::array<size_t, 9> columns;  // As the operands of Op::kLineDistance.
+  };
+
   expr::Subject visitor = expr::Subject::kEvent;
   std::optional<Sphere> sphere;
   std::optional<Same> same;
   std::optional<Formula> rest;  // All but those two.
+  std::optional<Tube> tube;
 };
 
 struct Look {
