@@ -198,6 +198,11 @@ class DrawnSearch {
                *name = form_.pick({"module", "module", "flags", "big", "energy", "good"});
     const std::string close = std::format("{} {} {}", apart, less, distance());
     const std::string same = std::format("{0}{2} == {1}.{2}", own, other, name);
+    const std::string line =
+        apart == "distance"
+            ? close
+            : std::format("line_distance({}, x, y, z, {}) {} {}", other,
+                          form_.pick({"energy, psd, 1", "energy, psd, module", "z, x, y"}), less, distance());
     const std::string more = form_.pick<std::string>(
         {std::format("{0}{2} {3} {1}.{2}", own, other, name, less),
          std::format("abs({}) {} {} ns", dt, less, gap(2)),
@@ -207,10 +212,8 @@ class DrawnSearch {
          std::format("{}.time {} {}", other, less, limit("time", 2)),
          std::format("{}.r + {}rho > {}", other, own, written(length(row(), {}), " mm")),
          classes_ > 0 ? std::format("(not {}.c0 or {}c0)", other, own) : bits(own) + " == 0",
-         apart == "distance"
-             ? close
-             : std::format("line_distance({}, x, y, z, energy, psd, 1) < {}", other, distance())});
-    return form_.pick({close, close, close, same, more, more, close + " and " + same, close + " and " + more,
+         line});
+    return form_.pick({close, close, line, same, more, more, close + " and " + same, close + " and " + more,
                        "(" + close + " or " + more + ")"});
   }
 
