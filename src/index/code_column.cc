@@ -49,7 +49,13 @@ CodeColumn::CodeColumn(Buffer stored, size_t entries)
 
 Buffer CodeColumn::unpacked() const {
   Buffer all = Buffer::for_scans(entries_);
-  for (size_t entry = 0; entry < entries_; ++entry) all.as<uint8_t>()[entry] = (*this)[entry];
+  const std::span<uint8_t> out = all.as<uint8_t>();
+  std::ranges::fill(out, usual);
+  const uint8_t* next = codes;
+  // A bit beyond the last entry would land in the buffer's padding.
+  for (size_t word = 0; word < before_.size(); ++word)
+    for (uint64_t mask = others[word]; mask != 0; mask &= mask - 1)
+      *(out.data() + word * kMaskRows + std::countr_zero(mask)) = *next++;
   return all;
 }
 
