@@ -40,6 +40,7 @@ class MemoryCache {
     }));
   }
   bool has(const Key& key);
+  size_t capacity() const { return capacity_; }
   size_t room() const { return capacity_ - std::min<size_t>(capacity_, held_); }
 
  private:

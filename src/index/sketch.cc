@@ -14,6 +14,7 @@ using Use = MemoryCache::Use;
 constexpr uint32_t kSkimRatio = 3;
 constexpr int kSkimsOfColumn = 4;
 constexpr size_t kSkimEntryBytes = 32;  // Twice what its usual parts take, which leaves room for others.
+constexpr size_t kShareLeftFree = 4;    // By new skims: one part in so many.
 
 // Adds the time that it lives to `total`, in place of what those inside it have added.
 class Stopwatch {
@@ -76,8 +77,8 @@ const uint8_t* Layer::plain_codes(size_t column) {
   const CodeColumn& own = codes(column);
   if (!own.others) return own.codes;
   std::shared_ptr<const Buffer>& plain = unpacked_[column];
-  if (!plain)
-    plain = sketch_.cache_.memory().get(key(SegmentCache::kUnpacked, column), [&] { return own.unpacked(); });
+  auto make = [&] { return own.unpacked(); };
+  if (!plain) plain = sketch_.cache_.memory().get(key(SegmentCache::kUnpacked, column), make, use());
   return plain->as<uint8_t>().data();
 }
 
@@ -179,8 +180,11 @@ bool Sketch::serves(Skim skim, bool is_wanted) {
   if (!is_new) return known->second;
   MemoryCache& memory = cache_.memory();
   const Layer& own = layer(skim);
+  // Without room, any part that it lacks would be made again for each search.
+  const size_t bytes = size_t{skim.rows} * kSkimEntryBytes;
+  if (memory.room() < bytes) return false;
   if (memory.has(own.key(SegmentCache::kTicks))) return known->second = true;
-  if (!is_wanted || memory.room() < size_t{skim.rows} * kSkimEntryBytes) return false;
+  if (!is_wanted || memory.room() < bytes + memory.capacity() / kShareLeftFree) return false;
   const auto demand = memory.get(own.key(SegmentCache::kDemand), [] { return Demand(); });
   if ((*demand->pages)++ < cache_.pages_before_skim) return false;
   *demand->pages = 0;

@@ -39,13 +39,13 @@ class Layer {
   // These are not for a layer without entries. The second is never packed.
   const CodeColumn& codes(size_t column) {
     if (!codes_[column]) [[unlikely]]
-      codes_[column] = obtain_codes(column, MemoryCache::Use::kWanted);
+      codes_[column] = obtain_codes(column, use());
     return *codes_[column];
   }
   const uint8_t* plain_codes(size_t column);
   const Ticks& ticks() {
     if (!ticks_) [[unlikely]]
-      ticks_ = obtain_ticks(MemoryCache::Use::kWanted);
+      ticks_ = obtain_ticks(use());
     return *ticks_;
   }
   // Their times to the nanosecond. None if any has a tick too long for that.
@@ -83,9 +83,13 @@ class Layer {
     std::span<const uint32_t> chosen;
   };
 
+  // A skim never takes the place of a sketch, which every search needs.
+  MemoryCache::Use use() const {
+    return is_whole() ? MemoryCache::Use::kWanted : MemoryCache::Use::kInPassing;
+  }
   const Rows& rows() {
     if (!rows_) [[unlikely]]
-      rows_ = obtain_rows(MemoryCache::Use::kWanted);
+      rows_ = obtain_rows(use());
     return *rows_;
   }
   std::shared_ptr<const CodeColumn> obtain_codes(size_t column, MemoryCache::Use use);
@@ -122,7 +126,7 @@ class Sketch {
   // making.
   //
   // Making a skim costs what it saves some dozens of searches, and the whole sketch serves every search. So
-  // one is made only once it has been asked for that often, and only in memory that is free.
+  // one is made only once it has been asked for that often, and serves only while memory is free.
   Skim skim_from(size_t column, size_t least);
   Layer& layer(Skim skim);
 

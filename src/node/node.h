@@ -19,8 +19,8 @@ struct NodeOptions {
   Kv::Lineage lineage;  // Of the catalog's store.
   std::string admin_token_sha256;
   unsigned cores = core_count();
-  size_t cache_bytes = usable_memory() / 2;
-  uint32_t skim_after = 32;
+  size_t cache_bytes = usable_memory() / 3;  // Loads may take another third.
+  uint32_t skim_after = 128;
 };
 
 // Everything that a node does, on any file system, catalog store and transport.

@@ -83,9 +83,9 @@ class LocalCluster:
                 claimed = ports.claim(missing, self._claims, {host.port for host in hosts})
                 self._files.add([Host(ports.LOOPBACK, port) for port in claimed])
             if not hosts:
-                # By itself each node would take half of the machine that they share.
+                # By itself each node would take a third of the machine that they share.
                 memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-                self._files.change_settings({"cache_bytes": memory // (2 * missing)})
+                self._files.change_settings({"cache_bytes": memory // (3 * missing)})
             self._files.change_settings(settings or {})
             self._list_nodes()
             if disks is not None:

@@ -225,7 +225,8 @@ class TargetKernels final : public Kernels {
     constexpr hn::CappedTag<double, kWord> kReals;
     Mask far = 0;
     for (size_t at = 0; at < count; at += hn::MaxLanes(kReals)) {
-      auto load = [&](const std::vector<double>& all) HWY_ATTR { return hn::LoadU(kReals, &all[first + at]); };
+      auto load = [&](const std::vector<double>& all)
+                      HWY_ATTR { return hn::LoadU(kReals, &all[first + at]); };
       auto apart = [&](size_t axis)
                        HWY_ATTR { return hn::Set(kReals, point.centre[axis]) - load(lines.through[axis]); };
       const auto x = apart(0), y = apart(1), z = apart(2);

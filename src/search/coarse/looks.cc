@@ -27,7 +27,8 @@ class Surroundings {
         known_{pass.alone().low,
                std::min(pass.alone().high, shifted(events_.until, -(events_.until != kAllTime.end)))} {
     // A screen takes a look at each event and at each anchor.
-    if (const Match& match = look.match; (match.sphere || match.same || match.tube) &&
+    if (const Match& match = look.match;
+        (match.sphere || match.same || match.tube) &&
         spans_.total(among.size()) >= std::max(events_.size(), 2 * among.size()))
       screen_.emplace(pass, match, anchors, events_);
   }

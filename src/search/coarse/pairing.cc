@@ -158,7 +158,8 @@ void Pairing::mark_backward(size_t first_word, std::span<Mask> prompts) {
 
 bool Pairing::by_neighbours(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out) {
   Layer& layer = prompts_->layer();
-  if (!reach_) reach_.emplace(close_.closeness(), close_.columns_of(layer), layer.ticks(), pass_.exact().span().high);
+  if (!reach_)
+    reach_.emplace(close_.closeness(), close_.columns_of(layer), layer.ticks(), pass_.exact().span().high);
   const std::span<const Mask> delayed = delayed_->masks(first_word, first_word + prompts.size() + 1);
   if (choice_.way == kBackward) mark_backward(first_word, prompts);
   if (choice_.way == kByLags)
@@ -226,8 +227,8 @@ bool Pairing::by_lists(std::span<const uint32_t> entries, size_t most, Candidate
     const Spans spans = spans_of(others, windows);
     effort_ -= static_cast<int64_t>(anchors.size() + spans.total(anchors.size()) / kWordEntries);
     const size_t before = out.size();
-    if (effort_ < 0 ||
-        !kernels_.join_lists(close_.closeness(), anchors.columns, others.columns, spans.first, spans.end, most, out))
+    if (effort_ < 0 || !kernels_.join_lists(close_.closeness(), anchors.columns, others.columns, spans.first,
+                                            spans.end, most, out))
       return false;
     for (uint64_t& pair : std::span(out).subspan(before)) {
       const uint32_t anchor = anchors.entries[pair >> 32],

@@ -65,7 +65,8 @@ void Screen::aim_at(size_t anchor) {
 }
 
 Mask Screen::passes(size_t first, size_t count) const {
-  const Mask close = bits_below(count) & kernels_.close_to(close_.closeness(), own_, visitors_.columns, first);
+  const Mask close =
+      bits_below(count) & kernels_.close_to(close_.closeness(), own_, visitors_.columns, first);
   return lines_ && close != 0 ? close & kernels_.near_lines(point_, *lines_, first, count) : close;
 }
 

@@ -216,8 +216,8 @@ TEST_F(CoarsePass, AgreesOnEveryInstructionSet) {
 }
 
 TEST_F(CoarsePass, AgreesWithLittleOrNoCache) {
-  for (const uint64_t seed : seeds(6)) {
-    const size_t cache_bytes = seed % 3 * 40'000;
+  for (const uint64_t seed : seeds(9)) {
+    const size_t cache_bytes = seed % 3 * 40'000 + seed % 9 / 6 * 300'000;  // Skims need free memory.
     Trial trial(5'000'000 + seed, {.cache_bytes = cache_bytes});
     run(trial);
     EXPECT_LE(trial.sketched.counters["index_cache_bytes"], cache_bytes);
@@ -231,7 +231,7 @@ TEST_F(CoarsePass, AgreesWhenAllIsEvictedInMidSearch) {
     size_t bytes() const { return kCapacity - 1000; }
   };
   uint64_t pauses = 0;
-  for (const uint64_t seed : seeds(4)) {
+  for (const uint64_t seed : seeds(8)) {
     Trial trial(6'000'000 + seed, {.cache_bytes = kCapacity});
     run(trial, [&] {
       if (++pauses % 3 == 0) trial.sketched.cache().memory().get({.detail = pauses}, [] { return Flood(); });

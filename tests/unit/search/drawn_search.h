@@ -211,8 +211,7 @@ class DrawnSearch {
          std::format("{}time - {}.time != {} ns", own, other, gap(1)),
          std::format("{}.time {} {}", other, less, limit("time", 2)),
          std::format("{}.r + {}rho > {}", other, own, written(length(row(), {}), " mm")),
-         classes_ > 0 ? std::format("(not {}.c0 or {}c0)", other, own) : bits(own) + " == 0",
-         line});
+         classes_ > 0 ? std::format("(not {}.c0 or {}c0)", other, own) : bits(own) + " == 0", line});
     return form_.pick({close, close, line, same, more, more, close + " and " + same, close + " and " + more,
                        "(" + close + " or " + more + ")"});
   }

@@ -253,6 +253,22 @@ TEST(Sketches, ABurstCostsOnlyItsOwnRows) {
                    snapshot.search({{"search", analyst.vetoed()}, {"skims", false}}).rows);
 }
 
+TEST(Sketches, SkimsNeverCauseASketchToBeReadAgain) {
+  const std::vector<Table> runs = runs_of(quiet_events(7));
+  auto cost = [&](size_t cache_bytes, uint32_t skim_after) {
+    TestSnapshot snapshot(
+        runs, [] { return 9000; }, kAllTime.end, cache_bytes, [] { return kLevel5; }, skim_after);
+    Analyst analyst(0, 0.3);
+    for (int turn = 0; turn < 40; ++turn) snapshot.search({{"search", analyst.any()}, {"output", "count"}});
+    return snapshot.counters.read();
+  };
+  const auto without = cost(64 << 20, UINT32_MAX), ample = cost(64 << 20, 0);
+  const auto tight = cost(without.at("index_cache_bytes") * 9 / 8, 0);
+  EXPECT_GT(tight.at("skims_built"), 0);
+  EXPECT_LT(tight.at("skims_built"), ample.at("skims_built"));
+  EXPECT_LE(tight.at("index_bytes_searched"), without.at("index_bytes_searched") * 11 / 10);
+}
+
 TEST(Sketches, AnswersAreRightWhileThreadsEvictEachOthersSketches) {
   const std::vector<Table> runs = runs_of(quiet_events(6));
   for (const size_t cache_bytes : {0, 400'000, 800'000}) {
@@ -265,7 +281,6 @@ TEST(Sketches, AnswersAreRightWhileThreadsEvictEachOthersSketches) {
       });
     }
     threads.clear();
-    EXPECT_EQ(snapshot.counters["skims_built"] > 0, cache_bytes > 0) << "they are made only in free memory";
     EXPECT_GT(snapshot.counters["index_bytes_searched"], 10 * cache_bytes);
     EXPECT_LE(snapshot.counters["index_cache_bytes"], cache_bytes);
   }
