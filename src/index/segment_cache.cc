@@ -5,7 +5,7 @@
 namespace corrow {
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, uint32_t skim_after, Counters& counters)
-    : pages_before_skim(skim_after),
+    : searches_before_skim(skim_after),
       sketch_rows(counters["sketch_rows_searched"]),
       skim_rows(counters["skim_rows_searched"]),
       exact_rows(counters["exact_rows_searched"]),
@@ -48,7 +48,7 @@ bool SegmentCache::preload(const SegmentInfo& segment) {
   const std::shared_ptr<const Footer> contents = footer(segment);
   const std::unique_ptr<ByteSource> own = session();
   try {
-    return Sketch(*this, contents, own.get()).preload();
+    return Sketch(*this, contents, own.get(), false).preload();
   } catch (const SketchLost&) {
     return true;
   }

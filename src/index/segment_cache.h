@@ -30,7 +30,7 @@ class SegmentCache {
 
   MemoryCache& memory() { return memory_; }
 
-  const uint32_t pages_before_skim;  // See Sketch::skim_from().
+  const uint32_t searches_before_skim;  // See Sketch::skim_from().
 
   // For searches to add to.
   Counter& sketch_rows;  // That they tested in whole sketches.

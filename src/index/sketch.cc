@@ -137,8 +137,12 @@ std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
   return times;
 }
 
-Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session)
-    : cache_(cache), footer_(std::move(footer)), session_(session), books_(footer_->sketch_columns()) {
+Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session, bool counts)
+    : cache_(cache),
+      footer_(std::move(footer)),
+      session_(session),
+      counts_(counts),
+      books_(footer_->sketch_columns()) {
   if (footer_->is_banded())
     sketcher_.emplace(
         *footer_, [this](const PiecePlace& piece) { return std::make_shared<const Buffer>(read(piece)); });
@@ -173,8 +177,8 @@ std::vector<Skim> Sketch::skims_of(size_t column) {
 
 bool Sketch::serves(Skim skim, bool is_wanted) {
   struct Demand {
-    std::unique_ptr<std::atomic<uint32_t>> pages = std::make_unique<std::atomic<uint32_t>>();
-    size_t bytes() const { return sizeof *pages; }
+    std::unique_ptr<std::atomic<uint32_t>> searches = std::make_unique<std::atomic<uint32_t>>();
+    size_t bytes() const { return sizeof *searches; }
   };
   const auto [known, is_new] = serves_.try_emplace({skim.column, skim.least});
   if (!is_new) return known->second;
@@ -186,8 +190,10 @@ bool Sketch::serves(Skim skim, bool is_wanted) {
   if (memory.has(own.key(SegmentCache::kTicks))) return known->second = true;
   if (!is_wanted || memory.room() < bytes + memory.capacity() / kShareLeftFree) return false;
   const auto demand = memory.get(own.key(SegmentCache::kDemand), [] { return Demand(); });
-  if ((*demand->pages)++ < cache_.pages_before_skim) return false;
-  *demand->pages = 0;
+  // Segments wait for up to twice as long, so that no one search makes the skims of all.
+  const uint64_t least = cache_.searches_before_skim;
+  if (demand->searches->fetch_add(counts_) < least + footer_->address.checksum % (least + 1)) return false;
+  *demand->searches = 0;
   return known->second = true;
 }
 

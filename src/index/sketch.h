@@ -109,8 +109,9 @@ class Layer {
 // One thread's view of a segment's sketch. Columns are numbered as in Footer::sketch.
 class Sketch {
  public:
-  // `session` may be null.
-  Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session);
+  // `session` may be null. Of the views that one search takes of a segment, one `counts` its wishes for
+  // skims.
+  Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session, bool counts);
   Sketch(const Sketch&) = delete;
 
   const Footer& footer() const { return *footer_; }
@@ -148,6 +149,7 @@ class Sketch {
   SegmentCache& cache_;
   const std::shared_ptr<const Footer> footer_;
   ByteSource* const session_;
+  const bool counts_;
   std::optional<BandSketcher> sketcher_;
   std::vector<std::shared_ptr<const Book>> books_;
   std::map<std::pair<uint16_t, uint8_t>, Layer> layers_;

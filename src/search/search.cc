@@ -54,7 +54,8 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   if (slice.from.prompt >= slice.end) return {Table::zeros(schema())};
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
   const Timeline& timeline = *state_->plan.timeline;
-  PageReads reads(cache, timeline.segments[timeline.segment_of(slice.from.prompt)]);
+  const Timeline::Segment& home = timeline.segments[timeline.segment_of(slice.from.prompt)];
+  PageReads reads(cache, home, slice.from.prompt == home.first_row);
   for (;; reads.give_up_sketch()) {
     try {
       Reader reader(state_->plan, reads, limits);

@@ -32,7 +32,7 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
 }
 
 Sketch* PageReads::sketch() {
-  if (has_sketch_ && !sketch_) sketch_.emplace(cache_, of(home_).footer, session());
+  if (has_sketch_ && !sketch_) sketch_.emplace(cache_, of(home_).footer, session(), is_first_);
   return has_sketch_ ? &*sketch_ : nullptr;
 }
 

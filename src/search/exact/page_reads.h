@@ -12,7 +12,9 @@ namespace corrow {
 // Other segments may lie on other nodes, so their blocks are read whole, and kept in the node's cache.
 class PageReads {
  public:
-  PageReads(SegmentCache& cache, const Timeline::Segment& home) : cache_(cache), home_(home) {}
+  // `is_first` says that the page begins at the segment's first row.
+  PageReads(SegmentCache& cache, const Timeline::Segment& home, bool is_first)
+      : cache_(cache), home_(home), is_first_(is_first) {}
 
   SegmentCache& cache() const { return cache_; }
   const Timeline::Segment& home() const { return home_; }
@@ -34,6 +36,7 @@ class PageReads {
 
   SegmentCache& cache_;
   const Timeline::Segment& home_;
+  const bool is_first_;
   std::unique_ptr<ByteSource> session_;
   std::list<Stored> recent_;  // The latest first.
   std::optional<Sketch> sketch_;

@@ -15,7 +15,7 @@ struct Stored {
   Stored(uint64_t seed, size_t rows, size_t cache_bytes = 64 << 20, uint32_t skim_after = 0)
       : events(seed, rows), info(store.add(events.all())), cache(store, cache_bytes, skim_after, counters) {}
 
-  Sketch sketch() { return {cache, cache.footer(info), nullptr}; }
+  Sketch sketch(bool counts = true) { return {cache, cache.footer(info), nullptr, counts}; }
 
   // Columns are numbered as in Footer::sketch.
   long double value(size_t column, size_t row) const {
@@ -119,11 +119,12 @@ TEST(Sketch, ASkimHasExactlyTheRowsFromItsCodeOn) {
 TEST(Sketch, ASkimIsMadeOnlyOnceItIsOftenWantedAndHasRoom) {
   for (const size_t cache_bytes : {64 << 20, 30'000}) {
     Stored stored(3, 20'000, cache_bytes, 3);
-    for (int page = 0; page < 6; ++page) {
-      Sketch sketch = stored.sketch();
+    const uint32_t wait = 3 + stored.info.footer.checksum % 4;
+    for (uint32_t page = 0; page < 16; ++page) {
+      Sketch sketch = stored.sketch(page % 2 == 1);
       const Skim skim =
           sketch.skim_from(kFirstSelectionColumn, sketch.book(kFirstSelectionColumn).last_code());
-      EXPECT_EQ(skim.least > 0, page >= 3 && cache_bytes > 30'000) << page;
+      EXPECT_EQ(skim.least > 0, page / 2 >= wait && cache_bytes > 30'000) << page;
       sketch.layer(skim).ticks();
     }
   }
