@@ -1,5 +1,6 @@
 // Times the engine alone on one core, without a cluster, and checks each count. README.md says how to run it.
 #include <fcntl.h>
+#include <hwy/targets.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -34,6 +35,7 @@ double cpu_ms() {
 double option(const char* name, double otherwise) { return getenv(name) ? atof(getenv(name)) : otherwise; }
 
 int main(int count, char** arguments) {
+  if (getenv("AVX2")) hwy::DisableTargets(HWY_AVX2 - 1);
   const std::string folder = arguments[1];
   Table all;
   for (const Json& field : Json::parse(std::ifstream(folder + "/schema.json"))) {
