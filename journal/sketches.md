@@ -71,9 +71,36 @@ It was 2.3 to 8.9 times *dearer* than the better loop. 70% of the profile was pa
 16 bytes for each of its rows, skims of different cuts evicted each other and the sketch, and each was made again.
 
 So the order was turned round. The whole sketch is what a search reads (steps 4 and 5), and takes 5.8 to 11.9 bytes a row
-with rare codes packed. A skim is made only after `skim_after` pages have wanted it, only in free memory, and only if it has
+with rare codes packed. A skim is made only after `skim_after` searches have wanted it, only in free memory, and only if it has
 at most a third of the rows. It gains between nothing and five times (step 3 against step 5), and costs about what 30 searches save, which set the default of 32.
 A value that was evicted comes back only in place of ones unused for longer than it, so a working set that is too large keeps a part.
+
+## What the quiet machine and the real cluster showed next
+
+Both ran `0f912a3` or its next commits, and both found things that `engine_bench` can't.
+
+| Finding | Evidence | Change | Gain by itself |
+|---|---|---|---|
+| Skims still evicted sketches. A skim began only in free memory, but its later columns were admitted like any other value | Twelve machines collapsed at 10 searches a second: the caches went from 7 to 25 GB, and 39 GB were read again in 90 s | A skim's parts take only free room and go first. New skims leave a quarter free | No reads again, in a unit test. See cluster-runs.md for the machines |
+| `skim_after` counted pages, about seven for each search, and all segments passed it together | The fifth to tenth searches took 0.7 to 1.5 s in place of 0.27 | It counts searches, and each segment waits between once and twice as long | Not timed apart |
+| Making a skim by flags unpacked its codes one row at a time | 8 to 17% of the nodes' profile | Fill, then follow the masks | That share |
+| A veto by distance tried each event of its window alone, and one by a track ran the whole estimator for it | 19% of a standard search's profile on harsh, and a quarter of an off-time one's | `Screen` tests 64 events at once, by the pairing's own kernel or a bound for tubes | Those shares fell to 3% and about 10%. The times moved by less than the noise |
+| Half the memory for the cache and a third for loads left too little | Nodes of 4 GiB were killed during a 240-machine load | A third each | |
+| AVX2 might be what slows those machines | With AVX-512 switched off here: 0.76, 1.66, 1.57 and 1.11 ns, against 1.03, 1.73, 1.40 and 1.16 | None | |
+
+**Not mended: 10 bytes an entry is too little.** The working set is 9 to 13 bytes, and nodes' shares differ. In the benchmark at 50
+million entries, each run of 4 million rows becomes one full segment and one of 31,000 rows. Homes are dealt by count, so three of
+seven nodes got three full segments, which left them 5.9 bytes a row. Every search then read 76 MB again, and that was 29% of its profile.
+With ample memory the median went from 92 to 55 ms on one detector, and from 102 to 70 on harsh.
+
+- Cutting such a run into equal halves would mend that benchmark and little else, so it was not done. Dealing homes by rows would be the real cure.
+- Deriving `r` and `rho` from the codes of x, y and z would save 2 bytes. But `r` in the masks is what thins the radioactivity at the
+  edge before pairing, and the reads saved were estimated at 8% of a search. Not built.
+
+**What limits it now** is no one thing. On harsh, `keep` (the scan itself) is 15% of a standard search, and finding each rarer member's
+neighbours 25%, mostly in misses of the processor's cache. No other function has over 5%. A loop over a skim starts from a third to a
+sixth of the rows, with every value at hand, and so the full sketch does not beat it. Searches with many results are limited by their
+maybes: each reads a unit of all columns through the kernel, for 2.5 to 4 us.
 
 ## Subsets: at writing, by the searches, or none
 
@@ -99,7 +126,7 @@ of a cold cluster. What is lost is the repeated search on a quiet detector, wher
 ## What the property tests found
 
 The coarse pass is held against the exact engine on hostile events (`coarse_pass_test`). That found a gap of 2^31 ticks
-counted as one unit, which could lose a pair in windows over 275 s. Reading the code again found a skim's demand counted after it could be evicted.
+counted as one unit, which could lose a pair in windows over 275 s. They caught 37 of 43 planted bugs. They missed a tube that ignored its direction's error, so tubes have a test of their own. Reading the code again found a skim's demand counted after it could be evicted.
 
 ## Not built
 
