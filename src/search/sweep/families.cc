@@ -128,8 +128,7 @@ void widen(Family& family) {
 
 class SweepReader {
  public:
-  explicit SweepReader(const Json& request)
-      : request_(request), search_(SpecEntry(request, "")["search"].json()) {}
+  explicit SweepReader(const Json& request) : request_(request) {}
 
   std::vector<Family> read() && {
     const SpecEntry sweep = SpecEntry(request_, "")["sweep"];
@@ -223,7 +222,8 @@ class SweepReader {
   }
 
   const Json& request_;
-  const Json& search_;
+  const SpecEntry search_entry_ = SpecEntry(request_, "")["search"];
+  const Json& search_ = search_entry_.json();
   std::map<std::string, Group> groups_;
   std::map<std::pair<std::string, uint64_t>, std::vector<size_t>> by_form_;
   std::vector<Family> families_;

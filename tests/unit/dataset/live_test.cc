@@ -36,7 +36,7 @@ TEST(LiveRun, EverySnapshotStaysWholeThroughCompactionClosingAndSwapping) {
 }
 
 TEST(LiveRun, ABatchCostsEachDiskOneSyncUnlessItsShareIsWorthSeveral) {
-  for (const auto [nodes, packs] : {std::pair(12, 1), std::pair(3, 3)}) {
+  for (const auto& [nodes, packs] : {std::pair(12, 1), std::pair(3, 3)}) {
     Site site({}, nodes);
     Writer writer{site, 1};
     writer.open();
