@@ -17,14 +17,14 @@ std::pair<int64_t, int64_t> key_of(const Json& row) {
   return {row["start"], row["end"]};
 }
 
-void add_rate(Json& row, const Json& live_time) {
+void add_rate(Json& row, const Json& live_time, double variance_per_count) {
   row["live"] = live_time["live"];
   const double seconds = live_time["live"].get<double>() / 1e9, count = row["count"];
   row["rate"] = row["error"] = nullptr;
   if (seconds == 0) return;
   const double of_live = live_time["error"].get<double>() / 1e9 / seconds;
   row["rate"] = count / seconds;
-  row["error"] = std::hypot(std::sqrt(count), count * of_live) / seconds;
+  row["error"] = std::hypot(std::sqrt(count * variance_per_count), count * of_live) / seconds;
 }
 
 class Rates : public Download {
@@ -53,6 +53,7 @@ class Rates : public Download {
     counted_["rates"] = rows(report);
     counted_["warnings"] = std::move(report["warnings"]);
     counted_.erase("counts");
+    counted_.erase("variance_per_count");
     report = std::move(counted_);
     return batch;
   }
@@ -100,7 +101,7 @@ class Rates : public Download {
         Json& row = rates[index++ * all.size() + value] = counted;
         if (by_) row[*by_] = all[value]["value"];
         const auto found = live.find(key_of(row));
-        add_rate(row, found == live.end() ? none : *found->second);
+        add_rate(row, found == live.end() ? none : *found->second, counted_["variance_per_count"]);
       }
     }
     return rates;

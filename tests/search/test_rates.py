@@ -2,6 +2,7 @@
 
 import json
 import math
+from collections import Counter
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +12,7 @@ from corrow import InputError, read_search
 
 from tests import reference
 from tests.reference.live_time import probes_by_run
+from tests.reference.pairs import shifts_of
 
 from .harness import seeds
 from .random_events import EPOCH, MS, SECOND
@@ -49,6 +51,12 @@ def expected_rows(table, spec, recorded, dt, intervals, by):
     ]
 
 
+def variance_per_count(spec):
+    low, high = spec.get("window", [0, 0])
+    counts = Counter(shift + dt for shift in shifts_of(spec) for dt in range(low, high + 1))
+    return sum(count**2 for count in counts.values()) / counts.total()
+
+
 @pytest.mark.parametrize("segment_rows", [3, 4_194_304])
 def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
     cluster = make_cluster(segment_rows=segment_rows)
@@ -69,10 +77,25 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
             assert rows == expected_rows(sample.table, spec, recorded, dt, intervals, by), json.dumps(spec)
             for row, found in zip(rows, rates, strict=True):
                 per_second = SECOND / row["live"] if row["live"] else math.nan
-                wanted = row["count"] * per_second, row["count"] ** 0.5 * per_second
+                wanted = (
+                    row["count"] * per_second,
+                    (row["count"] * variance_per_count(spec)) ** 0.5 * per_second,
+                )
                 assert found == pytest.approx(wanted, nan_ok=True)
                 counted += row["count"] > 0
     assert counted > 50
+
+
+@pytest.mark.parametrize("search", [{"window": [0, "1 ms"]}, {"window": [0, "1 s"], "where": "dt <= 1 ms"}])
+@pytest.mark.parametrize("step", ["10 us", "400 us", "1 ms"])
+def test_the_error_is_the_scatter_of_the_rates_however_shifts_overlap(db, search, step):
+    time = EPOCH + np.sort(np.random.default_rng(1).integers(0, 200_000 * SECOND, 200_000))
+    table = pa.table({"time": time, "run": np.ones(len(time), int), "event": np.arange(len(time))})
+    snapshot = db.load(table, live=[[EPOCH, EPOCH + 200_000 * SECOND]])
+    shifts = {"from": "10 ms", "step": step, "count": 20}
+    per = [[EPOCH + start * SECOND, EPOCH + (start + 200) * SECOND] for start in range(0, 200_000, 200)]
+    rates = snapshot.rates(**search, shifts=shifts, per=per, dt=0).to_pydict()
+    assert np.std(rates["rate"]) == pytest.approx(np.mean(np.square(rates["error"])) ** 0.5, rel=0.15)
 
 
 @pytest.fixture

@@ -4,7 +4,9 @@
 #include <set>
 
 #include "search/live_time/live_cells.h"
+#include "search/live_time/probe_dt.h"
 #include "search/outputs/output.h"
+#include "search/spec/shifts.h"
 
 namespace corrow {
 namespace {
@@ -14,9 +16,26 @@ constexpr size_t kMostValues = 1000;
 constexpr int kCellBits = 24;
 constexpr int64_t kValueLimit = int64_t{1} << 36;
 
+// A count's variance over its mean. Where the windows of m shifts overlap, a pair counts m times and adds m^2
+// to the variance. Accidental pairs lie evenly, so it is the integral of m^2 over that of m.
+double variance_per_count(const SearchSpec& search) {
+  if (!search.shifts) return 1;
+  const std::vector<Nanos>& shifts = search.shifts->all();
+  const Offsets dt = possible_dt(search);
+  const expr::Wide length = expr::Wide{dt.high} - dt.low + 1;
+  expr::Wide shared = 0, sum = 0;  // The sum is of the shifts from `first` to before `last`.
+  for (size_t first = 0, last = 0; last < shifts.size(); sum += shifts[last++]) {
+    while (shifts[last] - shifts[first] >= length) sum -= shifts[first++];
+    shared += (length - shifts[last]) * static_cast<int64_t>(last - first) + sum;
+  }
+  return 1 +
+         2 * static_cast<double>(shared) / static_cast<double>(length) / static_cast<double>(shifts.size());
+}
+
 class CountsByCell : public Output {
  public:
-  explicit CountsByCell(const Plan& plan) : by_(plan.request.by), cells_(plan, {kAllTime}) {
+  explicit CountsByCell(const Plan& plan)
+      : search_(plan.request.search), by_(plan.request.by), cells_(plan, {kAllTime}) {
     check(cells_.indices() >> kCellBits == 0, "a cell's index fits its key");
     if (!by_) return;
     value_ = plan.compile(*by_);
@@ -58,6 +77,7 @@ class CountsByCell : public Output {
       if (key >= kFirstOutputKey)
         values.insert(static_cast<int64_t>((key - kFirstOutputKey) >> kCellBits) - kValueLimit);
     require_few(values.size());
+    report["variance_per_count"] = variance_per_count(search_);
     Json& all = report["counts"] = Json::array();
     for (int64_t value : values) {
       std::vector<int64_t> before{0};
@@ -83,6 +103,7 @@ class CountsByCell : public Output {
           "this has over the limit of {} values. Ask for some at a time, by a cut.", kMostValues));
   }
 
+  const SearchSpec& search_;
   const std::optional<expr::Expression>& by_;
   const LiveCells cells_;
   std::optional<expr::Program> value_;
