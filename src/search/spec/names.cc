@@ -140,8 +140,7 @@ Expression SearchNames::read_class(const std::string& name, const SpecEntry& ent
                  entry["where"].cut(scope(expr::Context::kClass))};
   if (entry["at_least"].given()) spec.at_least = entry["at_least"].whole(1, kMaxAtLeast);
   if (spec.window.low > spec.window.high)
-    search.warnings.push_back(
-        std::format("{}.window ends before it starts, so the class is empty.", entry.place()));
+    entry["window"].refuse("this is reversed, so the class would be empty. Write the smaller time first.");
   search.classes.push_back(std::move(spec));
   auto has_other = std::make_shared<expr::Node>(
       expr::Node{.op = expr::Op::kInput, .input = {.source = expr::Source::kClass, .name = name}});

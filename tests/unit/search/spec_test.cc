@@ -58,6 +58,8 @@ TEST(Spec, RefusalsGiveThePlaceAndTheFix) {
            std::pair{R"({"veto": []})", "unknown key `veto`. Did you mean `vetoes`?"},
            {R"({"window": ["-1 us", "1 ms"]})", "window: this is negative"},
            {R"({"window": ["2 ms", "1 ms"]})", "window: this is reversed"},
+           {R"({"classes": {"late": {"with": "true", "window": ["0 ns", "-1 s"]}}})",
+            "classes.late.window: this is reversed"},
            {R"({"window": [0, "1000"]})", "window[1], column 1: `1000` is a bare number"},
            {R"({"window": [0, 0.001]})", "with its unit"},
            {R"({"window": [0, "1 m"]})", "is a length"},
