@@ -249,6 +249,24 @@ def test_csv_values_without_a_heading_load_unless_they_are_pandas_index(tmp_path
     assert read(tmp_path / "a.csv", skip="column_*").column_names == ["time", "x", "y", "z"]
 
 
+@pytest.mark.parametrize(
+    ("first", "loads"),
+    [
+        ([0.5, 2.5, 1.5], True),
+        ([-3, 1, 2], True),
+        ([7, 7, 2], True),
+        ([0, 1, 2], False),
+        ([9, 2, 40], False),
+        ([0, 1, 0], False),
+    ],
+)
+def test_a_first_column_without_a_heading_loads_unless_it_holds_row_numbers(tmp_path, first, loads):
+    (tmp_path / "a.csv").write_text(",time,x\n" + "".join(f"{value},5,6\n" for value in first))
+    others = {"time": [5] * 3, "x": [6] * 3}
+    assert read(tmp_path / "a.csv").to_pydict() == ({"column_1": first} if loads else {}) | others
+    assert read(tmp_path / "a.csv", skip="column_*").to_pydict() == others
+
+
 def test_only_what_makes_the_time_is_read_as_decimals(tmp_path):
     (tmp_path / "a.csv").write_text("t,drift,shift,q\n1.5,1e-300,0.25,0.5\n")
     found = read(tmp_path / "a.csv", ["t = t + shift + drift", "time = t * 1 s", "energy = q * 1 keV"])

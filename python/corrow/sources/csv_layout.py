@@ -76,11 +76,21 @@ def _with_unheaded(layout: Layout, lines: list[str]) -> Layout:
     names, blank = list(layout.names), []
     for index in (index for index, name in enumerate(layout.names) if not name):
         cells = [row[index].strip() for row in rows if len(row) == len(names)]
-        if index > 0 or not any(cells):
+        if index > 0 or not any(cells) or not _are_row_numbers(cells):
             names[index] = f"column_{index + 1}"
         if not any(cells):
             blank.append(names[index])
     return replace(layout, names=names, blank=blank)
+
+
+def _are_row_numbers(cells: list[str]) -> bool:
+    """As pandas writes them: all different, or counting from 0 again in each frame that was joined."""
+    if not all(cell.isdecimal() for cell in cells):
+        return False
+    numbers = [*map(int, cells)]
+    return len(set(numbers)) == len(numbers) or all(
+        after in (0, before + 1) for before, after in pairwise(numbers)
+    )
 
 
 def _squeezed(line: str) -> str:
