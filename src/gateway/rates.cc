@@ -40,10 +40,18 @@ class Rates : public Download {
     if (!batch.note.contains("done")) return batch;
     search_.reset();
     Json& report = batch.note["report"];
-    if (counted_.is_null()) {
-      counted_ = std::move(report);
-      if (!counted_["counts"].empty()) {
-        search_ = naming_the_value([&] { return start_(live_time_request(batch.note["snapshot"])); });
+    if (stage_ != Stage::kLiveTimes) {
+      if (stage_ == Stage::kCounts)
+        counted_ = std::move(report);
+      else
+        add_values(report["counts"]);
+      const bool may_lack_values =
+          by_ && stage_ == Stage::kCounts && prompts() != SpecEntry(request_, "")["search"].json();
+      stage_ = may_lack_values ? Stage::kValues : Stage::kLiveTimes;
+      if (may_lack_values || !counted_["counts"].empty()) {
+        Json request = may_lack_values ? values_request() : live_time_request();
+        request["snapshot"] = batch.note["snapshot"];
+        search_ = naming_the_value([&] { return start_(std::move(request)); });
         batch.note.erase("done");
         batch.note.erase("report");
         return batch;
@@ -59,10 +67,40 @@ class Rates : public Download {
   }
 
  private:
-  // With `by` it is a sweep, whose searches each fix one value.
-  Json live_time_request(const Json& snapshot) const {
+  enum class Stage { kCounts, kValues, kLiveTimes };
+
+  // The search for every event that passes the prompt's cut, whether or not it is in a pair.
+  Json prompts() const {
+    Json search = request_.value("search", Json());
+    if (search.is_object())
+      for (const char* key :
+           {"delayed", "window", "shifts", "scope_of", "vetoes", "near", "where", "columns"})
+        search.erase(key);
+    return search;
+  }
+
+  Json values_request() const {
     Json request = request_;
-    request["snapshot"] = snapshot;
+    request["search"] = prompts();
+    request["options"].erase("dt");
+    return request;
+  }
+
+  // Those without pairs get counts of 0.
+  void add_values(Json& of_prompts) {
+    std::map<int64_t, Json> by_value;
+    for (Json& counts : of_prompts) {
+      for (Json& row : counts["rows"]) row["count"] = 0;
+      by_value[counts["value"].get<int64_t>()] = counts;
+    }
+    for (const Json& counts : counted_["counts"]) by_value[counts["value"].get<int64_t>()] = counts;
+    counted_["counts"].clear();
+    for (auto& [value, counts] : by_value) counted_["counts"].push_back(std::move(counts));
+  }
+
+  // With `by` it is a sweep, whose searches each fix one value.
+  Json live_time_request() const {
+    Json request = request_;
     request["output"] = "live_time";
     if (!by_) return request;
     request["options"].erase("by");
@@ -82,7 +120,7 @@ class Rates : public Download {
     } catch (const Error& error) {
       static const std::regex kPlace(R"(^sweep\[(\d+)\])");
       std::cmatch place;
-      if (!by_ || counted_.is_null() || !std::regex_search(error.what(), place, kPlace)) throw;
+      if (!by_ || stage_ != Stage::kLiveTimes || !std::regex_search(error.what(), place, kPlace)) throw;
       fail(error.fault(), "for {} == {}{}", *by_, counted_["counts"].at(std::stoul(place[1]))["value"].dump(),
            place.suffix().str());
     }
@@ -110,6 +148,7 @@ class Rates : public Download {
   const Json request_;
   const std::function<std::unique_ptr<Download>(Json)> start_;
   std::unique_ptr<Download> search_;  // The one under way.
+  Stage stage_ = Stage::kCounts;
   std::optional<std::string> by_;
   Json counted_;  // The first one's report.
 };

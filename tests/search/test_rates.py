@@ -20,6 +20,14 @@ from .random_searches import Searches
 from .test_live_time import draw_exact, load_with_gaps
 
 
+def values_of(table, spec, intervals, by):
+    keys = spec.keys() & {"prompt", "classes", "define", "tables", "runs", "times"}
+    events = reference.search(table, {key: spec[key] for key in keys})
+    time = events["prompt_time"].to_numpy()
+    inside = np.any([(start <= time) & (time < end) for start, end in intervals or [(0, math.inf)]], axis=0)
+    return sorted(set(events[f"prompt_{by}"].to_numpy()[inside]))
+
+
 def expected_rows(table, spec, recorded, dt, intervals, by):
     prompts = reference.search(table, spec)
     runs, probes, live = zip(*probes_by_run(table, spec, recorded, dt), strict=True)
@@ -41,7 +49,7 @@ def expected_rows(table, spec, recorded, dt, intervals, by):
             for start, end in intervals
         ]
     column = prompts[f"prompt_{by}"].to_numpy() if by else np.zeros(len(time))
-    values = sorted({value for _, inside, _ in parts for value in column[inside]}) if by else [0]
+    values = values_of(table, spec, intervals, by) if by else [0]
     return [
         keys
         | ({by: value} if by else {})
@@ -128,6 +136,15 @@ def test_each_module_has_its_own_live_time(modules, tmp_path):
     assert sum(by_time["count"].to_pylist()) == sum(rates["count"])
     assert sum(by_time["live"].to_pylist()) == sum(rates["live"])
     assert len(modules.rates(prompt="psd > 5", by="module")) == 0
+
+
+def test_a_module_without_pairs_has_a_rate_of_zero(modules):
+    search = {"prompt": "psd >= 0", "delayed": "muon", "window": [0, "150 ms"], "dt": "100 ms"}
+    search |= {"define": {"twice": "psd * 2"}, "where": "prompt.twice >= 0"}
+    rates = modules.rates(**search, by="module", per="1 d").to_pydict()
+    assert (rates["module"], rates["count"], rates["rate"][0]) == ([1, 2], [0, 19], 0)
+    assert rates["live"][0] == rates["live"][1] > 199 * SECOND
+    assert modules.rates(**search | {"where": "prompt.psd > 5"}, by="module")["rate"].to_pylist() == [0] * 4
 
 
 def test_the_command_prints_and_saves_rates_and_names_its_snapshot(modules, cli, tmp_path):
