@@ -55,3 +55,12 @@ Refusing whatever the analysis proves always true was rejected: `r >= 0 m` at th
 The limits allowed a gateway 256 histograms of a million bins. On five local nodes, 64 at once took the nodes to
 920-1,938 MB. With bins counted at admission they peak at 683-815 MB, and all 64 finish as soon (22 s, against 24).
 A worker has no budget of its own, so its load still grows with the number of gateways in use.
+
+## Two faults in rates, found by reading the manual
+
+**The error under overlapping shifts.** With 20 shifts 10 µs apart and a window of 1 ms, the rates of 1,000 intervals scattered by 0.0022 Hz,
+and their error said 0.0005. The variance is now the count times the mean number of shifts that see a pair, worked out from the shifts and the `dt` that the cuts allow.
+That takes accidental pairs to lie evenly in `dt`. A refusal would have turned away a sound rate. Counting each pair's repeats would be exact, but was not tried.
+
+**Values without pairs.** `by` took its values from the pairs, so a module with live time and no pair had no row. A search for the prompts alone now finds the values.
+Its cost at size is not measured. A value that no event passes `prompt` with still has no row: finding it would read every event in scope.
