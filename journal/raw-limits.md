@@ -115,6 +115,28 @@ All 2,355 events and their records were there afterwards.
 One etcd member ended with a Go stack trace during the first repair, and came back by itself. Its log was overwritten before it was read, and
 no later run repeated it. So it is not known whether the longer interval had a part in it.
 
+## Memory for incoming writes
+
+While 233 machines of 4 GiB loaded onto disks of 25 MB/s, the kernel killed one node at 3.59 GB, where 1.0 to 1.5 was usual. No profile was taken, so the cause
+is from reading the code. A write keeps 24 MiB under way to each holder, and nothing bounded their sum. A part whose writer had given up stayed in memory until it was synced, too.
+
+| Option | |
+|---|---|
+| Stop reading the connection | Rejected on paper. Pings and searches share it. |
+| Refuse in the holder | Rejected on paper. By then the part is in memory, as are all that are half received. |
+| Ask for room first | Not tried. It would be fairer, but costs a round trip and doesn't bind 0.4.0. |
+| **Refuse at a request's first frame, when its method holds an eighth of the memory** | Chosen. Nobody waits while holding room, so nodes can't deadlock. |
+
+The writer sends a refused part again within the patience that it had before, since moving the whole write would add to the disks' work. A writer of 0.4.0 moves it.
+Loads have their own method, so they can't take the live run's room; until `finalise` the two share one. It has not run on the 240 machines.
+
+Five local nodes took 16 loads at once, with the room made small. The peak is that of a node that only held. One run each, on a busy machine; every load finished.
+
+| Syncs delayed | Room | Peak | Writes moved | Seconds |
+|---|---|---|---|---|
+| That node's, by 1.5 s | Unbounded; 32 MiB | 249; 96 MB | 2; 9 | 21; 25 |
+| All, by 0.4 s | Unbounded; 128 MiB; 32 MiB | 216; 158; 110 MB | 6; 4; 16 | 35; 23; 42 |
+
 ## Not done
 
 - Fetching straight from the holders was not built. The busiest disk is at its cap during a cold fetch, so sparing the gateway could not shorten it.

@@ -125,17 +125,24 @@ asio::awaitable<void> Connection::read() {
     auto earlier = incoming_.extract(frame.head.call);
     Partial partial = frame.offset > 0 && earlier ? std::move(earlier.mapped()) : Partial{{frame.head}};
     Bytes& body = partial.message.body;
-    if (partial.done == 0) body.resize_and_overwrite(frame.total, [](char*, size_t size) { return size; });
-    check(frame.offset == partial.done && frame.total == body.size(), "frames come in order");
-    co_await asio::async_read(stream_, asio::buffer(body.data() + frame.offset, frame.length));
+    if (partial.done == 0) partial.admitted = owner_.admit(partial.message, frame.total);
+    if (partial.done == 0 && partial.admitted)
+      body.resize_and_overwrite(frame.total, [](char*, size_t size) { return size; });
+    check(frame.offset == partial.done && (frame.total == body.size() || !partial.admitted),
+          "frames come in order");
+    Bytes passed_over(partial.admitted ? 0 : frame.length, 0);
+    char* const place = partial.admitted ? body.data() + frame.offset : passed_over.data();
+    co_await asio::async_read(stream_, asio::buffer(place, frame.length));
     partial.done += frame.length;
-    if (partial.done < body.size()) {
+    if (closed_) break;
+    if (partial.done < frame.total) {
       incoming_[frame.head.call] = std::move(partial);
-    } else if (!closed_) {
+    } else if (partial.admitted) {
       // BBR would take the 40 ms of a delayed acknowledgement for the link's speed, and pace what follows.
       if (body.size() > kTlsRecordBytes) set_option(stream_.next_layer(), IPPROTO_TCP, TCP_QUICKACK, 1);
-      if (frame.head.kind == Message::Kind::kCancel && queued(frame.head.call) != outgoing_.end())
-        cancel(frame.head.call);
+      // The rest of a cancelled reply is not sent, nor that of a refused request.
+      const bool ends = frame.head.kind == Message::Kind::kCancel || frame.head.kind == Message::Kind::kError;
+      if (ends && queued(frame.head.call) != outgoing_.end()) cancel(frame.head.call);
       owner_.on_message(std::move(partial.message));
     }
   }

@@ -33,6 +33,7 @@ struct Message {
 
   Head head;
   Bytes body;
+  std::shared_ptr<void> room;  // Counts a request against the memory of the node that serves it.
 };
 
 // One TLS connection between two nodes. Messages take turns in frames, so a large one does not hold up the
@@ -42,6 +43,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct Owner {
     std::function<void(Message)> on_message;
     std::function<void(const std::string& reason)> on_close;  // Once, and last.
+    // Sees a message before any of its body is kept. If it says no, the body is passed over.
+    std::function<bool(Message&, size_t bytes)> admit = [](Message&, size_t) { return true; };
   };
 
   Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls, const std::stop_token& closing);
@@ -60,6 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct Partial {
     Message message;
     size_t done = 0;  // Bytes of the body.
+    bool admitted = true;
   };
 
   void spawn(asio::awaitable<void> work);

@@ -30,8 +30,9 @@ void Link::start(const NodeAddress& to, Call call) {
   pending.on_cancel.emplace(std::move(call.cancel), [this, id] {
     asio::post(executor_, [this, id] { give_up(id, "the call was cancelled"); });
   });
-  own_service_ ? own_service_->on_message(std::move(call.request))
-               : connection_->send(std::move(call.request));
+  if (!own_service_) return connection_->send(std::move(call.request));
+  if (own_service_->admit(call.request, call.request.body.size()))
+    own_service_->on_message(std::move(call.request));
 }
 
 void Link::receive(Message message) {

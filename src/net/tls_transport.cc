@@ -40,14 +40,14 @@ struct Loop {
 class TlsTransport : public Transport {
  public:
   TlsTransport(NodeId self, const std::string& listen, const Directory& directory, const Credentials& pem,
-               unsigned cores)
+               unsigned cores, size_t bytes_for_method)
       : self_(self),
         directory_(directory),
         tls_(mutual_tls(pem)),
         loops_(std::min(cores, kMostLoops)),
         acceptor_(loops_.front().context),
         accept_pause_(loops_.front().context),
-        service_(self) {
+        service_(self, bytes_for_method) {
     const uint16_t port = directory.find(self)->peer_port;
     std::error_code malformed;
     const asio::ip::address address = asio::ip::make_address(listen, malformed);
@@ -72,7 +72,7 @@ class TlsTransport : public Transport {
             OnReply done) override {
     Link::Call call{
         {{.to = to}, std::move(request)}, Clock::now() + timeout, std::move(cancel), std::move(done)};
-    auto& [head, body] = call.request;
+    auto& [head, body, room] = call.request;
     head.level = this_release().level;
     if (method.starts_with(kWithoutLevel)) {
       head.level = method.at(kWithoutLevel.size());
@@ -155,8 +155,8 @@ class TlsTransport : public Transport {
 
 std::unique_ptr<Transport> make_tls_transport(NodeId self, const std::string& listen,
                                               const Directory& directory, const Credentials& credentials,
-                                              unsigned cores) {
-  return std::make_unique<TlsTransport>(self, listen, directory, credentials, cores);
+                                              unsigned cores, size_t bytes_for_method) {
+  return std::make_unique<TlsTransport>(self, listen, directory, credentials, cores, bytes_for_method);
 }
 
 }  // namespace corrow

@@ -10,9 +10,9 @@ namespace corrow {
 
 // Calls between nodes, over one lasting TLS connection to each. Both ends show a certificate from the
 // cluster's authority, so neither a client nor another cluster's node gets through. Listens on `listen` at
-// the peer port of `self`.
+// the peer port of `self`. `bytes_for_method` is as in CallService.
 std::unique_ptr<Transport> make_tls_transport(NodeId self, const std::string& listen,
                                               const Directory& directory, const Credentials& credentials,
-                                              unsigned cores);
+                                              unsigned cores, size_t bytes_for_method);
 
 }  // namespace corrow

@@ -39,9 +39,11 @@ Holder::Holder(Context context, std::function<void(FragmentId)> suspect)
       repair_bytes_read_(context.counters["repair_bytes_read"]) {}
 
 void Holder::serve() {
-  context_.peers.serve(std::string(kPutMethod), [this](const Bytes& request, const std::stop_token&) {
-    return answer_put(request, Caching::kOn);
-  });
+  for (const std::string_view method : {kPutMethod, kPutPatientMethod}) {
+    context_.peers.serve(std::string(method), [this](const Bytes& request, const std::stop_token&) {
+      return answer_put(request, Caching::kOn);
+    });
+  }
   context_.peers.serve(std::string(kPutUncachedMethod), [this](const Bytes& request, const std::stop_token&) {
     return answer_put(request, Caching::kOff);
   });

@@ -12,6 +12,9 @@ namespace corrow::cluster {
 inline constexpr std::string_view kPutMethod = "storage.put";
 // The same, for a part that is not worth a place in the cache. Only release 0.4.0 sends it.
 inline constexpr std::string_view kPutUncachedMethod = "storage.put_uncached";
+// The same, for a write that is not urgent. A node has room for each method apart, so loads can't crowd out
+// the live run. From level 5.
+inline constexpr std::string_view kPutPatientMethod = "storage.put_patient";
 struct PutHeader {
   FragmentId id;
   uint32_t length = 0;  // Of the whole fragment.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/no_room.h"
 #include "base/plain.h"
 #include "membership/calls.h"
 #include "volumes/holder.h"
@@ -16,6 +17,9 @@ constexpr int kMostTriesCounted = 8;
 constexpr Duration kLongestUsualPart = 1250ms;
 // About what a part costs to send to three nodes again, on a slow and busy network.
 constexpr Duration kForEachFurtherPart = 500ms;
+// A refused part waits half as long again as it has, within these.
+constexpr Duration kLeastPause = 50ms;
+constexpr Duration kLongestPause = 1s;
 
 // One fragment on its way to one node.
 struct Stream {
@@ -33,13 +37,19 @@ struct Stream {
   // The last part makes the fragment readable, so it waits for all others.
   bool may_send() const { return sent < parts() && sent - synced < (sent + 1 == parts() ? 1 : kPartsAtOnce); }
 
-  Bytes next_part() {
-    const PutHeader header{id, static_cast<uint32_t>(bytes.size()),
-                           static_cast<uint32_t>(sent++ * kCallBytes)};
+  Bytes request_for(size_t part) const {
+    const PutHeader header{id, static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(part * kCallBytes)};
     Bytes request(bytes_of(std::span(&header, 1)));
     request += bytes.substr(header.offset, kCallBytes);
     return request;
   }
+};
+
+struct Part {
+  Stream* stream;
+  size_t number;
+  Clock::time_point began = Clock::now();
+  std::optional<Clock::time_point> due = began;  // Set while it waits to be sent.
 };
 
 }  // namespace
@@ -58,7 +68,7 @@ Duration usual_among(std::vector<Duration> took) {
   return took.at(std::min((took.size() - 1) / 2, took.size() - 3));
 }
 
-std::optional<UploadFailure> upload(Peers& peers, const Place& place,
+std::optional<UploadFailure> upload(Peers& peers, std::string_view method, const Place& place,
                                     std::span<const std::string_view> fragments, int tries) {
   Health& health = peers.health();
   const WritePatience patience(health, tries, fragments.back().size());
@@ -68,7 +78,7 @@ std::optional<UploadFailure> upload(Peers& peers, const Place& place,
     const FragmentId id{place.object.volume, place.object.number, index};
     streams.push_back({place.nodes[slot], place.incarnations[slot], id, fragments[index]});
   }
-  std::vector<std::pair<Stream*, Clock::time_point>> parts;  // By tag, with the time of sending.
+  std::vector<Part> parts;  // By tag.
   const bool may_leave =
       place.spare_lag && tries <= kTriesThatLeaveLaggards && fragments.back().size() <= kCallBytes;
   const auto start = Clock::now();
@@ -79,12 +89,15 @@ std::optional<UploadFailure> upload(Peers& peers, const Place& place,
   Calls calls(peers);
   while (!std::ranges::all_of(streams, &Stream::done)) {
     for (Stream& stream : streams) {
-      while (stream.may_send()) {
-        calls.start(parts.size(), stream.node, kPutMethod, stream.next_part(), patience.part);
-        parts.emplace_back(&stream, Clock::now());
-      }
+      while (stream.may_send()) parts.push_back({&stream, stream.sent++});
       if (stream.done() || !peers.stalled(stream.node)) stream.last_alive = Clock::now();
       if (Clock::now() - stream.last_alive > patience.silence) return failure(stream, "it does not answer");
+    }
+    for (auto [tag, part] : std::views::enumerate(parts)) {
+      if (!part.due || Clock::now() < *part.due) continue;
+      const Duration left = part.began + patience.part - *std::exchange(part.due, std::nullopt);
+      if (left <= 0s) return failure(*part.stream, no_room().what());
+      calls.start(tag, part.stream->node, method, part.stream->request_for(part.number), left);
     }
     const std::vector<Calls::Answer> answers = calls.wait(kTick);
     const Duration waited = std::max(Clock::now() - start - patience.for_size, Duration());
@@ -94,11 +107,15 @@ std::optional<UploadFailure> upload(Peers& peers, const Place& place,
     const Duration usual = std::max(
         patience.usual, usual_among({std::from_range, streams | std::views::transform(&Stream::took)}));
     for (const Calls::Answer& answer : answers) {
-      const auto [stream, sent] = parts[answer.tag];
+      auto& [stream, number, began, due] = parts[answer.tag];
+      if (!answer.reply && is_no_room(answer.reply.error())) {
+        due = answer.arrived + std::clamp<Duration>((answer.arrived - began) / 2, kLeastPause, kLongestPause);
+        continue;
+      }
       if (!answer.reply) return failure(*stream, answer.reply.error().what());
       if (!answer.reply->empty() && *answer.reply != std::to_string(stream->incarnation))
         return failure(*stream, "another process answered in its place");
-      health.learn(Work::kWrite, answer.arrived - sent);
+      health.learn(Work::kWrite, answer.arrived - began);
       if (++stream->synced == stream->parts()) health.answered(stream->node, Work::kWrite, waited, usual);
     }
     const Duration late_by = waited - Health::late_after(Work::kWrite, usual);

@@ -40,8 +40,9 @@ struct UploadFailure {
 
 // Sends each node its fragment, or all of them the only one, in parts of bounded size, and notes their
 // health. Returns nullopt once all have synced. Gives up as soon as one fails, or outlasts the patience of
-// try number `tries`; a small write also once it would gain by using the spare.
-std::optional<UploadFailure> upload(Peers& peers, const Place& place,
+// try number `tries`; a small write also once it would gain by using the spare. A part for which its node has
+// no room is sent again, within the same patience.
+std::optional<UploadFailure> upload(Peers& peers, std::string_view method, const Place& place,
                                     std::span<const std::string_view> fragments, int tries);
 
 }  // namespace corrow::cluster

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "membership/upgrade.h"
+#include "volumes/holder.h"
 #include "volumes/upload.h"
 
 namespace corrow::cluster {
@@ -35,7 +37,9 @@ ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::str
       persistence.urgent ? 0s : WritePatience(context_.peers.health(), tries, 0).silence;
   const Place place =
       volumes.reserve(code, fragments.back().size() * code.data, persistence.steady, least_silence);
-  if (const auto failure = upload(context_.peers, place, fragments, tries)) {
+  const bool patient = !persistence.urgent && may_use(context_.catalog.view(), kLevel5);
+  if (const auto failure =
+          upload(context_.peers, patient ? kPutPatientMethod : kPutMethod, place, fragments, tries)) {
     ++context_.counters["writes_moved"];
     spdlog::info("a write leaves node {}: {}", failure->node, failure->reason);
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);

@@ -1,3 +1,4 @@
+#include "base/no_room.h"
 #include "membership/calls.h"
 #include "test_cluster.h"
 #include "volumes/holder.h"
@@ -278,15 +279,52 @@ TEST(ReadWrite, PacksStayCodedWhileNodesAreSilentForLessThanAWriteWouldWait) {
 TEST(ReadWrite, OnlyAnUrgentWriteLeavesASlowNode) {
   const auto moves = [](bool urgent) {
     TestCluster cluster(5);
-    cluster[4].peers.serve(std::string(kPutMethod), [](const Bytes&, const std::stop_token& abandoned) {
-      sleep_for(800ms, abandoned);
-      return Bytes();
-    });
+    for (const std::string_view method : {kPutMethod, kPutPatientMethod}) {
+      cluster[4].peers.serve(std::string(method), [](const Bytes&, const std::stop_token& abandoned) {
+        sleep_for(800ms, abandoned);
+        return Bytes();
+      });
+    }
     for (int write = 0; write < 2; ++write) cluster.write_segment(0, 100, {.urgent = urgent});
     return cluster.total("writes_moved") > 0;
   };
   EXPECT_FALSE(moves(false));
   EXPECT_TRUE(eventually([&] { return moves(true); }));
+}
+
+TEST(ReadWrite, APatientWriteWaitsForRoomAndAnUrgentOneNeedsNone) {
+  std::atomic<bool> full = true;
+  std::atomic<int> refused = 0;
+  TestCluster cluster(5);
+  for (const NodeId node : cluster.running()) {
+    Peers& peers = cluster[node].peers;
+    peers.serve(std::string(kPutPatientMethod), [&, node](const Bytes& request, const std::stop_token&) {
+      if (!full) return peers.start_call(node, kPutMethod, request, 1min).get().value();
+      ++refused;
+      throw no_room();
+    });
+  }
+  auto load = std::async(std::launch::async, [&] {
+    return cluster.write_segment(0, 2 * kCallBytes + 5, {.most_tries = 1, .urgent = false});
+  });
+  EXPECT_TRUE(eventually([&] { return refused > 12; }));  // Two parts to three nodes, more than twice.
+  cluster.saved = {cluster.write_segment(1, 100)};
+  full = false;
+  cluster.saved.push_back(load.get());
+  for (const Saved& one : cluster.saved) ASSERT_EQ(cluster.commit(one.object()), Commit::kDone);
+  EXPECT_TRUE(cluster.read_back(2));
+}
+
+TEST(ReadWrite, AWriteLeavesANodeThatNeverHasRoom) {
+  TestCluster cluster(5);
+  cluster[4].peers.serve(std::string(kPutMethod),
+                         [](const Bytes&, const std::stop_token&) -> Bytes { throw no_room(); });
+  // One of several parts leaves no mere laggard, so its patience must run out.
+  for (int write = 0; write < 2; ++write) {
+    const Saved saved = cluster.write_segment(0, kCallBytes + 5);
+    EXPECT_FALSE(std::ranges::contains(cluster.nodes_of(saved.address.volume), 4));
+  }
+  EXPECT_GT(cluster.total("writes_moved"), 0);
 }
 
 TEST(ReadWrite, ASessionGoesElsewhereForWhatIsRottenOrNotItsOwn) {

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <random>
 
+#include "base/no_room.h"
 #include "base/plain.h"
 #include "base/release.h"
 #include "base/threads.h"
@@ -43,8 +44,9 @@ class TlsTransport : public testing::TestWithParam<NodeId> {
     for (NodeId node : {0, 1}) start(node);
   }
 
-  void start(NodeId node) {
-    nodes[node] = make_tls_transport(node, "127.0.0.1", directory, Credentials(loopback.tls), 2);
+  void start(NodeId node, size_t bytes_for_method = SIZE_MAX) {
+    nodes[node] =
+        make_tls_transport(node, "127.0.0.1", directory, Credentials(loopback.tls), 2, bytes_for_method);
     nodes[node]->serve("echo", [](Bytes request, const std::stop_token&) { return request; });
     nodes[node]->serve("hang", [this](const Bytes&, const std::stop_token& abandoned) {
       ++hanging;
@@ -92,6 +94,57 @@ TEST_P(TlsTransport, MessagesOfAnySizeArriveWholeWhileOthersAreCancelled) {
     const Reply reply = future.get();
     EXPECT_TRUE(reply ? reply == patterned(8 << 20) : reply.error().fault() == Fault::kRetry);
   }
+}
+
+// As when many nodes write to one slow disk, give up, and write again.
+TEST_P(TlsTransport, TheRequestsOfAllCallersTogetherTakeBoundedMemory) {
+  constexpr size_t kRequest = 1 << 20;
+  constexpr size_t kRoom = 4 * kRequest;
+  const NodeId slow = GetParam();
+  std::atomic<size_t> held = 0;
+  std::promise<void> disk;
+  nodes[slow].reset();
+  start(slow, kRoom);
+  nodes[slow]->serve("put",
+                     [&, done = disk.get_future().share()](const Bytes& request, const std::stop_token&) {
+                       held += request.size();
+                       done.wait();
+                       return Bytes();
+                     });
+  std::vector<std::unique_ptr<Transport>> writers;
+  for (NodeId node = 2; node < 14; ++node) {
+    directory.add({.id = node, .host = "127.0.0.1", .peer_port = loopback.claim_port()});
+    writers.push_back(make_tls_transport(node, "127.0.0.1", directory, Credentials(loopback.tls), 1, kRoom));
+  }
+  std::stop_source cancel;
+  for (size_t bytes = 0; bytes < kRoom; bytes += kRequest) ask("put", patterned(kRequest), cancel);
+  EXPECT_TRUE(eventually([&] { return held == kRoom; }));
+  cancel.request_stop();
+
+  std::vector<std::future<Reply>> replies;
+  for (int round = 0; round < 3; ++round) {
+    replies.push_back(ask("put", patterned(kRequest), 10s));
+    for (const auto& writer : writers)
+      replies.push_back(writer->start_call(slow, "put", patterned(kRequest), 10s));
+  }
+  for (auto& future : replies) {
+    const Reply reply = future.get();
+    EXPECT_TRUE(!reply && is_no_room(reply.error()));
+  }
+  EXPECT_EQ(held, kRoom);
+  // Another method has its own room, and a lone request may exceed it.
+  EXPECT_TRUE(writers[0]->start_call(slow, "echo", patterned(2 * kRoom), 60s).get() == patterned(2 * kRoom));
+
+  disk.set_value();
+  const auto has_all_room = [&] { return ask("put", patterned(kRoom)).get().has_value(); };
+  EXPECT_TRUE(eventually(has_all_room));
+  // A request that is cut short gives its room back too.
+  for (const auto& writer : writers) {
+    writer->start_call(slow, "put", patterned(16 * kRequest), 60s).wait_for(2ms);
+    writer->close();
+  }
+  EXPECT_TRUE(eventually(has_all_room));
+  nodes[slow]->close();
 }
 
 TEST_P(TlsTransport, AHandlersErrorReachesTheCaller) {
