@@ -15,6 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kSmallestPage = 4 << 10;
 constexpr size_t kLargestPage = 64 << 10;
 
 bool is_absent(std::error_code code) { return code == std::errc::no_such_file_or_directory; }
@@ -133,6 +134,8 @@ class UncachedFile : public LocalFile {
     const size_t before = offset % kLargestPage;
     const size_t size = (before + out.size() + kLargestPage - 1) / kLargestPage * kLargestPage;
     const HugePages pages(size);
+    // Btrfs reads through the cache after all if it meets a page that has never been touched.
+    for (size_t at = 0; at < size; at += kSmallestPage) pages.data()[at] = 0;
     if (::pread(descriptor_, pages.data(), size, offset - before) <
         static_cast<ssize_t>(before + out.size())) {
       fail(Fault::kMissing, "can't read {} at byte {}", path_, offset);
