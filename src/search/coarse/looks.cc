@@ -10,6 +10,7 @@ using expr::Subject;
 
 // An anchor that takes more tests, of an event or of a screen's word, gets a maybe.
 constexpr size_t kMostTried = 512;
+constexpr size_t kTriesPerPause = 1 << 15;  // These take up to a few milliseconds.
 // With fewer events than this for each window, it is quicker to list those between the windows too.
 constexpr double kEventsWorthALookup = 3;
 
@@ -17,7 +18,8 @@ constexpr double kEventsWorthALookup = 3;
 class Surroundings {
  public:
   Surroundings(Pass& pass, const Look& look, const Anchors& anchors, std::span<const uint32_t> among)
-      : look_(look),
+      : pass_(pass),
+        look_(look),
         anchors_(anchors),
         among_(among),
         windows_(windows_of(look, anchors, among)),
@@ -41,6 +43,8 @@ class Surroundings {
     const bool is_known = windows_.start[at] >= windows_.end[at] ||
                           (known_.low <= windows_.start[at] && windows_.end[at] - 1 <= known_.high);
     if (count == 0) return is_known;
+    if ((unpaused_ += std::min<size_t>(count, kMostTried)) >= kTriesPerPause)
+      unpaused_ = 0, pass_.pause_point();
     const Moment surely{shifted(anchors_.time(look_.from.anchor, anchor).high, look_.from.offset),
                         shifted(anchors_.time(look_.to.anchor, anchor).low, look_.to.offset)};
     if (screen_) screen_->aim_at(anchor);
@@ -88,6 +92,7 @@ class Surroundings {
     return is(anchors_.prompt) || is(anchors_.delayed) || is(anchors_.event);
   }
 
+  const Pass& pass_;
   const Look& look_;
   const Anchors& anchors_;
   const std::span<const uint32_t> among_;
@@ -97,6 +102,7 @@ class Surroundings {
   const Matcher matcher_;
   const Moment known_;  // The times in which it has every event.
   std::optional<Screen> screen_;
+  mutable size_t unpaused_ = 0;  // The events that it may have tried since the last pause.
 };
 
 // Fills in a near's columns for anchor `at`.

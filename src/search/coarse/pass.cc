@@ -15,11 +15,13 @@ constexpr size_t kEventsPerLookup = 4;
 
 }  // namespace
 
-Pass::Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& sketch, SegmentCache& cache)
+Pass::Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& sketch, SegmentCache& cache,
+           std::function<void()> pause_point)
     : exact_(exact),
       plan_(*exact.coarse),
       segment_(segment),
       cache_(cache),
+      pause_point_(std::move(pause_point)),
       bounds_(exact, segment, sketch),
       sieves_(plan_.filters.size()),
       selections_(plan_.filters.size()) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/time_set.h"
 #include "search/coarse/sieve.h"
 
@@ -23,7 +25,8 @@ inline void drop(Indices& indices, const Verdicts& verdicts, Verdict unwanted = 
 class Pass {
  public:
   // Keeps references to its arguments.
-  Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& sketch, SegmentCache& cache);
+  Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& sketch, SegmentCache& cache,
+       std::function<void()> pause_point);
 
   const corrow::Plan& exact() const { return exact_; }
   const Plan& plan() const { return plan_; }
@@ -32,6 +35,8 @@ class Pass {
   Sketch& sketch() const { return bounds_.sketch(); }
   // No other segment has an event at these times.
   Moment alone() const { return alone_; }
+  // May wait for a core, or throw. Not while an entry of the cache is being made.
+  void pause_point() const { pause_point_(); }
 
   Sieve& sieve(size_t filter);
   // In the filter's smallest skim.
@@ -83,6 +88,7 @@ class Pass {
   const Plan& plan_;
   const Timeline::Segment& segment_;
   SegmentCache& cache_;
+  const std::function<void()> pause_point_;
   const Bounds bounds_;
   Moment alone_{kAllTime.start, kAllTime.end};
   std::vector<std::optional<Sieve>> sieves_;

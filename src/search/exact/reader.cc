@@ -64,7 +64,8 @@ coarse::Pass* Reader::coarse(const Timeline::Segment& segment) {
     Sketch* sketch = reads_.sketch();
     const bool pays = sketch && is_worth_sketching(sketch->footer(),
                                                    plan_.scope.times_in(plan_.timeline->runs[segment.run]));
-    pass_ = pays ? std::make_unique<coarse::Pass>(plan_, segment, *sketch, cache()) : nullptr;
+    pass_ = pays ? std::make_unique<coarse::Pass>(plan_, segment, *sketch, cache(), [this] { pause_point(); })
+                 : nullptr;
   }
   return pass_->get();
 }
