@@ -34,6 +34,10 @@ The guess was the ten fragments. But the voters made 1,310 syncs where other nod
 Then came a trap that holds itself shut. Each early batch opened two volumes, which doubled its cost. The backlog made the client use eight gateways,
 and each of those opened 24 volumes too. Two failures spoil nearly all open volumes, and sprang it again.
 
+**etcd now saves every second, not every five.** With 5 s, the test of a full catalog failed three times of three on a busy machine: calls timed out five seconds
+into a run of large commits. It passed three of three with 1 s and with 0.5 s, and two of two with 0.1 s. Every figure here was measured with 5 s.
+By arithmetic, 1 s adds about one sync to a batch: seven voters, two syncs a second, ten batches.
+
 The five syncs over 21 are merges of small segments, the voters' probe of their disks, and new volumes.
 After two failures every pack touches every disk, and the backlog shrinks by only a second in ten. A client that joined waiting batches would mend that.
 

@@ -49,8 +49,8 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
       std::format("--quota-backend-bytes={}", options.quota_bytes),
       "--snapshot-count=2000",
       // The log alone makes a commit safe. Saving the database every 100 ms too costs two more syncs each
-      // time.
-      "--backend-batch-interval=5s",
+      // time. Five seconds of large commits take so long to save that calls time out.
+      "--backend-batch-interval=1s",
       "--backend-batch-limit=1000",
       "--logger=zap",
       "--log-level=error",
