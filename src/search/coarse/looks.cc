@@ -43,8 +43,8 @@ class Surroundings {
     const bool is_known = windows_.start[at] >= windows_.end[at] ||
                           (known_.low <= windows_.start[at] && windows_.end[at] - 1 <= known_.high);
     if (count == 0) return is_known;
-    if ((unpaused_ += std::min<size_t>(count, kMostTried)) >= kTriesPerPause)
-      unpaused_ = 0, pass_.pause_point();
+    unpaused_ += std::min<size_t>(count, kMostTried);
+    if (unpaused_ >= kTriesPerPause) unpaused_ = 0, pass_.pause_point();
     const Moment surely{shifted(anchors_.time(look_.from.anchor, anchor).high, look_.from.offset),
                         shifted(anchors_.time(look_.to.anchor, anchor).low, look_.to.offset)};
     if (screen_) screen_->aim_at(anchor);
