@@ -80,3 +80,56 @@ At "Unpack rare codes from their masks", against `70d5247`. Four detectors side 
 | Bytes on disk, 0.4.0; sketches | 19.2; 31.5 | 19.8; 32.2 | 8.9; 17.5 | 19.9; 33.1 |
 
 In 0.4.0's first turn the cores waited 9 s for the host, which may be why its loads were dearer then.
+
+## The final runs
+
+At `8a0aa65`, with `--seed 935417`, once each. Three benchmarks ran side by side, on ten cores each. The cores waited 15 s for the host in 740 s.
+Cells are nodes / better loop / roofline, or as much of that as the row has. The eighth run of 300 million entries was stopped for lack of time.
+
+| | 966398 | 759297 | 305074 | 757742 | 88096 | 161311 | 195065 | 528548 |
+|---|---|---|---|---|---|---|---|---|
+| **300 million:** `standard` | 1,609/1,289/93 | 501/265/129 | 785/424/131 | 801/633/160 | 562/469/75 | 725/432/130 | 896/436/170 | |
+| Very first | 3,165/2,540 | 1,288/317 | 2,095/478 | 1,738/637 | 1,298/619 | 1,864/550 | 1,438/444 | |
+| With 14 bytes an entry | | 479/296/115 | | | | | | |
+| **40 million:** `standard` | 333/201/15 | 137/61/26 | 141/68/19 | 132/71/19 | 132/137/12 | 82/89/44 | 234/70/16 | 141/39/21 |
+| With 14 bytes an entry | 371/199 | 105/48 | 128/61 | 102/97 | 178/147 | 114/65 | 174/91 | 111/52 |
+| With 5; with 2.5 | 312; 670 | 201; 277 | 264; 317 | 402; 428 | 228; 237 | 222; 320 | 478; 477 | 375; 392 |
+| Very first; 0.4.0's | 527; 2,978 | 259; 669 | 238; 708 | 224; 990 | 251; 759 | 169; 663 | 226; 713 | 332; 756 |
+| `low-threshold` | 88/140/14 | 259/389/27 | 86/118/14 | 138/186/15 | 170/205/12 | 200/281/35 | 308/296/12 | 571/230/17 |
+| `bi-po` | 391/248/17 | 497/88/32 | 221/76/20 | 107/100/19 | 136/80/14 | 216/142/45 | 324/85/16 | 304/110/23 |
+| `singles` | 55/23/14 | 106/14/26 | 52/14/13 | 71/15/15 | 74/19/12 | 52/17/34 | 194/24/12 | 75/12/16 |
+| `muon-followers` | 46/35/14 | 38/32/21 | 38/33/15 | 70/39/15 | 28/33/10 | 51/40/33 | 62/72/12 | 25/17/13 |
+| `li-9` | 47/126/14 | 116/51/26 | 58/47/19 | 96/56/19 | 272/82/13 | 77/63/44 | 193/67/16 | 117/51/21 |
+| `off-time` | 2,044/1,341/17 | 653/272/27 | 383/113/19 | 255/166/19 | 591/171/12 | 1,169/242/45 | 535/279/16 | 314/155/21 |
+| `shifts` | 1,300/1,167/16 | 526/221/25 | 150/95/19 | 313/172/19 | 236/109/12 | 301/239/44 | 455/181/16 | 219/174/21 |
+| `dense`; 0.4.0's | 589; 2,556 | 1,923; 4,199 | 1,152; 2,279 | 2,513; 3,228 | 2,636; 3,278 | 1,635; 4,441 | 2,143; 2,767 | 1,410; 2,989 |
+| `burst`; 0.4.0's | | | 26.7; 5.95 | | 80.5; 16.3 | | 46.8; 9.9 | |
+| Rows, µs a pair | 2.6 | 6.1 | 4.5 | 12.4 | 2.1 | 5.6 | 5.4 | 7.8 |
+| Cut flow; count | 705; 311 | 198; 103 | 250; 154 | 145; 145 | 487; 114 | 220; 167 | 174; 145 | 124; 148 |
+| Histogram; count | 564; 299 | 101; 86 | 146; 101 | 142; 272 | 126; 158 | 146; 164 | 148; 149 | 113; 143 |
+| Live time; count | 1,599; 395 | 880; 105 | 354; 109 | 2,170; 137 | 1,037; 178 | 1,173; 208 | 808; 155 | 1,528; 127 |
+| Sweep of 100; count | 768; 366 | 110; 85 | 233; 115 | 232; 136 | 261; 154 | 186; 202 | 206; 111 | 92; 79 |
+| 10,000 shifts; count | 4,316; 303 | 1,308; 133 | 924; 150 | 3,125; 141 | 1,789; 145 | 2,133; 241 | 1,212; 144 | 1,906; 155 |
+| Traffic's p99, ms | 551 (dirty) | 719 | 262 | 79 (dirty) | 368 | 195 | 107 | 171 |
+| Bytes on disk | 22.0 | 32.0 | 25.4 | 40.6 | 32.2 | 41.1 | 41.2 | 41.0 |
+| Load speed by 0.4.0's | 0.77 | 0.66 | 0.80 | 0.62 | 1.04 | 1.16 | 0.74 | 0.82 |
+
+The second generator gave no figures. Seeds 93907489 and 467105059, at 40 million entries, were both stopped after 190 s, while waiting for a count.
+The first look had taken 140 s for 50 million. Whether these searches were slow or stuck is not known: a smaller run did not finish building in time.
+
+## Figures of 0.4.0 that were not taken again
+
+These were taken during development **on a busy machine**, with load averages of up to 140. Each is a ratio of times.
+
+| | Against | Measured | Target | Benchmark |
+|---|---|---|---|---|
+| A sweep of 50 or 100 searches, warm | One search | 1.1x to 3.0x | 5x: met | `sweeps` |
+| One with millions of pairs; one of energy scales | The same | 6.6x; 6.8x | **Missed** | The same |
+| 1,000 shifts; live time by interval | One call | 0.8x to 1.6x; 0.8x to 1.2x | 2x: met | The same |
+| A new table by run and a 20 by 20 map | No tables | 0.9x to 1.4x | 1.5x: met | `calibrations` |
+| The same, counting off-time pairs; two kinds with `skims=False` | The same | 1.7x; 1.6x and 1.8x | **Missed** | The same |
+| Tables of 13,000, 100,000 and a million cells | The same, 7 ms | 2.3x, 13x and 67x | **Missed** | The same |
+| A weighted histogram | No weight | 0.9x to 1.3x | | The same |
+| `at_least`, `sums` and `closest`, an event, in windows up to 1 s | An eighth of the burst | 0.1x to 1.1x | 1.5x: met | `multiplicity` |
+| `sums`; `closest`, in a window longer than the burst | The same | 3.7x; 1.8x | **Missed** | The same |
+| A fetch from a table: records of 20 kB; of 50 bytes | The plain fetch | 0.9x to 1.2x; 1.1x to 1.9x | | `offline-cuts` |
