@@ -117,6 +117,10 @@ Cells are nodes / better loop / roofline, or as much of that as the row has. The
 The second generator gave no figures. Seeds 93907489 and 467105059, at 40 million entries, were both stopped after 190 s, while waiting for a count.
 The first look had taken 140 s for 50 million. Whether these searches were slow or stuck is not known: a smaller run did not finish building in time.
 
+A third seed, 946775465, then ran to its end at `8ce238a` with 10 million entries, on a machine at a load of 100, with no wrong answer. Later searches gained: reactor 2.5x,
+without vetoes 0.80x, last runs 0.78x, off-time 0.37x, long window 0.54x, low threshold 1.3x, Bi-Po 0.37x, muon followers 0.63x, Li-9 3.2x, singles 1.05x, low singles 0.14x,
+pulse shape 0.76x, flagged events 0.50x. One more reactor search after all the others gained only 0.94x. The two stopped seeds were not run again.
+
 ## Figures of 0.4.0 that were not taken again
 
 These were taken during development **on a busy machine**, with load averages of up to 140. Each is a ratio of times.
