@@ -29,7 +29,7 @@ destroyed five minutes before, and replaced. All lost power under load, and the 
 With every node and disk up, the recovery started over about every 20 s: "object 0 of volume ... is out of reach". The two objects that were
 looked at were segments of 149 and 39 MB, with six and four copies of full length on running nodes. The recovering node saw most of its peers as silent
 for 3 to 6 s, so it probably swamps itself with reads. After ten tries it was stopped. The next node got through once, and after the agreement
-to go on without the first it failed five times. The machines were given back after nine minutes.
+to go on without the first it failed four times. The machines were given back after nine minutes.
 
 Calls were refused retryably throughout, but nothing could be read back. No fix has been tried on real machines. Local restores have small
 segments and many cores, and did not show it.
