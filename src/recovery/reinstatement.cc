@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/threads.h"
 #include "live/compaction.h"
 #include "live/live_steps.h"
 #include "membership/upgrade.h"
@@ -15,7 +16,9 @@ namespace corrow::dataset {
 namespace {
 
 constexpr size_t kRunsAtOnce = 1024;
-constexpr unsigned kParallelReads = 16;
+// More would starve a small machine's own calls, so that the holders seem silent and the reads fail.
+constexpr unsigned kReadsForEachCore = 2;
+constexpr unsigned kMostParallelReads = 16;
 // The records that come with a run's segments, or with a change.
 constexpr size_t kKeysBesides = 4;
 
@@ -157,7 +160,7 @@ void Reinstatement::adopt_contents(const Contents& contents) {
   adopt(objects);
 
   Commits commits(*this, context_.options.keys_in_recovery_commit);
-  ThreadPool pool(kParallelReads);
+  ThreadPool pool(std::min<unsigned>(kReadsForEachCore * core_count(), kMostParallelReads));
   std::vector<std::pair<VersionId, std::future<std::map<ObjectId, uint64_t>>>> reads;
   for (const auto& [id, segments] : contents) {
     for (const SegmentInfo& segment : segments) {
