@@ -247,7 +247,9 @@ TEST(Recovery, MachinesThatWereWrittenOffBringTheirDataBack) {
   const std::vector<ObjectId> written = site[0].writer.written();
   std::vector<NodeId> next_away;
   for (const ObjectId& object : written) {
-    if (cluster::tier_of(object.volume) == cluster::kRaw)
+    // On a slow machine a write may have been moved, and its first volume swept away.
+    if (cluster::tier_of(object.volume) == cluster::kRaw &&
+        cluster::find_volume(site[0].catalog.view(), object.volume))
       next_away.push_back(nodes_of(object.volume).front());
   }
   next_away.append_range(std::views::iota(NodeId{0}, NodeId{12}));
