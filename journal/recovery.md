@@ -75,3 +75,10 @@ it starts over. Meanwhile nothing is deleted, compacted or reclaimed.
 
 A restore that is interrupted finishes by itself when all founders run again. Once the restored catalog has had a leader, a file
 left on a founder that missed the restore is ignored. To restore again, copy a backup to every founder again.
+
+## A recovery that never ended
+
+The independent check (checking-0.5.md) restored twelve machines of one core without a backup. The recovering node read 16 segments at once to learn which packs they
+name. Format 4 stores exact values by row, so that reads each segment whole. Its pings then took 3 to 5.6 s, the holders seemed silent, a read was given up, and the
+recovery started over: 14 times in nine minutes. The cause is inferred from the logs. It now reads two segments for each core. **That has not been tried on those machines.**
+The real cure is to keep what has been read from one attempt to the next, and to store each segment's packs in its footer.
