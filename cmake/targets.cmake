@@ -3,7 +3,7 @@
 # Makes the library corrow_NAME from the sources of the calling folder and its FOLDERS, and the named files of
 # proto/, and the test program NAME_test from tests/unit/NAME/. It leaves out main.cc, and STEM.cc and STEM_test.cc.
 function(corrow_library name)
-  cmake_parse_arguments(arg "" "" "FOLDERS;PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
+  cmake_parse_arguments(arg "" "SHARDS" "FOLDERS;PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
   string(JOIN "|" stems main ${arg_WITHOUT})
   list(TRANSFORM arg_FOLDERS APPEND /*.cc)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${arg_FOLDERS})
@@ -22,7 +22,7 @@ function(corrow_library name)
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
   list(FILTER tests EXCLUDE REGEX "/(${stems})_test\\.cc$")
   if(tests)
-    corrow_test(${name}_test SOURCES ${tests} LINKS corrow_${name} ${arg_TEST_LINKS})
+    corrow_test(${name}_test SOURCES ${tests} LINKS corrow_${name} ${arg_TEST_LINKS} SHARDS ${arg_SHARDS})
   endif()
 endfunction()
 
