@@ -1,4 +1,5 @@
-# corrow_library(NAME [FOLDERS folder...] [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...] [WITHOUT stem...])
+# corrow_library(NAME [FOLDERS folder...] [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...] [WITHOUT stem...]
+#                [SHARDS n])
 #
 # Makes the library corrow_NAME from the sources of the calling folder and its FOLDERS, and the named files of
 # proto/, and the test program NAME_test from tests/unit/NAME/. It leaves out main.cc, and STEM.cc and STEM_test.cc.

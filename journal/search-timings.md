@@ -119,7 +119,19 @@ The first look had taken 140 s for 50 million. Whether these searches were slow 
 
 A third seed, 946775465, then ran to its end at `8ce238a` with 10 million entries, on a machine at a load of 100, with no wrong answer. Later searches gained: reactor 2.5x,
 without vetoes 0.80x, last runs 0.78x, off-time 0.37x, long window 0.54x, low threshold 1.3x, Bi-Po 0.37x, muon followers 0.63x, Li-9 3.2x, singles 1.05x, low singles 0.14x,
-pulse shape 0.76x, flagged events 0.50x. One more reactor search after all the others gained only 0.94x. The two stopped seeds were not run again.
+pulse shape 0.76x, flagged events 0.50x. One more reactor search after all the others gained only 0.94x.
+
+The two stopped seeds then ran to their end on the same busy machine, with no wrong answer. They had been slow, not stuck: **the long window has a cliff.** All its time is on
+one node, so a burst is the likely cause, but it was not profiled, nor run on 0.4.0. Some searches hit the benchmark's time limit, and their counts are unchecked.
+
+| Gain of later searches | 467105059 | 93907489 |
+|---|---|---|
+| Reactor; without vetoes; last runs | 3.1; 1.2; 0.32 | 2.7; 0.52; 0.16 |
+| Long window (CPU seconds) | **0.0014** (121; the first over 310) | **under 0.0005** (over 273) |
+| Off-time; low threshold; Bi-Po | 0.36; 8.7; 0.34 | 0.19; 2.1; 0.15 |
+| Muon followers; Li-9 | 0.34; 5.2 | 0.48; 4.1 |
+| Singles; low singles | 1.06; 0.56 | 0.58; 0.54 |
+| Pulse shape; flagged events | 1.5; 0.97 | 0.98; 0.17 |
 
 ## Figures of 0.4.0 that were not taken again
 
