@@ -6,9 +6,10 @@
 
 namespace corrow {
 
-// About what it costs another holder to read a segment's sketch. A search bears with a slow or silent node
-// for this long, so that a hiccup does not set the spares reading.
-inline constexpr Duration kWorthAMove = 100ms;
+inline constexpr Duration kWorthAMove = 100ms;  // The least.
+// What it costs another holder to read the sketch of a segment. A search bears with a slow or silent node for
+// this long, so that a hiccup does not set the spares reading.
+Duration worth_a_move(uint32_t segment_rows);
 inline constexpr size_t kMostInTrouble = 2;
 
 // What a search expects of a sound node.
@@ -20,7 +21,7 @@ struct Norm {
 
 // From the `shares` of some of the `nodes` that a search has called. Load that slows them all lowers it, and
 // two nodes in trouble don't.
-Norm norm_of(std::vector<double> shares, size_t nodes);
+Norm norm_of(std::vector<double> shares, size_t nodes, Duration patience);
 
 // How much of a core a node gave to a call. A search judges its nodes by this and not by their times, since a
 // call that is long for its dense rows would be as long anywhere, and longer on a node that has nothing of

@@ -47,6 +47,7 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
   for (const Ledger::Entry& entry : ledger_) {
     while (segment->first_row + segment->rows <= entry.slice.from.prompt) ++segment;
     volumes.push_back(segment->stored.footer.volume);
+    patience_ = std::max(patience_, worth_a_move(segment->rows));
   }
   holders_ = reader.holders(volumes);
 }
@@ -119,7 +120,7 @@ Scatter::Worker& Scatter::worker(NodeId node) {
 }
 
 void Scatter::look_up_health(NodeId node, Worker& worker) const {
-  const Standing standing = peers_.health().standing(node, Work::kSearch, kWorthAMove);
+  const Standing standing = peers_.health().standing(node, Work::kSearch, patience_);
   worker.stalled = standing.silent;
   worker.lagging = standing.lag > 0s;
 }
@@ -250,7 +251,7 @@ Norm Scatter::norm_of_replies() const {
     called += each.called;
     if (each.share) shares.push_back(*each.share);
   }
-  return norm_of(std::move(shares), called);
+  return norm_of(std::move(shares), called, patience_);
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
@@ -357,7 +358,7 @@ Norm Scatter::norm_at(Clock::time_point now) const {
   }
   for (const Call& call : calls_ | std::views::values)
     shares[call.node] = std::min(shares[call.node], call.known.busy ? 1 : call.at_least(now).share());
-  return norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
+  return norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size(), patience_);
 }
 
 void Scatter::ask_effort(uint32_t id) {

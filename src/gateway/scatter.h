@@ -129,6 +129,7 @@ class Scatter {
   uint32_t first_round_ = 0;   // Its number of calls.
   size_t expected_bytes_ = 0;  // From all calls.
   bool has_hedged_ = false;
+  Duration patience_ = kWorthAMove;  // For its largest segment.
   Clock::time_point next_review_ = started_ + kWorthAMove;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
 };

@@ -9,7 +9,7 @@ Norm norm_among(const std::vector<Attention>& calls) {
   std::vector<double> shares;
   shares.reserve(calls.size());
   for (const Attention& call : calls) shares.push_back(call.share());
-  return norm_of(shares, calls.size());
+  return norm_of(shares, calls.size(), kWorthAMove);
 }
 
 constexpr Attention kQuick{5ms, 3ms};
@@ -37,7 +37,16 @@ TEST(Attention, WhereAllWaitForDisksOnlyAFarSlowerOneStandsOut) {
   EXPECT_TRUE(Attention(500ms, 3ms).is_poor(norm));
 }
 
-TEST(Attention, TheFirstOfManyToAnswerAreNotJudged) { EXPECT_FALSE(kHung.is_poor(norm_of({1, 1}, 12))); }
+TEST(Attention, TheFirstOfManyToAnswerAreNotJudged) {
+  EXPECT_FALSE(kHung.is_poor(norm_of({1, 1}, 12, kWorthAMove)));
+}
+
+TEST(Attention, ANodeIsBorneWithForAsLongAsASpareWouldRead) {
+  const Attention hiccup{.took = 400ms};
+  auto is_poor = [&](uint32_t rows) { return hiccup.is_poor(norm_of({1, 1, 1}, 4, worth_a_move(rows))); };
+  EXPECT_TRUE(is_poor(1000));
+  EXPECT_FALSE(is_poor(1 << 22));
+}
 
 }  // namespace
 }  // namespace corrow
