@@ -80,3 +80,21 @@ moved by 3%. Its first of a kind took 2.2 s, the whole mix at 5 a second had not
 ## Not run
 
 95 billion entries; 200 million a machine; 40 machines; 50 searches a second; faults in mixed traffic of 5 a second; repair on 240 machines; a tree of gateways; a pass shared by searches.
+
+## How long to wait before a hedge
+
+A search bore with a slow node for 0.1 s, taken as the cost of reading a sketch elsewhere. These machines read sketches at 50 MB/s, so a full segment's takes 0.67 s.
+The wait now follows the search's largest segment. Both builds ran on 30 machines of one core with 29 million entries each, at two counted standard searches a second for 25 s.
+The flat wait is `8ce238a`. All 296 answers were right. The turns, in order:
+
+| Wait, seed | Median, s | p90, s | Worst, s | Hedged calls | GB read |
+|---|---|---|---|---|---|
+| Flat, 1 | 0.36 | 1.22 | 2.10 | 653 | 12.3 |
+| By segment, 1 | 0.24 | 0.66 | 1.68 | 0 | 1.9 |
+| By segment, 2 | 0.26 | 0.78 | 3.14 | 0 | 1.7 |
+| By segment, two paused | 0.26 | 1.14 | 2.29 | 19 | 2.8 |
+| Flat, 2 | 0.54 | 2.18 | 4.40 | 830 | 13.7 |
+| Flat, two paused | 0.27 | 0.96 | 2.16 | 77 | 2.9 |
+
+It costs something. In a pause's first seconds searches took up to 1.8 s in place of 1.0, though the flat wait's spares were warmer. Two searches of over a million pairs took
+3.1 and 2.1 s in place of 1.3 and 0.8. There were two healthy pairs of turns, not three, and the storm of 240 machines did not recur on 30, so the cure is unproven at that size.
