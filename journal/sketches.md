@@ -77,7 +77,7 @@ A value that was evicted comes back only in place of ones unused for longer than
 
 ## What the quiet machine and the real cluster showed next
 
-Both ran `0f912a3` or its next commits, and both found things that `engine_bench` can't.
+Both ran `33258ae` or its next commits, and both found things that `engine_bench` can't.
 
 | Finding | Evidence | Change | Gain by itself |
 |---|---|---|---|
