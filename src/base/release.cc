@@ -3,7 +3,7 @@
 namespace corrow {
 
 const Release& this_release() {
-  static constexpr Release kRelease{.name = CORROW_VERSION, .oldest = 4, .level = kLevel5};
+  static constexpr Release kRelease{.name = CORROW_VERSION, .oldest = kLevel5, .level = kLevel6};
   return kRelease;
 }
 

@@ -11,6 +11,8 @@ using Level = uint8_t;
 
 // Of release 0.5.0, and stored format 4.
 inline constexpr Level kLevel5 = 5;
+// Of release 0.6.0.
+inline constexpr Level kLevel6 = 6;
 
 struct Release {
   std::string_view name;

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from bench.harness.versions import built_checkout
 
-NAME, COMMIT = "0.4.0", "70d5247"
+NAME, COMMIT = "0.5.0", "ef4ee43"
 
 # It works until its input ends, and then checks its record.
 WORKLOAD = f"""
