@@ -18,6 +18,7 @@ struct Release {
   std::string_view name;
   Level oldest;  // That of the release before, or `level` if the two can't run together.
   Level level;
+  std::string_view oldest_name;  // Of the release whose level is `oldest`.
 
   bool works_at(uint32_t other) const { return oldest <= other && other <= level; }
   // Whether it takes calls from a release of that level. The next one still speaks this one's.

@@ -89,6 +89,11 @@ void Datasets::add_operations(Api& api) {
   });
 }
 
+void Datasets::note_level() {
+  require_recovered(state_->context.catalog.view());
+  dataset::keep_note(state_->context, {});
+}
+
 std::shared_ptr<const Timeline> Datasets::resolve(const std::string& dataset, const std::string& snapshot) {
   return state_->snapshots.resolve(dataset, snapshot).timeline;
 }

@@ -23,6 +23,8 @@ class Datasets {
   ~Datasets();
 
   void add_operations(Api& api);
+  // Returns once the disks show the level in force. Throws kRetry.
+  void note_level();
 
   // `snapshot` is "latest" (one linearizable read), an id or a tag. An id or tag that this node's catalog
   // knows needs no quorum. Throws kInput for one that a synced catalog does not know. Cheap when repeated.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "catalog/restore.h"
 #include "membership/node_state.h"
 
 namespace corrow {
@@ -12,24 +13,6 @@ using cluster::Levels;
 using cluster::Member;
 
 const std::string kKey(Kv::kLevelKey);
-
-// Throws KeptOut.
-Levels admit(Transaction& transaction) {
-  const Release& own = this_release();
-  if (!transaction.get<Levels>(kKey)) {
-    Levels first;
-    first.set_in_force(own.level);
-    first.set_highest(own.level);
-    first.set_release(own.name);
-    transaction.put(kKey, std::move(first));
-  }
-  const Levels levels = *transaction.get<Levels>(kKey);
-  if (!own.works_at(levels.in_force())) {
-    throw KeptOut(std::format("this node runs release {}, which can't serve in a cluster finalised at {}",
-                              own.name, levels.release()));
-  }
-  return levels;
-}
 
 // The members that last ran a release below `level`, in order.
 std::vector<NodeId> behind(const CatalogView& view, uint32_t level) {
@@ -42,10 +25,45 @@ std::vector<NodeId> behind(const CatalogView& view, uint32_t level) {
   return nodes;
 }
 
-void put_own_level(Transaction& transaction, Levels levels) {
-  levels.set_in_force(this_release().level);
-  levels.set_release(this_release().name);
-  transaction.put(kKey, std::move(levels));
+// `level` is one of this release's two.
+void bring_into_force(Transaction& transaction, Levels& levels, Level level) {
+  // Depends on every member, so that none goes back meanwhile.
+  transaction.unguarded().scan<Member>(cluster::kMemberPrefix, [&](const std::string& key, const auto&) {
+    Member member = *transaction.get<Member>(key);
+    if (member.level() >= level) return;
+    member.clear_incarnation();  // If its process still runs, or only hung, it stops.
+    transaction.put(key, std::move(member));
+  });
+  const Release& own = this_release();
+  levels.set_in_force(level);
+  levels.set_highest(std::max<uint32_t>(levels.highest(), level));
+  levels.set_release(level == own.level ? own.name : own.oldest_name);
+  transaction.put(kKey, levels);
+}
+
+// Whether nodes of an earlier release serve the cluster. A backup's heartbeats say nothing.
+bool is_in_use(Transaction& transaction) {
+  return !pending_recovery(transaction.unguarded()) &&
+         std::ranges::any_of(behind(transaction.unguarded(), this_release().level),
+                             [&](NodeId node) { return cluster::state_of(transaction, node).up; });
+}
+
+// Only a new cluster starts at this release's level. One that is older than the release before, or whose
+// backup is, starts at the oldest: its nodes may yet have to go back. Throws KeptOut.
+Levels admit(Transaction& transaction) {
+  const Release& own = this_release();
+  const auto saved = transaction.get<Levels>(kKey);
+  Levels levels = saved ? *saved : Levels();
+  if (levels.in_force() < own.oldest && !is_in_use(transaction)) {
+    const CatalogView& view = transaction.unguarded();
+    const bool is_new = !saved && !pending_recovery(view) && behind(view, own.level).empty();
+    bring_into_force(transaction, levels, is_new ? own.level : own.oldest);
+  }
+  if (!own.works_at(levels.in_force())) {
+    throw KeptOut(std::format("this node runs release {}, which can't serve in a cluster finalised at {}",
+                              own.name, levels.release()));
+  }
+  return levels;
 }
 
 void finalise(Transaction& transaction, const std::string& release) {
@@ -61,14 +79,7 @@ void finalise(Transaction& transaction, const std::string& release) {
     fail(Fault::kConflict, "nodes {} last ran an earlier release; start them with {}, or remove them", nodes,
          own.name);
   }
-  // Depends on every member, so that none goes back meanwhile.
-  transaction.unguarded().scan<Member>(cluster::kMemberPrefix, [&](const std::string& key, const auto&) {
-    Member member = *transaction.get<Member>(key);
-    if (member.level() >= own.level) return;
-    member.clear_incarnation();  // It was removed. If its process only hung, it stops when it wakes.
-    transaction.put(key, std::move(member));
-  });
-  put_own_level(transaction, std::move(levels));
+  bring_into_force(transaction, levels, own.level);
 }
 
 }  // namespace
@@ -79,9 +90,12 @@ Level level_in_force(const CatalogView& view) {
   return levels->in_force();
 }
 
-void finalise_again(Transaction& transaction, Level level) {
+void finalise_again(Transaction& transaction, uint32_t level) {
+  const Release& own = this_release();
+  if (level > own.level)
+    fail(Fault::kRetry, "the disks were written by a release after {}; install that one", own.name);
   if (Levels levels = admit(transaction); levels.in_force() < level)
-    put_own_level(transaction, std::move(levels));
+    bring_into_force(transaction, levels, own.level);
 }
 
 void enrol_release(Transaction& transaction, Member& member, bool is_new) {
@@ -99,10 +113,11 @@ void enrol_release(Transaction& transaction, Member& member, bool is_new) {
 
 Upgrade::Upgrade(Catalog& catalog) : catalog_(catalog) { catalog.transact(admit); }
 
-void Upgrade::add_operations(Api& api) {
-  api.actions["finalise"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
+void Upgrade::add_operations(Api& api, const std::function<void()>& note_level) {
+  api.actions["finalise"] = {Role::kAdmin, [this, note_level](const Caller&, const Json& request) {
                                const std::string release = request.at("release");
                                catalog_.transact([&](Transaction& in) { finalise(in, release); });
+                               note_level();
                                return Json::object();
                              }};
 }

@@ -21,8 +21,8 @@ class KeptOut : public Error {
   explicit KeptOut(const std::string& why) : Error(Fault::kRetry, why) {}
 };
 
-// For a recovery that finds data of `level`: the upgrade to it was finalised, even if the backup is older.
-void finalise_again(Transaction& transaction, Level level);
+// For a recovery that finds a note of `level`: the upgrade to it was finalised, even if the backup is older.
+void finalise_again(Transaction& transaction, uint32_t level);
 
 // For the transaction that enrols this node as `member`. Throws KeptOut.
 void enrol_release(Transaction& transaction, cluster::Member& member, bool is_new);
@@ -30,11 +30,12 @@ void enrol_release(Transaction& transaction, cluster::Member& member, bool is_ne
 // The cluster's way from one level to the next.
 class Upgrade {
  public:
-  // The first node to get here gives the cluster its level. Throws KeptOut, and kRetry.
+  // The first node to get here gives the cluster its level. A restore must have been noticed before. Throws
+  // KeptOut, and kRetry.
   explicit Upgrade(Catalog& catalog);
 
-  // The action `finalise`.
-  void add_operations(Api& api);
+  // The action `finalise`. `note_level` then records the level on the disks, where a recovery finds it.
+  void add_operations(Api& api, const std::function<void()>& note_level);
   // Adds `upgrade`, and each node's `release`, to the status in docs/protocol.md.
   void describe(Json& status) const;
 

@@ -18,8 +18,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
            Counters& counters)
     : peers_(peers),
       catalog_(kv),
-      upgrade_(catalog_),
       restore_(catalog_, options.lineage),
+      upgrade_(catalog_),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
       datasets_(wired(options.datasets, storage_, [this] { return monitor_.cluster_clock(); }), catalog_,
                 storage_.writer(), storage_.reader(), storage_.salvage(), counters),
@@ -40,7 +40,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
 Node::~Node() { peers_.close(); }
 
 void Node::add_operations(Api& api) {
-  upgrade_.add_operations(api);
+  upgrade_.add_operations(api, [this] { datasets_.note_level(); });
   restore_.add_operations(api);
   storage_.add_operations(api);
   datasets_.add_operations(api);

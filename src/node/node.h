@@ -47,8 +47,8 @@ class Node {
  private:
   Peers& peers_;
   Catalog catalog_;
-  Upgrade upgrade_;  // Before all that writes to the catalog or a disk.
   RestoreReview restore_;
+  Upgrade upgrade_;  // Before all else that writes to the catalog or a disk.
   Storage storage_;
   Datasets datasets_;
   Counter sound_read_ns_ = 0;

@@ -76,6 +76,7 @@ Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch) : last_epo
     pb::Note note;
     check(note.ParseFromString(label), "a label with a sound checksum is a note");
     last_epoch = std::max(last_epoch, note.epoch());
+    level = std::max(level, note.level());
     if (note.epoch() >= epoch) epochs[note.epoch()][object] = std::move(note);
   }
   Limits limits;

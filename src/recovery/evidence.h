@@ -27,6 +27,7 @@ struct Evidence {
   Evidence(const cluster::Findings& findings, uint32_t epoch);
 
   uint32_t last_epoch = 0;                                               // Of any note, or of the catalog.
+  uint32_t level = 0;                                                    // The highest of any note.
   std::map<std::string, std::multimap<uint64_t, pb::Note::Step>> steps;  // By dataset and revision.
   std::map<VersionId, RunEvidence> runs;
   std::vector<pb::Note::NamedTag> tags;  // The latest epoch first.

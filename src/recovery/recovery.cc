@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "catalog/restore.h"
+#include "membership/upgrade.h"
 #include "recovery/replay.h"
 #include "repair/relink.h"
 #include "snapshots/snapshot_id.h"
@@ -128,6 +129,7 @@ void Recovery::attempt(const Progress& progress) {
   salvage_.reseat(findings, in_turn);
   catalog.read_unread();
   const Evidence evidence(findings, epoch_of(context_.catalog.view()));
+  catalog.transact([&](Transaction& transaction) { finalise_again(transaction, evidence.level); });
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
   datasets.insert_range(evidence.steps | std::views::keys);
   std::list<Replay> replays;

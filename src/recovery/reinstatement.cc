@@ -6,7 +6,6 @@
 #include "base/threads.h"
 #include "live/compaction.h"
 #include "live/live_steps.h"
-#include "membership/upgrade.h"
 #include "snapshots/losses.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
@@ -104,7 +103,6 @@ void put_swap(Transaction& transaction, const RunState& run, const Swap& swap) {
   }
   for (const pb::Segment& segment : swap.in)
     transaction.put(key::segment(run.id, segment.first_row()), segment);
-  if (std::ranges::any_of(swap.in, &pb::Segment::sketched)) finalise_again(transaction, kLevel5);
 }
 
 void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step) {

@@ -20,7 +20,7 @@ uint64_t noted_revision(const CatalogView& view, const std::string& dataset) {
 
 bool owes_tags(const CatalogView& view, const std::string& dataset) {
   const auto noted = view.get<pb::Noted>(key::noted(dataset));
-  return may_use(view, kLevel5) && !(noted && noted->tags());
+  return !(noted && noted->tags());
 }
 
 std::string run_note_key(VersionId id, ObjectId note) {
@@ -29,6 +29,7 @@ std::string run_note_key(VersionId id, ObjectId note) {
 
 Bytes serialise(Context& context, pb::Note& note) {
   note.set_epoch(epoch_of(context.catalog.view()));
+  note.set_level(level_in_force(context.catalog.view()));
   return note.SerializeAsString();
 }
 

@@ -138,7 +138,7 @@ def ask(workload, rng, snapshot, spec):
         case 5:
             with workload.record.call("cut_flow", **request) as answer:
                 answer["left"] = list(snapshot.cut_flow(**spec).values())
-        case 6 if workload.asks_live_time and "vetoes" in spec and "delayed" not in str(spec["vetoes"]):
+        case 6 if "vetoes" in spec and "delayed" not in str(spec["vetoes"]):
             with workload.record.call("live_time_both_ways", **request) as answer:
                 for name, skims in [("listed", True), ("plain", False)]:
                     options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt"}

@@ -36,7 +36,7 @@ def before(table, time):
 
 
 class HarshWorkload(Workload):
-    start, asks_live_time = START, True
+    start = START
 
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)

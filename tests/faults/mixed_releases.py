@@ -1,12 +1,9 @@
 """The harsh workload under faults, at each stage of an upgrade from the release before."""
 
 import shutil
-import time
 from random import Random
 
 import corrow
-
-from tests.waiting import eventually
 
 from . import checker, large_runs, schedule
 from .harsh import HarshWorkload
@@ -14,11 +11,7 @@ from .machines import faulty_cluster
 from .transitions import PATIENCE, destroy_two
 
 WHILE_MIXED = [["kill", "pause"], ["wipe", "isolate"], ["power_cut"], ["flip_bytes", "mute"]]
-WHILE_CONVERTING = [["power_cut_and_disks"], ["flip_bytes", "kill"]]
-
-
-def rows_left(db):
-    return eventually(lambda: db.status(counters=False).get("upgrade"), PATIENCE)["to_convert"]["rows"]
+ONCE_FINALISED = [["power_cut_and_disks"], ["flip_bytes", "kill"]]
 
 
 def run(folder, seed, old_program, nodes=7):
@@ -28,7 +21,6 @@ def run(folder, seed, old_program, nodes=7):
         machines.cluster.connect(timeout=PATIENCE) as db,
     ):
         workload = HarshWorkload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
-        workload.asks_live_time = False  # The old release lacks the options that it needs.
 
         def move(some):
             for machine in some:
@@ -51,15 +43,8 @@ def run(folder, seed, old_program, nodes=7):
             move(order[nodes // 2 :])
             for machine in machines:
                 machine.copy_disk()
-                machine.control("sync_delay_ms", 300)  # So that the conversion outlasts the faults' start.
-            whole = rows_left(db)
             db.action("finalise", release=corrow.__version__)
-            workload.asks_live_time = True
-            eventually(lambda: rows_left(db) < whole, PATIENCE)
-            print(f"{rows_left(db)} of {whole} rows are left as the faults begin", flush=True)
-            suffer(WHILE_CONVERTING)
-            eventually(lambda: rows_left(db) == 0, PATIENCE)
-            time.sleep(10)  # The old segments are deleted.
+            suffer(ONCE_FINALISED)
             destroy_two(machines, workload, rng)
 
         workload.run(strike)

@@ -10,6 +10,7 @@ from pathlib import Path
 from bench.harness.versions import built_checkout
 
 NAME, COMMIT = "0.5.0", "ef4ee43"
+LAST_WITH_OLD_SEGMENTS = "70d5247"  # Release 0.4.0.
 
 # It works until its input ends, and then checks its record.
 WORKLOAD = f"""
@@ -26,10 +27,10 @@ sys.exit("\\n".join(map(str, checker.check(record)[:20])) or None)
 """
 
 
-def checkout():
+def checkout(commit=COMMIT):
     with Path(__file__).open() as turn:  # Tests run side by side, and the first builds it.
         fcntl.flock(turn, fcntl.LOCK_EX)
-        return built_checkout(COMMIT)
+        return built_checkout(commit)
 
 
 def server(checkout):

@@ -1,4 +1,4 @@
-"""The release before and this one, side by side, and then the conversion of its segments."""
+"""The release before and this one, side by side, and the conversion of an older one's segments."""
 
 import itertools
 import shutil
@@ -8,6 +8,7 @@ from random import Random
 import corrow
 import numpy as np
 import pytest
+from corrow import catalog
 from corrow.cli import run as command
 from corrow.cli.status_report import report
 
@@ -15,7 +16,6 @@ from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
 from .machines import SETTINGS, faulty_cluster
-from .mixed_releases import rows_left
 from .record import Record
 from .transitions import PATIENCE, destroy_two
 from .workload import Workload
@@ -34,6 +34,15 @@ def old_checkout():
 @pytest.fixture(scope="module")
 def programs(old_checkout):
     return {OLD: previous_release.server(old_checkout), NEW: shutil.which("corrowd")}
+
+
+@pytest.fixture(scope="module")
+def writer_of_old_segments():
+    return previous_release.server(previous_release.checkout(previous_release.LAST_WITH_OLD_SEGMENTS))
+
+
+def rows_left(db):
+    return eventually(lambda: db.status(counters=False).get("upgrade"), PATIENCE)["to_convert"]["rows"]
 
 
 def restart(machine, program):
@@ -88,7 +97,6 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
 
             move(range(4, 7), NEW)
             assert f"can go back until `corrow finalise {NEW}`" in report(db.status())
-            assert "to convert once the upgrade is finalised" in report(db.status())
             workload.await_batches(20)
             move(range(7), OLD)
             assert f"Release: finalised at {OLD}\n" in report(db.status())
@@ -97,9 +105,6 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
             move(reversed(range(7)), NEW)
             finalise(machines.cluster)
             assert f"Release: finalised at {NEW}\n" in report(db.status())
-            start, whole = time.monotonic(), db.status()["upgrade"]["to_convert"]
-            eventually(lambda: rows_left(db) == 0, PATIENCE)
-            print(f"converted {whole} in {time.monotonic() - start:.0f} s")
 
             restart(machines[5], programs[OLD])
             eventually(lambda: db.status()["kept_out"] == [{"node": 5, "release": OLD}])
@@ -117,12 +122,32 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
     expect_no_pause(tmp_path / "old-clients")
 
 
+@pytest.mark.parametrize("finalised", [False, True])
+def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(programs, tmp_path, finalised):
+    with faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines:
+        cluster, backup = machines.cluster, tmp_path / "catalog.db"
+        with cluster.connect(timeout=PATIENCE) as db:
+            saved = db.load({"time": [1_700_000_000 * 10**9], "run": [1], "event": [1]}).id
+            catalog.backup(db, backup)
+        for machine in machines:
+            restart(machine, programs[NEW])
+            machines.recover(PATIENCE)
+        if finalised:
+            finalise(cluster)
+
+        cluster.down()
+        catalog.restore(cluster, backup if finalised else None)
+        with cluster.connect(timeout=PATIENCE) as db:
+            assert db.snapshot().id == saved
+            assert db.status()["upgrade"]["finalised"] == (NEW if finalised else OLD)
+
+
 @pytest.mark.parametrize(
     "hand", [["power_cut"], ["kill", "pause"], ["wipe", "mute"], ["full_disk", "isolate"]], ids="-".join
 )
-def test_promises_hold_while_old_segments_are_converted(programs, tmp_path, hand):
+def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, tmp_path, hand):
     with (
-        faulty_cluster(tmp_path / "cluster", 7, program=programs[OLD], segment_rows=20) as machines,
+        faulty_cluster(tmp_path / "cluster", 7, program=writer_of_old_segments, segment_rows=20) as machines,
         machines.cluster.connect(timeout=PATIENCE) as db,
     ):
         workload = Workload(machines.cluster.config, tmp_path / "record", seed=0, patience=PATIENCE)
@@ -132,12 +157,11 @@ def test_promises_hold_while_old_segments_are_converted(programs, tmp_path, hand
             workload.note("fault", kind="power_cut")
             machines.cut_power(machines)
             for machine in machines:
-                machine.program = programs[NEW]
-                machine.start()
-            machines.recover(PATIENCE)
-            for machine in machines:
+                machine.program = shutil.which("corrowd")
                 machine.control("sync_delay_ms", 100)  # So that the conversion outlasts the faults' start.
+                machine.start()
             whole = rows_left(db)
+            machines.recover(PATIENCE)
             finalise(machines.cluster)
             eventually(lambda: rows_left(db) < whole, PATIENCE)
             left = rows_left(db)

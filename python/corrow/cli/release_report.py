@@ -53,8 +53,8 @@ def _conversion(upgrade: Json) -> list[str]:
     left = upgrade.get("to_convert")  # A node of 0.4.0 does not say.
     if not left or not left["segments"]:
         return []
-    when = "still to convert" if upgrade["next"] is None else "to convert once the upgrade is finalised"
-    return [f"Old format, slow to search: {left['rows']:,} rows in {left['segments']:,} segments, {when}"]
+    amount = f"{left['rows']:,} rows in {left['segments']:,} segments"
+    return [f"Old format, slow to search: {amount}, still to convert"]
 
 
 def _named(numbers: list[int]) -> str:

@@ -197,7 +197,6 @@ TEST(Conversion, AnyBackupOrNoneRecoversTheNewSegmentsOnceTheOldAreDeleted) {
       return testing::Value([&] { read_footer(site[0].reader(), last_to_go); }, Fails(Fault::kRetry, ""));
     }));
     recover(site, backup);
-    // No node may go back, since the release before can't read what the disks now hold.
     EXPECT_EQ(level_in_force(site[0].catalog.view()), kLevel5);
     ASSERT_TRUE(converts(site));
     data.expect_converted(site);

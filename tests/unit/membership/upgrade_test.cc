@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "catalog/restore.h"
 #include "membership/node_state.h"
 #include "support/errors.h"
 #include "support/memory_kv.h"
@@ -26,6 +27,23 @@ class UpgradeTest : public testing::Test {
     });
   }
 
+  void serve_at(NodeId node, uint32_t level) {
+    Member member;
+    member.set_level(level);
+    member.set_incarnation(1);
+    Heartbeat heartbeat;
+    heartbeat.set_incarnation(1);
+    catalog.transact([&](Transaction& in) {
+      in.put(member_key(node), member);
+      in.put(alive_key(node), heartbeat);
+    });
+  }
+  void restore() { RestoreReview(catalog, {.id = 1, .restored = true}); }
+  Level level_after_joining() {
+    const Upgrade upgrade(catalog);
+    return level_in_force(catalog.view());
+  }
+
   const Release& own = this_release();
   MemoryKv kv;
   Catalog catalog{kv};
@@ -37,7 +55,30 @@ TEST_F(UpgradeTest, TheFirstNodeGivesTheClusterItsLevel) {
   EXPECT_FALSE(may_use(catalog.view(), own.level + 1));
 }
 
+TEST_F(UpgradeTest, ARestoreWithoutABackupFinalisesNothing) {
+  restore();
+  EXPECT_EQ(level_after_joining(), own.oldest);
+}
+
+TEST_F(UpgradeTest, ABackupOfAnOlderReleaseOpensAtTheOldestLevel) {
+  finalised_at(own.oldest - 1);
+  serve_at(1, own.oldest - 1);
+  restore();
+  EXPECT_EQ(level_after_joining(), own.oldest);
+  EXPECT_FALSE(state_of(catalog.view().get<Member>(member_key(1)).get(),
+                        catalog.view().get<Heartbeat>(alive_key(1)).get())
+                   .up);
+}
+
+TEST_F(UpgradeTest, AClusterOfAnOlderReleaseOpensOnceItHasStopped) {
+  finalised_at(own.oldest - 1);
+  serve_at(1, own.oldest - 1);
+  catalog.transact([&](Transaction& in) { in.erase(alive_key(1)); });
+  EXPECT_EQ(level_after_joining(), own.oldest);
+}
+
 TEST_F(UpgradeTest, ANodeThatIsTooOldOrTooNewChangesNothing) {
+  serve_at(1, own.oldest);
   for (const uint32_t level : {own.oldest - 1, own.level + 1}) {
     finalised_at(level);
     const Kv::Revision before = kv.revision();
@@ -61,7 +102,7 @@ TEST_F(UpgradeTest, ANewMemberSpoilsAFinalisationThatHasNotSeenIt) {
 TEST_F(UpgradeTest, FinalisingIsRepeatableButOnlyForTheReleaseThatRuns) {
   Upgrade upgrade(catalog);
   Api api;
-  upgrade.add_operations(api);
+  upgrade.add_operations(api, [] {});
   const auto finalise = [&](std::string_view release) {
     return fault_of([&] { api.actions["finalise"].run({}, {{"release", release}}); });
   };
