@@ -34,6 +34,7 @@ class Estimator {
 
   // As they are written: `distance` is one input.
   const std::vector<Input>& inputs() const { return inputs_; }
+  size_t steps() const { return steps_.size(); }
   // `value_of(index)` estimates each of inputs(). It may use any estimator itself.
   template <class ValueOf>
   Estimate operator()(ValueOf value_of) const {

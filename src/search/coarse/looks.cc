@@ -10,7 +10,6 @@ using expr::Subject;
 
 // An anchor that takes more tests, of an event or of a screen's word, gets a maybe.
 constexpr size_t kMostTried = 512;
-constexpr size_t kTriesPerPause = 1 << 15;  // These take up to a few milliseconds.
 // With fewer events than this for each window, it is quicker to list those between the windows too.
 constexpr double kEventsWorthALookup = 3;
 
@@ -43,8 +42,7 @@ class Surroundings {
     const bool is_known = windows_.start[at] >= windows_.end[at] ||
                           (known_.low <= windows_.start[at] && windows_.end[at] - 1 <= known_.high);
     if (count == 0) return is_known;
-    unpaused_ += std::min<size_t>(count, kMostTried);
-    if (unpaused_ >= kTriesPerPause) unpaused_ = 0, pass_.pause_point();
+    pass_.spend(std::min<size_t>(count, kMostTried));
     const Moment surely{shifted(anchors_.time(look_.from.anchor, anchor).high, look_.from.offset),
                         shifted(anchors_.time(look_.to.anchor, anchor).low, look_.to.offset)};
     if (screen_) screen_->aim_at(anchor);
@@ -92,7 +90,7 @@ class Surroundings {
     return is(anchors_.prompt) || is(anchors_.delayed) || is(anchors_.event);
   }
 
-  const Pass& pass_;
+  Pass& pass_;
   const Look& look_;
   const Anchors& anchors_;
   const std::span<const uint32_t> among_;
@@ -102,7 +100,6 @@ class Surroundings {
   const Matcher matcher_;
   const Moment known_;  // The times in which it has every event.
   std::optional<Screen> screen_;
-  mutable size_t unpaused_ = 0;  // The events that it may have tried since the last pause.
 };
 
 // Fills in a near's columns for anchor `at`.

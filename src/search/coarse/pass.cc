@@ -12,6 +12,9 @@ constexpr size_t kMostWordsFound = 1 << 16;
 constexpr size_t kWordsAtOnce = 512;
 // Looking around an event costs about as much as listing so many.
 constexpr size_t kEventsPerLookup = 4;
+// For Pass::spend(): what costs as much as one test.
+constexpr size_t kStepsPerTest = 8;
+constexpr size_t kSiftedPerTest = 16;
 
 }  // namespace
 
@@ -43,6 +46,7 @@ std::unique_ptr<Selection> Pass::select(size_t filter, Skim skim) {
 
 expr::Estimate Pass::estimate(const Formula& formula, const Subjects& subjects,
                               std::span<const expr::Estimate> near) {
+  spend(1 + formula.estimator.steps() / kStepsPerTest);
   return formula.estimator([&](size_t input) -> expr::Estimate {
     const expr::Input& written = formula.estimator.inputs()[input];
     if (written.source == expr::Source::kNear) return near[formula.others[input]];
@@ -57,6 +61,7 @@ expr::Estimate Pass::estimate(const Formula& formula, const Subjects& subjects,
 Verdicts Pass::in_class(size_t index, const Entries& events, Indices among) {
   const Class& plan = plan_.classes[index];
   Verdicts verdicts(events.size(), kNo);
+  if (among.empty()) return verdicts;
   for (const uint32_t each : among) verdicts[each] = kYes;
   sift(plan.events, events, among, verdicts);
   const Verdicts seen = sees(*this, plan.look, {.event = &events}, among);
@@ -65,6 +70,7 @@ Verdicts Pass::in_class(size_t index, const Entries& events, Indices among) {
 }
 
 void Pass::sift(const Sieve& sieve, const Entries& events, Indices& among, Verdicts& verdicts) {
+  spend(1 + events.size() / kSiftedPerTest);
   sieve.lower(events, among, verdicts.data());
   drop(among, verdicts);
   for (const std::vector<Sieve>& options : sieve.choices()) {
@@ -149,6 +155,7 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
       }
       const std::span<const Mask> masks = among.masks(word, std::min(end_word, word + kWordsAtOnce));
       words += masks.size();
+      spend(masks.size() / kSiftedPerTest);
       for (const Mask all : masks) {
         const uint32_t base = word++ * kWordEntries;
         if (all == 0) continue;

@@ -37,6 +37,13 @@ class Pass {
   Moment alone() const { return alone_; }
   // May wait for a core, or throw. Not while an entry of the cache is being made.
   void pause_point() const { pause_point_(); }
+  // Notes work of so many tests of an event, and has a pause point every few milliseconds of it. Classes
+  // within classes multiply the work, so the count belongs to the pass, and not to any one look.
+  void spend(size_t tests) {
+    if ((unpaused_ += tests) < kTestsPerPause) return;
+    unpaused_ = 0;
+    pause_point();
+  }
 
   Sieve& sieve(size_t filter);
   // In the filter's smallest skim.
@@ -79,6 +86,8 @@ class Pass {
   Listing list(size_t role, std::span<const Interval> times, uint32_t first, uint32_t end);
 
  private:
+  static constexpr size_t kTestsPerPause = 1 << 15;
+
   void sift(const Sieve& sieve, const Entries& events, Indices& among, Verdicts& verdicts);
   // The verdicts of those at `among`; the others' are no.
   Verdicts in_class(size_t index, const Entries& events, Indices among);
@@ -93,6 +102,7 @@ class Pass {
   Moment alone_{kAllTime.start, kAllTime.end};
   std::vector<std::optional<Sieve>> sieves_;
   std::vector<std::unique_ptr<Selection>> selections_;
+  size_t unpaused_ = 0;
 };
 
 // The most events that one look holds at a time.

@@ -19,7 +19,7 @@ class Planner {
     const SearchSpec& search = exact_.search();
     for (const Role& role : exact_.roles) add_filter(role.cut);
     for (const auto& [spec, planned] : std::views::zip(search.classes, exact_.classes))
-      plan_.classes.push_back({add_filter(spec.events), look_of(planned.look)});
+      plan_.classes.push_back({add_filter(spec.brief_events()), look_of(planned.look)});
     if (exact_.request.output == SearchOutput::kLiveTime) return;
 
     const auto [where, near_where] = split_by(search.where, Source::kNear);

@@ -205,7 +205,7 @@ class Planner {
 
   void add_class(const ClassSpec& spec) {
     plan_.classes.push_back(
-        {spec.name, plan_.compile(spec.events),
+        {spec.name, plan_.compile(spec.brief_events()),
          look(add_role("with of " + spec.name, spec.with), {Subject::kEvent, spec.window.low},
               {Subject::kEvent, spec.window.high}, spec.where, Subject::kOther)});
     plan_.classes.back().look.at_least = spec.at_least;

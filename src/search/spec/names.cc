@@ -25,7 +25,20 @@ expr::Text quantity_of(const SpecEntry& entry) {
   return entry.json().is_number() ? expr::Text{entry.place(), entry.json().dump()} : entry.expression();
 }
 
+// Only read_class() puts a class's input straight after a cut. Where a user names one, it has an `and` of its
+// own.
+expr::NodePtr with_brief_classes(const expr::NodePtr& node) {
+  const std::vector<expr::NodePtr>& operands = node->operands;
+  if (node->op == expr::Op::kAnd && operands.size() == 2 && operands[1]->input.source == expr::Source::kClass)
+    return operands[1];
+  auto copy = std::make_shared<expr::Node>(*node);
+  for (expr::NodePtr& operand : copy->operands) operand = with_brief_classes(operand);
+  return copy;
+}
+
 }  // namespace
+
+Expression ClassSpec::brief_events() const { return Expression(with_brief_classes(events.shared_root())); }
 
 SearchNames::SearchNames(const SpecEntry& entry, SearchSpec& search) : has_shifts_(entry["shifts"].given()) {
   declare(entry["classes"], Sort::kClass, "class");

@@ -39,6 +39,10 @@ struct ClassSpec {
   Offsets window;
   expr::Expression where;
   uint32_t at_least = 1;
+
+  // `events`, with each class in it as just its INPUT. That holds only for events which pass the class's own
+  // `events`, so a chain of classes need not work out each earlier one again for each later one.
+  expr::Expression brief_events() const;
 };
 
 // One end of a window: the time of `anchor` plus `offset`.
