@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "search/search.h"
 #include "search/spec/entry.h"
 
 namespace corrow {
@@ -29,45 +30,78 @@ void add_rate(Json& row, const Json& live_time, double variance_per_count) {
 
 class Rates : public Download {
  public:
-  Rates(Json request, std::function<std::unique_ptr<Download>(Json)> start)
-      : request_(std::move(request)), start_(std::move(start)), search_(start_(request_)) {
+  Rates(Json request, std::function<std::unique_ptr<Download>(Json)> start,
+        std::function<Admission::Ticket(size_t)> admit)
+      : request_(std::move(request)),
+        start_(std::move(start)),
+        admit_(std::move(admit)),
+        search_(start_(request_)) {
     if (const SpecEntry by = SpecEntry(request_, "")["options"]["by"]; by.given()) by_ = by.text();
   }
 
   std::optional<Batch> next() override {
-    if (!search_) return std::nullopt;
-    Batch batch = naming_the_value([&] { return search_->next().value(); });
+    if (stage_ == Stage::kDone) return std::nullopt;
+    Batch batch = next_of_search();
     if (!batch.note.contains("done")) return batch;
     search_.reset();
-    Json& report = batch.note["report"];
-    if (stage_ != Stage::kLiveTimes) {
-      if (stage_ == Stage::kCounts)
-        counted_ = std::move(report);
-      else
-        add_values(report["counts"]);
-      const bool may_lack_values =
-          by_ && stage_ == Stage::kCounts && prompts() != SpecEntry(request_, "")["search"].json();
-      stage_ = may_lack_values ? Stage::kValues : Stage::kLiveTimes;
-      if (may_lack_values || !counted_["counts"].empty()) {
-        Json request = may_lack_values ? values_request() : live_time_request();
-        request["snapshot"] = batch.note["snapshot"];
-        search_ = naming_the_value([&] { return start_(std::move(request)); });
-        batch.note.erase("done");
-        batch.note.erase("report");
-        return batch;
-      }
-      report = {{"warnings", counted_["warnings"]}};
+    request_["snapshot"] = batch.note["snapshot"];
+    take(std::move(batch.note["report"]));
+    if (stage_ != Stage::kDone) {
+      batch.note.erase("done");
+      batch.note.erase("report");
+      return batch;
     }
-    counted_["rates"] = rows(report);
-    counted_["warnings"] = std::move(report["warnings"]);
-    counted_.erase("counts");
-    counted_.erase("variance_per_count");
-    report = std::move(counted_);
+    counted_["rates"] = std::move(rates_);
+    for (const char* key : {"rows", "counts", "variance_per_count"}) counted_.erase(key);
+    batch.note["report"] = std::move(counted_);
     return batch;
   }
 
  private:
-  enum class Stage { kCounts, kValues, kLiveTimes };
+  enum class Stage { kCounts, kValues, kLiveTimes, kDone };
+
+  // The live times of all values may be too much for one sweep.
+  Batch next_of_search() {
+    for (;; search_.reset(), values_at_once_ /= 2) {
+      try {
+        if (!search_) search_ = start_(stage_ == Stage::kValues ? values_request() : live_time_request());
+        return search_->next().value();
+      } catch (const Error& error) {
+        if (!by_ || stage_ != Stage::kLiveTimes) throw;
+        if (values_at_once_ == 1 || !std::string_view(error.what()).ends_with(kSplitTheSweep))
+          refuse_naming_the_value(error);
+      }
+    }
+  }
+
+  void take(Json report) {
+    if (stage_ == Stage::kLiveTimes) {
+      add_rates(report);
+    } else if (stage_ == Stage::kValues) {
+      add_values(report["counts"]);
+      begin_live_times();
+    } else {
+      counted_ = std::move(report);
+      stage_ = Stage::kValues;
+      if (!by_ || prompts() == SpecEntry(request_, "")["search"].json()) begin_live_times();
+    }
+    if (stage_ == Stage::kLiveTimes && values_done_ == counted_["counts"].size()) stage_ = Stage::kDone;
+  }
+
+  void begin_live_times() {
+    stage_ = Stage::kLiveTimes;
+    values_at_once_ = counted_["counts"].size();
+    const size_t rows = values_at_once_ * counted_["rows"].size();
+    room_ = admit_(rows);
+    rates_.resize(rows);
+  }
+
+  // Those whose live times are asked for next.
+  std::span<const Json> values_in_hand() const {
+    const std::span left =
+        std::span(counted_["counts"].get_ref<const Json::array_t&>()).subspan(values_done_);
+    return left.first(std::min(values_at_once_, left.size()));
+  }
 
   // The search for every event that passes the prompt's cut, whether or not it is in a pair.
   Json prompts() const {
@@ -90,7 +124,7 @@ class Rates : public Download {
   void add_values(Json& of_prompts) {
     std::map<int64_t, Json> by_value;
     for (Json& counts : of_prompts) {
-      for (Json& row : counts["rows"]) row["count"] = 0;
+      std::ranges::fill(counts["counts"], 0);
       by_value[counts["value"].get<int64_t>()] = counts;
     }
     for (const Json& counts : counted_["counts"]) by_value[counts["value"].get<int64_t>()] = counts;
@@ -107,56 +141,59 @@ class Rates : public Download {
     const SpecEntry prompt = SpecEntry(request_, "")["search"]["prompt"];
     std::string cut = prompt.given() ? prompt.expression().text : "";
     if (std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })) cut = "true";
-    for (const Json& counts : counted_["counts"])
+    for (const Json& counts : values_in_hand())
       request["sweep"].push_back(
           {{"prompt", std::format("({}) and `{}` == {}", cut, *by_, counts["value"].dump())}});
     return request;
   }
 
-  template <class Call>
-  std::invoke_result_t<Call> naming_the_value(Call call) const {
-    try {
-      return call();
-    } catch (const Error& error) {
-      static const std::regex kPlace(R"(^sweep\[(\d+)\])");
-      std::cmatch place;
-      if (!by_ || stage_ != Stage::kLiveTimes || !std::regex_search(error.what(), place, kPlace)) throw;
-      fail(error.fault(), "for {} == {}{}", *by_, counted_["counts"].at(std::stoul(place[1]))["value"].dump(),
-           place.suffix().str());
-    }
+  [[noreturn]] void refuse_naming_the_value(const Error& error) const {
+    static const std::regex kPlace(R"(^sweep\[(\d+)\])");
+    std::cmatch place;
+    if (!std::regex_search(error.what(), place, kPlace)) throw error;
+    fail(error.fault(), "for {} == {}{}", *by_,
+         counted_["counts"].at(values_done_ + std::stoul(place[1]))["value"].dump(), place.suffix().str());
   }
 
-  // By run or interval, and then by value.
-  Json rows(const Json& live_times) const {
-    const Json& all = counted_["counts"];
+  // The rows go by run or interval, and then by value.
+  void add_rates(const Json& live_times) {
     const Json none{{"live", 0}};
-    Json::array_t rates(all.empty() ? 0 : all.size() * all[0]["rows"].size());
-    for (size_t value = 0; value < all.size(); ++value) {
+    const size_t values = counted_["counts"].size();
+    for (size_t place = 0; const Json& counts : values_in_hand()) {
       std::map<std::pair<int64_t, int64_t>, const Json*> live;
-      for (const Json& row : (by_ ? live_times["sweep"][value] : live_times)["live_time"])
+      for (const Json& row : (by_ ? live_times["sweep"][place++] : live_times)["live_time"])
         live[key_of(row)] = &row;
-      for (size_t index = 0; const Json& counted : all[value]["rows"]) {
-        Json& row = rates[index++ * all.size() + value] = counted;
-        if (by_) row[*by_] = all[value]["value"];
+      for (size_t index = 0; const Json& keys : counted_["rows"]) {
+        Json& row = rates_[index * values + values_done_] = keys;
+        row["count"] = counts["counts"][index++];
+        if (by_) row[*by_] = counts["value"];
         const auto found = live.find(key_of(row));
         add_rate(row, found == live.end() ? none : *found->second, counted_["variance_per_count"]);
       }
+      ++values_done_;
     }
-    return rates;
+    for (const Json& warning : live_times["warnings"])
+      if (!std::ranges::contains(counted_["warnings"], warning)) counted_["warnings"].push_back(warning);
   }
 
-  const Json request_;
+  Json request_;
   const std::function<std::unique_ptr<Download>(Json)> start_;
+  const std::function<Admission::Ticket(size_t)> admit_;
   std::unique_ptr<Download> search_;  // The one under way.
   Stage stage_ = Stage::kCounts;
   std::optional<std::string> by_;
   Json counted_;  // The first one's report.
+  size_t values_at_once_ = 0;
+  size_t values_done_ = 0;
+  Admission::Ticket room_;
+  Json::array_t rates_;
 };
 
 }  // namespace
 
-std::unique_ptr<Download> rates_download(Json request, std::function<std::unique_ptr<Download>(Json)> start) {
-  return std::make_unique<Rates>(std::move(request), std::move(start));
+std::unique_ptr<Download> rates_download(Json request, std::function<std::unique_ptr<Download>(Json)> start,
+                                         std::function<Admission::Ticket(size_t)> admit) {
+  return std::make_unique<Rates>(std::move(request), std::move(start), std::move(admit));
 }
 
 }  // namespace corrow

@@ -92,6 +92,7 @@ class Searches::Result : public Download {
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
     scatter_->advance(window, Clock::now() + kHeartbeat, caller_.gone);
     Ledger& ledger = scatter_->ledger();
+    search_.check_so_far(ledger.tally());
     Table rows = ledger.take(search_.schema(), kBatchBytes);
     Batch next = batch(std::move(rows), ledger.cursor());
     if (next.table.rows > 0) next.note["end"] = end_;
@@ -108,11 +109,9 @@ class Searches::Result : public Download {
     std::vector<Slice> slices = search_.slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
-    Scatter::OnBacklog on_backlog;
-    if (query_.level >= kLevel5) on_backlog = std::bind_front(&Door::note_backlog, &owner_.door_);
     scatter_.emplace(std::move(query_), timeline_, search_.schema(),
                      Ledger(slices, stretch_.until, stretch_.density), owner_.peers_, owner_.reader_,
-                     owner_.hedged_, std::move(on_backlog));
+                     owner_.hedged_, std::bind_front(&Door::note_backlog, &owner_.door_));
   }
 
   Batch batch(Table rows, Cursor cursor) const {
@@ -146,12 +145,12 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       hedged_(counters["slice_calls_hedged"]) {}
 
 void Searches::add_operations(Api& api) {
-  api.downloads["search"] = {Role::kRead, [this](const Caller& caller, Json request) {
-                               if (request.value("output", "rows") != "rates")
-                                 return start(caller, std::move(request));
-                               return rates_download(std::move(request),
-                                                     std::bind_front(&Searches::start, this, caller));
-                             }};
+  auto search = [this](const Caller& caller, Json request) {
+    if (request.value("output", "rows") != "rates") return start(caller, std::move(request));
+    return rates_download(std::move(request), std::bind_front(&Searches::start, this, caller),
+                          std::bind_front(&Admission::admit, &rate_rows_, caller.user));
+  };
+  api.downloads["search"] = {Role::kRead, search};
 }
 
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {

@@ -4,6 +4,7 @@
 #include "dataset/datasets.h"
 #include "gateway/door.h"
 #include "membership/peers.h"
+#include "search/search.h"
 #include "worker/worker.h"
 
 namespace corrow {
@@ -33,6 +34,7 @@ class Searches {
   Counter& hedged_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
   Admission bins_{"histogram bins", {.each_user = 4'500'000, .all = 9'000'000}};
+  Admission rate_rows_{"rows of rates", {.each_user = kMostRateRows, .all = 2 * kMostRateRows}};
 };
 
 }  // namespace corrow

@@ -66,6 +66,8 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   }
 }
 
+void Search::check_so_far(const Tally& total) const { state_->output->check_so_far(total); }
+
 Json Search::report(const Tally& total) const {
   const Plan& plan = state_->plan;
   const auto& picks = plan.search().events;

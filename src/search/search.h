@@ -45,6 +45,12 @@ struct PageLimits {
       give_way;  // Called often, since such a page can't end on time. It may wait, or throw.
 };
 
+// Values of `by`, times runs or intervals. A gateway holds about a kilobyte for each.
+inline constexpr size_t kMostRateRows = 500'000;
+
+// Ends the refusal of a sweep whose searches may be answered in smaller sweeps.
+inline constexpr std::string_view kSplitTheSweep = "Split the sweep.";
+
 // One search on one snapshot. Knows nothing of the network. Safe to use from many threads.
 class Search {
  public:
@@ -69,6 +75,8 @@ class Search {
   // The same slice gives the same pairs on any node, however the rows are cut into segments.
   Page run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const;
 
+  // Throws kInput if the sum of some pages' tallies shows that the answer is beyond a limit.
+  void check_so_far(const Tally& total) const;
   // What the result's trailer says, given the sum of all pages' tallies.
   Json report(const Tally& total) const;
 

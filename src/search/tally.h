@@ -15,10 +15,11 @@ using Increment = std::pair<uint64_t, int64_t>;
 // Counts that add up over slices: pairs, steps of a cut flow, bins of a histogram. Neighbouring keys share an
 // array, so a million bins cost about what a plain array would, and a few of them next to nothing.
 class Tally {
-  static constexpr size_t kGroupKeys = 128;
   using Groups = std::unordered_map<uint64_t, std::vector<int64_t>>;
 
  public:
+  static constexpr size_t kGroupKeys = 128;  // Share one array.
+
   // Visits the counts that are not 0, in no order.
   class Iterator {
    public:

@@ -177,3 +177,13 @@ def test_bad_requests_for_rates_name_the_cause(modules):
     ]:
         with pytest.raises(InputError, match=cause):
             modules.rates(**options)
+
+
+def test_values_times_intervals_have_a_limit(modules):
+    """Each value has a row for each of 2,000 intervals."""
+    starts = range(EPOCH, EPOCH + 200 * SECOND, 100 * MS)
+    search = {"by": "id", "per": [[start, start + 100 * MS] for start in starts]}
+    with pytest.raises(InputError, match=r"over 250 values, each in 2000 .* limit of 500000 rates"):
+        modules.rates(**search, prompt="id < 251")
+    rates = modules.rates(**search, prompt="id < 20")
+    assert rates["count"].to_numpy().reshape(2000, 20).tolist() == np.eye(2000, 20).tolist()

@@ -1,6 +1,7 @@
 // The first half of `rates`: the pairs of each row of live time, for each value of the prompt's column `by`.
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "search/live_time/live_cells.h"
@@ -45,12 +46,15 @@ class CountsByCell : public Output {
           "histogram.");
   }
 
-  size_t bins() const override { return cells_.all().size() + cells_.rows(); }
+  size_t bins() const override {
+    return (by_ ? most_values() : 1) * (cells_.all().size() + Tally::kGroupKeys) + cells_.rows();
+  }
 
   void add(const Tuples& pairs, Page& page) const override {
     const std::span<const Nanos> times = pairs[expr::Subject::kPrompt].times();
     const std::vector<double> values = value_ ? pairs.evaluate(*value_) : std::vector<double>();
     std::map<uint64_t, int64_t> counts;
+    std::set<double> seen;
     for (size_t first = 0, end = 0; first < times.size(); first = end) {
       const auto cell = cells_.within({times[first], times[first] + 1});
       end = first + 1;
@@ -59,36 +63,37 @@ class CountsByCell : public Output {
       if (!value_) counts[key_of(0, cell.front())] += static_cast<int64_t>(end - first);
       std::map<double, int64_t> own;
       for (size_t pair = first; value_ && pair < end; ++pair) ++own[values[pair]];
-      require_few(own.size());
       for (const auto& [value, count] : own) {
+        seen.insert(value);
         if (std::abs(value) >= kValueLimit)
           by_->root().span.refuse(std::format("its value {} is beyond the limit of 36 bits.", value));
         counts[key_of(static_cast<int64_t>(value), cell.front())] += count;
       }
     }
+    if (value_) note_values(seen);
     page.tally.append_range(counts);
   }
 
-  // For each value, the rows of live time with a `count` in place of their figures.
+  void check_so_far(const Tally& total) const override { require_few(values_in(total).size()); }
+
+  // The keys of the rows of live time, and for each value its count in each of them.
   void report(const Tally& total, Json& report) const override {
-    std::set<int64_t> values;
-    if (!by_) values.insert(0);
-    for (const auto& [key, count] : total)
-      if (key >= kFirstOutputKey)
-        values.insert(static_cast<int64_t>((key - kFirstOutputKey) >> kCellBits) - kValueLimit);
+    const std::set<int64_t> values = values_in(total);
     require_few(values.size());
     report["variance_per_count"] = variance_per_count(search_);
+    Json& rows = report["rows"] = Json::array();
+    for (size_t row = 0; row < cells_.rows(); ++row) rows.push_back(cells_.keys_of(row));
     Json& all = report["counts"] = Json::array();
     for (int64_t value : values) {
       std::vector<int64_t> before{0};
       for (const LiveCells::Cell& cell : cells_.all())
         before.push_back(before.back() + total.at(key_of(value, cell)));
-      Json rows = Json::array();
+      std::vector<int64_t> counts;
       for (size_t row = 0; row < cells_.rows(); ++row) {
         const auto [first, end] = cells_.cells_of(row);
-        rows.emplace_back(cells_.keys_of(row))["count"] = before[end] - before[first];
+        counts.push_back(before[end] - before[first]);
       }
-      all.push_back({{"value", value}, {"rows", std::move(rows)}});
+      all.push_back({{"value", value}, {"counts", counts}});
     }
   }
 
@@ -97,16 +102,42 @@ class CountsByCell : public Output {
     return kFirstOutputKey + (static_cast<uint64_t>(value + kValueLimit) << kCellBits) + cell.index;
   }
 
+  std::set<int64_t> values_in(const Tally& total) const {
+    if (!by_) return {0};
+    std::set<int64_t> values;
+    for (const auto& [key, count] : total)
+      if (key >= kFirstOutputKey)
+        values.insert(static_cast<int64_t>((key - kFirstOutputKey) >> kCellBits) - kValueLimit);
+    return values;
+  }
+
+  size_t rows_per_value() const { return std::max({cells_.rows(), cells_.all().size(), size_t{1}}); }
+  size_t most_values() const { return std::clamp<size_t>(kMostRateRows / rows_per_value(), 1, kMostValues); }
+
+  // A node's tally has the values of all its pages.
+  void note_values(const std::set<double>& values) const {
+    std::lock_guard lock(mutex_);
+    seen_.insert_range(values);
+    require_few(seen_.size());
+  }
+
   void require_few(size_t values) const {
-    if (values > kMostValues)
+    if (values <= most_values()) return;
+    if (most_values() == kMostValues)
       by_->root().span.refuse(std::format(
           "this has over the limit of {} values. Ask for some at a time, by a cut.", kMostValues));
+    by_->root().span.refuse(std::format(
+        "this has over {} values, each in {} runs or intervals, which is over the limit of {} rates. Ask for "
+        "some at a time, by a cut or by `times`, or make `per` longer.",
+        most_values(), rows_per_value(), kMostRateRows));
   }
 
   const SearchSpec& search_;
   const std::optional<expr::Expression>& by_;
   const LiveCells cells_;
   std::optional<expr::Program> value_;
+  mutable std::mutex mutex_;
+  mutable std::set<double> seen_;
 };
 
 }  // namespace

@@ -64,6 +64,8 @@ class Output {
   // Finds the slice's pairs and gives them to add(), unless this output has no use for pairs.
   virtual Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const;
 
+  // Search::check_so_far().
+  virtual void check_so_far(const Tally& /*total*/) const {}
   // Adds its own keys to the report.
   virtual void report(const Tally& /*total*/, Json& /*report*/) const {}
 };
