@@ -45,6 +45,10 @@ def read_result(path: PathLike, db: "Database | None" = None) -> Result:
 class Database(Connection):
     """Safe to share between threads."""
 
+    def __init__(self, config: Config, dataset: str, timeout: float) -> None:
+        super().__init__(config, dataset, timeout)
+        self._all_nodes = config.nodes  # Also those that `through` has left out.
+
     def __repr__(self) -> str:
         return f"<corrow.Database {self.dataset!r} on {len(self.gateways)} nodes>"
 
@@ -61,7 +65,11 @@ class Database(Connection):
         """A connection that asks only this node."""
         if not 0 <= node < len(self._config.nodes):
             raise InputError(f"client.toml lists nodes 0 to {len(self._config.nodes) - 1}, and not {node}")
-        return Database(replace(self._config, nodes=[self._config.nodes[node]]), self.dataset, self._timeout)
+        single = Database(
+            replace(self._config, nodes=[self._config.nodes[node]]), self.dataset, self._timeout
+        )
+        single._all_nodes = self._all_nodes
+        return single
 
     def snapshot(self, id_or_tag: "str | Snapshot | None" = None) -> Snapshot:
         """The named snapshot, or the latest."""
@@ -154,7 +162,7 @@ class Database(Connection):
         """Returns the user's credentials, which the cluster does not keep: `write` them to a file."""
         token = new_token()
         self.action("add_user", name=name, role=role, token=token)
-        return Config(self._config.nodes, token, self._config.authority)
+        return Config(self._all_nodes, token, self._config.authority)
 
     def remove_user(self, name: str) -> None:
         """Names the very account, so that a try which is repeated or late removes no later one."""

@@ -200,6 +200,36 @@ def test_init_refuses_a_bad_list(tmp_path, hosts):
     assert not (tmp_path / "cluster").exists()
 
 
+@pytest.mark.parametrize("moved", [["nodes.toml"], ["nodes.toml", "client.toml", "node-*"]])
+def test_init_never_replaces_the_keys(tmp_path, moved):
+    hosts, folder, away = tmp_path / "hosts", tmp_path / "cluster", tmp_path / "away"
+    hosts.write_text("a\nb\nc\nd\ne\n")
+    assert run(["init", str(folder), str(hosts)]) == 0
+    secrets = (folder / "secrets.toml").read_bytes()
+    away.mkdir()
+    for path in [path for pattern in moved for path in folder.glob(pattern)]:
+        path.rename(away / path.name)
+    assert run(["init", str(folder), str(hosts)]) == (2 if len(moved) == 1 else 0)
+    assert (folder / "secrets.toml").read_bytes() == secrets
+
+
+@pytest.mark.parametrize("command", ["init", "up"])
+@pytest.mark.parametrize("setting", ["cache_byte=1", "cache_bytes=2GB", "cores=0", "cores=1.5", "cores=true"])
+def test_a_wrong_setting_is_refused_and_changes_nothing(tmp_path, monkeypatch, command, setting):
+    monkeypatch.setenv("PATH", "")  # Should the refusal fail, no node starts.
+    folder, hosts = tmp_path / "cluster", tmp_path / "hosts"
+    LocalCluster(folder).configure(5)
+    hosts.write_text("localhost:7400\n")
+    before = {path: path.read_bytes() for path in folder.rglob("*.toml")}
+    more = [str(hosts)] if command == "init" else ["--nodes", "6"]
+    assert run([command, str(folder), *more, "--setting", setting]) == 2
+    assert {path: path.read_bytes() for path in folder.rglob("*.toml")} == before
+
+
+def test_a_user_who_is_added_through_one_node_gets_them_all(db, cluster, dataset):
+    assert db.through(2).add_user(f"bo-{dataset}").nodes == Config.read(cluster.config).nodes
+
+
 def test_init_sets_metrics_and_replaces_the_administrators_token(tmp_path):
     hosts, folder = tmp_path / "hosts", tmp_path / "cluster"
 

@@ -1,5 +1,6 @@
 """What an operator relies on in corrowd itself: its configuration, its ports and its metrics."""
 
+import re
 import shutil
 import socket
 import ssl
@@ -14,6 +15,7 @@ import pyarrow as pa
 import pytest
 import tomli_w
 from corrow.config import Config
+from corrow.deploy.settings import RANGES
 from corrow.local import ports
 
 from tests.catalog import probes
@@ -52,6 +54,20 @@ def test_a_bad_configuration_is_refused_with_its_cause(cluster, tmp_path, change
     ended = run_node(folder)
     assert ended.returncode == 2
     assert cause in ended.stderr
+
+
+def test_the_tools_and_the_node_take_the_same_settings(cluster, tmp_path):
+    folder = shutil.copytree(
+        cluster.nodes[0].folder, tmp_path / "node", ignore=shutil.ignore_patterns("data")
+    )
+
+    def refusal(name):
+        edit_config(folder, settings={name: -1})
+        return run_node(folder).stderr
+
+    assert re.findall(r"\w+", refusal("none").partition("there are ")[2]) == list(RANGES)
+    for name, limits in RANGES.items():
+        assert tuple(map(float, re.search(r"from (\S+) to (\S+)", refusal(name)).groups())) == limits
 
 
 @pytest.mark.parametrize("listen", ["192.0.2.1", "127.0.0.1"], ids=["address not up", "port taken"])

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from corrow.cli.commands import Commands, Options
+from corrow.deploy.settings import check_settings
 from corrow.errors import InputError
 
 
@@ -85,6 +86,7 @@ def _settings(options: Options) -> dict[str, Any]:
         if options.segment_rows < 1:
             raise InputError(f"--segment-rows must be at least 1, not {options.segment_rows}")
         settings["segment_rows"] = options.segment_rows
+    check_settings(settings)
     return settings
 
 

@@ -12,6 +12,7 @@ from typing import Any
 from corrow.atomic import PRIVATE, write_text
 from corrow.config import Config, new_token
 from corrow.deploy.hosts import PORTS, Host
+from corrow.deploy.settings import check_settings
 from corrow.errors import InputError
 from corrow.text_files import read_toml, write_toml
 
@@ -63,6 +64,7 @@ class ClusterFolder:
 
     def change_settings(self, settings: Mapping[str, Any]) -> None:
         """Each node takes them up when it next starts. None goes back to the default."""
+        check_settings(settings)
         for _, config in self._edit_nodes() if settings else ():
             merged = config["settings"] | dict(settings)
             config["settings"] = {name: value for name, value in merged.items() if value is not None}
@@ -99,10 +101,14 @@ class ClusterFolder:
     def _found(self) -> None:
         from corrow.deploy.authority import new_authority
 
-        if any(self.path.glob("node-*/data")):
+        signs = ["client.toml", "node-*/nodes.toml", "node-*/data"]
+        if found := next((path for sign in signs for path in self.path.glob(sign)), None):
             raise InputError(
-                f"{self.path} holds a cluster's data but no nodes.toml: restore it, or start elsewhere"
+                f"{self.path} has no nodes.toml, but {found.relative_to(self.path)} shows that it holds a cluster: "
+                "copy nodes.toml back from any node's folder, or start elsewhere"
             )
+        if self._secrets.exists():  # A first try was cut short, or the rest has been moved away.
+            return
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not (ignore := self.path / ".gitignore").exists():
             write_text(ignore, "/secrets.toml\n/client.toml\n/nodes.toml\n/node-*/\n/lock\n/.gitignore\n")

@@ -16,6 +16,7 @@ from corrow.atomic import PathLike
 from corrow.config import Config
 from corrow.deploy.folder import ClusterFolder, check_size
 from corrow.deploy.hosts import Host
+from corrow.deploy.settings import check_settings
 from corrow.errors import Error, InputError, RetryableError
 from corrow.local import ports
 from corrow.local.node import LocalNode, end_all, start_all
@@ -71,6 +72,7 @@ class LocalCluster:
         if not 0 <= (disks or 0) <= _MOST_DISKS:
             raise InputError(f"a node of a local cluster has 0 to {_MOST_DISKS} disks, not {disks}")
         check_size(DEFAULT_NODES if nodes is None else nodes)
+        check_settings(settings or {})
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._locked():
             hosts = self._files.hosts()
