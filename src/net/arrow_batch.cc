@@ -2,6 +2,7 @@
 
 #include <arrow/api.h>
 #include <arrow/util/bitmap_builders.h>
+#include <arrow/util/byte_size.h>
 
 #include <algorithm>
 #include <cmath>
@@ -85,20 +86,36 @@ std::vector<Quad> read_decimals(const arrow::Array& array) {
   return values;
 }
 
-void add_decimals(Batch& batch, const std::string& name, const arrow::Array& array) {
-  if (const int32_t scale = static_cast<const arrow::DecimalType&>(*array.type()).scale();
-      scale < -arrow::Decimal256Type::kMaxPrecision || scale > arrow::Decimal256Type::kMaxPrecision) {
+Column whole_numbers(const std::string& name, const std::vector<Quad>& values, uint64_t first_row) {
+  Column column{{name, Type::kInt64}, Bytes(values.size() * sizeof(int64_t), 0)};
+  for (const auto& [row, value] : values | std::views::enumerate) {
+    if (!(value >= INT64_MIN && value <= INT64_MAX)) {
+      fail(
+          Fault::kInput,
+          "column '{}' has decimals without decimal places, which are stored as int64, but row {} is null or "
+          "too large for that; send it as uint64 or float64",
+          name, first_row + row);
+    }
+    column.values<int64_t>()[row] = static_cast<int64_t>(value);
+  }
+  return column;
+}
+
+void add_decimals(Batch& batch, const std::string& name, const arrow::Array& array, uint64_t first_row) {
+  const int32_t scale = static_cast<const arrow::DecimalType&>(*array.type()).scale();
+  if (scale < -arrow::Decimal256Type::kMaxPrecision || scale > arrow::Decimal256Type::kMaxPrecision) {
     fail(Fault::kInput, "column '{}' has the type {}, whose scale is out of range; send it as float64", name,
          array.type()->ToString());
   }
-  const std::vector<Quad>& values = batch.decimals[name] =
-      array.type_id() == arrow::Type::DECIMAL128
-          ? read_decimals<arrow::Decimal128Array, arrow::Decimal128>(array)
-          : read_decimals<arrow::Decimal256Array, arrow::Decimal256>(array);
+  std::vector<Quad> values = array.type_id() == arrow::Type::DECIMAL128
+                                 ? read_decimals<arrow::Decimal128Array, arrow::Decimal128>(array)
+                                 : read_decimals<arrow::Decimal256Array, arrow::Decimal256>(array);
+  if (scale <= 0) return batch.table.columns.push_back(whole_numbers(name, values, first_row));
   Column column{{name, Type::kFloat64}, Bytes(values.size() * sizeof(double), 0)};
   std::ranges::transform(values, column.values<double>().begin(),
                          [](Quad value) { return static_cast<double>(value); });
   batch.table.columns.push_back(std::move(column));
+  batch.decimals[name] = std::move(values);
 }
 
 RawColumn read_raw(const std::shared_ptr<arrow::Array>& array) {
@@ -172,12 +189,24 @@ Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t firs
       result.raw = read_raw(batch->column(c));
     } else if (field.type()->id() == arrow::Type::DECIMAL128 ||
                field.type()->id() == arrow::Type::DECIMAL256) {
-      add_decimals(result, field.name(), *batch->column(c));
+      add_decimals(result, field.name(), *batch->column(c), first_row);
     } else {
       result.table.columns.push_back(read_column(field, *batch->column(c), first_row));
     }
   }
   return result;
+}
+
+int64_t rows_at_once(const arrow::RecordBatch& batch) {
+  constexpr int64_t kBytesAtOnce = 64 << 20;
+  int64_t row_bytes = sizeof(Address);
+  for (const auto& field : batch.schema()->fields())
+    row_bytes += arrow::is_decimal(field->type()->id()) ? sizeof(double) + sizeof(Quad)
+                                                        : std::max(field->type()->byte_width(), 1);
+  if (const auto raw = batch.GetColumnByName("raw"); raw && batch.num_rows() > 0)
+    row_bytes +=
+        sizeof(std::optional<std::string_view>) + arrow::util::TotalBufferSize(*raw) / batch.num_rows();
+  return std::max<int64_t>(kBytesAtOnce / row_bytes, 1);
 }
 
 std::shared_ptr<arrow::RecordBatch> to_arrow(Table table, const std::optional<RawColumn>& raw) {

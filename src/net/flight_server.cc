@@ -1,11 +1,8 @@
 #include "net/flight_server.h"
 
-#include <arrow/flight/server.h>
-#include <arrow/ipc/writer.h>
 #include <arrow/util/compression.h>
 #include <arrow/util/thread_pool.h>
-#include <grpcpp/server_builder.h>
-#include <spdlog/spdlog.h>
+#include <grpcpp/support/method_handler.h>
 
 #include <atomic>
 #include <future>
@@ -14,85 +11,32 @@
 #include "base/text.h"
 #include "base/threads.h"
 #include "net/arrow_batch.h"
+#include "net/batch_reader.h"
 #include "net/lanes.h"
+#include "net/request.h"
 #include "net/signs_of_life.h"
+#include "net/watched_calls.h"
 
 namespace corrow {
 namespace {
 
-namespace flight = arrow::flight;
-
-constexpr size_t kMaxRequestBytes = 32 << 20;
-constexpr int kMaxRequestDepth = 32;
-constexpr int kMaxBatchBytes = 512 << 20;
-constexpr size_t kLongestErrorText = 1500;  // It travels in headers, three times over.
 constexpr unsigned kMostCompressingThreads = 4;
 constexpr unsigned kMostLanes = 4;
 constexpr unsigned kLeastCoresForLanes = 4;
 
-std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
-
-arrow::Status to_status(const Error& error, Json info = Json::object()) {
-  auto make = [&](flight::FlightStatusCode code, const char* kind) {
-    const std::string message = std::string(error.what()).substr(0, kLongestErrorText);
-    info.update({{"kind", kind}, {"message", message}});
-    return flight::MakeFlightError(code, message, to_text(info));
-  };
-  switch (error.fault()) {
-    case Fault::kInput:
-      return make(flight::FlightStatusCode::Failed, "input");
-    case Fault::kConflict:
-      return make(flight::FlightStatusCode::Failed, "conflict");
-    case Fault::kDenied:
-      return make(flight::FlightStatusCode::Unauthorized, "denied");
-    case Fault::kRetry:
-    case Fault::kMissing:
-      return make(flight::FlightStatusCode::Unavailable, "retry");
-    case Fault::kInternal:
-      spdlog::error("{}", error.what());
-      return make(flight::FlightStatusCode::Failed, "internal");
-  }
-  std::unreachable();
-}
-
-// Turns what `body` throws into the call's status.
-template <class Body>
-arrow::Status guarded(Body body) {
-  try {
-    return body();
-  } catch (const Overloaded& error) {
-    return to_status(error, {{"overloaded", true}});
-  } catch (const Json::exception& error) {
-    return to_status(Error(Fault::kInput, std::format("malformed request: {}", error.what())));
-  } catch (...) {
-    return to_status(current_error());
-  }
-}
-
-Json parse_request(std::string_view text) {
-  if (text.size() > kMaxRequestBytes)
-    fail(Fault::kInput, "a request may have at most {} bytes", kMaxRequestBytes);
-  if (text.empty()) return Json::object();
-  Json request = Json::parse(text, [](int depth, Json::parse_event_t, Json&) {
-    if (depth > kMaxRequestDepth) fail(Fault::kInput, "a request may nest at most {} deep", kMaxRequestDepth);
-    return true;
-  });
-  if (!request.is_object()) fail(Fault::kInput, "a request must be a JSON object");
-  return request;
+void expect_ok(const arrow::Status& status) {
+  if (!status.ok()) fail(Fault::kInternal, "{}", status.ToString());
 }
 
 // One call's claim on the service.
 class Session {
  public:
-  Session(std::shared_ptr<const Service> service, const flight::ServerCallContext& context)
-      : service_(std::move(service)), token_(bearer_token(context)), caller_(service_->authenticate(token_)) {
-    // One at a time. Asking waits on the call's queue in gRPC, which fails a seventh waiter, even a read.
-    caller_.gone = [&context, mutex = std::make_shared<std::mutex>()] {
-      const std::lock_guard lock(*mutex);
-      return context.is_cancelled();
-    };
+  Session(std::shared_ptr<const Service> service, FlightCall& call)
+      : service_(std::move(service)), token_(call.bearer_token()), caller_(service_->authenticate(token_)) {
+    caller_.gone = [&call] { return call.is_cancelled(); };
   }
 
+  const std::string& token() const { return token_; }
   const Api& api() const { return service_->api; }
   const Caller& caller() const { return caller_; }
   void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
@@ -114,15 +58,6 @@ class Session {
   }
 
  private:
-  static std::string bearer_token(const flight::ServerCallContext& context) {
-    constexpr std::string_view kScheme = "Bearer ";
-    auto header = context.incoming_headers().find("authorization");
-    if (header == context.incoming_headers().end() || !header->second.starts_with(kScheme)) {
-      fail(Fault::kDenied, "the call has no credential; send the header 'authorization: Bearer TOKEN'");
-    }
-    return std::string(header->second.substr(kScheme.size()));
-  }
-
   std::shared_ptr<const Service> service_;
   std::string token_;
   Caller caller_;
@@ -139,69 +74,45 @@ std::shared_ptr<arrow::util::Codec> requested_codec(const Json& request) {
 
 // This thread spends most of its time compressing, encrypting and sending. So while a large batch goes out,
 // another thread prepares the next.
-class DownloadStream : public flight::FlightDataStream {
- public:
-  DownloadStream(Session session, std::unique_ptr<Download> download,
-                 std::shared_ptr<arrow::util::Codec> codec)
-      : session_(std::move(session)), download_(std::move(download)), codec_(std::move(codec)) {
-    Message first = pull();
-    schema_ = first.batch->schema();
-    next_ = std::async(std::launch::deferred, [first = std::move(first)] { return first; });
-  }
-
-  std::shared_ptr<arrow::Schema> schema() override { return schema_; }
-
-  arrow::Result<flight::FlightPayload> GetSchemaPayload() override {
-    flight::FlightPayload payload;
-    ARROW_RETURN_NOT_OK(arrow::ipc::GetSchemaPayload(*schema_, arrow::ipc::IpcWriteOptions::Defaults(),
-                                                     arrow::ipc::DictionaryFieldMapper(*schema_),
-                                                     &payload.ipc_message));
-    return payload;
-  }
-
-  // A payload without a message ends the stream.
-  arrow::Result<flight::FlightPayload> Next() override {
-    flight::FlightPayload payload;
-    ARROW_RETURN_NOT_OK(guarded([&] {
-      const Message message = next_.get();
-      if (!message.batch) return arrow::Status::OK();
-      const bool large = message.batch->num_rows() >= kLargeBatchRows;
-      next_ = std::async(large ? std::launch::async : std::launch::deferred, &DownloadStream::pull, this);
-      if (!message.note.is_null()) payload.app_metadata = arrow::Buffer::FromString(to_text(message.note));
-      const arrow::ipc::IpcWriteOptions options{.codec = large ? codec_ : nullptr,
-                                                .use_threads = arrow::GetCpuThreadPoolCapacity() > 1};
-      return arrow::ipc::GetRecordBatchPayload(*message.batch, options, &payload.ipc_message);
-    }));
-    return payload;
-  }
-
- private:
-  static constexpr int64_t kLargeBatchRows = 2048;
-
+void send(FlightCall& call, const Session& session, Download& download,
+          const std::shared_ptr<arrow::util::Codec>& codec) {
+  constexpr int64_t kLargeBatchRows = 2048;
   struct Message {
     std::shared_ptr<arrow::RecordBatch> batch;  // Null at the end.
     Json note;
   };
-
-  Message pull() {
-    session_.renew();
-    std::optional<Batch> next = download_->next();
+  const auto pull = [&]() -> Message {
+    session.renew();
+    std::optional<Batch> next = download.next();
     if (!next) return {};
     return {to_arrow(std::move(next->table), next->raw), std::move(next->note)};
-  }
+  };
 
-  Session session_;
-  std::unique_ptr<Download> download_;
-  const std::shared_ptr<arrow::util::Codec> codec_;
-  std::shared_ptr<arrow::Schema> schema_;
-  std::future<Message> next_;  // Last, since its thread uses the rest.
-};
+  Message message = pull();
+  const std::shared_ptr<arrow::Schema> schema = message.batch->schema();
+  arrow::ipc::IpcPayload first;
+  expect_ok(arrow::ipc::GetSchemaPayload(*schema, {}, arrow::ipc::DictionaryFieldMapper(*schema), &first));
+  if (!call.write(first, {})) return;
+  while (message.batch) {
+    const bool large = message.batch->num_rows() >= kLargeBatchRows;
+    std::future<Message> next = std::async(large ? std::launch::async : std::launch::deferred, pull);
+    {
+      const auto [batch, note] = std::move(message);
+      const arrow::ipc::IpcWriteOptions options{.codec = large ? codec : nullptr,
+                                                .use_threads = arrow::GetCpuThreadPoolCapacity() > 1};
+      arrow::ipc::IpcPayload payload;
+      expect_ok(arrow::ipc::GetRecordBatchPayload(*batch, options, &payload));
+      if (!call.write(payload, note.is_null() ? "" : to_text(note))) return;
+    }
+    message = next.get();
+  }
+}
 
 // An upload's batches, in the order in which its own stream carries or announces them.
 class UploadStream {
  public:
-  UploadStream(const Session& session, flight::FlightMessageReader& reader, SignsOfLife& signs,
-               OpenLanes& open_lanes, double lane_timeout)
+  UploadStream(const Session& session, BatchReader& reader, SignsOfLife& signs, OpenLanes& open_lanes,
+               double lane_timeout)
       : session_(session),
         reader_(reader),
         signs_(signs),
@@ -209,16 +120,19 @@ class UploadStream {
         lane_timeout_(lane_timeout) {}
 
   std::optional<Batch> operator()() {
-    while (!ended_) {
-      arrow::Result<flight::FlightStreamChunk> chunk = reader_.Next();
+    while (!unread_ && !ended_) {
+      std::optional<BatchReader::Message> message = reader_.next();
       session_.renew();
-      if (!chunk.ok() || (!chunk->data && !chunk->app_metadata))
-        fail(Fault::kRetry, "the upload was cut off before its end marker");
-      const Lanes::Rows rows =
-          chunk->data ? chunk->data : obey(parse_request(std::string_view(*chunk->app_metadata)));
-      if (rows) return from_arrow(rows, std::exchange(rows_, rows_ + rows->num_rows()));
+      if (!message) fail(Fault::kRetry, "the upload was cut off before its end marker");
+      unread_ = message->rows ? message->rows : obey(message->metadata);
+      taken_ = 0;
     }
-    return std::nullopt;
+    if (!unread_) return std::nullopt;
+    const Lanes::Rows part = unread_->Slice(taken_, rows_at_once(*unread_));
+    Batch batch = from_arrow(part, std::exchange(rows_, rows_ + part->num_rows()));
+    taken_ += part->num_rows();
+    if (taken_ == unread_->num_rows()) unread_.reset();
+    return batch;
   }
 
  private:
@@ -242,104 +156,147 @@ class UploadStream {
   }
 
   const Session& session_;
-  flight::FlightMessageReader& reader_;
+  BatchReader& reader_;
   SignsOfLife& signs_;
   OpenLanes& open_lanes_;
   const double lane_timeout_;
   std::optional<OpenLanes::Claim> claim_;
+  Lanes::Rows unread_;  // From row `taken_` on.
+  int64_t taken_ = 0;
   uint64_t rows_ = 0;
   bool ended_ = false;
 };
 
 // Only an upload that its user was allowed to make has a key. It also reports a lane that was cut off.
-void serve_lane(const Session& session, const Json& request, OpenLanes& open_lanes,
-                flight::FlightMessageReader& reader, SignsOfLife& signs) {
+void serve_lane(const Session& session, const Json& request, OpenLanes& open_lanes, BatchReader& reader,
+                SignsOfLife& signs) {
   const auto lanes = open_lanes.find(session.caller().user, request.at("key").get<std::string>());
   const auto next = [&, greeted = false]() mutable {
     if (!std::exchange(greeted, true)) signs.say(R"({"open": true})");
-    return reader.Next().ValueOr(flight::FlightStreamChunk()).data;
+    return reader.next().value_or({}).rows;
   };
   lanes->carry(request.at("lane").get<size_t>(), next, session.caller().gone);
 }
 
 }  // namespace
 
-class FlightServer::Server : public flight::FlightServerBase {
+class FlightServer::Server : public grpc::Service {
  public:
-  std::atomic<std::shared_ptr<const Service>> service;
-  OpenLanes lanes;
-
-  arrow::Status DoAction(const flight::ServerCallContext& context, const flight::Action& action,
-                         std::unique_ptr<flight::ResultStream>* results) override {
-    return guarded([&] {
-      Session session(service, context);
-      Json answer = session.run(session.api().actions, action.type,
-                                parse_request(action.body ? std::string_view(*action.body) : ""));
-      *results = std::make_unique<flight::SimpleResultStream>(
-          std::vector{flight::Result(arrow::Buffer::FromString(to_text(answer)))});
-      return arrow::Status::OK();
-    });
+  Server(corrow::Service first, size_t bytes)
+      : service(std::make_shared<const corrow::Service>(std::move(first))),
+        memory_(bytes),
+        watched_(std::bind_front(&Server::is_denied, this)) {
+    route("/arrow.flight.protocol.FlightService/DoAction", &Server::act);
+    route("/arrow.flight.protocol.FlightService/DoPut", &Server::upload);
+    route("/arrow.flight.protocol.FlightService/DoGet", &Server::download);
   }
 
-  arrow::Status DoPut(const flight::ServerCallContext& context,
-                      std::unique_ptr<flight::FlightMessageReader> reader,
-                      std::unique_ptr<flight::FlightMetadataWriter> writer) override {
-    return guarded([&] {
-      Session session(service, context);
-      const Json request = parse_request(reader->descriptor().cmd);
-      SignsOfLife signs(*writer);
-      const auto operation = request.at("op").get<std::string>();
-      if (operation == "lane") {
-        serve_lane(session, request, lanes, *reader, signs);
-        return arrow::Status::OK();
+  std::atomic<std::shared_ptr<const corrow::Service>> service;
+  std::unique_ptr<grpc::Server> listener;
+
+ private:
+  // As a stream both ways, which on the wire is no different. gRPC then reads no message unasked.
+  void route(const char* path, void (Server::*serve)(FlightCall&, Session&)) {
+    const auto handle = [this, serve](Server*, grpc::ServerContext* context, FlightCall::Stream* stream) {
+      FlightCall call(*context, *stream);
+      try {
+        Session session(service, call);
+        (this->*serve)(call, session);
+        return grpc::Status::OK;
+      } catch (const Overloaded& error) {
+        return call.refuse(error, {{"overloaded", true}});
+      } catch (const Json::exception& error) {
+        return call.refuse(Error(Fault::kInput, std::format("malformed request: {}", error.what())));
+      } catch (...) {
+        return call.refuse(current_error());
       }
-      if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
-      UploadStream stream(session, *reader, signs, lanes, request.value("lane_timeout", double{INFINITY}));
-      Json answer = session.run(session.api().uploads, operation, request, Upload(std::ref(stream)));
-      return writer->WriteMetadata(*arrow::Buffer::FromString(to_text(answer)));
-    });
+    };
+    AddMethod(new grpc::internal::RpcServiceMethod(
+        path, grpc::internal::RpcMethod::BIDI_STREAMING,
+        new grpc::internal::BidiStreamingHandler<Server, grpc::ByteBuffer, grpc::ByteBuffer>(handle, this)));
   }
 
-  arrow::Status DoGet(const flight::ServerCallContext& context, const flight::Ticket& ticket,
-                      std::unique_ptr<flight::FlightDataStream>* stream) override {
-    return guarded([&] {
-      Session session(service, context);
-      const Json request = parse_request(ticket.ticket);
-      auto codec = requested_codec(request);
-      auto download = session.run(session.api().downloads, request.at("op").get<std::string>(), request);
-      *stream = std::make_unique<DownloadStream>(std::move(session), std::move(download), std::move(codec));
-      return arrow::Status::OK();
-    });
+  bool is_denied(const std::string& token) const {
+    try {
+      service.load()->authenticate(token);
+      return false;
+    } catch (const Error& error) {
+      return error.fault() == Fault::kDenied;
+    }
   }
+
+  void act(FlightCall& call, Session& session) {
+    PortMemory::Share memory(memory_);
+    flight::Action action;
+    call.read_request(action, memory);
+    call.write(
+        to_text(session.run(session.api().actions, action.type(), parse_request(action.body(), memory))));
+  }
+
+  void upload(FlightCall& call, Session& session) {
+    const auto watch = watched_.watch(session.token(), [&call] { call.cancel(); });
+    BatchReader reader(call, memory_);
+    const Json& request = reader.request();
+    SignsOfLife signs(call);
+    const auto operation = request.at("op").get<std::string>();
+    if (operation == "lane") return serve_lane(session, request, lanes_, reader, signs);
+    if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
+    UploadStream stream(session, reader, signs, lanes_, request.value("lane_timeout", double{INFINITY}));
+    signs.say(to_text(session.run(session.api().uploads, operation, request, Upload(std::ref(stream)))));
+  }
+
+  void download(FlightCall& call, Session& session) {
+    const auto watch = watched_.watch(session.token(), [&call] { call.cancel(); });
+    std::shared_ptr<arrow::util::Codec> codec;
+    std::unique_ptr<Download> batches;
+    {
+      PortMemory::Share memory(memory_);
+      flight::Text ticket;
+      call.read_request(ticket, memory);
+      const Json request = parse_request(ticket.text(), memory);
+      codec = requested_codec(request);
+      batches = session.run(session.api().downloads, request.at("op").get<std::string>(), request);
+    }
+    send(call, session, *batches, codec);
+  }
+
+  PortMemory memory_;
+  OpenLanes lanes_;
+  WatchedCalls watched_;
 };
 
 FlightServer::FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials,
-                           Service service)
-    : server_(std::make_unique<Server>()) {
-  offer(std::move(service));
+                           Service service, PortLimits limits)
+    : server_(std::make_unique<Server>(std::move(service), limits.bytes)) {
   ARROW_WARN_NOT_OK(arrow::SetCpuThreadPoolCapacity(std::min(core_count(), kMostCompressingThreads)),
                     "sizing threads");
-  flight::FlightServerOptions options(
-      flight::Location::Parse("grpc+tls://" + host_and_port(listen, port)).ValueOrDie());
-  options.tls_certificates = {{credentials.certificate, credentials.key}};
-  options.builder_hook = [](void* builder) {
-    static_cast<grpc::ServerBuilder*>(builder)
-        ->SetMaxReceiveMessageSize(kMaxBatchBytes)
-        .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 16)
-        .AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0)
-        // Clients ping often to notice a paused node; the node pings to free what a vanished client holds.
-        .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
-        .AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1)
-        .AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60000);
-  };
-  if (arrow::Status status = server_->Init(options); !status.ok()) {
-    fail(Fault::kRetry, "can't listen on {}: {}", host_and_port(listen, port), status.message());
-  }
+  grpc::SslServerCredentialsOptions tls;
+  tls.pem_key_cert_pairs = {{credentials.key, credentials.certificate}};
+  grpc::ServerBuilder builder;
+  server_->listener =
+      builder.AddListeningPort(host_and_port(listen, port), grpc::SslServerCredentials(tls))
+          .RegisterService(server_.get())
+          .SetMaxReceiveMessageSize(kMaxBatchBytes)
+          // Nothing tells a message's size before it is whole. Beyond this, gRPC ends calls, retryably.
+          .SetResourceQuota(grpc::ResourceQuota().Resize(limits.bytes))
+          // It would inflate a message without a limit.
+          .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false)
+          .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false)
+          .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 16)
+          .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
+          .AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0)
+          .AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS, static_cast<int>(limits.connection_age / 1ms))
+          // Clients ping often to notice a paused node; the node pings to free what a vanished client holds.
+          .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
+          .AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1)
+          .AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60000)
+          .BuildAndStart();
+  if (!server_->listener) fail(Fault::kRetry, "can't listen on {}", host_and_port(listen, port));
 }
 
 FlightServer::~FlightServer() {
-  const auto now = std::chrono::system_clock::now();
-  ARROW_WARN_NOT_OK(server_->Shutdown(&now), "stopping the server");
+  server_->listener->Shutdown(std::chrono::system_clock::now());
+  server_->listener.reset();
 }
 
 void FlightServer::offer(Service service) {

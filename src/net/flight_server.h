@@ -10,17 +10,27 @@ namespace corrow {
 // What a node offers its clients.
 struct Service {
   Api api;
-  // Who holds this token. Throws kDenied. Asked again for every batch, so that removing a user ends its
-  // calls.
+  // Who holds this token. Throws kDenied. Asked again for every batch and every second, so that removing a
+  // user ends its calls.
   std::function<Caller(std::string_view token)> authenticate;
   // While false, an operation that `api` lacks is refused as retryable.
   bool complete = false;
 };
 
+struct PortLimits {
+  // For messages that are arriving, and as much again for those that have arrived. One of the largest must
+  // fit.
+  size_t bytes = 640 << 20;
+  // A client is then told to make its next calls on a new connection, and so under a new TLS key. AES-GCM
+  // allows 390 GB under one, and a connection carries about 1 GB/s.
+  Duration connection_age = 5min;
+};
+
 // Serves the protocol of docs/protocol.md over Arrow Flight with TLS, until it is destroyed.
 class FlightServer {
  public:
-  FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials, Service service);
+  FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials, Service service,
+               PortLimits limits = {});
   ~FlightServer();
 
   // Later calls go to `service`.

@@ -1,18 +1,16 @@
 #pragma once
 
-#include <arrow/buffer.h>
-#include <arrow/flight/server.h>
-
 #include <mutex>
 
 #include "base/types.h"
+#include "net/flight_call.h"
 
 namespace corrow {
 
 // Tells a client, at most once a second, that its upload is getting on. Safe to use from many threads.
 class SignsOfLife {
  public:
-  explicit SignsOfLife(arrow::flight::FlightMetadataWriter& writer) : writer_(writer) {}
+  explicit SignsOfLife(FlightCall& call) : call_(call) {}
 
   void send() {
     std::lock_guard lock(mutex_);
@@ -20,13 +18,13 @@ class SignsOfLife {
     next_ = Clock::now() + 1s;
     ++sent_;
     // The operation learns of a lost client from Caller::gone.
-    std::ignore = writer_.WriteMetadata(*arrow::Buffer::FromString(R"({"working": true})"));
+    call_.write(R"({"working": true})");
   }
 
   // A message that the client waits for.
   void say(std::string text) {
     std::lock_guard lock(mutex_);
-    std::ignore = writer_.WriteMetadata(*arrow::Buffer::FromString(std::move(text)));
+    call_.write(std::move(text));
   }
 
   // The client has sent its last batch.
@@ -39,7 +37,7 @@ class SignsOfLife {
   // A client that is still sending need not read. This many fit in HTTP/2's smallest window, so none blocks.
   static constexpr int kMostUnread = 1000;
 
-  arrow::flight::FlightMetadataWriter& writer_;
+  FlightCall& call_;
   std::mutex mutex_;
   Clock::time_point next_;
   int sent_ = 0;

@@ -2,10 +2,12 @@
 
 #include <arrow/flight/client.h>
 #include <arrow/record_batch.h>
+#include <grpcpp/grpcpp.h>
 #include <gtest/gtest.h>
 
 #include <thread>
 
+#include "support/eventually.h"
 #include "support/loopback.h"
 
 namespace corrow {
@@ -49,6 +51,33 @@ TEST(FlightServer, ManyThreadsMayAskWhetherTheClientHasGone) {
   ASSERT_TRUE(reader->ReadMetadata(&answer).ok());
   EXPECT_EQ(writer->Close().ToString(), "OK");
   EXPECT_EQ(answer ? answer->ToString() : "", std::to_string(kBatches));
+}
+
+// A connection has one TLS key for as long as it lives.
+TEST(FlightServer, AClientMustReconnectNowAndThenButItsCallsGoOn) {
+  Service service{.complete = true};
+  service.authenticate = [](std::string_view) { return Caller{"ada", Role::kRead}; };
+  service.api.actions["wait"] = {Role::kRead, [](const Caller&, const Json&) {
+                                   std::this_thread::sleep_for(2s);
+                                   return Json(1);
+                                 }};
+  Loopback loopback;
+  const Credentials credentials(loopback.tls);
+  const uint16_t port = loopback.claim_port();
+  const FlightServer server("127.0.0.1", port, credentials, std::move(service), {.connection_age = 500ms});
+
+  const auto channel = grpc::CreateChannel(std::format("127.0.0.1:{}", port),
+                                           grpc::SslCredentials({.pem_root_certs = credentials.authority}));
+  ASSERT_TRUE(eventually([&] { return channel->GetState(true) == GRPC_CHANNEL_READY; }));
+  EXPECT_TRUE(eventually([&] { return channel->GetState(false) != GRPC_CHANNEL_READY; }));
+
+  const auto client = flight::FlightClient::Connect(*flight::Location::ForGrpcTls("127.0.0.1", port),
+                                                    {.tls_root_certs = credentials.authority})
+                          .ValueOrDie();
+  flight::FlightCallOptions options;
+  options.headers = {{"authorization", "Bearer token"}};
+  for (int call = 0; call < 2; ++call)
+    EXPECT_EQ(client->DoAction(options, {"wait", nullptr}).ValueOrDie()->Drain().ToString(), "OK");
 }
 
 }  // namespace

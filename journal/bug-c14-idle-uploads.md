@@ -1,0 +1,13 @@
+# A removed user's idle uploads kept their slots
+
+**Found by** the tester of leads.
+
+**Showed as** "this node is busy with other loads" on every node, for as long as that user's program lived.
+
+**Cause.** A token was looked at again only with the next batch, and Arrow's server could not end a call that waits.
+
+**Fix.** Each second the node looks at the tokens of all uploads and downloads, and cancels those that were denied twice. That also ends a stalled reader, and a load that has been sent but not committed.
+
+**Cost.** One thread.
+
+**Test.** `test_a_removed_users_idle_upload_gives_up_its_slot`.

@@ -1,0 +1,132 @@
+#include "net/flight_call.h"
+
+#include <arrow/buffer.h>
+#include <arrow/util/bit_util.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <grpcpp/support/proto_buffer_reader.h>
+#include <spdlog/spdlog.h>
+
+#include "flight.pb.h"
+#include "net/request.h"
+
+namespace corrow {
+namespace {
+
+constexpr size_t kLongestErrorText = 1500;      // It travels in headers, three times over.
+constexpr size_t kRoomBesideRequest = 4 << 20;  // For an upload's schema.
+
+void parse(grpc::ByteBuffer& bytes, google::protobuf::MessageLite& message, PortMemory::Share& memory) {
+  memory.grow(bytes.Length());
+  grpc::ProtoBufferReader reader(&bytes);
+  if (!message.ParseFromZeroCopyStream(&reader)) fail(Fault::kInput, "malformed Flight message");
+}
+
+grpc::Slice slice_of(const std::shared_ptr<arrow::Buffer>& buffer) {
+  using Owner = std::shared_ptr<arrow::Buffer>;
+  return {const_cast<uint8_t*>(buffer->data()), static_cast<size_t>(buffer->size()),
+          [](void* owner) { delete static_cast<Owner*>(owner); }, new Owner(buffer)};
+}
+
+// What comes before a body of this size in a message.
+std::string body_prefix(uint64_t bytes) {
+  constexpr uint32_t kLengthDelimited = 2;
+  std::string prefix;
+  google::protobuf::io::StringOutputStream to(&prefix);
+  google::protobuf::io::CodedOutputStream out(&to);
+  out.WriteTag((flight::Data::kBodyFieldNumber << 3) | kLengthDelimited);
+  out.WriteVarint64(bytes);
+  out.Trim();
+  return prefix;
+}
+
+std::pair<grpc::StatusCode, std::string_view> code_and_kind(Fault fault) {
+  switch (fault) {
+    case Fault::kInput:
+      return {grpc::UNKNOWN, "input"};
+    case Fault::kConflict:
+      return {grpc::UNKNOWN, "conflict"};
+    case Fault::kDenied:
+      return {grpc::PERMISSION_DENIED, "denied"};
+    case Fault::kRetry:
+    case Fault::kMissing:
+      return {grpc::UNAVAILABLE, "retry"};
+    case Fault::kInternal:
+      return {grpc::UNKNOWN, "internal"};
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+std::string FlightCall::bearer_token() const {
+  constexpr std::string_view kScheme = "Bearer ";
+  const auto header = context_.client_metadata().find("authorization");
+  if (header != context_.client_metadata().end()) {
+    const std::string_view value(header->second.data(), header->second.size());
+    if (value.starts_with(kScheme)) return std::string(value.substr(kScheme.size()));
+  }
+  fail(Fault::kDenied, "the call has no credential; send the header 'authorization: Bearer TOKEN'");
+}
+
+// One at a time. Asking waits on the call's queue in gRPC, which fails a seventh waiter, even a read.
+bool FlightCall::is_cancelled() {
+  const std::lock_guard lock(asking_);
+  return context_.IsCancelled();
+}
+
+bool FlightCall::read(google::protobuf::MessageLite& message, PortMemory::Share& memory) {
+  grpc::ByteBuffer bytes;
+  if (!stream_.Read(&bytes)) return false;
+  parse(bytes, message, memory);
+  return true;
+}
+
+void FlightCall::read_request(google::protobuf::MessageLite& message, PortMemory::Share& memory) {
+  grpc::ByteBuffer bytes;
+  if (!stream_.Read(&bytes)) fail(Fault::kRetry, "the call was cut off before its request");
+  if (bytes.Length() > kMaxRequestBytes + kRoomBesideRequest)
+    fail(Fault::kInput, "a request may have at most {} bytes", kMaxRequestBytes);
+  parse(bytes, message, memory);
+}
+
+bool FlightCall::write(std::string text) {
+  flight::Text message;
+  message.set_text(std::move(text));
+  const grpc::Slice slice(message.SerializeAsString());
+  return stream_.Write(grpc::ByteBuffer(&slice, 1));
+}
+
+// The body's buffers are not copied.
+bool FlightCall::write(const arrow::ipc::IpcPayload& payload, std::string metadata) {
+  static constexpr std::array<char, 8> kPadding{};
+  flight::Data head;
+  head.set_header(payload.metadata->ToString());
+  head.set_metadata(std::move(metadata));
+  const bool has_body = arrow::ipc::Message::HasBody(payload.type);
+  std::vector<grpc::Slice> slices;
+  slices.emplace_back(head.SerializeAsString() + (has_body ? body_prefix(payload.body_length) : ""));
+  for (const auto& buffer : payload.body_buffers) {
+    if (!buffer || buffer->size() == 0) continue;
+    slices.push_back(slice_of(buffer));
+    if (const int64_t padding = arrow::bit_util::RoundUpToMultipleOf8(buffer->size()) - buffer->size())
+      slices.emplace_back(kPadding.data(), padding, grpc::Slice::STATIC_SLICE);
+  }
+  return stream_.Write(grpc::ByteBuffer(slices.data(), slices.size()));
+}
+
+grpc::Status FlightCall::refuse(const Error& error, Json info) {
+  if (error.fault() == Fault::kInternal) spdlog::error("{}", error.what());
+  const auto [code, kind] = code_and_kind(error.fault());
+  const std::string message = std::string(error.what()).substr(0, kLongestErrorText);
+  info.update({{"kind", kind}, {"message", message}});
+  // Arrow's clients look for `extra_info` only beside the first two.
+  context_.AddTrailingMetadata("x-arrow-status",
+                               std::to_string(std::to_underlying(arrow::StatusCode::IOError)));
+  context_.AddTrailingMetadata("x-arrow-status-message-bin", message);
+  context_.AddTrailingMetadata("grpc-status-details-bin", to_text(info));
+  return {code, message};
+}
+
+}  // namespace corrow

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <arrow/ipc/writer.h>
+#include <grpcpp/grpcpp.h>
+#include <grpcpp/support/sync_stream.h>
+
+#include "base/error.h"
+#include "base/json.h"
+#include "net/port_memory.h"
+
+namespace google::protobuf {
+class MessageLite;
+}
+
+namespace corrow {
+
+std::string to_text(const Json& json);
+
+// One call of Arrow Flight, on bare gRPC. Arrow's own server takes in a whole message before it shows the
+// token, decompresses without a limit, and can't end a call that waits. One thread may read while one writes.
+class FlightCall {
+ public:
+  using Stream = grpc::ServerReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer>;
+
+  FlightCall(grpc::ServerContext& context, Stream& stream) : context_(context), stream_(stream) {}
+
+  // Throws kDenied if there is none.
+  std::string bearer_token() const;
+  // From any thread. Reads and writes then fail.
+  void cancel() { context_.TryCancel(); }
+  bool is_cancelled();
+
+  // False at the stream's end. read_request() throws there, and takes only as much as a request may have.
+  bool read(google::protobuf::MessageLite& message, PortMemory::Share& memory);
+  void read_request(google::protobuf::MessageLite& message, PortMemory::Share& memory);
+
+  // These return false if the client has gone. `text` is an action's result, or an upload's metadata.
+  bool write(std::string text);
+  bool write(const arrow::ipc::IpcPayload& payload, std::string metadata);
+
+  // The status with which to end the call. `info` goes into its `extra_info`.
+  grpc::Status refuse(const Error& error, Json info = Json::object());
+
+ private:
+  grpc::ServerContext& context_;
+  Stream& stream_;
+  std::mutex asking_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,143 @@
+"""What a node takes from clients other than Corrow's own, and how much memory that costs it."""
+
+import json
+from contextlib import suppress
+from decimal import Decimal
+from pathlib import Path
+
+import corrow
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow.config import Config
+from corrow.wire import Call, Node
+from pyarrow import flight
+
+from tests.conftest import running_cluster
+from tests.ingest.events import EPOCH, make_run
+
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def small(tmp_path_factory):
+    """Nodes with one slot for loads."""
+    settings = {"load_bytes": 768 * MIB, "cache_bytes": 64 * MIB}
+    with running_cluster(tmp_path_factory.mktemp("small"), 5, settings) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def growth(small):
+    """`growth()` is how far node 0's memory has risen at its peak during this test."""
+    process = Path(f"/proc/{small.nodes[0].pid}")
+
+    def peak():
+        lines = (process / "status").read_text().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) << 10
+
+    (process / "clear_refs").write_text("5")
+    before = peak()
+    return lambda: peak() - before
+
+
+def begin_upload(config, request, schema, node=0, compression=None):
+    options = flight.FlightCallOptions(
+        headers=[(b"authorization", f"Bearer {config.token}".encode())],
+        write_options=pa.ipc.IpcWriteOptions(compression=compression),
+    )
+    descriptor = flight.FlightDescriptor.for_command(json.dumps(request))
+    return Node(config.nodes[node], config).client.do_put(descriptor, schema, options)
+
+
+def load(cluster, dataset, table, compression=None):
+    request = {"op": "load", "dataset": dataset}
+    writer, answers = begin_upload(Config.read(cluster.config), request, table.schema, 0, compression)
+    with writer:
+        writer.write_table(table)
+        writer.write_metadata(pa.py_buffer(b'{"end": true}'))
+        writer.done_writing()
+        answers.read()
+
+
+def test_a_call_without_a_token_is_refused_before_its_message_is_taken(small, growth):
+    config = Config.read(small.config)
+    action = flight.Action("status", pa.py_buffer(bytes(200 * MIB)))
+    with pytest.raises(flight.FlightUnauthorizedError) as refusal:
+        list(Node(config.nodes[0], config).client.do_action(action))
+    assert json.loads(refusal.value.extra_info)["kind"] == "denied"
+    assert growth() < 100 * MIB
+
+
+def test_a_tiny_batch_of_many_rows_is_taken_in_parts(small, dataset, growth):
+    with pytest.raises(flight.FlightServerError, match="time"):
+        load(small, dataset, pa.table({"raw": pa.Array.from_buffers(pa.null(), 50_000_000, [None])}))
+    assert growth() < 400 * MIB
+
+
+def test_a_batch_in_many_parts_loses_no_row(cluster, db):
+    rows = np.arange(3_000_000)
+    load(cluster, db.dataset, pa.table({"time": EPOCH + rows, "run": rows * 0, "event": rows}), "zstd")
+    assert np.array_equal(db.snapshot().search().table["prompt_event"], rows)
+
+
+def test_the_limit_on_a_batch_holds_once_it_is_decompressed(small, dataset):
+    rows = np.arange(MIB)
+    columns = {"time": EPOCH + rows, "event": rows} | dict.fromkeys(
+        ["run", *(f"c{n}" for n in range(64))], rows * 0
+    )
+    with pytest.raises(flight.FlightServerError, match="512 MiB once decompressed"):
+        load(small, dataset, pa.table(columns), "zstd")
+
+
+def test_a_request_of_too_many_values_is_refused_for_good(small, growth):
+    config = Config.read(small.config)
+    request = b'{"snapshot": [' + b"{}," * 11_000_000 + b"{}]}"
+    with pytest.raises(corrow.InputError, match="too many values"):
+        Call(Node(config.nodes[0], config)).action("snapshot", request)
+    assert growth() < 1000 * MIB
+
+
+def test_a_long_list_of_objects_is_refused_at_once(cluster, dataset):
+    with cluster.connect(dataset, timeout=20) as db:
+        snapshot = db.load(make_run(1, 10, raw=False))
+        with pytest.raises(corrow.InputError, match="events"):
+            snapshot.count(events=pa.table({"run": np.ones(1_000_000, int), "event": np.arange(1_000_000)}))
+
+
+def test_an_object_with_too_many_keys_is_refused(db):
+    with pytest.raises(corrow.InputError, match="at most 100000 keys"):
+        db.action("snapshot", snapshot=dict.fromkeys(map(str, range(100_001)), 0))
+
+
+def test_decimals_without_decimal_places_are_stored_exactly_or_refused(cluster, db):
+    def with_ticks(values):
+        ticks = pa.array(
+            [None if value is None else Decimal(value) for value in values], pa.decimal128(20, 0)
+        )
+        return make_run(1, len(values), raw=False).append_column("ticks", ticks)
+
+    for value in 2**63, None:
+        with pytest.raises(flight.FlightServerError, match="'ticks' .* row 1"):
+            load(cluster, db.dataset, with_ticks([0, value]))
+    ticks = [2**60 + 1, 2**63 - 1, -(2**63)]
+    load(cluster, db.dataset, with_ticks(ticks))
+    assert db.snapshot().search().table["prompt_ticks"].to_pylist() == ticks
+
+
+def test_a_column_with_a_dictionary_is_named(cluster, dataset):
+    table = make_run(1, 2, raw=False).append_column("kind", pa.array(["a", "b"]).dictionary_encode())
+    with pytest.raises(flight.FlightServerError, match="column 'kind' has the type dictionary"):
+        load(cluster, dataset, table)
+
+
+def test_a_removed_users_idle_upload_gives_up_its_slot(small, dataset):
+    with small.connect(dataset) as db:
+        events = make_run(1, 10, raw=False)
+        writer, answers = begin_upload(db.add_user("idler", "write"), {"op": "load"}, events.schema)
+        writer.write_metadata(pa.py_buffer(b'{"lanes": true}'))
+        answers.read()  # So it has the slot.
+        db.remove_user("idler")
+        assert db.through(0).load(events).count() == 10
+        with suppress(flight.FlightError, pa.ArrowException):
+            writer.close()
