@@ -56,12 +56,19 @@ def restore(cluster: LocalCluster, path: PathLike | None) -> None:
         raise InputError(f"{path} is a backup of another cluster than {cluster.folder}")
     if any(node.running for node in cluster.nodes):
         raise InputError(f"a restore replaces the catalog: first run `corrow down {cluster.folder}`")
-    for founder in read_toml(cluster.folder / "nodes.toml")["founders"]:
-        folder = cluster.nodes[founder].data / "etcd"
-        folder.mkdir(parents=True, exist_ok=True)
-        with replacing(folder / "restore.db", PRIVATE) as draft:
+    founders = read_toml(cluster.folder / "nodes.toml")["founders"]
+    copies = [cluster.nodes[founder].data / "etcd/restore.db" for founder in founders]
+    for copy in copies:
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        with replacing(copy, PRIVATE) as draft:
             draft.write_bytes(content)
-    cluster.start()
+    try:
+        cluster.start()
+    except InputError:  # A node has refused it, and would go on doing so.
+        cluster.down()
+        for copy in copies:
+            copy.unlink(missing_ok=True)
+        raise
 
 
 def _is_whole(path: Path) -> bool:

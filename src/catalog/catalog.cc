@@ -17,6 +17,12 @@ struct Subscriber {
   std::function<void(const std::string&)> changed;
 };
 
+// A commit on its way, and whether the watch has reported it.
+struct Awaited {
+  const std::vector<Kv::Change>& changes;
+  bool landed = false;
+};
+
 // Spreads out writers that keep colliding.
 void back_off(int tries) {
   if (tries < 3) return;
@@ -51,6 +57,10 @@ struct Catalog::State {
   }
 
   void apply(Kv::Revision at, std::vector<Kv::Change> changes) {
+    {
+      std::lock_guard lock(awaited_mutex);
+      for (Awaited& commit : awaited) commit.landed = commit.landed || commit.changes == changes;
+    }
     std::vector<std::string> changed;
     {
       std::unique_lock lock(records_mutex);
@@ -98,7 +108,25 @@ struct Catalog::State {
     }
   }
 
+  // Tells of `changes`, which must outlive the result.
+  std::shared_ptr<const Awaited> await(const std::vector<Kv::Change>& changes) {
+    std::lock_guard lock(awaited_mutex);
+    const auto entry = awaited.insert(awaited.end(), {changes});
+    return {&*entry, [this, entry](const Awaited*) {
+              std::lock_guard ended(awaited_mutex);
+              awaited.erase(entry);
+            }};
+  }
+
+  bool has_landed(const Awaited& commit) {
+    std::lock_guard lock(awaited_mutex);
+    return commit.landed;
+  }
+
   Kv& kv;
+
+  std::mutex awaited_mutex;
+  std::list<Awaited> awaited;
 
   mutable std::shared_mutex records_mutex;
   Records records;  // Only the follower writes these two.
@@ -189,8 +217,10 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
       return;
     }
     try {
+      const auto awaited = state_->await(proposal.changes);
       if (auto revision = state_->kv.commit(proposal.guards, proposal.changes)) {
-        return state_->wait_for(*revision);
+        state_->wait_for(*revision);
+        if (state_->has_landed(*awaited)) return;
       }
       ++conflicts;
     } catch (const Error& error) {

@@ -19,6 +19,7 @@ class Kv {
   struct Change {
     std::string key;
     std::optional<Bytes> value;  // nullopt: erased.
+    bool operator==(const Change&) const = default;
   };
   struct Entry {
     std::string key;
@@ -60,6 +61,7 @@ class Kv {
 
   // Applies all changes at one new revision if all guards hold; nullopt if one did not. After kRetry the
   // commit may have landed, or may still land. So may an earlier try of a commit that returns nullopt.
+  // The answer is one replica's, which damage may have misled. A commit is certain once watch() reports it.
   virtual std::optional<Revision> commit(const std::vector<Guard>& guards,
                                          const std::vector<Change>& changes) = 0;
 

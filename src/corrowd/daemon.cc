@@ -63,6 +63,11 @@ Daemon::~Daemon() {
   peers_.close();
 }
 
+bool Daemon::close() {
+  peers_.close();
+  return etcd_.runs_member();
+}
+
 void Daemon::join(std::function<void()> replaced) {
   if (kept_out_ && Clock::now() < next_try_) throw KeptOut(*kept_out_);
   NodeOptions options = config_.node;

@@ -17,6 +17,9 @@ class Daemon {
 
   // Throws kRetry while the catalog is out of reach. `replaced` is as in StorageOptions.
   void join(std::function<void()> replaced);
+  // Ends all calls with other nodes. True if this node's member was running then.
+  bool close();
+  std::vector<NodeAddress> known_nodes() const { return directory_.all(); }
 
  private:
   // What the metrics need from other nodes.

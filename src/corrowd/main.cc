@@ -46,6 +46,9 @@ extern "C" void* aligned_alloc(size_t alignment, size_t size) noexcept { return 
 namespace corrow {
 namespace {
 
+// The node sends itself this to start afresh.
+constexpr int kAfresh = SIGUSR1;
+
 // Must run before any thread starts. Returns the signals that stop the node.
 sigset_t prepare_process() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("corrowd"));
@@ -63,6 +66,7 @@ sigset_t prepare_process() {
   sigemptyset(&stop);
   sigaddset(&stop, SIGTERM);
   sigaddset(&stop, SIGINT);
+  sigaddset(&stop, kAfresh);
   pthread_sigmask(SIG_BLOCK, &stop, nullptr);
   return stop;
 }
@@ -74,20 +78,23 @@ void stop_as_replaced() {
   kill(getpid(), SIGTERM);
 }
 
-// False if a signal came first.
-bool join(Daemon& daemon, const sigset_t& stop) {
+// Returns the signal that ends it.
+int serve(Daemon& daemon, const sigset_t& stop) {
   constexpr timespec kPause{.tv_nsec = 100'000'000};
-  std::string last_reason;
-  do {
+  int signal = 0;
+  for (std::string last_reason;;) {
     try {
       daemon.join(stop_as_replaced);
-      return true;
+      break;
     } catch (const Error& error) {
       if (error.fault() != Fault::kRetry) throw;
       if (std::exchange(last_reason, error.what()) != error.what()) spdlog::info("waiting: {}", error.what());
     }
-  } while (sigtimedwait(&stop, nullptr, &kPause) < 0);
-  return false;
+    if (signal = sigtimedwait(&stop, nullptr, &kPause); signal > 0) return signal;
+  }
+  spdlog::info("serving");
+  while (signal <= 0) signal = sigwaitinfo(&stop, nullptr);
+  return signal;
 }
 
 int run(const std::string& file) {
@@ -95,10 +102,14 @@ int run(const std::string& file) {
   try {
     Config config = read_config(file);
     size_grpc_for(config.node.cores);
-    Daemon daemon(std::move(config));
-    if (join(daemon, stop)) {
-      spdlog::info("serving");
-      while (sigwaitinfo(&stop, nullptr) < 0) continue;
+    config.etcd.outdated = [] { kill(getpid(), kAfresh); };
+    std::optional<Daemon> daemon(config);
+    // In this process, which can vouch for its member's disk. A new one could not, and the quorum may need
+    // it.
+    while (serve(*daemon, stop) == kAfresh && !replaced) {
+      config.etcd.resume = daemon->close();
+      config.nodes = daemon->known_nodes();
+      daemon.emplace(config);
     }
     // Started again by systemd, it would replace its successor.
     if (replaced) fail(Fault::kInput, "another process has taken over this node; leave this one stopped");

@@ -1,5 +1,7 @@
 #include "etcd/client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -7,6 +9,7 @@
 #include "base/read_file.h"
 #include "base/text.h"
 #include "etcd/names.h"
+#include "etcd/quorum.h"
 
 namespace corrow::etcd {
 namespace {
@@ -19,10 +22,15 @@ constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTimePerByte = 200ns;
 constexpr Duration kPauseGrowth = 10ms;  // With each round of all voters.
 constexpr Duration kLocalProbation = 2s;
+constexpr Duration kLate = 50ms;
+constexpr int kMostTimesLate = 3;
+constexpr Duration kPassOverPause =
+    5s;  // All members of a busy cluster may be late, and each move costs them.
 constexpr Duration kAskStrangersAfter = 2s;
 constexpr size_t kStrangersPerDiscovery = 8;
 constexpr Duration kStrangersPause = 200ms;
 constexpr size_t kNodesInSmallCluster = 10;
+constexpr std::string_view kStartingAfresh = "this node is starting afresh";
 constexpr std::string_view kNoSpace = "database space exceeded";  // Its status code has other uses too.
 
 std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
@@ -87,13 +95,13 @@ Client::Client(const EtcdOptions& options, const Directory& directory)
                                 .pem_cert_chain = read_file(options.tls.certificate, Fault::kInput)})),
       voters_(in_order_of_preference(options.founders, options.self)) {}
 
-void Client::call(const Try& attempt, size_t bytes) {
+void Client::call(const Try& attempt, size_t bytes, const Link* except) {
   const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
   auto give_up = Clock::now() + kCallTimeout;
   Duration patience = std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry);
   bool full = false;
   for (int tries = 1, timeouts = 0;; ++tries) {
-    Link& member = best();
+    Link& member = best(except);
     const auto start = Clock::now();
     try {
       identify(member, patience);
@@ -102,7 +110,7 @@ void Client::call(const Try& attempt, size_t bytes) {
       usual_latency_ = (7 * usual_latency_.load() + std::min(Clock::now() - start, patience)) / 8;
       return;
     } catch (const Error& error) {
-      if (error.fault() != Fault::kRetry) throw;
+      if (error.fault() != Fault::kRetry || outdated_) throw;
       blame(member);
       // Time that a try may have spent moving bytes does not count, up to a point.
       if (tries <= 2) give_up += std::min(transfer, Clock::now() - start);
@@ -119,10 +127,65 @@ void Client::call(const Try& attempt, size_t bytes) {
   }
 }
 
-Link& Client::best() {
-  std::unique_lock lock(mutex_);
-  const std::vector<NodeId> voters = voters_;
-  lock.unlock();
+void Client::call_witnesses(const Try& attempt, const Confirmation& confirm, size_t bytes) {
+  if (witnesses_needed() == 1) return call(attempt, bytes);
+  const auto give_up = Clock::now() + kCallTimeout;
+  for (bool agreed = false; !agreed;) {
+    Link* first = nullptr;
+    Duration first_took{};
+    call(
+        [&](Link& member, Context& context) {
+          const auto start = Clock::now();
+          attempt(member, context);
+          first = &member;
+          first_took = Clock::now() - start;
+        },
+        bytes);
+    call(
+        [&](Link& second, Context& context) {
+          const auto start = Clock::now();
+          agreed = confirm(second, context, *first);
+          if (agreed) return note_delay(second, Clock::now() - start - first_took);
+          blame(*first);
+          blame(second);
+        },
+        bytes, first);
+    if (!agreed && Clock::now() > give_up)
+      fail(Fault::kRetry, "no two members of the catalog agree, so their databases are damaged");
+  }
+}
+
+size_t Client::witnesses_needed() const {
+  return std::min<size_t>(2, fewest_voters(options_.founders.size()));
+}
+
+std::vector<Link*> Client::witnesses() {
+  std::vector<Link*> chosen = {&best()};
+  if (witnesses_needed() > 1) chosen.push_back(&best(chosen.front()));
+  return chosen;
+}
+
+void Client::note_delay(Link& second, Duration delay) {
+  if (delay < kLate) {
+    second.times_late = 0;
+  } else if (++second.times_late >= kMostTimesLate &&
+             Clock::now() > passed_over_at_.load() + kPassOverPause) {
+    second.times_late = 0;
+    passed_over_at_ = second.failed_at = Clock::now();
+  }
+}
+
+std::vector<NodeId> Client::voters() {
+  std::lock_guard lock(mutex_);
+  return voters_;
+}
+
+Link& Client::best(const Link* except) {
+  std::vector<NodeId> voters = this->voters();
+  if (except) std::erase(voters, except->node);
+  if (voters.empty())
+    fail(Fault::kRetry,
+         "this node's nodes.toml lists only one of the catalog's voters; give it the new list");
   return link(std::ranges::min(voters, {}, [this](NodeId node) { return link(node).failed_at.load(); }));
 }
 
@@ -135,10 +198,37 @@ Link& Client::link(NodeId node) {
 }
 
 void Client::identify(Link& link, Duration timeout) {
-  if (!link.identified) read_seats(link, timeout);
+  if (!link.identified || outdated_) read_seats(link, timeout);
+}
+
+// A start after a declaration keeps the cluster's id, and gRPC reconnects without a word. But it takes an
+// election.
+void Client::check_answer(Link& link, const api::ResponseHeader& header) {
+  check_origin(header);
+  if (header.term() != link.term) read_seats(link, kLongestTry);
+}
+
+void Client::outdate(std::string_view why) {
+  if (!outdated_.exchange(true)) {
+    spdlog::warn("catalog: {}, so this node starts afresh", why);
+    options_.outdated();
+  }
+  fail(Fault::kRetry, "{}", kStartingAfresh);
+}
+
+void Client::check_declarations(const api::MemberListResponse& list) {
+  std::set<std::string> declarations;
+  for (const api::Member& member : list.members())
+    declarations.insert_range(member.client_urls() | std::views::filter(is_declaration_url));
+  std::unique_lock lock(mutex_);
+  if (!declarations_) declarations_ = declarations;
+  if (std::ranges::includes(*declarations_, declarations)) return;
+  lock.unlock();
+  outdate("voters have been declared lost, and the last commits may be gone with them");
 }
 
 void Client::check_origin(const api::ResponseHeader& header) {
+  if (outdated_) fail(Fault::kRetry, "{}", kStartingAfresh);
   uint64_t known = 0;
   if (!etcd_cluster_.compare_exchange_strong(known, header.cluster_id()) && known != header.cluster_id())
     fail(Fault::kRetry, "this is not the catalog that the node started with; after a restore, restart it");
@@ -184,6 +274,8 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
     fail(Fault::kRetry,
          "the etcd at node {}'s port is not a member of this cluster, or is of 0.3.0 or earlier", link.node);
   check_origin(list.header());
+  check_declarations(list);
+  link.term = list.header().term();
   link.identified = true;
 
   std::vector<Seat> seats = seats_of(list.members());

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "etcd.grpc.pb.h"
 #include "etcd/options.h"
@@ -33,6 +34,8 @@ struct Link {
 
   std::atomic<Clock::time_point> failed_at{};
   std::atomic<bool> identified = false;  // It has proved to be ours since it last failed.
+  std::atomic<uint64_t> term = 0;        // In which it did so.
+  std::atomic<int> times_late = 0;       // In a row, as the second witness.
 };
 
 // For one call, which a member that knows no leader refuses at once.
@@ -51,25 +54,43 @@ api::LeaseResponse renew_lease(Link& member, Context& context, uint64_t lease);
 
 // Finds the members of this cluster's etcd, and sends each call to one that works. Safe to use from many
 // threads.
+//
+// Each member decides for itself, from a database without checksums, whether a commit's guards hold. One
+// flipped bit thus gives it a history of its own. So what a node acts on must come from two *witnesses*.
 class Client {
  public:
   // One try on one member. Throws kRetry to move on to the next.
   using Try = std::function<void(Link&, Context&)>;
+  // The same for the second witness. False if its answer contradicts that of `first`.
+  using Confirmation = std::function<bool(Link& second, Context&, Link& first)>;
 
   Client(const EtcdOptions& options, const Directory& directory);
 
   // Makes short tries until one works; throws kRetry after a few seconds. `bytes` is how much a try may move.
-  void call(const Try& attempt, size_t bytes = 0);
+  void call(const Try& attempt, size_t bytes = 0, const Link* except = nullptr);
+  // Goes on to other members until two agree, or throws kRetry.
+  void call_witnesses(const Try& attempt, const Confirmation& confirm, size_t bytes = 0);
 
   // The voter to ask first: the one that failed longest ago, and among equals the local one.
-  Link& best();
+  Link& best(const Link* except = nullptr);
+  // The best two, or just one if the catalog was founded with so few that it may have only one voter.
+  std::vector<Link*> witnesses();
+  std::vector<NodeId> voters();
+  size_t witnesses_needed() const;
+  // The second witness has taken this much longer than the first. One that keeps doing so is passed over.
+  void note_delay(Link& second, Duration delay);
   Link& link(NodeId node);
   // Throws kRetry unless the member behind `link` belongs to this cluster.
   void identify(Link& link, Duration timeout);
-  // Throws kRetry if the answer came from another etcd than the one first identified.
-  void check_origin(const api::ResponseHeader& header);
+  // Throws kRetry if the answer came from another etcd than the one first identified, or from one that has
+  // since been started without voters that were declared lost.
+  void check_answer(Link& link, const api::ResponseHeader& header);
+  // Commits that this node may have seen are no longer the catalog's. Throws kRetry, as all calls do from now
+  // on.
+  [[noreturn]] void outdate(std::string_view why);
   // That etcd's id; 0 until one is identified.
   uint64_t origin() const { return etcd_cluster_; }
+  Duration election_timeout() const { return options_.election_timeout; }
   void blame(Link& link);
   // The local member works, so calls may return to it.
   void favour_local();
@@ -86,6 +107,9 @@ class Client {
   std::vector<Seat> seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const;
 
  private:
+  void check_origin(const api::ResponseHeader& header);
+  void check_declarations(const api::MemberListResponse& list);
+
   const EtcdOptions& options_;
   const Directory& directory_;
   // How many times rarer a node dials than in a small cluster. All nodes lose the catalog together, and their
@@ -93,6 +117,8 @@ class Client {
   const int crowd_;
   const std::shared_ptr<grpc::ChannelCredentials> credentials_;
   std::atomic<uint64_t> etcd_cluster_ = 0;
+  std::atomic<bool> outdated_ = false;
+  std::atomic<Clock::time_point> passed_over_at_{};
   std::atomic<Duration> usual_latency_{};
   std::atomic<Clock::time_point> reads_stuck_until_{};
   std::optional<Clock::time_point> ask_strangers_at_;  // Set while the known voters fail.
@@ -100,7 +126,8 @@ class Client {
 
   std::mutex mutex_;
   std::map<NodeId, Link> links_;
-  std::vector<NodeId> voters_;  // In order of preference.
+  std::vector<NodeId> voters_;                         // In order of preference.
+  std::optional<std::set<std::string>> declarations_;  // Those of the first list of members.
 };
 
 }  // namespace corrow::etcd

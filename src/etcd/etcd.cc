@@ -21,6 +21,7 @@ constexpr Duration kDiskProbePeriod = 500ms;
 constexpr Duration kDiscoveryPeriod = 10s;
 constexpr Duration kLongestSettling = 30s;  // A node with a full disk, say, never gets its vote.
 constexpr Duration kStatusTimeout = 500ms;
+constexpr Duration kLongestStatus = 5s;
 
 }  // namespace
 
@@ -46,7 +47,7 @@ struct Etcd::State {
   }
 
   bool has_a_part(const Report& own) const {
-    return own.has_log() || std::ranges::contains(options.founders, options.self);
+    return own.running() || own.has_log() || std::ranges::contains(options.founders, options.self);
   }
 
   void supervise(const std::stop_token& stop) {
@@ -125,6 +126,30 @@ struct Etcd::State {
     return json;
   }
 
+  std::optional<Json> ask_voters() {
+    const auto give_up = Clock::now() + 3 * kStatusTimeout;
+    for (size_t tries = 0; tries < options.founders.size() && Clock::now() < give_up; ++tries) {
+      Link& voter = client.best();
+      try {
+        return describe(voter);
+      } catch (const Error&) {
+        client.blame(voter);
+      }
+    }
+    return std::nullopt;
+  }
+
+  // And have had a leader lately.
+  bool most_members_run() {
+    const std::vector<NodeId> voters = client.voters();
+    const auto runs = [](const Report& report) {
+      return report.running() && report.starts() == 0 && report.leaderless_ms() * 1ms < kLongestStatus;
+    };
+    const Reports reports = survey(transport, {voters.begin(), voters.end()});
+    return std::cmp_greater_equal(std::ranges::count_if(reports | std::views::values, runs),
+                                  quorum(voters.size()));
+  }
+
   const EtcdOptions options;
   Transport& transport;
   Client client;
@@ -180,6 +205,8 @@ Kv::Lineage Etcd::lineage() {
 
 bool Etcd::settled() const { return state_->settled; }
 
+bool Etcd::runs_member() const { return state_->member.report().running(); }
+
 void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
 
 void Etcd::add_operations(Api& api) {
@@ -199,15 +226,14 @@ std::set<NodeId> Etcd::without_member(std::set<NodeId> nodes) {
 }
 
 Json Etcd::status() {
-  const auto give_up = Clock::now() + 3 * kStatusTimeout;
-  for (size_t tries = 0; tries < state_->options.founders.size() && Clock::now() < give_up; ++tries) {
-    Link& voter = state_->client.best();
-    try {
-      return state_->describe(voter);
-    } catch (const Error&) {
-      state_->client.blame(voter);
-    }
-  }
+  // A slow disk or an election is no loss of the quorum.
+  const auto give_up = Clock::now() + kLongestStatus;
+  std::optional<Json> known;
+  do {
+    known = state_->ask_voters();
+    if (known && !(*known)["following"].empty()) break;  // A new leader's node takes a moment to count them.
+  } while (Clock::now() < give_up && state_->most_members_run() && sleep_for(kBusyPeriod, {}));
+  if (known) return *known;
   return {{"quorum", false},
           {"voters", Json::array()},
           {"learners", Json::array()},

@@ -26,6 +26,7 @@ class Etcd {
   // True from when this node has its vote (back), or the catalog has no need of it. Until then, stopping
   // other nodes risks the quorum, so the node should not call itself ready.
   bool settled() const;
+  bool runs_member() const;
   // A node that is leaving passes its seat on, and takes one only if the catalog is short of voters.
   void set_leaving(bool leaving);
 

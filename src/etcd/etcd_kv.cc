@@ -10,6 +10,7 @@ namespace {
 constexpr int64_t kFirstPageKeys = 8192;
 constexpr int64_t kMostPageKeys = 65536;
 constexpr int64_t kPageBytes = 32 << 20;
+constexpr Duration kSecondThought = 1s;
 
 api::RequestOp::Put& add_put(api::TxnRequest& request, const std::string& key, const Bytes& value) {
   auto& put = *request.add_success()->mutable_put();
@@ -25,6 +26,13 @@ void add_guard(api::TxnRequest& request, const Kv::Guard& guard) {
   compare.set_mod_revision(guard.changed);
 }
 
+bool same_keys(const api::RangeResponse& a, const api::RangeResponse& b) {
+  const auto identity = [](const api::KeyValue& kv) {
+    return std::pair(std::string_view(kv.key()), kv.mod_revision());
+  };
+  return a.more() == b.more() && std::ranges::equal(a.kvs(), b.kvs(), {}, identity, identity);
+}
+
 }  // namespace
 
 Bytes EtcdKv::checked_value(const api::KeyValue& stored) {
@@ -33,8 +41,8 @@ Bytes EtcdKv::checked_value(const api::KeyValue& stored) {
   return std::move(*value);
 }
 
-Kv::Revision EtcdKv::note(const api::ResponseHeader& header) {
-  client_.check_origin(header);
+Kv::Revision EtcdKv::note(Link& member, const api::ResponseHeader& header) {
+  client_.check_answer(member, header);
   Revision seen = latest_;
   while (seen < header.revision() && !latest_.compare_exchange_weak(seen, header.revision())) {
   }
@@ -46,17 +54,34 @@ std::optional<Kv::Revision> EtcdKv::write(const api::TxnRequest& request) {
   client_.call(
       [&](Link& member, Context& context) {
         expect_ok(member.kv.Txn(&context, request, &response));
-        note(response.header());
+        note(member, response.header());
       },
       request.ByteSizeLong());
   return response.succeeded() ? std::optional(response.header().revision()) : std::nullopt;
 }
 
+Kv::Revision EtcdKv::read_revision(Link& member, Context&& context) {
+  return note(member, client_.read_current(member, std::move(context)));
+}
+
+// Sound members, asked in turn, never give a lower revision than the one before.
 Kv::Revision EtcdKv::revision() {
+  const Revision followed = followed_;
   Revision revision = 0;
-  client_.call([&](Link& member, Context& context) {
-    revision = note(client_.read_current(member, std::move(context)));
-  });
+  client_.call_witnesses(
+      [&](Link& member, Context& context) { revision = read_revision(member, std::move(context)); },
+      [&](Link& second, Context& context, Link& first) {
+        const Revision theirs = read_revision(second, std::move(context));
+        if (theirs <= revision) return theirs == revision;
+        try {
+          revision = theirs;
+          return read_revision(first, Context(kSecondThought)) >= theirs;
+        } catch (const Error&) {
+          return false;
+        }
+      });
+  if (revision < followed) client_.outdate("the catalog's revision has gone back");
+  latest_ = revision;
   return revision;
 }
 
@@ -70,13 +95,14 @@ Kv::Listing EtcdKv::list() {
   request.set_serializable(true);
   for (bool more = true; more;) {
     std::vector<Entry> page;
-    client_.call(
+    api::RangeResponse response;
+    client_.call_witnesses(
         [&](Link& member, Context& context) {
+          request.set_keys_only(false);
           request.set_limit(page_keys);
           page_keys -= page_keys / 4;  // For the next try, in case this page is too large to arrive in time.
-          api::RangeResponse response;
           expect_ok(member.kv.Range(&context, request, &response));
-          note(response.header());
+          note(member, response.header());
           page.clear();
           for (const auto& kv : response.kvs())
             page.push_back({kv.key(), checked_value(kv), kv.mod_revision()});
@@ -84,10 +110,18 @@ Kv::Listing EtcdKv::list() {
           page_keys =
               std::clamp<int64_t>(kPageBytes * page.size() / response.ByteSizeLong(), 1, kMostPageKeys);
         },
+        [&](Link& second, Context& context, Link&) {
+          request.set_keys_only(true);  // The values have their checksums.
+          api::RangeResponse theirs;
+          expect_ok(second.kv.Range(&context, request, &theirs));
+          note(second, theirs.header());
+          return same_keys(response, theirs);
+        },
         kPageBytes);
     if (more) request.set_key(page.back().key + '\0');
     listing.entries.append_range(page | std::views::as_rvalue);
   }
+  followed_ = listing.revision;
   return listing;
 }
 
@@ -118,7 +152,7 @@ EtcdKv::Kept EtcdKv::grant(Duration lifetime) {
   api::LeaseResponse response;
   client_.call([&](Link& member, Context& context) {
     expect_ok(member.lease.LeaseGrant(&context, request, &response));
-    note(response.header());
+    note(member, response.header());
   });
   return {.lease = response.id(), .term = response.header().term(), .lifetime = lifetime};
 }
@@ -129,7 +163,7 @@ bool EtcdKv::renew(const Kept& kept) {
   api::LeaseResponse response;
   client_.call([&](Link& member, Context& context) {
     response = renew_lease(member, context, kept.lease);
-    note(response.header());
+    note(member, response.header());
   });
   return response.seconds() > 0 && response.header().term() <= kept.term;
 }
@@ -141,7 +175,7 @@ bool EtcdKv::still_holds(const std::string& key, const Kept& kept) {
   api::RangeResponse response;
   client_.call([&](Link& member, Context& context) {
     expect_ok(member.kv.Range(&context, request, &response));
-    if (note(response.header()) < kept.written) fail(Fault::kRetry, "the member is behind");
+    if (note(member, response.header()) < kept.written) fail(Fault::kRetry, "the member is behind");
   });
   return !response.kvs().empty() && response.kvs(0).lease() == kept.lease &&
          response.kvs(0).value() == sealed(key, kept.value);

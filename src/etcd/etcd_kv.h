@@ -18,6 +18,7 @@ class EtcdKv : public Kv {
   void keep_alive(const std::string& key, const Bytes& value, Duration lifetime, const Guard& guard) override;
 
  private:
+  class Stream;
   class Watch;
   // What keep_alive() last wrote to a key.
   struct Kept {
@@ -31,7 +32,8 @@ class EtcdKv : public Kv {
   // Throws kRetry if the member's copy is damaged.
   static Bytes checked_value(const api::KeyValue& stored);
   // Every answer passes through here. Returns its revision.
-  Revision note(const api::ResponseHeader& header);
+  Revision note(Link& member, const api::ResponseHeader& header);
+  Revision read_revision(Link& member, Context&& context);
 
   std::optional<Revision> write(const api::TxnRequest& request);
   Kept grant(Duration lifetime);
@@ -40,7 +42,8 @@ class EtcdKv : public Kv {
   bool still_holds(const std::string& key, const Kept& kept);
 
   Client& client_;
-  std::atomic<Revision> latest_ = 0;  // The highest that any member has shown.
+  std::atomic<Revision> latest_ = 0;    // The highest that any member has shown, unless two have denied it.
+  std::atomic<Revision> followed_ = 0;  // The highest that a listing or a watch has passed on.
   std::mutex mutex_;
   std::map<std::string, Kept> kept_;
 };

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/json.h"
 #include "base/read_file.h"
+#include "etcd/database_file.h"
 #include "etcd/log_reader.h"
 #include "etcd/member_command.h"
 #include "etcd/seal.h"
@@ -46,6 +47,11 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
       disk_(fs::path(options.directory) / "probe") {
   fs::create_directories(options.directory);
   if (fs::exists(marks_)) load_marks();
+  load_backup();
+  if (options.resume) resume();
+}
+
+void Member::load_backup() {
   const fs::path& path = fs::exists(given_backup_) ? given_backup_ : taken_backup_;
   if (!fs::exists(path)) return;
   backup_taken_ = path == taken_backup_;
@@ -53,8 +59,11 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
   // etcd keeps its members' names in the database, as JSON. Under another cluster's catalog, the nodes would
   // take all their objects for garbage.
   without_backup_ = backup == kNoBackup;
-  if (!without_backup_ && !backup.contains(std::format(R"("name":"{}-)", options.cluster_id)))
+  if (!without_backup_ && !backup.contains(std::format(R"("name":"{}-)", options_.cluster_id)))
     fail(Fault::kInput, "{} is not a backup of this cluster's catalog; delete it", path.string());
+  if (!without_backup_ && !is_intact(backup)) {
+    fail(Fault::kInput, "{} is damaged; delete it, and restore another backup, or none", path.string());
+  }
   backup_checksum_ = checksum(backup);
 }
 
@@ -128,12 +137,13 @@ void Member::stop() {
 void Member::start(const Order& order) {
   Order to_run = order;
   if (order.kind() == Order::RESTORE && without_backup_) to_run.set_kind(Order::FOUND);
+  if (order.kind() == Order::FOUND || order.kind() == Order::RESTORE) to_run.clear_declaration();
+  if (order.kind() == Order::RESUME && order.declaration() == 0) to_run.set_declaration(declaration_);
   const auto command = member_command(options_, directory_, data_, to_run);
   if (order.kind() == Order::JOIN || order.kind() == Order::FOUND) drop_backup();
-  if (order.kind() != Order::RESUME) {
-    erase_disk(order);
-  } else if (order.declaration() != 0) {
-    declaration_ = order.declaration();
+  if (order.kind() != Order::RESUME) erase_disk(order);
+  if (declaration_ != to_run.declaration()) {
+    declaration_ = to_run.declaration();
     save_marks();
   }
   if (order.kind() == Order::RESTORE) take_backup();
@@ -175,9 +185,13 @@ void Member::defragment() {
     spdlog::warn("catalog: this node's database could not be defragmented, and stays as it was");
     no_defragmenting_until_ = Clock::now() + kPauseAfterFailedDefragmenting;
   }
-  Order resume;
-  resume.set_kind(Order::RESUME);
-  start(resume);
+  resume();
+}
+
+void Member::resume() {
+  Order order;
+  order.set_kind(Order::RESUME);
+  start(order);
 }
 
 // The old log is gone before the new generation is recorded, so it can never pass for a newer one.

@@ -32,6 +32,8 @@ class Member {
  private:
   void stop();
   void start(const Order& order);
+  void resume();
+  void load_backup();
   void take_backup();
   void drop_backup();
   void defragment();

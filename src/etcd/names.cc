@@ -4,6 +4,11 @@
 #include "base/text.h"
 
 namespace corrow::etcd {
+namespace {
+
+constexpr std::string_view kDeclaration = "unixs://declaration-";
+
+}  // namespace
 
 std::string url(const std::string& host, uint16_t port) { return "https://" + host_and_port(host, port); }
 
@@ -18,6 +23,12 @@ std::string parking_url(NodeId node) { return std::format("unixs://parked-{}:0",
 std::string peer_url(const Directory& directory, const Seat& seat) {
   return seat.parked() ? parking_url(seat.node()) : peer_url(directory, seat.node());
 }
+
+std::string declaration_url(uint64_t declaration) {
+  return std::format("{}{:x}:0", kDeclaration, declaration);
+}
+
+bool is_declaration_url(std::string_view url) { return url.starts_with(kDeclaration); }
 
 NodeId node_at(const Directory& directory, const std::string& peer_url) {
   for (const NodeAddress& node : directory.all()) {

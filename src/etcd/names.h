@@ -15,6 +15,10 @@ std::string peer_url(const Directory& directory, NodeId node);
 // Where nothing listens, and which needs no resolving.
 std::string parking_url(NodeId node);
 std::string peer_url(const Directory& directory, const Seat& seat);
+// A member advertises this beside its address for clients, so that they learn of a declaration of lost nodes
+// before they use it.
+std::string declaration_url(uint64_t declaration);
+bool is_declaration_url(std::string_view url);
 // kUnknownNode if the directory has no node with this peer URL.
 NodeId node_at(const Directory& directory, const std::string& peer_url);
 // A node talks only to members with the name that it expects. So releases up to 0.3.0, which give the old

@@ -18,9 +18,13 @@ struct EtcdOptions {
   std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.
   TlsFiles tls;
   std::string listen;  // The IP address that the member binds; if empty, the node's host.
+  // Called once, on any thread, if commits that this node may have seen are no longer the catalog's. From
+  // then on every call fails, and the node must start afresh.
+  std::function<void()> outdated = [] {};
+  bool resume = false;  // This process has just stopped its member, so the disk is current. Start it again.
   Duration election_timeout = 500ms;
   Duration history = 2min;             // etcd keeps once to twice this much.
-  Duration comparison_period = 10min;  // For the members' databases.
+  Duration comparison_period = 10min;  // For the members' databases, at most.
   int64_t quota_bytes = int64_t{8} << 30;
 };
 

@@ -3,6 +3,8 @@
 #include <format>
 #include <ranges>
 
+#include "etcd/names.h"
+
 namespace corrow::etcd {
 namespace {
 
@@ -67,24 +69,40 @@ Plan plan_restoring(const std::vector<NodeId>& founders, const Reports& reports,
                    .under_way = running >= quorum(founders.size())};
 }
 
+// A log names its voters by its own node's list, which may lack some. Any other log may know them.
+NodeId node_of(const Seat& seat, const Reports& reports) {
+  if (seat.node() != kUnknownNode) return seat.node();
+  for (const auto& [node, report] : reports) {
+    if (report.log().member() == seat.member()) return node;
+    for (const Voters& voters : report.log().voters()) {
+      for (const Seat& other : voters.seats()) {
+        if (other.member() == seat.member() && other.node() != kUnknownNode) return other.node();
+      }
+    }
+  }
+  return kUnknownNode;
+}
+
 // The voters of one membership, by what has become of their logs.
 struct Roll {
   std::vector<NodeId> present;  // The furthest first.
   std::set<NodeId> gone;
-  std::set<NodeId> absent;
+  std::multiset<NodeId> absent;  // Several may be unknown.
 };
 
 Roll call_roll(const Voters& voters, const Reports& reports, const std::set<NodeId>& lost,
                uint32_t generation) {
   Roll roll;
   for (const Seat& seat : voters.seats()) {
-    auto found = reports.find(seat.node());
-    if (found == reports.end()) {
-      (lost.contains(seat.node()) ? roll.gone : roll.absent).insert(seat.node());
-    } else if (found->second.log().member() == seat.member() && found->second.generation() == generation) {
-      roll.present.push_back(seat.node());
+    const NodeId node = node_of(seat, reports);
+    auto found = reports.find(node);
+    if (found == reports.end() && !lost.contains(node)) {
+      roll.absent.insert(node);
+    } else if (found != reports.end() && found->second.log().member() == seat.member() &&
+               found->second.generation() == generation) {
+      roll.present.push_back(node);
     } else {
-      roll.gone.insert(seat.node());
+      roll.gone.insert(node);
     }
   }
   std::ranges::sort(roll.present, std::greater(), [&](NodeId node) {
@@ -123,6 +141,8 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
     }
     const size_t doubtful = roll.absent.size() + std::max(tolerated, roll.gone.size());
     if (roll.present.size() < needed || (doubtful >= needed && !roll.absent.empty())) {
+      if (roll.absent.contains(kUnknownNode))
+        return wait("a voter is missing from nodes.toml; give every node the latest list, and restart them");
       return wait("nodes {} do not answer and may hold the latest commits; start them, or declare them lost",
                   roll.absent);
     }

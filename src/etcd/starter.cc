@@ -149,7 +149,10 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
   order.set_kind(kind);
   order.set_token(random_id());
   if (!lost.empty()) order.set_declaration(random_id());
-  for (NodeId node : plan->nodes) order.add_seats()->set_node(node);
+  // A member that resumes has the others in its log, even those that its node's list lacks.
+  if (kind != Order::RESUME) {
+    for (NodeId node : plan->nodes) order.add_seats()->set_node(node);
+  }
   auto orders = addressed(order, stopped, is_chosen);
   if (kind == Order::FOUND) give_head_start(orders);
   if (send_orders(transport_, orders, kOrderTimeout).size() < orders.size())

@@ -17,6 +17,8 @@ constexpr Duration kShortestSlowDiskPause = 1s;
 constexpr Duration kLongestSlowDiskPause = 60s;
 constexpr size_t kCandidatesPerStep = 8;
 constexpr Duration kComparisonPause = 2s;
+// Commits wait while the databases are hashed, which takes some 3 ns for each byte.
+constexpr Duration kComparisonPausePerByte = 1500ns;
 constexpr int kFailedComparisonsToWarn = 30;
 
 // etcd's start waits 10 s for each paused member, and then the database must cross the network.
@@ -79,15 +81,22 @@ bool Steward::step(const Report& own) {
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
-  if (admitting || !change) compare_databases(following, admitting);
-  if (compared_.diverged.contains(own.member()) ||
-      change == MemberChange{MemberChange::Kind::kRemove, options_.self}) {
+  // A learner copies the leader's database.
+  const bool seeding = change && change->kind != MemberChange::Kind::kRemove;
+  const auto is_sound = [&] { return compared_.sound.contains(own.member()); };
+  if (seeding ? admitting || !is_sound() : !change) compare_voters(own, following, seeding);
+  if (stop_diverged(following)) return true;
+  if (compared_.diverged.contains(own.member())) {
+    step_down(own, reports);
+  } else if (change == MemberChange{MemberChange::Kind::kRemove, options_.self}) {
     hand_over(own.member());
+  } else if (seeding && !is_sound()) {
+    return false;
   } else if (admitting) {
     park_for(change->node, reports);
-    admit(change->node, reports.at(change->node), own.generation());
+    admit(change->node, reports.at(change->node), own);
   } else if (change) {
-    carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node));
+    carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node), reports);
   } else if (const auto parked = std::ranges::find_if(seats_, &Seat::parked); parked != seats_.end()) {
     if (std::ranges::none_of(seats_, &Seat::learner)) unpark(*parked);
   } else if (all_following) {
@@ -130,9 +139,6 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
     const auto since = following_at[seat.member()] = starts_afresh ? now : following_at_[seat.member()];
     health.push_back(
         {seat, state, now - since, state == State::kFollowing && reports.at(seat.node()).leaving()});
-    if (state == State::kFollowing && compared_.diverged.contains(seat.member()) &&
-        seat.node() != options_.self)
-      health.back() = {seat, State::kStruggling, Duration::max()};
   }
   following_at_ = std::move(following_at);
   return health;
@@ -225,7 +231,7 @@ void Steward::unpark(Seat seat) {
   set_address(client_.link(options_.self), seat, directory_);
 }
 
-void Steward::admit(NodeId node, const Report& report, uint32_t generation) {
+void Steward::admit(NodeId node, const Report& report, const Report& own) {
   api::MemberAddRequest request;
   request.add_peer_urls(peer_url(directory_, node));
   request.set_is_learner(true);
@@ -237,12 +243,24 @@ void Steward::admit(NodeId node, const Report& report, uint32_t generation) {
   Order order;
   order.set_kind(Order::JOIN);
   order.set_ticket(report.ticket());
-  order.set_generation(generation);
+  order.set_generation(own.generation());
+  order.set_declaration(own.declaration());
   for (const Seat& seat : client_.seats_of(response.members())) *order.add_seats() = seat;
   send_orders(transport_, {{node, order}}, kChangeTimeout);
 }
 
-void Steward::carry_out(const MemberChange& change, const Seat& seat) {
+bool Steward::stop_member(NodeId node, const Report& report) {
+  Order order;
+  order.set_kind(Order::STOP);
+  order.set_ticket(report.ticket());
+  return !send_orders(transport_, {{node, order}}, kChangeTimeout).empty();
+}
+
+void Steward::carry_out(const MemberChange& change, const Seat& seat, const Reports& reports) {
+  // A member runs on for a moment after its own removal, and panics if it is then asked for its status.
+  if (const auto report = reports.find(seat.node());
+      change.kind == MemberChange::Kind::kRemove && report != reports.end() && report->second.running())
+    stop_member(seat.node(), report->second);
   auto& cluster = client_.link(options_.self).cluster;
   Context context(kChangeTimeout);
   api::Nothing response;
@@ -263,20 +281,45 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat) {
   }
 }
 
-// Before a learner copies this member's database, soon after a member is first seen, and now and again.
-void Steward::compare_databases(const Reports& following, bool admitting) {
+// Unless `at_once`: soon after a member is first seen, and as often as the catalog's size allows.
+void Steward::compare_voters(const Report& own, const Reports& following, bool at_once) {
+  std::set<NodeId> voters;
+  for (const Seat& seat : seats_) {
+    if (!seat.learner() && following.contains(seat.node())) voters.insert(seat.node());
+  }
   const auto all_checked = [&] {
-    return std::ranges::all_of(following | std::views::values, [this](const Report& report) {
-      return compared_.checked.contains(report.member());
+    return std::ranges::all_of(voters, [&](NodeId node) {
+      const uint64_t member = following.at(node).member();
+      return compared_.sound.contains(member) || compared_.diverged.contains(member);
     });
   };
-  const Duration period = all_checked() ? options_.comparison_period : kComparisonPause;
-  if (!admitting && Clock::now() < compared_at_ + period) return;
-  compared_ = compare_hashes(client_, following);
+  const Duration usual =
+      std::min(options_.comparison_period, kComparisonPause + own.bytes() * kComparisonPausePerByte);
+  if (!at_once && Clock::now() < compared_at_ + (all_checked() ? usual : kComparisonPause)) return;
+  compared_ = compare_databases(client_, voters, own.bytes());
   compared_at_ = Clock::now();
   failed_comparisons_ = all_checked() ? 0 : failed_comparisons_ + 1;
   if (failed_comparisons_ % kFailedComparisonsToWarn == kFailedComparisonsToWarn - 1)
-    spdlog::warn("catalog: the members' databases can't all be compared, so rot may go unnoticed");
+    spdlog::warn("catalog: the members' databases can't all be compared, so a damaged one may keep its seat");
+}
+
+// It then rejoins like one that has restarted. But its log is sound, so it stays while the quorum needs it.
+bool Steward::stop_diverged(const Reports& following) {
+  const auto votes = [&](const Seat& seat) { return !seat.learner() && following.contains(seat.node()); };
+  const size_t voters = std::ranges::count(seats_, false, &Seat::learner);
+  if (std::cmp_less_equal(std::ranges::count_if(seats_, votes), quorum(voters))) return false;
+  for (const auto& [node, report] : following) {
+    if (node != options_.self && compared_.diverged.contains(report.member()))
+      return stop_member(node, report);
+  }
+  return false;
+}
+
+// This member's database is damaged, and a learner may have copied it.
+void Steward::step_down(const Report& own, const Reports& reports) {
+  const auto learner = std::ranges::find_if(seats_, &Seat::learner);
+  if (learner != seats_.end()) carry_out({MemberChange::Kind::kRemove, learner->node()}, *learner, reports);
+  hand_over(own.member());
 }
 
 // etcd counts pages as free only as it goes on writing. So under an alarm, only trying tells if there are
@@ -292,7 +335,7 @@ void Steward::free_space(const Report& own, const Reports& following) {
     if (node == options_.self && following.size() > 1) return hand_over(own.member());
     if (Clock::now() < next_defragment_[node]) return;
     defragment(transport_, node, report);
-    next_defragment_[node] = Clock::now() + time_to_read(report);
+    next_defragment_[node] = Clock::now() + time_to_read(report.bytes());
     return;
   }
 }
@@ -305,8 +348,10 @@ void Steward::rest() {
 }
 
 void Steward::hand_over_among(const std::vector<Seat>& seats, uint64_t own_member) {
-  auto others = seats | std::views::filter(
-                            [&](const Seat& seat) { return !seat.learner() && seat.member() != own_member; });
+  auto others =
+      seats | std::views::filter([&](const Seat& seat) {
+        return !seat.learner() && seat.member() != own_member && !compared_.diverged.contains(seat.member());
+      });
   // Among equals the next in turn, so that two unfit members can't pass the lead back and forth.
   auto heir = std::ranges::max_element(others, {}, [&](const Seat& seat) {
     return std::pair(following_at_[seat.member()], seat.node() > options_.self);

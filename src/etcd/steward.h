@@ -4,6 +4,7 @@
 #include "etcd/change_plan.h"
 #include "etcd/client.h"
 #include "etcd/compactor.h"
+#include "etcd/comparison.h"
 #include "etcd/renewal_probe.h"
 #include "etcd/upkeep.h"
 
@@ -37,10 +38,13 @@ class Steward {
   std::vector<NodeId> candidates(const std::vector<Seat>& seats);
   void park_for(NodeId joiner, const Reports& reports);
   void unpark(Seat seat);
-  void admit(NodeId node, const Report& report, uint32_t generation);
-  void carry_out(const MemberChange& change, const Seat& seat);
+  void admit(NodeId node, const Report& report, const Report& own);
+  bool stop_member(NodeId node, const Report& report);
+  void carry_out(const MemberChange& change, const Seat& seat, const Reports& reports);
   void free_space(const Report& own, const Reports& following);
-  void compare_databases(const Reports& following, bool admitting);
+  void compare_voters(const Report& own, const Reports& following, bool at_once);
+  bool stop_diverged(const Reports& following);
+  void step_down(const Report& own, const Reports& reports);
 
   const EtcdOptions& options_;
   const Directory& directory_;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-
 #include "etcd/orders.h"
 
 namespace corrow::etcd {
@@ -12,18 +10,9 @@ namespace {
 constexpr int64_t kWorthDefragmenting = 64 << 20;
 constexpr int64_t kQuotaParts = 16;
 
-std::optional<api::HashResponse> hash_of(Link& member, const Report& report, int64_t revision) {
-  Context context(time_to_read(report));
-  api::RevisionRequest request;
-  request.set_revision(revision);
-  api::HashResponse response;
-  return member.maintenance.HashKV(&context, request, &response).ok() ? std::optional(response)
-                                                                      : std::nullopt;
-}
-
 }  // namespace
 
-Duration time_to_read(const Report& report) { return 2s + report.bytes() * 30ns; }
+Duration time_to_read(int64_t bytes) { return 2s + bytes * 30ns; }
 
 bool is_full(const Report& report, int64_t quota) { return report.bytes() > quota - quota / kQuotaParts; }
 
@@ -36,7 +25,7 @@ void defragment(Transport& transport, NodeId node, const Report& report) {
   Order order;
   order.set_kind(Order::DEFRAGMENT);
   order.set_ticket(report.ticket());
-  if (send_orders(transport, {{node, order}}, 5 * time_to_read(report)).empty())
+  if (send_orders(transport, {{node, order}}, 5 * time_to_read(report.bytes())).empty())
     fail(Fault::kRetry, "node {} has not defragmented its member", node);
 }
 
@@ -57,34 +46,6 @@ void lift_alarms(Link& leader) {
     send(request);
     spdlog::info("catalog: it was full, and has room again");
   }
-}
-
-Comparison compare_hashes(Client& client, const Reports& following) {
-  int64_t revision = std::numeric_limits<int64_t>::max();
-  for (const auto& [node, report] : following) revision = std::min(revision, report.revision());
-  std::map<NodeId, std::future<std::optional<api::HashResponse>>> answers;
-  for (const auto& [node, report] : following) {
-    answers[node] = std::async(std::launch::async, hash_of, std::ref(client.link(node)), report, revision);
-  }
-  std::map<NodeId, api::HashResponse> hashes;
-  for (auto& [node, answer] : answers) {
-    if (auto hash = answer.get()) hashes[node] = *hash;
-  }
-
-  Comparison comparison;
-  for (const auto& [node, own] : hashes) {
-    const uint64_t member = following.at(node).member();
-    std::map<uint32_t, size_t> votes;
-    for (const auto& [other, theirs] : hashes) {
-      // Hashes of histories that were compacted at different points can't be compared.
-      if (theirs.compacted() != own.compacted() || ++votes[theirs.hash()] != quorum(hashes.size())) continue;
-      comparison.checked.insert(member);
-      if (theirs.hash() == own.hash()) continue;
-      spdlog::warn("catalog: the database on node {} differs from the others", node);
-      comparison.diverged.insert(member);
-    }
-  }
-  return comparison;
 }
 
 }  // namespace corrow::etcd

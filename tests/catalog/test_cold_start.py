@@ -1,9 +1,14 @@
 """Starting when no member runs."""
 
+import os
+import signal
+import threading
 import time
 
 from tests.catalog import probes
 from tests.catalog.test_backup import events
+from tests.faults.network import processes
+from tests.waiting import eventually
 
 
 def test_a_commit_on_a_bare_quorum_survives_a_power_cut_and_two_old_disks(make_cluster):
@@ -52,6 +57,79 @@ def test_the_status_counts_every_vote_as_soon_as_all_nodes_are_ready(make_cluste
             assert db.status(counters=False)["catalog"]["tolerates"] == 2
 
 
+def test_the_status_bears_with_members_that_freeze_for_a_moment(make_cluster):
+    cluster = make_cluster(5)
+    members = [
+        process for node in cluster.nodes for process in processes([node.folder]) if process != node.pid
+    ]
+
+    def signal_members(number):
+        for member in members:
+            os.kill(member, number)
+
+    with cluster.connect() as db:
+        signal_members(signal.SIGSTOP)
+        thaw = threading.Timer(2, signal_members, [signal.SIGCONT])
+        thaw.start()
+        assert db.through(0).status(counters=False)["catalog"]["quorum"]
+        thaw.join()
+
+
+def test_the_catalog_starts_though_the_first_node_has_an_old_list(make_cluster):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "before")
+    listed = cluster.nodes[0].folder / "nodes.toml"
+    old = listed.read_text()
+    cluster.configure(6)
+    cluster.start()
+    with cluster.connect() as db:
+        db.action("drain", node=4)
+    probes.wait_for(cluster, lambda status: status["following"] == [0, 1, 2, 3, 5])
+    probes.kill(cluster)
+    listed.unlink()  # It is a hard link.
+    listed.write_text(old)
+
+    probes.start(cluster, range(6))
+    probes.wait_for(cluster, lambda status: status["quorum"])
+    assert probes.committed(cluster) == {"before"}
+
+
+def test_nodes_that_ran_through_a_declaration_forget_the_commits_that_were_lost(make_cluster):
+    cluster = make_cluster(5)
+    cluster.configure(6)
+    cluster.start()
+    with cluster.connect() as db:
+        db.load(events(1))
+        for node in cluster.nodes[:3]:
+            probes.keep_disk(node)
+        for number in range(30):
+            db.through(5).add_user(f"forgotten-{number}")
+        probes.kill(cluster, range(5))
+        for node in cluster.nodes[:3]:
+            probes.put_back_disk(node)
+        probes.start(cluster, range(3))
+        probes.wait_for_obstacle(cluster, "nodes {3, 4} do not answer")
+        voter = db.through(0)
+        voter.action("declare_lost", nodes=[3, 4])
+
+        voter.load(events(2))
+        assert set(db.through(5).snapshot().runs) == {1, 2}
+        assert set(db.through(5).users()) == {"admin"}
+
+
+def test_a_voter_that_ran_through_a_declaration_keeps_its_seat(make_cluster):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "before")
+    probes.kill(cluster, range(1, 5))
+    probes.start(cluster, [1, 2])
+    probes.wait_for_obstacle(cluster, "nodes {3, 4} do not answer")
+    probes.command(cluster, "declare-lost", 3, 4)
+    eventually(lambda: "starts afresh" in cluster.nodes[0].log.read_text())
+    with cluster.connect() as db:
+        db.through(0).add_user("after")
+    assert probes.committed(cluster) == {"before", "after"}
+
+
 def test_five_nodes_come_back_with_one_disk_wiped_and_one_log_damaged(make_cluster):
     cluster = make_cluster(5)
     probes.commit(cluster, "before")
@@ -96,9 +174,11 @@ def test_a_member_whose_database_has_rotted_is_replaced(make_cluster):
     node = cluster.nodes[3]
     database = node.data / "etcd/data/member/snap/db"
     probes.wait_for(cluster, lambda _: b"spelt-right" in database.read_bytes())
+    probes.commit(cluster, "later")  # Once this is in the file, the one before is there whole.
+    probes.wait_for(cluster, lambda _: b"user/later" in database.read_bytes())
     probes.kill(cluster)
     database.write_bytes(database.read_bytes().replace(b"spelt-right", b"spelt-wrong"))
 
     cluster.start()
-    assert probes.committed(cluster) == {"spelt-right"}
+    assert probes.committed(cluster) == {"spelt-right", "later"}
     probes.wait_for(cluster, lambda s: "ordered to JOIN" in node.log.read_text() and len(s["voters"]) == 5)

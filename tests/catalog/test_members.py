@@ -65,6 +65,17 @@ def test_a_spare_node_takes_a_dead_voters_seat_and_keeps_it_through_a_power_cut(
     probes.wait_for(cluster, lambda status: len(status["voters"]) == 7)
 
 
+def test_a_member_is_stopped_before_its_seat_is_taken(make_cluster):
+    """Or etcd may panic, if it is asked for its status just then."""
+    cluster = make_cluster(6)
+    node = cluster.nodes[(probes.catalog(cluster)["leader"] + 1) % 6]
+    earlier = len(node.log.read_text())
+    with cluster.connect() as db:
+        db.action("drain", node=node.id)
+    probes.wait_for(cluster, lambda status: status["quorum"] and node.id not in status["voters"])
+    assert "ordered to STOP" in node.log.read_text()[earlier:]
+
+
 def test_a_draining_leader_passes_its_seat_on_and_gets_one_back_when_it_is_needed(make_cluster):
     cluster = make_cluster(8)
     leader = probes.catalog(cluster)["leader"]

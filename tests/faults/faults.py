@@ -10,7 +10,9 @@ from functools import partial
 import numpy as np
 
 from tests.extents import extents, fragments_in
+from tests.waiting import eventually
 
+from . import catalog_rot
 from .network import ETCD_PORTS, PORTS, processes
 
 FAULTS = {}
@@ -290,6 +292,27 @@ def short_extents(machines, victim, rng):
 
 
 DISK_FAULTS = {each.__name__: each for each in [slow_reads, short_extents]}
+
+
+@contextmanager
+def rot_records(machines, victim, rng):
+    """Bits flip in the values or the revisions of a running member's records.
+
+    It can't be undone, so the end waits for the member to be replaced, lest it add to the next two failures.
+    """
+    node, database = victim.node, catalog_rot.database_of(victim.node)
+    seated = catalog_rot.times_seated(node)
+    with victim.held_still():
+        votes = len(processes([node.folder])) > 1 and database.exists()
+        if votes:
+            keys = [key for key in catalog_rot.keys_in(database.read_bytes()) if rng.random() < 0.5]
+            catalog_rot.flip(node, keys, rng.choice(["revision", "value"]))
+    yield
+    with suppress(AssertionError):  # The member may have been writing those pages anew.
+        eventually(lambda: not votes or catalog_rot.times_seated(node) > seated, 30)
+
+
+CATALOG_FAULTS = {"rot_records": rot_records}
 
 
 @contextmanager

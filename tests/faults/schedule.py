@@ -10,15 +10,15 @@ import time
 from contextlib import ExitStack
 
 from . import checker, large_runs
-from .faults import CLUSTER_FAULTS, DISK_FAULTS, FAULTS, FIREWALL_FAULTS, two_slow_disks
+from .faults import CATALOG_FAULTS, CLUSTER_FAULTS, DISK_FAULTS, FAULTS, FIREWALL_FAULTS, two_slow_disks
 from .harsh import HarshWorkload
 from .machines import NoRecovery, faulty_cluster
 from .workload import Workload
 
-OF_ONE = FAULTS | FIREWALL_FAULTS | DISK_FAULTS
+OF_ONE = FAULTS | FIREWALL_FAULTS | DISK_FAULTS | CATALOG_FAULTS
 OF_SEVERAL = CLUSTER_FAULTS | {"two_slow_disks": two_slow_disks}
 LAST_KINDS = [*DISK_FAULTS, "two_slow_disks"]
-KINDS = [*FAULTS, *CLUSTER_FAULTS, *FIREWALL_FAULTS, *LAST_KINDS]
+KINDS = [*FAULTS, *CLUSTER_FAULTS, *FIREWALL_FAULTS, *LAST_KINDS, *CATALOG_FAULTS]
 AGAINST_LANES = ["kill", "crash", "pause", "isolate", "unplug", "mute", "wipe", "full_disk", "block_inbound"]
 
 
@@ -58,6 +58,13 @@ def last_plan(seed, kinds, count):
     count = count if len(last) == len(kinds) else count // 4
     for kind in itertools.islice(itertools.cycle(rng.sample(last, len(last))), count):
         yield [kind] * (1 if kind in OF_SEVERAL else 2), rng.random()
+
+
+def rot_plan(seed, kinds, count):
+    """Episodes of rot in the catalog, each beside any fault of one machine: one for every four others, if any."""
+    rng, others = random.Random(f"rot {seed}"), [kind for kind in kinds if kind not in CATALOG_FAULTS]
+    for rot in [kind for kind in kinds if kind in CATALOG_FAULTS] * (count // 4 if others else count):
+        yield [rot, rng.choice([kind for kind in others if kind in FAULTS] or [*FAULTS])], rng.random()
 
 
 def victims(machines, rng):
@@ -111,7 +118,7 @@ def run(
 
     With `large`, `aimed` more follow, against lanes.
     """
-    problems = []
+    problems, others = [], [kind for kind in kinds if kind not in CATALOG_FAULTS]
     if large or harsh:
         settings["segment_rows"] = large_runs.SEGMENT_ROWS
         settings.setdefault("skim_after", 2)  # Searches run both before and after their skims are made.
@@ -126,11 +133,13 @@ def run(
             for machine in machines:
                 machine.copy_disk()
             try:
-                for hand, draw in plan(seed, kinds, count):
+                for hand, draw in plan(seed, others, count):
                     run_episode(machines, workload, hand, draw, hold)
-                for hand, draw in aimed_plan(seed, kinds, aimed):
+                for hand, draw in aimed_plan(seed, others, aimed):
                     run_episode(machines, workload, hand, draw, hold, at_lanes=True)
-                for hand, draw in last_plan(seed, kinds, count):
+                for hand, draw in last_plan(seed, others, count):
+                    run_episode(machines, workload, hand, draw, hold)
+                for hand, draw in rot_plan(seed, kinds, count):
                     run_episode(machines, workload, hand, draw, hold)
             except NoRecovery as error:
                 problems.append(f"no recovery from {hand}: {error}")

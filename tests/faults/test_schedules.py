@@ -22,6 +22,12 @@ def test_promises_hold(tmp_path, seed):
         assert record.answered(op), f"the workload never got to {op}"
 
 
+def test_promises_hold_while_catalog_members_rot(tmp_path):
+    problems = schedule.run(tmp_path, seed=0, count=3, kinds=["rot_records"], hold=(1, 5))
+    assert not problems, "\n".join(map(str, problems[:20]))
+    assert any("differs from the others" in log.read_text() for log in tmp_path.glob("cluster/node-*/log"))
+
+
 def test_promises_hold_for_large_runs(tmp_path):
     kinds = ["kill", "pause", "flip_bytes", "wipe"]
     problems = schedule.run(tmp_path, seed=0, count=2, kinds=kinds, hold=(5,), large=True, aimed=1)

@@ -22,6 +22,21 @@ void put(Catalog& catalog, const std::string& key, int64_t value) {
   catalog.transact([&](Transaction& transaction) { transaction.put(key, number(value)); });
 }
 
+TEST(Catalog, ACommitThatOnlyItsReplicaReportsIsMadeAgain) {
+  // Its first answer names a revision that the others gave to another commit.
+  struct Misled : MemoryKv {
+    std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                   const std::vector<Change>& changes) override {
+      if (!std::exchange(first, false)) return MemoryKv::commit(guards, changes);
+      return MemoryKv::commit({}, {{"other", ""}});
+    }
+    bool first = true;
+  } store;
+  Catalog catalog(store);
+  put(catalog, "key", 1);
+  EXPECT_NE(catalog.view().find("key"), nullptr);
+}
+
 TEST(Catalog, CountsEachIncrementOnceThroughConflictsAndLostCommits) {
   constexpr int kWriters = 4;
   constexpr int kEach = 25;

@@ -122,7 +122,7 @@ TEST_F(KvTest, SpaceIsGivenBackAfterCompaction) {
   for (int i = 0; i < 24; ++i) kv.commit({}, {{"big", Bytes(3 << 20, 'x')}});
   const auto last = kv.commit({}, {{"big", "small"}});
   EXPECT_TRUE(eventually([&] { return members[1].status()["bytes"] > 64 << 20; }));
-  ASSERT_TRUE(members.etcdctl({"compact", "--physical", std::to_string(*last)}));
+  ASSERT_TRUE(members.compact(*last));
   EXPECT_TRUE(eventually([&] {
     kv.commit({}, {{"small", "1"}});  // etcd frees pages only as it goes on writing.
     const Json status = members[1].status();
@@ -170,7 +170,7 @@ TEST(Members, AFullCatalogTakesCommitsAgainOnceItHasRoom) {
         while (true) kv.commit({}, {{"big", Bytes(1 << 20, 'x')}});
       },
       testing::ThrowsMessage<Error>(testing::HasSubstr("the catalog is full")));
-  ASSERT_TRUE(members.etcdctl({"compact", "--physical", std::to_string(kv.revision())}));
+  ASSERT_TRUE(members.compact(kv.revision()));
   EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.commit({}, {{"big", "small"}}); }); }));
 }
 

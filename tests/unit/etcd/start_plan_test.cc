@@ -5,6 +5,8 @@
 #include <random>
 #include <ranges>
 
+#include "etcd/names.h"
+
 namespace corrow::etcd {
 namespace {
 
@@ -89,6 +91,25 @@ TEST(StartPlan, IgnoresTheLogOfAnEarlierMemberOrGeneration) {
   for (NodeId node = 0; node < 6; ++node) reports[node].set_generation(1);
   reports[5].mutable_log()->set_member(55);
   EXPECT_THAT(plan_start(kSeven, reports)->nodes, ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST(StartPlan, KnowsAVoterThatTheFurthestNodeCannotName) {
+  const auto forget = [](Report& report, int seat) {
+    report.mutable_log()->mutable_voters(0)->mutable_seats(seat)->set_node(kUnknownNode);
+  };
+  Reports reports = logs({9, 9, 9, 9, 9, 9, 9});
+  forget(reports[0], 5);
+  forget(reports[0], 6);
+  EXPECT_THAT(plan_start(kSeven, reports).value().nodes, ElementsAre(0, 1, 2, 3, 4, 5, 6));
+
+  reports.erase(5);
+  reports.erase(6);
+  EXPECT_THAT(plan_start(kSeven, reports).error(), HasSubstr("nodes {5, 6} do not answer"));
+  for (auto& [node, report] : reports) {
+    forget(report, 5);
+    forget(report, 6);
+  }
+  EXPECT_THAT(plan_start(kSeven, reports).error(), HasSubstr("missing from nodes.toml"));
 }
 
 TEST(StartPlan, SatisfiesBothSidesOfAnUnfinishedChange) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "etcd/client.h"
 #include "etcd/etcd.h"
 #include "etcd/process.h"
 #include "support/eventually.h"
@@ -48,6 +49,21 @@ class TestMembers : public Loopback {
         "--cacert=" + options.tls.authority, "--cert=" + options.tls.certificate, "--key=" + options.tls.key};
     command.append_range(arguments);
     return Process(command, {}).wait();
+  }
+  // The member may be stopped for defragmenting at any moment, even between the compaction and its answer.
+  bool compact(Kv::Revision revision) {
+    return eventually([&] {
+      return etcdctl({"compact", "--physical", std::to_string(revision)}) || has_lost(revision - 1);
+    });
+  }
+  // Whether node 0's member has dropped that revision from its history.
+  bool has_lost(Kv::Revision revision) {
+    api::RangeRequest request;
+    request.set_key("any");
+    request.set_revision(revision);
+    api::RangeResponse response;
+    Context context(1s);
+    return is_compacted(Client(options, directory).link(0).kv.Range(&context, request, &response));
   }
   bool settles_on(NodeId asked, const std::vector<NodeId>& voters) {
     return eventually([&] { return (*this)[asked].status()["voters"] == Json(voters); });

@@ -23,14 +23,7 @@ class Upkeep : public testing::Test {
   Kv& kv() { return (*members)[0].kv(); }
   fs::path database_of(NodeId node) { return members->folder_of(node) / "data/member/snap/db"; }
 
-  bool has_lost(Kv::Revision revision) {
-    api::RangeRequest request;
-    request.set_key("any");
-    request.set_revision(revision);
-    api::RangeResponse response;
-    Context context(1s);
-    return is_compacted(client->link(0).kv.Range(&context, request, &response));
-  }
+  bool has_lost(Kv::Revision revision) { return members->has_lost(revision); }
   // 0 if it does not answer.
   uint64_t member_on(NodeId node) {
     api::StatusResponse status;
@@ -90,6 +83,33 @@ TEST_F(Upkeep, RotIsFoundInAnIdleCatalog) {
     return false;
   }));
   EXPECT_EQ(kv().revision(), last);
+}
+
+// The others have compacted the revision at which it stays, so it can't be hashed beside them.
+TEST_F(Upkeep, AMemberThatFallsBehindByFailingGuardsIsReplaced) {
+  found(3, {.history = 100ms});
+  const NodeId node = (*members)[0].status()["leader"] == 1 ? 2 : 1;
+  const uint64_t rotten = member_on(node);
+  ASSERT_NE(rotten, 0);
+  const Kv::Revision changed = kv().commit({}, {{"guarded", "1"}}).value();
+  ASSERT_LT(changed, 128);
+  const auto record = [&](Kv::Revision revision) {
+    return std::format("guarded\x10{:c}\x18{:c}", changed, revision);
+  };
+  // The member may move the page meanwhile.
+  ASSERT_TRUE(eventually([&] {
+    std::fstream file(database_of(node), std::ios::in | std::ios::out | std::ios::binary);
+    const Bytes content(std::istreambuf_iterator<char>(file), {});
+    for (size_t at = 0; (at = content.find(record(changed), at)) != Bytes::npos; ++at)
+      file.seekp(at) << record(changed ^ 1);
+    return content.contains(record(changed));
+  }));
+  for (int i = 0; i < 20; ++i) kv().commit({{"guarded", changed}}, {{"other", "1"}});
+
+  EXPECT_TRUE(eventually([&] { return !std::set<uint64_t>{0, rotten}.contains(member_on(node)); }));
+  const Kv::Listing listing = (*members)[node].kv().list();
+  EXPECT_GE(listing.revision, changed + 20);
+  EXPECT_EQ(listing.entries.at(0).changed, changed);
 }
 
 TEST_F(Upkeep, AWatchThatCatchesUpAcrossACompactionLosesNoErasure) {

@@ -1,0 +1,14 @@
+# A backup held one member's rot
+
+**Found by** the tester of known bugs.
+
+**Showed as** a backup and a restore that both succeeded, after which no node could start.
+
+**Cause.** A backup was one member's file, and its SHA-256 was made from the damaged bytes. Nothing looked at the records.
+
+**Fix.** A backup ends with `done` only if, after its last byte, most voters confirm that member's database. Otherwise the client starts over, and the node turns to another member.
+Older backups and a survivor's database may still be damaged. So a founder walks the file's tree and checks each record before it erases anything.
+
+**Cost.** One comparison for each backup, and 100 lines that read bbolt's format, for which there is no C++ library.
+
+**Tests.** The last two of `tests/catalog/test_rot.py`.

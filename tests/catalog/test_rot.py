@@ -1,0 +1,102 @@
+"""One member's damaged database decides nothing."""
+
+import hashlib
+
+import pytest
+from corrow.catalog import backup
+
+from tests.catalog import probes
+from tests.catalog.test_backup import events
+from tests.faults import catalog_rot
+from tests.waiting import eventually
+
+
+def settle(cluster, nodes):
+    """Waits until the members' files have all commits so far, which a later commit in them shows."""
+    probes.commit(cluster, "marker")
+    eventually(lambda: all(b"user/marker" in catalog_rot.database_of(node).read_bytes() for node in nodes))
+
+
+def rot(cluster, nodes, key, part):
+    settle(cluster, nodes)
+    for node in nodes:
+        node.pause()
+        catalog_rot.flip(node, [key.encode()], part)
+        node.resume()
+
+
+def runs_by_node(cluster, dataset):
+    with cluster.connect(dataset) as db:
+        return [sorted(db.through(node.id).snapshot().runs) for node in cluster.nodes]
+
+
+def load(cluster, node, dataset, run):
+    with cluster.connect(dataset) as db:
+        db.through(node.id).load(events(run))
+
+
+@pytest.mark.parametrize("leads", [False, True], ids=["follower", "leader"])
+def test_a_member_that_fails_a_guard_alone_misleads_nobody_and_is_replaced(make_cluster, leads):
+    cluster = make_cluster(5)
+    leader = probes.catalog(cluster)["leader"]
+    rotten, sound = cluster.nodes[(leader + (not leads)) % 5], cluster.nodes[(leader + 2) % 5]
+    load(cluster, sound, "other", 1)
+    load(cluster, sound, "main", 1)
+    seated = catalog_rot.times_seated(rotten)
+    rot(cluster, [rotten], "dataset/other", "revision")
+
+    load(cluster, sound, "other", 2)
+    assert runs_by_node(cluster, "other") == [[1, 2]] * 5
+    load(cluster, rotten, "main", 2)
+    assert runs_by_node(cluster, "main") == [[1, 2]] * 5
+
+    eventually(lambda: catalog_rot.times_seated(rotten) > seated)
+    probes.wait_for(cluster, lambda status: len(status["following"]) == 5)
+    load(cluster, rotten, "other", 3)
+    assert runs_by_node(cluster, "other") == [[1, 2, 3]] * 5
+
+
+def test_a_rotten_member_of_a_bare_quorum_seeds_no_other(make_cluster):
+    cluster = make_cluster(5)
+    load(cluster, cluster.nodes[0], "main", 1)
+    rotten = cluster.nodes[0]
+    settle(cluster, cluster.nodes[:3])
+    probes.kill(cluster)
+    catalog_rot.flip(rotten, [b"dataset/main"], "revision")
+    for node in cluster.nodes[3:]:
+        probes.erase_catalog(node)
+    seated = catalog_rot.times_seated(rotten)
+
+    cluster.start()
+    load(cluster, rotten, "main", 2)
+    eventually(lambda: catalog_rot.times_seated(rotten) > seated)
+    probes.wait_for(cluster, lambda status: len(status["following"]) == 5)
+    assert runs_by_node(cluster, "main") == [[1, 2]] * 5
+
+
+def test_a_backup_through_a_rotten_member_is_sound(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "ada")
+    rot(cluster, [cluster.nodes[3]], "user/ada", "value")
+    with cluster.connect() as db:
+        backup(db.through(3), tmp_path / "catalog.db")
+    cluster.down()
+    probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
+    assert "ada" in probes.committed(cluster)
+
+
+def test_a_damaged_database_is_refused_as_a_backup_before_any_log_is_erased(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "ada")
+    node = cluster.nodes[4]
+    settle(cluster, [node])
+    cluster.down()
+    catalog_rot.flip(node, [b"user/ada"], "value")
+    content = catalog_rot.database_of(node).read_bytes()
+    (tmp_path / "catalog.db").write_bytes(content + hashlib.sha256(content).digest())
+
+    assert "is damaged" in probes.command(
+        cluster, "restore", cluster.folder, tmp_path / "catalog.db", status=2
+    )
+    cluster.start()
+    assert "ada" in probes.committed(cluster)
