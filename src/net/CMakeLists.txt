@@ -4,7 +4,6 @@ if(CORROW_CORE_ONLY)
   # Asio's fences order what its locks order too.
   target_compile_options(corrow_net PUBLIC -Wno-tsan)
 else()
-  corrow_library(net PROTOS flight.proto LINKS corrow_base gRPC::grpc++ OpenSSL::SSL Arrow::arrow_shared
-                 TEST_LINKS ArrowFlight::arrow_flight_shared)
+  corrow_library(net PROTOS flight.proto LINKS corrow_base gRPC::grpc++ OpenSSL::SSL ArrowFlight::arrow_flight_shared)
 endif()
 target_sources(net_test PRIVATE ../etcd/process.cc)  # The tests run openssl.

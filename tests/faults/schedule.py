@@ -61,7 +61,7 @@ def last_plan(seed, kinds, count):
 
 
 def rot_plan(seed, kinds, count):
-    """Episodes of rot in the catalog, each beside any fault of one machine: one for every four others, if any."""
+    """Rot in the catalog, beside any fault of one machine: once for every four other episodes, if any."""
     rng, others = random.Random(f"rot {seed}"), [kind for kind in kinds if kind not in CATALOG_FAULTS]
     for rot in [kind for kind in kinds if kind in CATALOG_FAULTS] * (count // 4 if others else count):
         yield [rot, rng.choice([kind for kind in others if kind in FAULTS] or [*FAULTS])], rng.random()

@@ -118,7 +118,7 @@ def test_decimals_without_decimal_places_are_stored_exactly_or_refused(cluster, 
         return make_run(1, len(values), raw=False).append_column("ticks", ticks)
 
     for value in 2**63, None:
-        with pytest.raises(flight.FlightServerError, match="'ticks' .* row 1"):
+        with pytest.raises(flight.FlightServerError, match=r"'ticks' .* row 1"):
             load(cluster, db.dataset, with_ticks([0, value]))
     ticks = [2**60 + 1, 2**63 - 1, -(2**63)]
     load(cluster, db.dataset, with_ticks(ticks))

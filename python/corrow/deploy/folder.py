@@ -104,8 +104,8 @@ class ClusterFolder:
         signs = ["client.toml", "node-*/nodes.toml", "node-*/data"]
         if found := next((path for sign in signs for path in self.path.glob(sign)), None):
             raise InputError(
-                f"{self.path} has no nodes.toml, but {found.relative_to(self.path)} shows that it holds a cluster: "
-                "copy nodes.toml back from any node's folder, or start elsewhere"
+                f"{self.path} has no nodes.toml, but {found.relative_to(self.path)} shows that it holds a "
+                "cluster: copy nodes.toml back from any node's folder, or start elsewhere"
             )
         if self._secrets.exists():  # A first try was cut short, or the rest has been moved away.
             return
