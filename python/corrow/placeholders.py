@@ -1,17 +1,19 @@
 """Putting a sweep's values in the place of their names."""
 
 import re
+from pathlib import Path
 from typing import Any
 
 from corrow.wire import Json
 
 # Keys whose text is no expression. Inside a table, only `by` is one.
 _PLAIN_KEYS = ("good_runs", "runs", "times", "per", "columns", "tables")
+_PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _NUMBER = re.compile(r"[-+]?(?:[0-9][\w.]*|\.[0-9]\w*)(?:(?<=[eE])[-+][0-9]+)?(?:\s+[^\W\d]+)?")
 _NAME = re.compile(r"[\w.]+")
 _WORDS = r"\b(?:and|or|not)"
 _ENDS_WITH_OPERAND = re.compile(rf"(?!.*{_WORDS}\s*$).*[\w.)`]\s*", re.S)
-_STARTS_WITH_OPERATOR = re.compile(r"\s*(?:[*/%<>=&|,.)]|!=|(?:and|or)\b)")
+_STARTS_WITH_OPERATOR = re.compile(r"\s*(?:[*/%<>=&|,)]|\.(?![0-9])|!=|(?:and|or)\b)")
 
 
 def filled(search: Json, point: Json) -> Json:
@@ -25,8 +27,11 @@ def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:
         if value[1:-1] in point and value[0] + value[-1] == "{}":
             return point[value[1:-1]]
         plain = (keys[0] in _PLAIN_KEYS and keys[-1] != "by") or keys == ("vetoes", "name")
-        text = re.sub(r"\{(\w+)\}", lambda name: _put(name, point, plain), value)
+        text = _PLACEHOLDER.sub(lambda name: _put(name, point, plain), value)
         return value if text == value else text
+    if isinstance(value, Path):
+        path = Path(*(_PLACEHOLDER.sub(lambda name: _put(name, point, True), part) for part in value.parts))
+        return value if path == value else path
     if isinstance(value, dict):
         items = list(value.values())
         made = [_filled(item, point, (*keys, key)) for key, item in value.items()]

@@ -20,6 +20,7 @@ OUTPUTS = ("count", "cut_flow", "live_time", "histogram")
 _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."
+_FILES = ("good_runs", "tables")  # The keys that may name one.
 _SCOPE = ("good_runs", "runs", "times")
 
 
@@ -127,9 +128,12 @@ def table(searches: Sequence[Json], found: Sequence[Json], output: str, labelled
 def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
     """For a saved sweep: the search, with what `read` finds in the files that it names."""
     rest = {key: value for key, value in search.items() if key != "sweep"}
-    if not isinstance(search["sweep"], list):
-        return read(rest) | {"sweep": search["sweep"]}
-    shared, changes = _factored([read(rest | own) for own in search["sweep"]])
+    sweep = search["sweep"]
+    if not isinstance(sweep, list):
+        if not _has_names({key: rest[key] for key in _FILES if key in rest}, dict.fromkeys(sweep, "")):
+            return read(rest) | {"sweep": sweep}
+        sweep = [filled(rest, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
+    shared, changes = _factored([read(rest | own) for own in sweep])
     return shared | {"sweep": changes}
 
 
