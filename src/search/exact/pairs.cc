@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/coarse/join.h"
+#include "search/exact/convoy.h"
 #include "search/exact/near.h"
 #include "search/exact/open_pairs.h"
 #include "search/exact/prompt_rows.h"
@@ -28,8 +29,6 @@ constexpr Duration kLongestBatch = 30ms;
 constexpr size_t kSmallestGroup = 2048;
 constexpr size_t kGroupPerWindow = 4;
 
-// In a crowd a page works this many times as long as it took to get going, since the next must start anew.
-constexpr int kWorkPerLoad = 2;
 constexpr size_t kPromptChunk = 1 << 15;
 // The coarse pass stops after this many candidates: fewer if a page holds few rows.
 constexpr size_t kFewestCandidates = 1 << 8;
@@ -100,8 +99,13 @@ class PairFinder {
     const size_t affordable =
         batch_ * std::max(kLongestBatch, 2 * shared) / std::max(now - began - shared, Duration(1));
     batch_ = std::clamp<size_t>(affordable, 1, largest_batch_);
-    if (std::exchange(got_going_, true) || started_ >= limits_.until) return;
-    limits_.until = std::max(limits_.until, now + std::min(kWorkPerLoad * (now - started_), kLongestBatch));
+    if (!std::exchange(got_going_, true))
+      work_on_for(std::min(kWorkPerLoad * (now - started_), kLongestBatch));
+  }
+
+  // Unless the page was out of time from the start.
+  void work_on_for(Duration least) {
+    if (started_ < limits_.until) limits_.until = std::max(limits_.until, Clock::now() + least);
   }
 
   // Has the coarse pass go on towards row `end`, and judges the pairs that it leaves open.
@@ -138,8 +142,15 @@ class PairFinder {
       if (full()) return;
     }
     cursor_ = {base + found.end};
-    if (found.leaves_next) exact_until_ = cursor_.prompt + crowd_rows_;
+    if (found.leaves_next) exact_until_ = std::max(cursor_.prompt + crowd_rows_, a_window_after(found.end));
     crowd_rows_ = found.leaves_next ? std::min<uint64_t>(2 * crowd_rows_, segment_.rows) : kFirstCrowdRows;
+  }
+
+  // The exact engine reads so many rows for one prompt, so it had better get all the prompts among them.
+  uint64_t a_window_after(uint32_t row) {
+    const auto [low, high] = plan_.stretches.front();
+    return segment_.first_row +
+           reader_.rows_before(segment_, shifted(reader_.time_of(segment_, row), high - low));
   }
 
   // Works on the next chunk of prompts before row `end`, from their exact values.
@@ -174,22 +185,43 @@ class PairFinder {
 
   // Returns how many of the prompts it finished; or 0, if it stopped part way and has moved the cursor there.
   size_t pair_up(const Tuples& prompts) {
-    Reader::Scope scope(reader_);
+    const auto began = Clock::now();
+    std::optional<Reader::Scope> scope(reader_);
     const Events& events = prompts[Subject::kPrompt];
     const Offsets window = plan_.span();
     Windows windows = Windows::of(prompts, {Subject::kPrompt, window.low}, {Subject::kPrompt, window.high});
     Scan scan(reader_, Plan::kDelayedRole, windows.united(), {std::max(events.row(0) + 1, cursor_.delayed)});
     Events delayed = scan.next(kWindowChunk);
 
-    // The prompts whose whole window is in the chunk. If there is none, the first goes as far as it can.
-    size_t covered = scan.done() ? prompts.size()
-                                 : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
-    Spans spans = later_events(events, delayed, windows, std::max<size_t>(covered, 1));
-    group_ = std::max(reader_.shared_work > Duration() ? kLargestBatch : kSmallestGroup,
-                      kGroupPerWindow * spans.length(0));
-    if (!match(prompts, delayed, spans)) return 0;
-    if (covered == 0) cursor_ = {events.row(0), scan.row()};
-    return covered;
+    // The prompts whose whole window is in the chunk.
+    const size_t covered = scan.done()
+                               ? prompts.size()
+                               : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
+    if (covered > 0) {
+      Spans spans = later_events(events, delayed, windows, covered);
+      group_ = std::max(reader_.shared_work > Duration() ? kLargestBatch : kSmallestGroup,
+                        kGroupPerWindow * spans.length(0));
+      return match(prompts, delayed, spans) ? covered : 0;
+    }
+
+    // Rows with third events have an order of their own, so there the first prompt goes alone.
+    const size_t begun = std::ranges::lower_bound(windows.start, scan.time()) - windows.start.begin();
+    const size_t most = thirds_ != nullptr && !output_.schema().empty() ? 1 : Convoy::kLongest;
+    for (Convoy convoy(events, std::clamp<size_t>(begun, 1, most), page_, began);;) {
+      Spans spans = later_events(events, delayed, windows, convoy.size());
+      if (!match(prompts, delayed, spans, &convoy)) return 0;
+      convoy.end_first_chunk();
+      if (scan.done() || windows.end[convoy.size() - 1] <= scan.time()) {
+        convoy.sort_rows();
+        return convoy.size();
+      }
+      if (convoy.size() == 1) {
+        cursor_ = {events.row(0), scan.row()};
+        return 0;
+      }
+      scope.emplace(reader_);
+      delayed = scan.next(kWindowChunk);
+    }
   }
 
   // The same for shifts that lie far apart. Each prompt is an anchor once for each stretch, and the group is
@@ -227,8 +259,8 @@ class PairFinder {
   }
 
   // False if the page filled up first.
-  bool match(const Tuples& prompts, const Events& delayed, Spans& spans) {
-    // Screening costs about as much as vetoing a pair for each event, so it is done once that is spent.
+  bool match(const Tuples& prompts, const Events& delayed, Spans& spans, Convoy* convoy = nullptr) {
+    // Screening costs about as much as vetoing a pair for each event, so it is done once that is in sight.
     const size_t screened_after = plan_.vetoes.empty() ? SIZE_MAX : prompts.size() + delayed.size();
     const bool only_counts = plan_.request.output == SearchOutput::kCount && plan_.vetoes.empty() &&
                              !plan_.near_where && !plan_.search().shifts && !plan_.request.stands_for_several;
@@ -242,23 +274,45 @@ class PairFinder {
       } else {
         const Matches matches = matcher.next(screen ? batch_ : std::min(batch_, screened_after));
         deliver(screen ? screen->sift(prompts, delayed, matches)
-                       : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)});
+                       : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)},
+                convoy);
         matched += matches.size();
       }
-      if (!screen && !matcher.done() && matched >= screened_after) {
-        screen.emplace(prompts[Subject::kPrompt], delayed).skip_dead_prompts(spans);
-        matcher.skip_finished_anchors();
-      }
+      if (convoy) convoy->thin_out(matcher.anchor(), limits_.bytes, spans);
+      matcher.skip_finished_anchors();
       if (matcher.done()) break;
       pace(began);
+      if (!screen && !plan_.vetoes.empty() &&
+          matches_in_sight(matched, matcher, spans) >= static_cast<double>(screened_after)) {
+        began = Clock::now();
+        screen.emplace(prompts[Subject::kPrompt], delayed).skip_dead_prompts(spans);
+        if (!std::exchange(screened_, true)) work_on_for(kWorkPerLoad * (Clock::now() - began));
+        matcher.skip_finished_anchors();
+        if (matcher.done()) break;
+      }
+      if (convoy && convoy->size() > 1) continue;
       cursor_ = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
       if (!full()) continue;
-      page_.count(kWindowStepKey,
-                  spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()]);
+      page_.count(kWindowStepKey, tried(matcher, spans));
       return false;
     }
     page_.count(kWindowStepKey, spans.total(spans.first.size()));
     return true;
+  }
+
+  static uint64_t tried(const Matcher& matcher, const Spans& spans) {
+    return spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()];
+  }
+
+  // How many the spans would have if they went on as they began, but no more than fill the page with rows.
+  // A page may well end before it has seen so many, but the next would then be no wiser.
+  double matches_in_sight(size_t matched, const Matcher& matcher, const Spans& spans) const {
+    auto ratio = [](uint64_t whole, uint64_t part) {
+      return static_cast<double>(whole) / static_cast<double>(part + 1);
+    };
+    double times = ratio(spans.total(spans.first.size()), tried(matcher, spans));
+    if (page_.rows.rows > 0) times = std::min(times, ratio(limits_.bytes, page_.rows.bytes()));
+    return static_cast<double>(matched) * std::max(times, 1.0);
   }
 
   // For the first `count` prompts, the delayed events in its window that come after it in event order.
@@ -280,7 +334,7 @@ class PairFinder {
     return {std::move(first), std::move(end)};
   }
 
-  void deliver(Candidates found) {
+  void deliver(Candidates found, Convoy* convoy = nullptr) {
     shared_before_ = reader_.shared_work;
     if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page_);
     if (found.pairs.size() == 0) return;
@@ -296,6 +350,7 @@ class PairFinder {
     if (output_.needs_near() && !plan_.near_where) pairs.near = near_columns(pairs, plan_);
     page_.count(kCountKey, pairs.size());
     output_.add(pairs, page_);
+    if (convoy) convoy->note(pairs);
   }
 
   const Slice& slice_;
@@ -314,6 +369,7 @@ class PairFinder {
   const Clock::time_point started_ = Clock::now();
   Duration shared_before_{};  // The reader's shared work before the last batch.
   bool got_going_ = false;
+  bool screened_ = false;
   size_t group_ = kSmallestGroup;
   Cursor cursor_;
   Page page_;

@@ -1,0 +1,74 @@
+// In a burst, a long window is not read again for each prompt, nor vetoed pair by pair.
+
+#include "outcomes.h"
+
+namespace corrow {
+namespace {
+
+constexpr size_t kBurstEvents = 330'000;
+
+// 100 kHz. Every thousandth event of the first 40,000 has a flag.
+TestSnapshot& burst() {
+  static TestSnapshot snapshot(runs_of([] {
+                                 std::vector<TestEvent> events = random_events({kBurstEvents, 1e4, 12000}, 1);
+                                 for (TestEvent& event : events) {
+                                   event.run = 1;
+                                   event.flags = event.event % 1000 == 0 && event.event < 40'000;
+                                 }
+                                 return events;
+                               }()),
+                               [] { return kBurstEvents; });
+  return snapshot;
+}
+
+// Returns the count, and how many times the burst's rows were read.
+std::pair<int64_t, double> count_and_reads(const Json& search) {
+  const int64_t before = burst().counters["exact_rows_searched"];
+  const Json report = burst().search({{"search", search}, {"output", "count"}}, {.hurried = true}).report;
+  return {report["count"],
+          static_cast<double>(burst().counters["exact_rows_searched"] - before) / kBurstEvents};
+}
+
+TEST(LongWindows, PromptsShareAWindowThatExceedsAChunk) {
+  const auto [count, reads] = count_and_reads({{"prompt", "flags == 1"}, {"window", {"0 s", "2.8 s"}}});
+  EXPECT_GT(count, 40 * 270'000);
+  EXPECT_LT(reads, 4);
+}
+
+TEST(LongWindows, DeadPromptsAreDroppedThoughEachPageEndsAtOnce) {
+  const auto [count, reads] =
+      count_and_reads(Json::parse(R"j({"prompt": "flags == 1", "window": ["0 s", "2 s"],
+      "where": "not distance > 3 m",
+      "vetoes": [{"around": "prompt", "window": ["-1 ms", "1 ms"], "where": "not distance(prompt) > 50 m"}]})j"));
+  EXPECT_EQ(count, 0);
+  EXPECT_LT(reads, 4);
+}
+
+// A chunk also ends after some hundreds of segments, so here small windows take several.
+TEST(LongWindows, GiveTheSameAnswersInAnyNumberOfChunks) {
+  const std::vector<Table> runs = runs_of(random_events({700, 1e6, 6000}, 2));
+  TestSnapshot whole(runs, [] { return 700; }), split(runs, [] { return 1; });
+  for (
+      const char* text :
+      {R"({"prompt": "energy > 0.7", "window": ["0 s", "400 ms"], "where": "distance < 1.5 m"})",
+       R"({"prompt": "energy > 2", "window": ["20 ms", "300 ms"], "shifts": ["0 s", "100 ms"], "where": "distance < 2 m"})",
+       R"({"prompt": "energy > 2", "window": ["0 s", "400 ms"],
+               "vetoes": [{"events": "flags == 1", "around": "either", "window": ["-40 ms", "0 s"]}]})",
+       R"({"prompt": "energy > 3", "window": ["0 s", "400 ms"], "where": "distance < 1.5 m",
+               "near": {"all": {"around": "delayed", "window": ["0 s", "2 ms"], "pick": "all"}}})"}) {
+    SCOPED_TRACE(text);
+    for (const char* output : {"rows", "count", "cut_flow"}) {
+      const Json request = {{"search", Json::parse(text)}, {"output", output}};
+      const Answer want = whole.search(request);
+      EXPECT_GT(want.report["count"], 30);
+      for (const Driving& driving : {Driving{}, Driving{.page_bytes = 20'000, .hurried = true}}) {
+        const Answer got = split.search(request, driving);
+        EXPECT_EQ(got.report, want.report);
+        expect_same_rows(got.rows, want.rows);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace corrow
