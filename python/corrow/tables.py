@@ -9,6 +9,7 @@ from base64 import b64encode
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from itertools import chain
+from numbers import Integral
 from typing import Any
 
 from corrow.errors import InputError
@@ -18,6 +19,7 @@ from corrow.wire import Json
 
 _SEQUENCES = (list, tuple)
 _RANGE = re.compile(r"\s*(-?[0-9]+)\s*(?:-\s*(-?[0-9]+)\s*)?")
+_EXACT_IN_FLOAT = 2**53
 EventColumns = Callable[[], Collection[str]]  # Asked only if a file has columns that may be keys.
 
 
@@ -87,11 +89,10 @@ def _by_keys(table: Json, keys: list[Any], values: list[Any]) -> tuple[Json, Jso
     axes = _axes(table)
     if len(by) <= len(axes):
         raise InputError("`by` must name the table's keys, and after them whatever has `edges`")
-    floats = _cell_values(values, axes)
-    if floats is None:
+    cells = _cell_values(values, axes, [len(keys)])
+    if cells is None:
         raise InputError("give each key a number" + (" for each bin, in lists inside lists" if axes else ""))
-    kept = nested(_with_nulls(floats), [len(keys), *(len(axis) - 1 for axis in axes)])
-    sent = table | {"values": _packed(floats)}
+    kept, sent = cells[0], table | {"values": cells[1]}
     if by == ["run"]:
         with suppress(
             TypeError, ValueError, OverflowError
@@ -131,11 +132,10 @@ def _range(part: Any) -> tuple[int, int]:
 
 def _by_edges(table: Json) -> tuple[Json, Json]:
     axes = _axes(table)
-    floats = _cell_values([table.get("values")], axes) if axes else None
-    if floats is None:
+    cells = _cell_values([table.get("values")], axes, []) if axes else None
+    if cells is None:
         return table, table
-    kept = nested(_with_nulls(floats), [len(axis) - 1 for axis in axes])
-    return table | {"values": kept}, table | {"values": _packed(floats)}
+    return table | {"values": cells[0]}, table | {"values": cells[1]}
 
 
 def _axes(table: Json) -> list[Any]:
@@ -143,24 +143,35 @@ def _axes(table: Json) -> list[Any]:
     edges = _listed(table.get("edges"))
     if not edges or not isinstance(edges, _SEQUENCES):
         return []
-    if not isinstance(_listed(edges[0]), _SEQUENCES):
-        table["edges"] = list(edges)
-        return [edges]
-    table["edges"] = [list(_listed(axis)) for axis in edges]
-    return list(table["edges"])
+    is_one = not isinstance(_listed(edges[0]), _SEQUENCES)
+    axes = [list(_listed(axis)) for axis in ([edges] if is_one else edges)]
+    if any(isinstance(edge, float) and not math.isfinite(edge) for edge in chain.from_iterable(axes)):
+        raise InputError("an edge is infinite or NaN. For an open bin, give a far edge, such as 1e30")
+    table["edges"] = axes[0] if is_one else axes
+    return axes
 
 
-def _cell_values(grids: list[Any], axes: list[Any]) -> "array[float] | None":
-    """One grid after another. None unless each has a number for each bin."""
+def _cell_values(grids: list[Any], axes: list[Any], outer: list[int]) -> tuple[list[Any], Any] | None:
+    """The grids as they are kept, within lists of the shape `outer`; and as they are sent.
+
+    None unless each has a number for each bin.
+    """
     try:
         for axis in axes:
             grids = [*map(_listed, grids)]
             if any(len(part) != len(axis) - 1 for part in grids):
                 return None
             grids = list(chain.from_iterable(grids))
-        return _floats(grids)
+        floats = _floats(grids)
     except TypeError:
         return None
+    values, shape = _with_nulls(floats), [*outer, *(len(axis) - 1 for axis in axes)]
+    if max(map(abs, filter(None, values)), default=0) < _EXACT_IN_FLOAT:
+        return nested(values, shape), _packed(floats)
+    exact = [
+        int(given) if isinstance(given, Integral) else real for given, real in zip(grids, values, strict=True)
+    ]
+    return nested(exact, shape), nested(exact, shape)
 
 
 def _listed(values: Any) -> Any:

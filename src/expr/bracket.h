@@ -10,6 +10,9 @@ namespace corrow::expr {
 //
 // Only a table's least and greatest values go into them, so a skim can serve the cut. The
 // stricter cut holds only for the runs that the tables list.
-Expression bracketed(const Expression& cut);
+//
+// They hold two more copies of what each table is `by`. So a limit that has a kBracketed node within it stays
+// as it is, or the cut would triple with each level. Before kLevel6 that throws kInput.
+Expression bracketed(const Expression& cut, Level level = kLevel6);
 
 }  // namespace corrow::expr

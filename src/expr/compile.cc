@@ -77,6 +77,7 @@ class Compiler {
         return compare(kNotEqual, operands[0], operands[0]);
       case kAdd:
       case kSubtract:
+        return sum(node, operands[0], operands[1]);
       case kMultiply:
       case kMin:
       case kMax:
@@ -120,6 +121,7 @@ class Compiler {
         return emitter_.emit(kernels_.apply(Op::kSubtract, Rep::kInt), parts, Rep::kInt, Rep::kInt,
                              kTimeDifferences);
       default:
+        parts.front().is_date = layout_.has_large_times && node.input.name == "time";
         return parts.front();
     }
   }
@@ -162,14 +164,19 @@ class Compiler {
       const uint32_t axis = at - keys;
       if (table->axes[axis].whole.empty() || place[at].real())
         return emitter_.consult(kernels_.find_bin(Rep::kReal), table, axis, place[at], Rep::kReal);
-      return emitter_.consult(kernels_.find_bin(Rep::kInt), table, axis, as_int64(place[at]), Rep::kInt);
+      const Rep rep = place[at].bounds.within(Bounds::of(Type::kInt64)) ? Rep::kInt : Rep::kWide;
+      return emitter_.consult(kernels_.find_bin(rep), table, axis, place[at], rep);
     };
     Operand cell = index_at(0);
     for (uint32_t at = 1; at < place.size(); ++at) {
       const size_t length = at < keys ? table->keys[at].size() : table->axes[at - keys].bins();
       cell = on_reals(Op::kAdd, {on_reals(Op::kMultiply, {cell, Operand::of(length)}), index_at(at)});
     }
-    return emitter_.consult(kernels_.table_value(), table, 0, cell, Rep::kReal);
+    Operand real = emitter_.consult(kernels_.table_value(Rep::kReal), table, 0, cell, Rep::kReal);
+    if (table->whole.empty()) return real;
+    Operand whole = emitter_.consult(kernels_.table_value(Rep::kInt), table, 0, cell, Rep::kReal, Rep::kInt);
+    whole.bounds = {table->whole_range.min, table->whole_range.max};
+    return emitter_.restricted(whole, compare(Op::kEqual, real, real));
   }
 
   Operand logic(Op op, const std::vector<Operand>& operands) {
@@ -208,6 +215,23 @@ class Compiler {
       if (std::optional<Bounds> bounds = result_bounds(op, left.bounds, right.bounds))
         return on_integers(op, left, right, *bounds);
     return on_reals(op, {left, right});
+  }
+
+  // A date stays one until another time, which may be as large, is taken from it.
+  Operand sum(const Node& node, const Operand& left, const Operand& right) {
+    Operand result = arithmetic(node.op, left, right);
+    if (result.real() && (left.is_date || right.is_date))
+      node.span.refuse(std::format(
+          "{} is a float, so this would round a time since 1970 to hundreds of nanoseconds. Take the "
+          "difference of "
+          "two times first, as in `dt + delayed.delay - prompt.delay`. A table is exact if it has a `unit` "
+          "of time "
+          "and whole nanoseconds, and no upgrade is under way. If rounding will do, write `time * 1.0`.",
+          quote(node.operands[left.real() ? 0 : 1]->span.text())));
+    const bool adds = node.op == Op::kAdd;
+    result.is_date =
+        (left.is_date && (adds || is_small(right))) || (right.is_date && (adds || is_small(left)));
+    return result;
   }
 
   Operand divide_down(Op op, const Operand& left, const Operand& right) {

@@ -10,13 +10,15 @@ namespace corrow::expr {
 // The edges of bins, ascending. A bin includes its lower edge.
 struct Edges {
   std::vector<double> real;  // Rounded up, so that they place a float64 exactly.
-  // The same rounded up to integers, where float64 is too coarse to place an int64 among them, as it is for
+  // The same rounded up to integers, where float64 is too coarse to place an integer among them, as it is for
   // times since 1970. Otherwise empty.
-  std::vector<int64_t> whole;
+  std::vector<Wide> whole;
 
   static Edges of(const std::vector<Number>& edges);
   size_t bins() const { return real.size() - 1; }
   Number operator[](size_t index) const;
+  // Whether one lies among the 64-bit integers that a float64 can't tell apart.
+  bool part_large_integers() const;
 };
 
 // Finds values among edges. It guesses that the bins are even, but lets the edges decide.
@@ -27,11 +29,12 @@ class BinFinder {
   explicit BinFinder(const std::vector<T>& edges)
       : edges_(edges.data()),
         count_(edges.size()),
+        first_(static_cast<double>(edges.front())),
         last_bin_(static_cast<double>(count_ - 2)),
         bins_per_unit_((last_bin_ + 1) / beyond_first(edges.back())) {}
 
   // The number of edges that are at most `value`; for NaN, all.
-  size_t operator()(T value) const {
+  size_t operator()(auto value) const {
     if (value < edges_[0]) return 0;
     if (!(value < edges_[count_ - 1])) return count_;
     const auto guess = static_cast<int64_t>(std::min(last_bin_, beyond_first(value) * bins_per_unit_));
@@ -40,10 +43,11 @@ class BinFinder {
   }
 
  private:
-  double beyond_first(T value) const { return static_cast<double>(value) - static_cast<double>(edges_[0]); }
+  double beyond_first(auto value) const { return static_cast<double>(value) - first_; }
 
   const T* edges_;
   size_t count_;
+  double first_;
   double last_bin_;
   double bins_per_unit_;
 };

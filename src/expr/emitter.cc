@@ -50,10 +50,10 @@ Operand Emitter::emit(Kernel kernel, const std::vector<Operand>& operands, Rep r
 }
 
 Operand Emitter::consult(Kernel kernel, const std::shared_ptr<const Lookup>& table, uint32_t axis,
-                         const Operand& operand, Rep rep) {
+                         const Operand& operand, Rep rep, Rep result) {
   if (!std::ranges::contains(code_.tables, table)) code_.tables.push_back(table);
   const Step step{.kernel = kernel, .input = axis, .table = table.get(), .operands = {slot(operand, rep)}};
-  return {.rep = Rep::kReal, .slot = append(step, Rep::kReal), .valid = operand.valid};
+  return {.rep = result, .slot = append(step, result), .valid = operand.valid};
 }
 
 Operand Emitter::validity(const Operand& value) {

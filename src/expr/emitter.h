@@ -15,6 +15,7 @@ struct Operand {
   std::optional<uint32_t> input;  // Loaded straight into whichever representation is asked for.
   Slot slot;                      // If it is neither.
   std::optional<Slot> valid;      // 0 where it is null.
+  bool is_date = false;           // A time so large that a float64 would round it.
 
   static Operand of(const Number& number);
   static Operand of(Wide value) { return of(Number::of(value)); }
@@ -32,9 +33,9 @@ class Emitter {
   // Runs `kernel` on `operands`, each converted to `rep`. The result is null wherever one of them is.
   Operand emit(Kernel kernel, const std::vector<Operand>& operands, Rep rep, Rep result,
                Bounds bounds = {0, 1});
-  // Runs a kernel that reads `table`, or one of its axes, on `operand` as a `rep`. The result is a kReal.
+  // Runs a kernel that reads `table`, or one of its axes, on `operand` as a `rep`.
   Operand consult(Kernel kernel, const std::shared_ptr<const Lookup>& table, uint32_t axis,
-                  const Operand& operand, Rep rep);
+                  const Operand& operand, Rep rep, Rep result = Rep::kReal);
   // A kBool: whether `value` is not null.
   static Operand validity(const Operand& value);
   // `value`, null also where the kBool `condition` is false.

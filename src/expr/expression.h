@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/release.h"
 #include "expr/number.h"
 #include "expr/units.h"
 
@@ -165,6 +166,8 @@ struct Scope {
   std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_name;
   std::shared_ptr<const std::vector<std::string>> class_names;
   std::map<std::string, Kind, std::less<>> near_outputs;
+  std::function<void(const Expression&)> on_parsed;  // May refuse it.
+  Level level = this_release().level;                // By which the search is planned.
 };
 
 // These throw kInput, with the place, the cause and the fix. A blank cut passes everything.

@@ -97,13 +97,14 @@ void find_keys(const Step& step, const Frame& frame) {
     map_rows(out, frame.rows, index_of, wanted);
 }
 
+template <class Integer>
 void find_whole_bins(const Step& step, const Frame& frame) {
   const Edges& edges = step.table->axes[step.input];
-  auto bin = [finder = BinFinder(edges.whole), &edges](int64_t value) -> double {
+  auto bin = [finder = BinFinder(edges.whole), &edges](Integer value) -> double {
     const size_t index = finder(value) - 1;
     return index < edges.bins() ? static_cast<double>(index) : NAN;
   };
-  map_rows(frame.write<double>(step.out), frame.rows, bin, frame.read<int64_t>(step.operands[0]));
+  map_rows(frame.write<double>(step.out), frame.rows, bin, frame.read<Integer>(step.operands[0]));
 }
 
 // These two work on whole vectors, for which a slot has room. What lies beyond the rows may be anything.
@@ -153,6 +154,13 @@ void read_table(const Step& step, const Frame& frame) {
     hn::Store(hn::IfThenElse(found, values_at(values, hn::IfThenElseZero(found, cell)), hn::NaN(reals)),
               reals, out + i);
   }
+}
+
+void read_whole_table(const Step& step, const Frame& frame) {
+  auto value = [&whole = step.table->whole](double cell) -> int64_t {
+    return whole[std::isnan(cell) ? 0 : static_cast<size_t>(cell)];
+  };
+  map_rows(frame.write<int64_t>(step.out), frame.rows, value, frame.read<double>(step.operands[0]));
 }
 
 double real_modulo(double a, double b) {
@@ -283,9 +291,13 @@ class TargetKernels final : public Kernels {
 
   Kernel find_key() const override { return find_keys; }
 
-  Kernel find_bin(Rep rep) const override { return rep == Rep::kInt ? find_whole_bins : find_real_bins; }
+  Kernel find_bin(Rep rep) const override {
+    return rep == Rep::kReal  ? find_real_bins
+           : rep == Rep::kInt ? find_whole_bins<int64_t>
+                              : find_whole_bins<Wide>;
+  }
 
-  Kernel table_value() const override { return read_table; }
+  Kernel table_value(Rep rep) const override { return rep == Rep::kInt ? read_whole_table : read_table; }
 
   size_t list_rows(Slot passed, const Frame& frame, uint32_t* out) const override {
     const hn::CappedTag<uint32_t, 16> numbers;

@@ -23,10 +23,11 @@ class Kernels {
   // kR, kRho or kDistance, from the kReal values of Input::supplied().
   virtual Kernel length(Source source) const = 0;
   // These read the step's table. The first two give an index as a kReal, or NaN for none: that of a kInt
-  // among the keys, and that of a kReal's or kInt's bin. The last gives the value at such an index.
+  // among the keys, and that of a kReal's, kInt's or kWide's bin. The last gives the value at such an index:
+  // as a kReal, or from Lookup::whole as a kInt.
   virtual Kernel find_key() const = 0;
   virtual Kernel find_bin(Rep rep) const = 0;
-  virtual Kernel table_value() const = 0;
+  virtual Kernel table_value(Rep rep) const = 0;
 
   // Writes the row numbers at which the kBool `passed` is true, and returns how many. `out` has room for a
   // chunk.

@@ -13,17 +13,22 @@ Expression between(const Expression& value, Wide first, Wide last) {
 
 }  // namespace
 
-Lookup::Lookup(std::string its_name, std::vector<Keys> its_keys, std::vector<Edges> its_axes,
-               std::vector<double> its_values, std::vector<bool> its_listed)
+Lookup::Lookup(std::string its_name, std::vector<Keys> its_keys, std::vector<Edges> its_axes, Cells cells,
+               std::vector<bool> its_listed)
     : name(std::move(its_name)),
       keys(std::move(its_keys)),
       axes(std::move(its_axes)),
-      values(std::move(its_values)),
+      values(std::move(cells.real)),
+      whole(std::move(cells.whole)),
       listed(std::move(its_listed)) {
   for (const auto [cell, value] : std::views::enumerate(values)) {
     has_nan |= std::isnan(value) && (listed.empty() || listed[cell / (values.size() / listed.size())]);
     range = {std::min(range.low, value), std::max(range.high, value)};
   }
+  if (whole.empty()) return;
+  whole_range = std::ranges::minmax(whole);
+  if (std::abs(range.low) >= kExactInFloat) range.low = std::nextafter(range.low, -kInfinity);
+  if (std::abs(range.high) >= kExactInFloat) range.high = std::nextafter(range.high, kInfinity);
 }
 
 Expression look_up(std::shared_ptr<const Lookup> table, const std::vector<Expression>& place, Span span) {
@@ -62,12 +67,13 @@ Expression lacks_keys(const Node& lookup, size_t sure) {
     }
     holes.push_back(Expression::all_of(limits));
   }
-  if (holes.size() <= kMostHoles) return Expression::any_of(holes);
+  if (Expression any = Expression::any_of(holes); holes.size() <= kMostHoles && any.root().size <= kMaxNodes)
+    return any;
   std::vector<double> marks(combinations, 1);
   for (const auto [index, is_listed] : std::views::enumerate(table.listed))
     marks[index] = is_listed ? 1 : NAN;
   const auto marked =
-      std::make_shared<Lookup>(table.name, table.keys, std::vector<Edges>(), std::move(marks));
+      std::make_shared<Lookup>(table.name, table.keys, std::vector<Edges>(), Cells{std::move(marks)});
   return Expression::of(Op::kIsNan, {look_up(marked, place, lookup.span)}, lookup.span);
 }
 

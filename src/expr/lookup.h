@@ -21,17 +21,25 @@ struct Keys {
   }
 };
 
+// A table's values: one or more.
+struct Cells {
+  std::vector<double> real;
+  std::vector<int64_t> whole;  // The same exactly, if it is a table of integers; 0 for NaN. Otherwise empty.
+};
+
 // A table of numbers, by keys and by bins. Outside it, the value is NaN.
 struct Lookup {
-  // `its_values` are one or more: for each combination of keys, each bin. The last axis varies fastest.
+  // `cells` are for each combination of keys, each bin. The last axis varies fastest.
   // `its_listed` says which combinations the table has; if it is empty, all.
-  Lookup(std::string its_name, std::vector<Keys> its_keys, std::vector<Edges> its_axes,
-         std::vector<double> its_values, std::vector<bool> its_listed = {});
+  Lookup(std::string its_name, std::vector<Keys> its_keys, std::vector<Edges> its_axes, Cells cells,
+         std::vector<bool> its_listed = {});
 
   std::string name;  // For messages. It says nothing of the content.
   std::vector<Keys> keys;
   std::vector<Edges> axes;
   std::vector<double> values;
+  std::vector<int64_t> whole;  // See Cells. A table of integers has null for NaN.
+  std::ranges::min_max_result<int64_t> whole_range{};
   std::vector<bool> listed;
   Range range{kInfinity, -kInfinity};  // Of the values that are numbers.
   bool has_nan = false;                // Among those that are listed.

@@ -224,15 +224,21 @@ class Parser {
   int nesting_ = 0;
 };
 
+Expression announced(NodePtr root, const Scope& scope) {
+  Expression parsed(std::move(root));
+  if (scope.on_parsed) scope.on_parsed(parsed);
+  return parsed;
+}
+
 }  // namespace
 
 Expression parse_cut(Text text, const Scope& scope) {
   Parser parser(std::move(text), scope);
-  return parser.blank() ? Expression() : Expression(parser.cut());
+  return parser.blank() ? Expression() : announced(parser.cut(), scope);
 }
 
 Expression parse_value(Text text, const Scope& scope) {
-  return Expression(Parser(std::move(text), scope).value());
+  return announced(Parser(std::move(text), scope).value(), scope);
 }
 
 Number parse_constant(Text text, const Kind& kind) {

@@ -68,6 +68,12 @@ void Program::evaluate(std::span<const Values> inputs, std::span<double> out) co
                  [&](size_t row, auto value) { out[row] = static_cast<double>(value); });
 }
 
+void Program::evaluate(std::span<const Values> inputs, std::span<Wide> out) const {
+  if (code_->valid) std::ranges::fill(out, std::numeric_limits<Wide>::max());
+  for_each_value(*code_, inputs, out.size(),
+                 [&](size_t row, auto value) { out[row] = static_cast<Wide>(value); });
+}
+
 Column Program::evaluate(std::span<const Values> inputs, size_t rows) const {
   Column column{{"", type()}, Bytes(rows * width(type()), 0), Bytes(code_->valid ? rows : 0, 0)};
   for_each_value(*code_, inputs, rows, [&]<class T>(size_t row, T value) {

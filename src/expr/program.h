@@ -14,6 +14,7 @@ struct Layout {
   const Schema* near = nullptr;                    // The near outputs.
   std::string origin = "the data";                 // For messages, such as "run 4100".
   bool guessed = false;                            // There is no data, so the types are made up.
+  bool has_large_times = false;                    // A float64 can't hold each value of `time`.
 
   // Every subject has this schema.
   static Layout of(const Schema& schema, std::string origin = "the data", const Schema* near = nullptr) {
@@ -50,6 +51,8 @@ class Program {
   void select(std::span<const Values> inputs, size_t rows, std::vector<uint32_t>& out) const;
   // The nearest float64 for each row; NaN for null.
   void evaluate(std::span<const Values> inputs, std::span<double> out) const;
+  // Each row's integer, if type() is no float; the greatest there is for null.
+  void evaluate(std::span<const Values> inputs, std::span<Wide> out) const;
   // An unnamed column of type(). Throws kInput if an integer doesn't fit it.
   Column evaluate(std::span<const Values> inputs, size_t rows) const;
 

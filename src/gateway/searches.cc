@@ -106,6 +106,7 @@ class Searches::Result : public Download {
 
  private:
   void scatter() {
+    if (stretch_.from == Cursor{}) search_.check_sample(owner_.cache_);
     std::vector<Slice> slices = search_.slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
@@ -140,6 +141,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       datasets_(datasets),
       reader_(reader),
       peers_(peers),
+      cache_(worker.cache()),
       door_(peers, worker.backlog(), worker.cores(), counters["searches_refused"]),
       searches_(counters["searches"]),
       hedged_(counters["slice_calls_hedged"]) {}

@@ -29,6 +29,7 @@ class Searches {
   Datasets& datasets_;
   ObjectReader& reader_;
   Peers& peers_;
+  SegmentCache& cache_;
   Door door_;
   Counter& searches_;
   Counter& hedged_;

@@ -34,6 +34,7 @@ struct Timeline {
     std::vector<Interval> recorded;  // When the detector was on: ordered, disjoint, below the watermark.
     uint32_t like_before = 0;        // At least this many runs just before it share its `schema`.
     bool vouched = false;            // `recorded` was declared with these very events.
+    bool live = false;               // Its last segment may go on beyond the watermark.
   };
   struct Segment {
     uint64_t first_row = 0;

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "search/exact/name_check.h"
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
-#include "search/spec/reach.h"
 #include "search/sweep/sweep.h"
 
 namespace corrow {
@@ -66,6 +66,13 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   }
 }
 
+void Search::check_sample(SegmentCache& cache) const {
+  if (state_->own_plan)
+    check_bare_lengths(state_->plan, cache);
+  else
+    dynamic_cast<const Sweep&>(*state_->output).check_samples(cache);
+}
+
 void Search::check_so_far(const Tally& total) const { state_->output->check_so_far(total); }
 
 Json Search::report(const Tally& total) const {
@@ -74,7 +81,7 @@ Json Search::report(const Tally& total) const {
   Json report = {{"count", total.at(kCountKey)},
                  {"entries", picks ? std::ssize(*picks) : total.at(kEntriesKey)},
                  {"watermark", plan.timeline->watermark},
-                 {"final_until", shifted(plan.timeline->watermark, -plan.reach.high)},
+                 {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
                  {"warnings", plan.search().warnings}};
   state_->output->report(total, report);
   return report;

@@ -64,6 +64,9 @@ class Search {
   // The counts in its tally that grow by the request's choice: a histogram's bins, above all.
   size_t bins() const;
 
+  // Throws kInput if the first events in scope show that a table is misread. Most searches read nothing.
+  void check_sample(SegmentCache& cache) const;
+
   // Disjoint and in order; together they hold every pair of the result from `from` on.
   std::vector<Slice> slices(Cursor from = {}) const;
 

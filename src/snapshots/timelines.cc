@@ -30,9 +30,10 @@ std::shared_ptr<const Schema> next_schema(const Timeline& timeline, const pb::Ve
 
 // Adds the run's first `rows` rows, and its recorded time before `watermark`.
 void add_run(Timeline& timeline, const CatalogView& view, const RunTable::Entry& entry,
-             const pb::Version& version, uint64_t rows, Nanos watermark) {
+             const pb::Version& version, uint64_t rows, Nanos watermark, bool live = false) {
   Timeline::Run run{entry.id.run, entry.version, timeline.rows(), rows, next_schema(timeline, version, rows)};
   run.vouched = is_vouched(version);
+  run.live = live;
   for (const Interval& on : recorded_of(view, entry.id, version)) {
     if (on.start < watermark) run.recorded.push_back({on.start, std::min(on.end, watermark)});
   }
@@ -84,7 +85,8 @@ std::shared_ptr<const Timeline> lay_out_whole(const CatalogView& view, const Run
                                               const Timeline& closed, const SnapshotId& id) {
   auto timeline = std::make_shared<Timeline>(id.text(), id.shown_watermark(), closed.runs, closed.segments);
   if (table.live) {
-    add_run(*timeline, view, *table.live, *version_of(view, table.live->id), id.live_rows, id.watermark);
+    add_run(*timeline, view, *table.live, *version_of(view, table.live->id), id.live_rows, id.watermark,
+            /*live=*/true);
   }
   return timeline;
 }

@@ -21,6 +21,7 @@ class Worker {
          Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
   unsigned cores() const { return scheduler_.cores(); }
+  SegmentCache& cache() const { return cache_; }
   // The calls that this node has in hand.
   const Admission& backlog() const { return backlog_; }
 

@@ -182,8 +182,10 @@ class Searches:
                 "window": [duration(e) for e in self.offsets()],
             }
             members = ["member", "member", *members]
-        else:  # With two anchors, the window may come out reversed.
-            veto["window"] = [anchored(self.pick(*members), edge) for edge in self.offsets()]
+        else:  # With two anchors, the window may be empty for some pairs.
+            ends = [(edge, self.pick(*members)) for edge in self.offsets()]
+            ends.sort(key=lambda end: (end[0], end[1] == "delayed"))
+            veto["window"] = [anchored(member, edge) for edge, member in ends]
         if self.chance(0.5):
             veto["where"] = self.combine(lambda: self.third_event_test(members), depth=1)
         return veto

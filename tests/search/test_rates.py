@@ -187,3 +187,10 @@ def test_values_times_intervals_have_a_limit(modules):
         modules.rates(**search, prompt="id < 251")
     rates = modules.rates(**search, prompt="id < 20")
     assert rates["count"].to_numpy().reshape(2000, 20).tolist() == np.eye(2000, 20).tolist()
+
+
+def test_values_that_are_too_much_for_one_sweep_are_asked_for_in_parts(modules):
+    cut = " and ".join(["id < 60", *(f"psd != {10 + value}" for value in range(2000))])
+    rates = modules.rates(prompt=cut, by="id").to_pydict()
+    assert rates["id"] == [*range(60)] * 2
+    assert (rates["count"], set(rates["live"])) == ([1] * 60 + [0] * 60, {100 * SECOND})

@@ -7,7 +7,7 @@ import re
 import numpy as np
 import pyarrow as pa
 import pytest
-from corrow import InputError
+from corrow import InputError, read_search
 
 from tests import reference
 from tests.counters import total
@@ -18,8 +18,6 @@ from .random_events import ENERGIES, EPOCH, MS
 from .random_quantities import QuantitySearches
 from .random_searches import Searches, duration
 from .test_live_time import draw_exact, load_with_gaps
-
-pytestmark = pytest.mark.filterwarnings("ignore:.*ends before it starts")
 
 MUON = "(flags & 1) != 0"
 AXES = [{"of": "prompt.energy", "edges": [0.25, 0.7, 2, 2.5, 12]}]
@@ -228,3 +226,35 @@ def test_bad_sweeps_are_refused(db, searches, more, cause):
     snapshot = db.load(pa.table({"time": [EPOCH], "run": [1], "event": [1]}))
     with pytest.raises(InputError, match=cause):
         snapshot.sweep(searches, **more)
+
+
+@pytest.fixture
+def hundred(db):
+    event = np.arange(100)
+    return db.load({"time": EPOCH + event * MS, "run": 1 + event // 50, "event": event, "module": event % 4})
+
+
+@pytest.mark.parametrize("value", [".5 + .5", "0.5 + .5", "2. - 1", "-.5 + 1.5"])
+def test_a_value_stays_whole(hundred, value):
+    assert hundred.sweep({"prompt": "event * {k} < 10", "sweep": {"k": [value]}}) == [10]
+
+
+def test_a_search_file_sweeps_the_names_of_its_files(hundred, cli, tmp_path):
+    for name, scale, run in [("a", 1, 1), ("b", 2, 2)]:
+        (tmp_path / f"scale_{name}.csv").write_text(f"run_first,run_last,scale\n1,2,{scale}\n")
+        (tmp_path / f"good_{name}.txt").write_text(f"{run}\n")
+    keys = 'prompt = "event * scale < 120"\ngood_runs = "good_{v}.txt"\n[tables]\nscale = "scale_{v}.csv"\n'
+    (tmp_path / "sweep.toml").write_text(keys + '[sweep]\nv = ["a", "b"]\n')
+    assert hundred.sweep(read_search(tmp_path / "sweep.toml")) == [50, 10]
+    cli("sweep", "sweep.toml", "-o", "counts.parquet")
+    for path in [*tmp_path.glob("*_[ab].*")]:
+        path.unlink()
+    assert cli("sweep", "counts.parquet").stdout.split() == ["search", "count", "0", "50", "1", "10"]
+
+
+def test_the_search_that_lacks_a_key_is_named_though_it_shares_its_work(hundred):
+    search = {"delayed": "k > 0", "runs": [1], "tables": {"k": {"by": "event", "values": {"0-52": 1}}}}
+    windows = [{"window": [0, end * MS]} for end in (1, 2, 3, 4, 3)]
+    assert hundred.sweep(windows[:3], **search) == [50, 100, 150]
+    with pytest.raises(InputError, match=r"^sweep\[3\]: tables.k: there is no value for event 53"):
+        hundred.sweep(windows, **search)

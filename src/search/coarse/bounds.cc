@@ -53,6 +53,12 @@ Estimate Bounds::of(const Formula& formula, size_t input) const {
   return expr::possible_values(written);
 }
 
+expr::Range Bounds::steps_in(double radius) const {
+  constexpr double kUnderflow = 0x1p-535;  // Squares that underflow move a distance by less than this.
+  const double step = sketch_.book(axes_->front()).step();
+  return {(radius - kUnderflow) / step, (radius + kUnderflow) / step};
+}
+
 // The sum is in the order of the exact one.
 Estimate Bounds::distance(Point to, Point from) const {
   expr::Range sum{0, 0};

@@ -79,6 +79,10 @@ class Bounds {
               sketch_.book(column)[subjects[formula.estimator.inputs()[input].subject]->code(column)]);
   }
 
+  // A distance that is worked out as `radius` is truly so many steps of the grid: the least, and the most.
+  // Only given axes().
+  expr::Range steps_in(double radius) const;
+
   using Point = std::array<uint8_t, 3>;
   // Only given axes().
   std::array<const uint8_t*, 3> positions(Layer& layer) const {

@@ -150,10 +150,11 @@ Matcher::Matcher(Pass& pass, const Match& match, const Anchors& anchors, const E
     axes_ = {bounds.positions(*visitors.layer), bounds.positions(*centres.layer)};
     for (size_t axis = 0; axis < 3; ++axis)
       last_codes_[axis] = pass.sketch().book((*bounds.axes())[axis]).last_code();
-    const double steps =
-        std::min(match.sphere->radius / pass.sketch().book(bounds.axes()->front()).step(), 1e3);
-    squared_steps_ = {static_cast<uint32_t>(std::pow(std::max(steps - kGridRounding, 0.0), 2)),
-                      static_cast<uint32_t>(std::pow(steps + kGridRounding, 2))};
+    auto squared = [](double steps) {
+      return static_cast<uint32_t>(std::pow(std::clamp(steps, 0.0, 1e3), 2));
+    };
+    const auto [least, most] = bounds.steps_in(match.sphere->radius);
+    squared_steps_ = {squared(least - kGridRounding), squared(most + kGridRounding)};
   }
   if (const size_t column = match.same ? bounds.coded(match.same->column) : Bounds::kNoCodes;
       column != Bounds::kNoCodes) {

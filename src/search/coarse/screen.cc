@@ -5,8 +5,7 @@ namespace corrow::coarse {
 CloseTest::CloseTest(Pass& pass, const Match& match) : bounds_(pass.bounds()) {
   if (match.same) same_ = bounds_.coded(match.same->column);
   has_sphere_ =
-      match.sphere && bounds_.axes() &&
-      closeness_.set_radius(match.sphere->radius / pass.sketch().book(bounds_.axes()->front()).step());
+      match.sphere && bounds_.axes() && closeness_.set_radius(bounds_.steps_in(match.sphere->radius).high);
 }
 
 Closeness::Columns CloseTest::columns_of(Layer& layer) const {

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "search/spec/reach.h"
+#include "search/spec/scope.h"
 
 namespace corrow {
 namespace {
@@ -43,17 +43,14 @@ Variants all_variants(const Timeline& timeline) {
 }
 
 template <class From, class To>
-void convert(std::span<const From> values, std::span<To> out, Type from, const Field& to) {
+void convert(std::span<const From> values, std::span<To> out,
+             const std::function<void(size_t, expr::Wide)>& on_misfit) {
   if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
     std::ranges::transform(values, out.begin(), [](From value) { return static_cast<To>(+value); });
     if constexpr (std::is_integral_v<From>) {
       // A long double holds every 64-bit integer.
-      auto changed = std::ranges::mismatch(values, out, std::equal_to<long double>()).in1;
-      if (changed != values.end())
-        fail(Fault::kInput,
-             "column '{}' is {} in some runs and {} in others, which can't hold {}: "
-             "search those runs apart, or reprocess them with one type",
-             to.name, type_name(from), type_name(to.type), *changed);
+      for (size_t row = 0; row < values.size(); ++row)
+        if (!std::equal_to<long double>()(values[row], out[row])) on_misfit(row, values[row]);
     }
   } else {
     check(false, "only numbers differ in type between runs");
@@ -75,16 +72,9 @@ Schema schema_of(const Variants& variants) {
   return schema;
 }
 
-}  // namespace
-
-std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const PromptScope& prompts,
-                                                Offsets reach) {
+Variants runs_in_reach(const Timeline& timeline, const PromptScope& prompts, Offsets reach,
+                       const std::vector<Interval>& spans) {
   const std::vector<TimeSet> scope = prompts.by_run(timeline);
-  std::vector<Interval> spans(timeline.runs.size(), {kAllTime.end, kAllTime.start});
-  for (const Timeline::Segment& segment : timeline.segments) {
-    Interval& span = spans[segment.run];
-    span = {std::min(span.start, segment.stored.first_time), shifted(segment.stored.last_time, 1)};
-  }
   // Live time looks around every moment of a run's recording, not only around its events.
   auto recorded_span = [&](size_t run) -> Interval {
     const std::vector<Interval>& recorded = timeline.runs[run].recorded;
@@ -109,11 +99,49 @@ std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const 
   return runs;
 }
 
-CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
+Variants variants_among(const Variants& runs) {
+  Variants variants;
+  for (const Timeline::Run* run : runs) add_variant(variants, *run);
+  return variants;
+}
+
+}  // namespace
+
+std::vector<size_t> CommonSchema::narrowed_columns() const {
+  std::vector<size_t> columns;
+  for (size_t column = 0; variants.size() > 1 && column < schema.size(); ++column) {
+    const Type common = schema[column].type;
+    auto is_narrowed = [&](const Timeline::Run* run) {
+      const auto own = std::ranges::find(*run->schema, schema[column].name, &Field::name);
+      if (own == run->schema->end()) return false;
+      return is_float(common) ? !is_float(own->type) && width(own->type) == sizeof(double)
+                              : common == Type::kUInt64 && is_signed(own->type);
+    };
+    if (std::ranges::any_of(variants, is_narrowed)) columns.push_back(column);
+  }
+  return columns;
+}
+
+Variants runs_in_reach(const Timeline& timeline, const PromptScope& prompts, Offsets reach) {
+  return runs_in_reach(timeline, prompts, reach, event_spans(timeline));
+}
+
+bool has_several_schemas(const Timeline& timeline) { return all_variants(timeline).size() > 1; }
+
+CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach, Level level) {
   const Variants all = all_variants(timeline);
   if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all};
-  Variants reached;
-  for (const Timeline::Run* run : runs_in_reach(timeline, scope, reach)) add_variant(reached, *run);
+  std::vector<Interval> spans = event_spans(timeline);
+  const Variants reached = variants_among(runs_in_reach(timeline, scope, reach, spans));
+  if (level < kLevel6) {
+    // Release 0.5.0 takes the live run to end where its last segment does.
+    spans[timeline.segments.back().run].end = shifted(timeline.segments.back().stored.last_time, 1);
+    if (variants_among(runs_in_reach(timeline, scope, reach, spans)) != reached)
+      fail(Fault::kInput,
+           "the search reaches only the very end of the live run, whose columns differ from the other runs'. "
+           "Until the "
+           "cluster's upgrade is finalised, take more of that run into `times`, or less.");
+  }
   return {schema_of(reached.empty() ? all : reached), reached};
 }
 
@@ -127,11 +155,12 @@ CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> v
   return {schema_of(runs.empty() ? all_variants(timeline) : runs), runs};
 }
 
-Buffer convert_values(const void* values, size_t rows, Type from, const Field& to) {
-  Buffer converted(rows * width(to.type));
+Buffer convert_values(const void* values, size_t rows, Type from, Type to,
+                      const std::function<void(size_t, expr::Wide)>& on_misfit) {
+  Buffer converted(rows * width(to));
   visit_type(from, [&]<class From>(From) {
-    visit_type(to.type, [&]<class To>(To) {
-      convert(std::span(static_cast<const From*>(values), rows), converted.as<To>(), from, to);
+    visit_type(to, [&]<class To>(To) {
+      convert(std::span(static_cast<const From*>(values), rows), converted.as<To>(), on_misfit);
     });
   });
   return converted;

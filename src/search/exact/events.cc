@@ -123,8 +123,10 @@ Bytes Events::append_to(Bytes& out, size_t column) const {
   gather(column, out.data() + start);
   Bytes valid;
   if (reader_->plan().columns.variants.size() == 1) return valid;
-  for (Place place : places_)
+  for (Place place : places_) {
+    if (!reader_->fits(place, column)) reader_->refuse_misfit(place, column);
     valid.push_back(static_cast<char>(reader_->has_column(place / kBatchRows, column)));
+  }
   return valid;
 }
 

@@ -62,7 +62,7 @@ class Events {
   kernels::Positions positions() const;
 
   // Appends the column's values. Returns a byte for each, 0 where the event's run lacks the column; or none,
-  // if no run can.
+  // if no run can. Throws kInput for a value that the column's type can't hold.
   Bytes append_to(Bytes& out, size_t column) const;
   // Reads these columns at once, which is quicker than asking for each.
   void load(std::span<const size_t> columns) const;

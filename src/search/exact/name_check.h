@@ -1,22 +1,19 @@
 #pragma once
 
+#include "index/segment_cache.h"
 #include "search/exact/plan.h"
-#include "search/search.h"
 
 namespace corrow {
 
-class Reader;
+// Where `run` is among the keys of a kLookup; their number, if it is not.
+size_t run_key(const expr::Node& lookup);
 
 // These throw kInput.
 
 // What the snapshot's runs show to be wrong with the search's quantities and tables, used or not.
 void check_names(const Plan& plan);
 
-// Gives the plan its `key_checks`, and their roles.
-void plan_key_checks(Plan& plan);
-// Fails if a table lacks the keys of an event in reach of the slice's segment. Only the slice that starts the
-// segment looks, so that the verdict doesn't depend on how the work is cut, nor on which events pass the
-// cuts.
-void check_keys(const Slice& slice, Reader& reader);
+// Fails if the first events in scope would fit a table's bare edges far better if those were centimetres.
+void check_bare_lengths(const Plan& plan, SegmentCache& cache);
 
 }  // namespace corrow

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "search/coarse/plan.h"
+#include "search/exact/event_checks.h"
 #include "search/exact/events.h"
 #include "search/exact/name_check.h"
 #include "search/spec/look_sides.h"
@@ -263,9 +264,11 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
            json.contains(kVariantsKey) ? json[kVariantsKey] : Json()) {}
 
 Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants)
-    : timeline(std::move(snapshot)), request(std::move(parsed)), reach(reach_of(request)) {
+    : timeline(std::move(snapshot)),
+      request(std::move(parsed)),
+      needs(request.needs ? *request.needs : needs_of(request, search())) {
   scope = prompt_scope(search(), *timeline);
-  columns = variants.is_null() ? common_schema(*timeline, scope, reach)
+  columns = variants.is_null() ? common_schema(*timeline, scope, needs.reach, request.level)
                                : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
   position_columns = find_position(schema());
   if (variants.is_null()) check_names(*this);
@@ -274,16 +277,23 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
     request.search.delayed = Expression::all_of({search().delayed, time_lies_in(scope.all_times(*timeline))});
   Planner planner(*this);
   planner.plan_search();
-  plan_key_checks(*this);
+  plan_event_checks(*this);
   if (request.skims && !search().events) planner.use_sketches();
 }
 
 Plan::~Plan() = default;
 
 expr::Program Plan::compile(const Expression& expression) const {
+  auto layout_of = [&](const Schema& schema, std::string origin) {
+    auto layout = expr::Layout::of(schema, std::move(origin), &near_schema);
+    layout.guessed = timeline->segments.empty();
+    constexpr auto kExact = static_cast<Nanos>(expr::kExactInFloat);
+    layout.has_large_times = !layout.guessed && (timeline->segments.front().stored.first_time < -kExact ||
+                                                 timeline->watermark > kExact);
+    return layout;
+  };
   auto in_run = [&](const Timeline::Run* run) {
-    return expr::Program(expression,
-                         expr::Layout::of(*run->schema, std::format("run {}", run->number), &near_schema));
+    return expr::Program(expression, layout_of(*run->schema, std::format("run {}", run->number)));
   };
   if (columns.variants.size() == 1) return in_run(columns.variants.front());
   for (const Timeline::Run* run : columns.variants) in_run(run);
@@ -294,9 +304,7 @@ expr::Program Plan::compile(const Expression& expression) const {
     for (const expr::Input& input : expression.inputs())
       if (!std::ranges::contains(assumed, input.name, &Field::name))
         assumed.push_back({input.name, Type::kInt64});
-  auto layout = expr::Layout::of(assumed, "the runs in reach", &near_schema);
-  layout.guessed = timeline->segments.empty();
-  return {expression, layout};
+  return {expression, layout_of(assumed, "the runs in reach")};
 }
 
 std::optional<Condition::Sphere> Plan::sphere_of(const Expression& where, Subject visitor) const {

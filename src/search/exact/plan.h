@@ -70,11 +70,12 @@ struct NearPlan {
   size_t first_column = 0;  // In Plan::near_schema.
 };
 
-// The events of `role` are those whose keys `table` lacks. None may lie within `reach` of a prompt in scope.
-struct KeyCheck {
-  expr::Expression table;
-  size_t role = 0;
+// Events that the search can't judge. None may lie within `reach` of a prompt in scope.
+struct EventCheck {
+  size_t role = 0;  // Has them all.
   Offsets reach;
+  std::optional<expr::Expression> table;  // That lacks their keys.
+  size_t column = 0;                      // Or else, whose common type may not hold their values.
 };
 
 namespace coarse {
@@ -112,7 +113,7 @@ struct Plan {
   std::shared_ptr<const Timeline> timeline;
   SearchRequest request;
   PromptScope scope;
-  Offsets reach;
+  Needs needs;
   CommonSchema columns;
   std::optional<std::array<size_t, 3>> position_columns;
 
@@ -121,7 +122,7 @@ struct Plan {
   std::vector<ClassPlan> classes;
   std::vector<VetoPlan> vetoes;
   std::vector<NearPlan> near;
-  std::vector<KeyCheck> key_checks;
+  std::vector<EventCheck> event_checks;
   Schema near_schema;  // For each near, its count, its outputs and its sums. Last, any kThirdEventColumns.
 
   std::vector<Offsets> stretches;              // The window; with shifts, Shifts::stretches().

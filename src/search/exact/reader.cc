@@ -87,6 +87,17 @@ bool Reader::has_column(uint32_t batch, size_t column) const {
                                plan_.schema()[column].name, &Field::name);
 }
 
+void Reader::refuse_misfit(Place place, size_t column) const {
+  const Batch& batch = batches_[place / kBatchRows];
+  const Field& common = plan_.schema()[column];
+  const Schema& own = *plan_.timeline->runs[batch.segment->run].schema;
+  fail(Fault::kInput,
+       "column '{}' is {} in some runs and {} in others, which can't hold {}: "
+       "search those runs apart, or reprocess them with one type",
+       common.name, type_name(own[index_of(own, common.name)].type), type_name(common.type),
+       batch.misfits.at({column, place % kBatchRows}));
+}
+
 std::vector<expr::Values> Reader::bind(uint32_t batch, const expr::Program& cut) {
   std::vector<expr::Values> inputs;
   inputs.reserve(cut.inputs().size());
@@ -125,7 +136,9 @@ void Reader::load(uint32_t number, std::span<const size_t> columns) {
   for (auto&& [column, values] : std::views::zip(missing, read)) {
     const Field& field = plan_.schema()[column];
     if (const size_t own = stored_column(column); own < schema.size() && schema[own].type != field.type)
-      values = convert_values(values.data(), rows, schema[own].type, field);
+      values =
+          convert_values(values.data(), rows, schema[own].type, field.type,
+                         [&](size_t index, expr::Wide value) { batch.misfits[{column, index}] = value; });
     data[column] = batch.columns.emplace_back(std::move(values)).data();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -95,6 +96,11 @@ class Reader {
     data_[batch * stride_ + column] = batches_[batch].columns.emplace_back(std::move(values)).data();
   }
   bool has_column(uint32_t batch, size_t column) const;
+  // Whether the plan's type for a column that has been read holds the event's value.
+  bool fits(Place place, size_t column) const {
+    return !batches_[place / kBatchRows].misfits.contains({column, place % kBatchRows});
+  }
+  [[noreturn]] void refuse_misfit(Place place, size_t column) const;
   // The inputs of `cut`, which reads one event's columns, for all of the batch.
   std::vector<expr::Values> bind(uint32_t batch, const expr::Program& cut);
 
@@ -110,6 +116,7 @@ class Reader {
     std::vector<uint32_t> rows;
     const std::set<size_t>* likely;
     std::vector<Buffer> columns;
+    std::map<std::pair<size_t, size_t>, expr::Wide> misfits;  // As they are stored, by column and index.
   };
 
   const Plan& plan_;

@@ -9,6 +9,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "search/exact/event_checks.h"
 #include "search/exact/prompt_rows.h"
 #include "search/live_time/dead_time.h"
 #include "search/live_time/exposure.h"
@@ -108,7 +109,6 @@ class LiveTime : public Output {
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
         cells_(plan, probe_times(plan, Subject::kPrompt)),
-        checks_(plan.request.level >= kLevel5),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     if (plan.search().events)
@@ -120,7 +120,7 @@ class LiveTime : public Output {
             R"(live time: under all shifts, run {} comes to over 292 years. Ask for it in parts, with per = "1 d".)",
             cell.run);
     plan_trials();
-    if (checks_) plan_checks();
+    plan_checks();
     bool needs_position = false;
     std::map<Subject, std::vector<const Look*>> exact;  // By place.
     for (const auto& [veto, varied] : std::views::zip(plan.vetoes, varied_)) {
@@ -153,8 +153,8 @@ class LiveTime : public Output {
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
     const Interval owned = owned_by(segment);
-    if (checks_ && may_hold_prompts(plan, segment)) return true;
-    return (checks_ || needs_events()) && std::ranges::any_of(cells_.within(owned), [&](const Cell& cell) {
+    return may_hold_prompts(plan, segment) ||
+           std::ranges::any_of(cells_.within(owned), [&](const Cell& cell) {
              return !common_times({&owned, 1}, cell.times).empty();
            });
   }
@@ -162,7 +162,7 @@ class LiveTime : public Output {
   // Whole runs, since a probe's place depends on all of its run's time.
   std::vector<ScopePart> scope_used(const Plan& plan, const Timeline::Segment& segment) const override {
     std::vector<ScopePart> parts;
-    if (checks_ && may_hold_prompts(plan, segment)) parts = Output::scope_used(plan, segment);
+    if (may_hold_prompts(plan, segment)) parts = Output::scope_used(plan, segment);
     for (const Cell& cell : cells_.within(owned_by(segment)))
       parts.push_back({cell.run, {cell.times.front().start, cell.times.back().end}});
     return parts;
@@ -186,7 +186,7 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
-    if (run_check_) run_check_->conclude(total);
+    run_check_->conclude(total);
     if (place_check_) place_check_->conclude(total);
     const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
     if (trials_.size() > 1) require_alike(figures, figures_of(trials_.back(), total));
@@ -309,7 +309,8 @@ class LiveTime : public Output {
   }
 
   void step(RowRange rows, Interval owned, Reader& reader, Page& page) const {
-    if (checks_) refuse_unrecorded_prompts(reader, rows);
+    check_events_around(rows, reader);
+    refuse_unrecorded_prompts(reader, rows);
     const std::span<const Cell> cells = cells_.within(owned);
     TimeSet times;
     for (const Cell& cell : cells)
@@ -319,14 +320,13 @@ class LiveTime : public Output {
     TimeSet events;
     for (const Cell& cell : cells_.within(own_times))
       for (const Interval& each : common_times({&own_times, 1}, cell.times)) extend(events, each);
-    if (run_check_) {
-      run_check_->count(rows, Subject::kPrompt, events, reader, page);
-      run_check_->count(rows, Subject::kDelayed, common_times(events, trials_.front().delayed_times), reader,
-                        page);
-    }
+    run_check_->count(rows, Subject::kPrompt, events, reader, page);
+    run_check_->count(rows, Subject::kDelayed, common_times(events, trials_.front().delayed_times), reader,
+                      page);
     if (times.empty()) return;
-    if (checks_) refuse_unrecorded_delayed(reader, times, unrecorded_);
-    if (checks_ && !plan_.request.probes.max_silence) refuse_silences(reader, rows, owned, cells);
+    check_events_around(times, reader);
+    refuse_unrecorded_delayed(reader, times, unrecorded_);
+    if (!plan_.request.probes.max_silence) refuse_silences(reader, rows, owned, cells);
     const Interval sample{kAllTime.start, sample_end_};
     if (place_check_) place_check_->count(common_times({&sample, 1}, times), reader, page);
     if (!needs_events()) return;
@@ -446,7 +446,6 @@ class LiveTime : public Output {
   const Plan& plan_;
   const Shifts* shifts_;
   const LiveCells cells_;
-  const bool checks_;      // Whether all nodes hold the live time against the events.
   const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
   std::vector<Trial> trials_;  // For the least `dt`, and for the greatest if that is another.

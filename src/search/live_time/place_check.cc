@@ -50,6 +50,7 @@ Expression on_own_columns(const Expression& cut) {
 PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, uint64_t first_key)
     : volume_(volume),
       volume_is_given_(!plan.request.probes.volume.passes_everything()),
+      extents_(volume),
       first_key_(first_key) {
   const Expression inside = volume_cut(plan.request);
   for (const Expression& part : plan.search().pair_cut().conjuncts()) {
@@ -73,17 +74,13 @@ PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, uint64_t fir
         sampled.push_back(on_own_columns(veto.events).negated());
     suspects_.push_back({part.root().span, plan.compile(Expression::all_of(sampled)), plan.compile(cut)});
   }
-  if (plan.request.level >= kLevel5) {
-    extents_.emplace(volume);
-    suspects_.push_back({std::nullopt, plan.compile(inside), plan.compile({})});
-  }
-  if (suspects_.empty()) return;
+  suspects_.push_back({std::nullopt, plan.compile(inside), plan.compile({})});
   for (const char* axis : {"x", "y", "z"})
     axes_.push_back(plan.compile(expr::parse_value({"live time", axis}, {})));
 }
 
 void PlaceCheck::count(const TimeSet& times, Reader& reader, Page& page) const {
-  if (suspects_.empty() || times.empty()) return;
+  if (times.empty()) return;
   for (Scan scan(reader, reader.plan().sample_role, times); !scan.done();) {
     Reader::Scope scope(reader);
     const Tuples events(Subject::kEvent, scan.next(kWindowChunk));
@@ -107,7 +104,7 @@ void PlaceCheck::count(const TimeSet& times, Reader& reader, Page& page) const {
       }
       for (size_t i = 0; i < counts.size(); ++i)
         if (counts[i] > 0) page.count(key(index, i / 2, i % 2), counts[i]);
-      if (extents_) extents_->count(positions, passing, extent_key(index), page);
+      extents_.count(positions, passing, extent_key(index), page);
     }
   }
 }
@@ -125,9 +122,9 @@ int64_t PlaceCheck::refuse_shut_cells(size_t suspect, const Tally& total) const 
   const double share = static_cast<double>(passing) / static_cast<double>(passing + beside_them + 1);
   if (share * static_cast<double>(most_in_a_shut_cell) >= kMissing) refuse_place(suspects_[suspect].written);
   if (!suspects_[suspect].written && static_cast<double>(passing) >= kMissing * ProbeVolume::kCells &&
-      extents_->share_in([&](size_t cell) { return total.at(key(suspect, cell, true)) == 0; }) >
+      extents_.share_in([&](size_t cell) { return total.at(key(suspect, cell, true)) == 0; }) >
           kLargestEmptyShare &&
-      !extents_->is_one_point(total, extent_key(suspect)))
+      !extents_.is_one_point(total, extent_key(suspect)))
     refuse_place(std::nullopt);
   return passing;
 }
@@ -136,11 +133,11 @@ void PlaceCheck::conclude(const Tally& total) const {
   std::vector<int64_t> passing;
   for (size_t index = 0; index < suspects_.size(); ++index)
     passing.push_back(refuse_shut_cells(index, total));
-  if (!extents_ || extents_->is_one_point(total, extent_key(suspects_.size() - 1))) return;
+  if (extents_.is_one_point(total, extent_key(suspects_.size() - 1))) return;
   // All the events first, since no cut is to blame where there is none.
   for (size_t index = suspects_.size(); index-- > 0;) {
     if (passing[index] == 0) continue;
-    const double beyond = extents_->share_beyond(total, extent_key(index));
+    const double beyond = extents_.share_beyond(total, extent_key(index));
     const double missing = -std::log(1 - std::min(beyond, 0.99)) * static_cast<double>(passing[index]);
     if (beyond > kNegligibleShare && missing >= kMissingBeyond) refuse_place(suspects_[index].written);
     if (beyond > kLargestUnseenShare && !volume_is_given_)

@@ -40,7 +40,7 @@ class PlaceCheck {
 
   const ProbeVolume& volume_;
   const bool volume_is_given_;
-  std::optional<Extents> extents_;
+  const Extents extents_;
   uint64_t first_key_;
   std::vector<Suspect> suspects_;
   std::vector<expr::Program> axes_;

@@ -148,7 +148,6 @@ class Stretches {
 };
 
 TimeSet times_passing(const Plan& plan, const Expression& written) {
-  if (plan.request.level < kLevel5) return Stretches(plan, written).passing();
   const Expression cut = with_fixed_columns(written, plan.search());
   TimeSet delayed = runs_shut_out(plan, cut, Subject::kDelayed);
   const Nanos dt = plan.request.probes.dt.low;

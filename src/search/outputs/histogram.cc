@@ -19,7 +19,13 @@ class Axis {
   Axis(const AxisSpec& spec, const Plan& plan)
       : spec_(spec),
         program_(plan.compile(spec.of)),
-        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {}
+        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {
+    if (plan.request.level < kLevel6 && program_.type() == Type::kUInt64 && spec.edges.part_large_integers())
+      spec.of.root().span.refuse(
+          "a uint64 beyond 2^53 can be binned exactly once the cluster's upgrade is finalised. Until then, "
+          "subtract "
+          "the first edge from the axis and from the edges.");
+  }
 
   // The underflow, the bins and the overflow.
   size_t cells() const { return spec_.edges.bins() + 2; }
@@ -31,12 +37,11 @@ class Axis {
       const expr::BinFinder cell_of(edges);
       for (size_t i = 0; i < places.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
     };
-    if (spec_.edges.whole.empty() || program_.type() != Type::kInt64)
+    if (spec_.edges.whole.empty() || program_.type() == Type::kFloat64)
       return place_among(spec_.edges.real, pairs.evaluate(program_));
-    Column column = program_.evaluate(pairs.bind(program_), pairs.size());
-    for (size_t i = 0; i < column.valid.size(); ++i)
-      if (!column.valid[i]) column.values<int64_t>()[i] = INT64_MAX;
-    place_among(spec_.edges.whole, column.values<int64_t>());
+    std::vector<expr::Wide> values(pairs.size());
+    program_.evaluate(pairs.bind(program_), values);
+    place_among(spec_.edges.whole, values);
   }
 
   // `counts` are of all cells, and this axis moves on every `stride` of them. Edges that miss nearly every
@@ -54,10 +59,17 @@ class Axis {
   }
 
   Json describe() const {
-    const auto& [real, whole] = spec_.edges;
+    Json::array_t edges;
+    for (size_t index = 0; index <= spec_.edges.bins(); ++index) {
+      const expr::Number edge = spec_.edges[index];
+      edges.push_back(
+          edge.integer && std::in_range<int64_t>(edge.whole())    ? Json(static_cast<int64_t>(edge.whole()))
+          : edge.integer && std::in_range<uint64_t>(edge.whole()) ? Json(static_cast<uint64_t>(edge.whole()))
+                                                                  : Json(edge.real));
+    }
     return {{"of", spec_.of.text()},
             {"unit", expr::unit_name(spec_.of.root().kind)},
-            {"edges", whole.empty() ? Json(real) : Json(whole)}};
+            {"edges", std::move(edges)}};
   }
 
  private:

@@ -1,6 +1,6 @@
 #include "search/outputs/output.h"
 
-#include "search/exact/name_check.h"
+#include "search/exact/event_checks.h"
 #include "search/exact/pairs.h"
 #include "search/exact/prompt_rows.h"
 
@@ -43,8 +43,16 @@ std::vector<ScopePart> Output::scope_used(const Plan& plan, const Timeline::Segm
 }
 
 Page Output::run(const Slice& slice, const PageLimits& limits, Reader& reader) const {
-  check_keys(slice, reader);
-  return find_pairs(slice, limits, reader, *this);
+  Page page = find_pairs(slice, limits, reader, *this);
+  // A prompt belongs to the page that begins it.
+  auto first_whole = [](Cursor from) { return from.prompt + (from.delayed > 0); };
+  RowRange rows{first_whole(slice.from), first_whole(page.resume.value_or(Cursor{slice.end}))};
+  // A node of release 0.5.0 may get the rest of the segment, and leaves the check to the page that begins it.
+  const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
+  if (reader.plan().request.level < kLevel6 && slice.from == Cursor{segment.first_row})
+    rows.end = segment.first_row + segment.rows;
+  check_events_around(rows, reader);
+  return page;
 }
 
 std::unique_ptr<Output> cut_flow_output(const SearchSpec& search) {

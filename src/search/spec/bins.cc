@@ -12,6 +12,7 @@
 #include "expr/suggest.h"
 #include "search/spec/keyed_table.h"
 #include "search/spec/scope.h"
+#include "search/spec/table_cells.h"
 
 namespace corrow {
 namespace {
@@ -24,38 +25,42 @@ constexpr size_t kMaxAxes = 8;
 
 Number read_limit(const SpecEntry& entry, const expr::Kind& kind) {
   const Json& json = entry.json();
+  if (json.is_number_unsigned()) return Number::of(Wide{json.get<uint64_t>()});
   if (json.is_number_integer() || (json.is_string() && kind == expr::kTime))
     if (const std::optional<Nanos> time = as_time(json)) return Number::of(Wide{*time});
   return json.is_number() ? Number::of(json.get<double>()) : expr::parse_constant(entry.expression(), kind);
 }
 
-template <class T>
-size_t first_out_of_order(const std::vector<T>& edges) {
-  return std::ranges::adjacent_find(edges, std::not_fn(std::less())) - edges.begin() + 1;
-}
-
-Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits) {
+Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits, Level level) {
   constexpr std::string_view kRule = "an axis needs two or more finite edges, each above the last.";
   if (limits.size() < 2 ||
       !std::ranges::all_of(limits, [](const Number& edge) { return std::isfinite(edge.real); }))
     entry.refuse(kRule);
   Edges edges = Edges::of(limits);
-  const size_t bad = edges.whole.empty() ? first_out_of_order(edges.real) : first_out_of_order(edges.whole);
-  if (bad < limits.size())
-    entry.refuse(std::format("{} Here {} follows {}.", kRule, edges.real[bad], edges.real[bad - 1]));
+  auto rank = [&](size_t edge) {
+    return std::pair(edges.real[edge], edges.whole.empty() ? 0 : edges.whole[edge]);
+  };
+  for (size_t edge = 1; edge < limits.size(); ++edge)
+    if (rank(edge) <= rank(edge - 1))
+      entry.refuse(std::format("{} Here {} follows {}.", kRule, edges.real[edge], edges.real[edge - 1]));
+  if (level < kLevel6 && edges.part_large_integers() &&
+      std::max(-edges.real.front(), edges.real.back()) >= 0x1p63)
+    entry.refuse(
+        "until the cluster's upgrade is finalised, edges beyond 2^53 are exact only if all lie within 2^63.");
   return edges;
 }
 
-Edges read_edges(const SpecEntry& list, const expr::Kind& kind) {
+Edges read_edges(const SpecEntry& list, const expr::Kind& kind, Level level) {
   std::vector<Number> limits;
   for (const SpecEntry& edge : list.items(kMaxBins + 1)) limits.push_back(read_limit(edge, kind));
-  return checked_edges(list, limits);
+  return checked_edges(list, limits, level);
 }
 
 // As NumPy's linspace, so that the bins are those of a histogram made from the rows. Times since 1970 are
 // divided exactly.
 std::vector<Number> even_limits(const Number& low, const Number& high, uint64_t bins) {
-  const bool is_exact = low.integer && high.integer && !Edges::of({low, high}).whole.empty();
+  const double largest = std::max(std::abs(low.real), std::abs(high.real));
+  const bool is_exact = low.integer && high.integer && largest >= expr::kExactInFloat && largest <= 0x1p64;
   const double step = (high.real - low.real) / static_cast<double>(bins);
   std::vector<Number> limits;
   for (uint64_t i = 0; i < bins; ++i)
@@ -78,18 +83,24 @@ std::vector<T> unpacked(const SpecEntry& entry, size_t most = kMaxBins) {
   return values;
 }
 
-double read_value(const SpecEntry& entry) {
+long double given_number(const Json& number) {
+  if (number.is_number_float()) return number.get<double>();
+  return number.is_number_unsigned() ? static_cast<long double>(number.get<uint64_t>())
+                                     : number.get<int64_t>();
+}
+
+long double read_value(const SpecEntry& entry) {
   if (entry.given() && !entry.json().is_number()) entry.refuse_sort("a number, or null for NaN");
-  return entry.given() ? entry.json().get<double>() : NAN;
+  return entry.given() ? given_number(entry.json()) : NAN;
 }
 
 void add_values(const SpecEntry& list, std::span<const size_t> shape, std::string_view each,
-                std::vector<double>& values) {
+                GivenValues& values) {
   if (!list.json().is_array() || list.json().size() != shape.front())
     list.refuse_sort(std::format("a list of {}, one for each {}", shape.front(), each));
   for (const Json& item : list.json()) {
     if (shape.size() == 1 && item.is_number())
-      values.push_back(item.get<double>());
+      values.push_back(given_number(item));
     else if (const SpecEntry named = list.item(&item - &list.json().front()); shape.size() == 1)
       values.push_back(read_value(named));
     else
@@ -97,16 +108,15 @@ void add_values(const SpecEntry& list, std::span<const size_t> shape, std::strin
   }
 }
 
-std::vector<double> read_values(const SpecEntry& entry, const std::vector<size_t>& shape,
-                                std::string_view each) {
+GivenValues read_values(const SpecEntry& entry, const std::vector<size_t>& shape, std::string_view each) {
   size_t cells = 1;
   for (size_t length : shape) {
     cells *= length;
     if (cells > kMaxBins) entry.refuse(std::format("this is over the limit of {} cells.", kMaxBins));
   }
-  std::vector<double> values;
+  GivenValues values;
   if (entry.json().is_string())
-    values = unpacked<double>(entry);
+    values.assign_range(unpacked<double>(entry));
   else
     add_values(entry, shape, each, values);
   if (values.size() != cells)
@@ -116,7 +126,7 @@ std::vector<double> read_values(const SpecEntry& entry, const std::vector<size_t
 }
 
 // Takes the rows of a table by run from the keys of its `values`, and puts those in `values`.
-KeyRows read_runs_of_values(const SpecEntry& entry, std::vector<double>& values) {
+KeyRows read_runs_of_values(const SpecEntry& entry, GivenValues& values) {
   if (!entry.json().is_object())
     entry.refuse_sort("a value for each key, such as { 4100 = 1.012, 4101 = 0.998 }");
   KeyRows rows;
@@ -173,20 +183,20 @@ std::vector<SpecEntry> lists_of_edges(const SpecEntry& table, size_t by) {
 }
 
 expr::Lookup read_lookup(const std::string& name, const SpecEntry& table,
-                         std::span<const expr::Expression> place, std::vector<BareEdges>& bare) {
+                         std::span<const expr::Expression> place, Level level) {
   const std::vector<SpecEntry> lists = lists_of_edges(table, place.size());
   const auto keys = place.first(place.size() - lists.size());
   std::vector<Edges> axes;
   std::vector<size_t> shape;
   for (const auto& [list, value] : std::views::zip(lists, place.last(lists.size()))) {
-    axes.push_back(read_edges(list, value.root().kind));
+    axes.push_back(read_edges(list, value.root().kind, level));
     shape.push_back(axes.back().bins());
-    if (auto doubt = bare_edges(list, value, axes.back())) bare.push_back(*std::move(doubt));
   }
-  if (keys.empty()) return {name, {}, std::move(axes), read_values(table["values"], shape, "bin")};
+  if (keys.empty())
+    return {name, {}, std::move(axes), cells_of(read_values(table["values"], shape, "bin"), table, level)};
 
   KeyRows rows;
-  std::vector<double> values;
+  GivenValues values;
   if (table["keys"].given() || (table["runs"].given() && keys.size() == 1)) {
     rows = table["keys"].given() ? read_keys(table["keys"], keys.size()) : read_runs(table["runs"]);
     shape.insert(shape.begin(), rows.size() / (2 * keys.size()));
@@ -196,27 +206,27 @@ expr::Lookup read_lookup(const std::string& name, const SpecEntry& table,
   } else {
     table.refuse("give `edges` for each of `by`, or `values` for each combination of keys.");
   }
-  return keyed_table(name, table, keys, rows, std::move(axes), values);
+  return keyed_table(name, table, keys, rows, std::move(axes), cells_of(values, table, level));
 }
 
 }  // namespace
 
-Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind) {
+Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind, Level level) {
   Edges edges;
   if (axis["edges"].given()) {
     if (axis["bins"].given() || axis["range"].given())
       axis.refuse("give `edges`, or `bins` and `range`, but not both.");
-    edges = read_edges(axis["edges"], kind);
+    edges = read_edges(axis["edges"], kind, level);
   } else {
     const uint64_t bins = axis["bins"].whole(1, kMaxBins);
     const auto [from, to] = axis["range"].two(R"([0, 12] or ["0 m", "2 m"])");
-    edges = checked_edges(axis, even_limits(read_limit(from, kind), read_limit(to, kind), bins));
+    edges = checked_edges(axis, even_limits(read_limit(from, kind), read_limit(to, kind), bins), level);
   }
-  const std::vector<double> nearest(edges.whole.begin(), edges.whole.end());
-  if (first_out_of_order(nearest) < nearest.size())
-    axis.refuse(
-        "these edges are too close for a float64 to tell apart. Subtract the first from the axis and from "
-        "them.");
+  for (size_t edge = 0; !edges.whole.empty() && edge < edges.bins(); ++edge)
+    if (edges[edge].real == edges[edge + 1].real)
+      axis.refuse(
+          "these edges are too close for a float64 to tell apart. Subtract the first from the axis and from "
+          "them.");
   return edges;
 }
 
@@ -232,14 +242,16 @@ std::optional<BareEdges> bare_edges(const SpecEntry& list, const expr::Expressio
       root.op == expr::Op::kInput && root.input.source == expr::Source::kColumn && root.input.name == "time";
   const expr::Range range{edges.real.front(), edges.real.back()};
   const double few = root.kind == expr::kLength ? kFewMillimetres : kFewNanoseconds;
-  if (!is_date && std::max(-range.low, range.high) >= few) return std::nullopt;
-  return BareEdges{list.place(), std::string(of.text()), root.kind == expr::kLength, is_date, range};
+  const bool is_large = !is_date && std::max(-range.low, range.high) >= few;
+  if (is_large && root.kind == expr::kTime) return std::nullopt;
+  return BareEdges{list.place(), of, root.kind == expr::kLength, is_date, is_large, range};
 }
 
 bool BareEdges::meet_events(const Timeline& timeline) const {
-  return is_date && (timeline.segments.empty() ||
-                     (range.low <= static_cast<double>(timeline.segments.back().stored.last_time) &&
-                      range.high >= static_cast<double>(timeline.segments.front().stored.first_time)));
+  if (!is_date) return is_large;
+  return timeline.segments.empty() ||
+         (range.low <= static_cast<double>(end_of_events(timeline, timeline.segments.back())) &&
+          range.high >= static_cast<double>(timeline.segments.front().stored.first_time));
 }
 
 void BareEdges::refuse() const {
@@ -247,7 +259,7 @@ void BareEdges::refuse() const {
        "{0}: these edges have no unit, so {1} would go from {2} to {3} {4}, {5}. Give each its unit, as in "
        "\"{3} "
        "{6}\" or \"{3} {4}\". In a table's file, put it in the headings: `NAME_low ({6})`.",
-       place, expr::quote(of), range.low, range.high, is_length ? "mm" : "ns",
+       place, expr::quote(of.text()), range.low, range.high, is_length ? "mm" : "ns",
        is_date ? "which is outside the times of all events" : "which is hardly meant", is_length ? "m" : "s");
 }
 
@@ -260,21 +272,28 @@ std::vector<SpecEntry> table_axes(const SpecEntry& table) {
 }
 
 expr::Expression read_table(const std::string& name, const SpecEntry& table, const expr::Scope& scope,
-                            SearchSpec& search) {
+                            ReadTables& read, SearchSpec& search) {
   std::vector<expr::Expression> place;
-  for (const SpecEntry& axis : table_axes(table))
-    place.push_back(expr::parse_value(axis.expression(), scope));
-  auto lookup = std::make_shared<expr::Lookup>(read_lookup(name, table, place, search.bare_edges));
-  expr::Expression value = look_up(std::move(lookup), place, place[0].root().span);
+  std::string units;
+  for (const SpecEntry& axis : table_axes(table)) {
+    const expr::Kind& kind = place.emplace_back(expr::parse_value(axis.expression(), scope)).root().kind;
+    units += (kind.unknown ? "?" : expr::unit_name(kind)) + ",";
+  }
+  std::shared_ptr<const expr::Lookup>& lookup = read[{&table.json(), units}];
+  if (!lookup) lookup = std::make_shared<expr::Lookup>(read_lookup(name, table, place, scope.level));
+  for (const auto& [list, of, edges] : std::views::zip(
+           lists_of_edges(table, place.size()), place | std::views::drop(lookup->keys.size()), lookup->axes))
+    if (auto doubt = bare_edges(list, of, edges)) search.bare_edges.push_back(*std::move(doubt));
+  expr::Expression value = look_up(lookup, place, place[0].root().span);
   search.tables.push_back(value);
-  const SpecEntry unit = table["unit"];
-  if (!unit.given()) return value;
-  if (!expr::find_unit(unit.text()))
-    unit.refuse(std::format("{} is no unit. {}", expr::quote(unit.text()),
-                            expr::suggest(unit.text(), expr::unit_names(), "units")));
-  const expr::Expression one = expr::parse_value({unit.place(), "1 " + unit.text()}, {});
-  expr::Node measured = expr::Expression::of(expr::Op::kMultiply, {value, one}, value.root().span).root();
-  measured.kind = one.root().kind;
+  const expr::Unit* const unit = unit_of(table);
+  if (!unit) return value;
+  if (scope.level < kLevel6) {
+    const expr::Expression one = expr::parse_value({table.place(), std::format("1 {}", unit->name)}, {});
+    value = expr::Expression::of(expr::Op::kMultiply, {value, one}, value.root().span);
+  }
+  expr::Node measured = value.root();
+  measured.kind = unit->kind;
   return expr::Expression(std::make_shared<expr::Node>(std::move(measured)));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "expr/lookup.h"
 #include "search/spec/entry.h"
 
@@ -10,7 +12,7 @@ inline constexpr size_t kMaxBins = 1 << 20;  // Of a histogram, and cells of a t
 // These throw kInput.
 
 // A histogram's axis, from its `edges`, or its `bins` and `range`.
-expr::Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind);
+expr::Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind, Level level);
 
 // Nullopt unless the unit of `edges`, which were read from `list`, is in doubt.
 std::optional<BareEdges> bare_edges(const SpecEntry& list, const expr::Expression& of,
@@ -18,8 +20,10 @@ std::optional<BareEdges> bare_edges(const SpecEntry& list, const expr::Expressio
 
 // The expressions that a table is `by`.
 std::vector<SpecEntry> table_axes(const SpecEntry& table);
+// The tables that a request's searches have read, by their JSON and the units of their `by`.
+using ReadTables = std::map<std::pair<const Json*, std::string>, std::shared_ptr<const expr::Lookup>>;
 // What the table's name stands for. Adds the table to `search`.
 expr::Expression read_table(const std::string& name, const SpecEntry& table, const expr::Scope& scope,
-                            SearchSpec& search);
+                            ReadTables& read, SearchSpec& search);
 
 }  // namespace corrow

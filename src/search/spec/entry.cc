@@ -24,8 +24,15 @@ void SpecEntry::refuse_sort(std::string_view wanted) const {
   refuse(std::format("this must be {}, not {}.", wanted, found));
 }
 
+SpecEntry SpecEntry::over(const Json& under) const {
+  SpecEntry both = *this;
+  both.under_ = under.is_null() ? nullptr : &under;
+  return both;
+}
+
 void SpecEntry::allow(std::initializer_list<std::string_view> keys) const {
   if (!json_->is_object()) refuse_sort("a table of keys");
+  if (under_) SpecEntry(*under_, place_).allow(keys);
   for (const auto& [key, value] : json_->items())
     if (!std::ranges::contains(keys, key))
       refuse(std::format("unknown key {}. {}", quote(key),
@@ -35,6 +42,7 @@ void SpecEntry::allow(std::initializer_list<std::string_view> keys) const {
 SpecEntry SpecEntry::operator[](const std::string& key) const {
   static const Json kNull;
   auto found = json_->find(key);
+  if (found == json_->end() && under_) return SpecEntry(*under_, place_)[key];
   return {found == json_->end() ? kNull : *found, place_.empty() ? key : place_ + "." + key};
 }
 
@@ -98,7 +106,7 @@ expr::Text SpecEntry::expression() const {
 }
 
 expr::Expression SpecEntry::cut(const expr::Scope& scope) const {
-  return given() ? expr::bracketed(expr::parse_cut(expression(), scope)) : expr::Expression();
+  return given() ? expr::bracketed(expr::parse_cut(expression(), scope), scope.level) : expr::Expression();
 }
 
 Nanos SpecEntry::offset() const {

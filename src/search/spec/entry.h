@@ -16,14 +16,12 @@ class SpecEntry {
   const Json& json() const { return *json_; }
   const std::string& place() const { return place_; }
   bool given() const { return !json_->is_null(); }
-  // Refuses it if it is given, and the cluster has not yet reached the level that has it.
-  void require_level(Level in_force, Level needed) const {
-    if (given() && in_force < needed) refuse("this can be used once the cluster's upgrade is finalised.");
-  }
   [[noreturn]] void refuse(std::string_view message) const;
   // Says that the value must be `wanted`, and what it is instead.
   [[noreturn]] void refuse_sort(std::string_view wanted) const;
 
+  // For allow() and operator[]: this object, with the keys of `under` wherever it has none.
+  SpecEntry over(const Json& under) const;
   // Checks that this is an object with no other keys.
   void allow(std::initializer_list<std::string_view> keys) const;
   SpecEntry operator[](const std::string& key) const;
@@ -48,6 +46,7 @@ class SpecEntry {
 
  private:
   const Json* json_;
+  const Json* under_ = nullptr;
   std::string place_;
 };
 

@@ -13,9 +13,12 @@ using expr::Op;
 // Nested lists can take exponential time, so a proof gives up after this many steps.
 constexpr int kMostSteps = 20'000;
 
+thread_local ProofLimit* limit_in_force = nullptr;
+
 // Classes and near outputs go by names, which mean nothing outside their search. A table is the same only as
 // its very self.
 bool same_value(const Node& a, const Node& b) {
+  ProofLimit::take_step();
   if (a.op != b.op || a.table != b.table) return false;
   if (a.op == Op::kNumber)
     return std::bit_cast<uint64_t>(a.number.real) == std::bit_cast<uint64_t>(b.number.real) &&
@@ -54,6 +57,7 @@ struct Claim {
 class Prover {
  public:
   bool implies(Claim given, Claim wanted) {
+    ProofLimit::take_step();
     if (++steps_ > kMostSteps) return false;
     given = given.unnegated();
     wanted = wanted.unnegated();
@@ -113,6 +117,20 @@ std::optional<Bound> Bound::of(const Node& node) {
 bool implies(const expr::Expression& cut, Classes classes, const expr::Expression& wider,
              Classes its_classes) {
   return Prover().implies({&cut.root(), classes}, {&wider.root(), its_classes});
+}
+
+bool is_same(const expr::Expression& one, const expr::Expression& other) {
+  return &one.root() == &other.root() || same_value(one.root(), other.root());
+}
+
+ProofLimit::ProofLimit(uint64_t steps, Error beyond) : left_(steps), beyond_(std::move(beyond)) {
+  limit_in_force = this;
+}
+
+ProofLimit::~ProofLimit() { limit_in_force = nullptr; }
+
+void ProofLimit::take_step() {
+  if (limit_in_force && limit_in_force->left_-- == 0) throw Error(limit_in_force->beyond_);
 }
 
 bool sees_no_more(const LookSpec& look, Classes classes, const LookSpec& wider, Classes its_classes) {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/error.h"
 #include "search/spec/spec.h"
 
 // Proofs that one search's cut passes nothing which another's fails. A sweep's searches share work only by
@@ -18,6 +19,23 @@ using Classes = std::span<const ClassSpec>;
 // Each cut comes with the classes of its own search.
 bool implies(const expr::Expression& cut, Classes classes, const expr::Expression& wider,
              Classes its_classes);
+
+// Whether they are the same term by term. Two that read a class or a near are only if they are one.
+bool is_same(const expr::Expression& one, const expr::Expression& other);
+
+// While it lives, the proofs on its thread share this many steps. Then they throw `beyond`.
+class ProofLimit {
+ public:
+  ProofLimit(uint64_t steps, Error beyond);
+  ProofLimit(const ProofLimit&) = delete;
+  ~ProofLimit();
+
+  static void take_step();
+
+ private:
+  uint64_t left_;
+  const Error beyond_;
+};
 
 // Whether `wider` sees every event that `look` sees, around any pair.
 bool sees_no_more(const LookSpec& look, Classes classes, const LookSpec& wider, Classes its_classes);

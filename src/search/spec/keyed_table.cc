@@ -56,7 +56,7 @@ std::string describe(std::span<const expr::Expression> names, std::span<const ex
 
 expr::Lookup keyed_table(const std::string& name, const SpecEntry& table,
                          std::span<const expr::Expression> keys, const KeyRows& rows,
-                         std::vector<expr::Edges> axes, std::span<const double> values) {
+                         std::vector<expr::Edges> axes, const expr::Cells& values) {
   if (rows.empty()) table.refuse(std::format("this lists no {}.", keys.front().text()));
   for (size_t at = 0; at < rows.size(); at += 2) {
     const std::string_view key = keys[at / 2 % keys.size()].text();
@@ -66,7 +66,7 @@ expr::Lookup keyed_table(const std::string& name, const SpecEntry& table,
     if (rows[at] == INT64_MIN || rows[at + 1] == INT64_MAX)
       table.refuse(std::format("a value of {} is too large for a key.", key));
   }
-  const size_t bins = values.size() / (rows.size() / (2 * keys.size()));
+  const size_t bins = values.real.size() / (rows.size() / (2 * keys.size()));
   size_t cells = bins;
   std::vector<expr::Keys> pieces;
   while (pieces.size() < keys.size()) {
@@ -76,16 +76,18 @@ expr::Lookup keyed_table(const std::string& name, const SpecEntry& table,
       table.refuse(
           std::format("with all combinations of its keys, this is over the limit of {} cells.", kMaxBins));
   }
-  std::vector<double> spread(cells, NAN);
+  expr::Cells spread{std::vector<double>(cells, NAN), std::vector<int64_t>(values.whole.empty() ? 0 : cells)};
   std::vector<bool> listed(cells / bins);
   std::vector<size_t> combinations;
-  for (size_t row = 0; row * bins < values.size(); ++row) {
+  for (size_t row = 0; row * bins < values.real.size(); ++row) {
     find_combinations(pieces, std::span(rows).subspan(2 * keys.size() * row), combinations);
     for (const size_t combination : combinations) {
       if (listed[combination])
         table.refuse(std::format("{} is listed twice.", describe(keys, pieces, combination)));
       listed[combination] = true;
-      std::ranges::copy(values.subspan(row * bins, bins), &spread[combination * bins]);
+      std::copy_n(&values.real[row * bins], bins, &spread.real[combination * bins]);
+      if (!values.whole.empty())
+        std::copy_n(&values.whole[row * bins], bins, &spread.whole[combination * bins]);
     }
   }
   return {name, std::move(pieces), std::move(axes), std::move(spread), std::move(listed)};

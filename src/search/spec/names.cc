@@ -5,7 +5,6 @@
 
 #include "expr/lexer.h"
 #include "expr/suggest.h"
-#include "search/spec/bins.h"
 
 namespace corrow {
 namespace {
@@ -14,7 +13,8 @@ using expr::Expression;
 
 constexpr size_t kMaxNames = 256;  // Of each sort.
 constexpr int kMaxNameNesting = 32;
-constexpr size_t kMaxNodesWrittenOut = 100'000;  // Over all uses of names in a search.
+constexpr size_t kMaxTerms = 100'000;  // In a search, with its names written out.
+constexpr size_t kMaxCells = 1 << 24;  // Of all its tables.
 constexpr uint64_t kMaxAtLeast = 1'000'000'000;
 
 // A class may be just its cut.
@@ -23,6 +23,15 @@ SpecEntry events_of(const SpecEntry& entry) { return entry.json().is_string() ? 
 // A constant may be a bare number.
 expr::Text quantity_of(const SpecEntry& entry) {
   return entry.json().is_number() ? expr::Text{entry.place(), entry.json().dump()} : entry.expression();
+}
+
+void count_terms(size_t& count, const Expression& more, const expr::Span& span) {
+  count += more.root().size;
+  if (count > kMaxTerms)
+    span.refuse(
+        std::format("with classes and quantities written out, the search is over the limit of {} numbers, "
+                    "names and operators.",
+                    kMaxTerms));
 }
 
 // Only read_class() puts a class's input straight after a cut. Where a user names one, it has an `and` of its
@@ -40,7 +49,8 @@ expr::NodePtr with_brief_classes(const expr::NodePtr& node) {
 
 Expression ClassSpec::brief_events() const { return Expression(with_brief_classes(events.shared_root())); }
 
-SearchNames::SearchNames(const SpecEntry& entry, SearchSpec& search) : has_shifts_(entry["shifts"].given()) {
+SearchNames::SearchNames(const SpecEntry& entry, Level level, ReadTables& tables, SearchSpec& search)
+    : has_shifts_(entry["shifts"].given()), level_(level), tables_(tables) {
   declare(entry["classes"], Sort::kClass, "class");
   declare(entry["define"], Sort::kQuantity, "quantity");
   declare(entry["tables"], Sort::kTable, "table");
@@ -72,15 +82,15 @@ expr::Scope SearchNames::scope(expr::Context context) {
     auto found = known_.find(name);
     if (found == known_.end()) return std::nullopt;
     const Expression& meaning = found->second.meaning.value();
-    nodes_written_out_ += meaning.root().size;
-    if (nodes_written_out_ > kMaxNodesWrittenOut)
-      use.refuse(
-          std::format("with classes and quantities written out, the search is over the limit of {} numbers, "
-                      "names and operators.",
-                      kMaxNodesWrittenOut));
+    count_terms(nodes_written_out_, meaning, use);
     return meaning;
   };
-  return {.context = context, .find_name = find_name, .class_names = names_};
+  auto on_parsed = [this](const Expression& parsed) { count_terms(terms_, parsed, parsed.root().span); };
+  return {.context = context,
+          .find_name = find_name,
+          .class_names = names_,
+          .on_parsed = on_parsed,
+          .level = level_};
 }
 
 void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {
@@ -106,8 +116,12 @@ void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {
         std::format("this is over the limit of {} {} inside each other.", kMaxNameNesting, called));
   const expr::Scope of_event = scope(expr::Context::kEvent);
   self.meaning = self.sort == Sort::kClass   ? read_class(path.back(), self.entry, search)
-                 : self.sort == Sort::kTable ? read_table(path.back(), self.entry, of_event, search)
+                 : self.sort == Sort::kTable ? read_table(path.back(), self.entry, of_event, tables_, search)
                                              : expr::parse_value(quantity_of(self.entry), of_event);
+  if (self.sort == Sort::kTable) cells_ += search.tables.back().root().table->values.size();
+  if (cells_ > kMaxCells)
+    self.entry.refuse(
+        std::format("with this, the search's tables are over the limit of {} cells in all.", kMaxCells));
   // A name is about one event, so a shift of the pair must not change it.
   if (has_shifts_) self.meaning = self.meaning->unshifted();
   if (self.meaning->root().size > expr::kMaxNodes || self.meaning->root().depth > expr::kMaxDepth)

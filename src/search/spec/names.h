@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "search/spec/entry.h"
+#include "search/spec/bins.h"
 
 namespace corrow {
 
@@ -12,13 +12,15 @@ class SearchNames {
  public:
   // Adds the classes that have `with`, the quantities, the tables and any warnings to `search`. Throws
   // kInput.
-  SearchNames(const SpecEntry& entry, SearchSpec& search);
+  SearchNames(const SpecEntry& entry, Level level, ReadTables& tables, SearchSpec& search);
   SearchNames(const SearchNames&) = delete;
 
   // Must not outlive this.
   expr::Scope scope(expr::Context context);
-  // The limit on what is written out holds for each search of a sweep.
-  void begin_search() { nodes_written_out_ = 0; }
+  // The limit on terms holds for each search of a sweep.
+  void begin_search() { nodes_written_out_ = terms_ = 0; }
+  // Of all that was parsed in its scopes since then.
+  size_t terms() const { return terms_; }
 
  private:
   enum class Sort : uint8_t { kClass, kQuantity, kTable };
@@ -36,9 +38,13 @@ class SearchNames {
   expr::Expression read_class(const std::string& name, const SpecEntry& entry, SearchSpec& search);
 
   const bool has_shifts_;
+  const Level level_;
+  ReadTables& tables_;
   std::map<std::string, Name> known_;
   std::shared_ptr<std::vector<std::string>> names_ = std::make_shared<std::vector<std::string>>();
   size_t nodes_written_out_ = 0;
+  size_t terms_ = 0;
+  size_t cells_ = 0;
 };
 
 }  // namespace corrow

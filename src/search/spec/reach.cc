@@ -40,10 +40,36 @@ class Reaches {
   std::map<std::string, Offsets> classes_;
 };
 
-}  // namespace
+// Whether `node` looks in `table` for any event but the prompt of a pair.
+bool looks_beyond(const expr::NodePtr& node, const expr::Lookup& table) {
+  if (node->table.get() == &table)
+    return std::ranges::any_of(expr::Expression(node).inputs(),
+                               [](const expr::Input& input) { return input.subject != Subject::kPrompt; });
+  return std::ranges::any_of(node->operands,
+                             [&](const expr::NodePtr& operand) { return looks_beyond(operand, table); });
+}
 
-Offsets reach_of(const SearchRequest& request) {
-  const SearchSpec& search = request.search;
+// All that the search works out, but for what is about its prompt alone.
+std::vector<expr::Expression> beyond_the_prompt(const SearchRequest& request, const SearchSpec& search) {
+  std::vector used{search.delayed, search.where};
+  for (const LookSpec& veto : search.vetoes) used.insert(used.end(), {veto.events, veto.where});
+  for (const ClassSpec& each : search.classes) used.insert(used.end(), {each.events, each.with, each.where});
+  for (const NearSpec& near : search.near) {
+    used.insert(used.end(), {near.look.events, near.look.where});
+    if (near.closeness) used.push_back(*near.closeness);
+    for (const auto* values : {&near.outputs, &near.sums})
+      for (const NamedValue& each : *values) used.push_back(each.value);
+  }
+  for (const AxisSpec& axis : request.axes) used.push_back(axis.of);
+  if (request.weight) used.push_back(*request.weight);
+  if (request.output == SearchOutput::kRows && search.window)
+    for (const auto& [name, value] : search.defined)
+      if (search.columns.empty() || std::ranges::contains(search.columns, "delayed_" + name))
+        used.push_back(value);
+  return used;
+}
+
+Offsets reach_of(const SearchRequest& request, const SearchSpec& search) {
   Reaches reaches(search.classes);
   Offsets delayed = search.window.value_or(Offsets{});
   Positions at = {
@@ -72,6 +98,32 @@ Offsets reach_of(const SearchRequest& request) {
   }
   if (search.shifts) reach.high = shifted(reach.high, search.shifts->all().back());
   return reach;
+}
+
+}  // namespace
+
+Needs needs_of(const SearchRequest& request, const SearchSpec& search) {
+  Needs needs{reach_of(request, search)};
+  std::vector<expr::Expression> used = beyond_the_prompt(request, search);
+  for (const expr::Expression& value : search.tables) {
+    const bool beyond = std::ranges::any_of(used, [&](const expr::Expression& each) {
+      return looks_beyond(each.shared_root(), *value.root().table);
+    });
+    needs.table_reaches.push_back(beyond ? needs.reach : Offsets{});
+  }
+  used.append_range(search.tables);
+  used.insert(used.end(), {search.prompt, request.probes.volume, request.by.value_or(expr::Expression())});
+  if (request.output == SearchOutput::kRows)
+    for (const NamedValue& defined : search.defined) used.push_back(defined.value);
+  for (const expr::Input& input : expr::Expression::all_of(used).inputs())
+    if (input.source == expr::Source::kColumn) needs.columns.insert(input.name);
+  return needs;
+}
+
+void Needs::join(const Needs& other) {
+  reach = hull(reach, other.reach);
+  std::ranges::transform(table_reaches, other.table_reaches, table_reaches.begin(), hull);
+  columns.insert_range(other.columns);
 }
 
 }  // namespace corrow

@@ -5,7 +5,7 @@
 
 namespace corrow {
 
-// How far from its prompt any event can lie that bears on a pair. Nested classes add their reaches.
-Offsets reach_of(const SearchRequest& request);
+// Those of the request, with `search` in place of its own. Nested classes add their reaches.
+Needs needs_of(const SearchRequest& request, const SearchSpec& search);
 
 }  // namespace corrow

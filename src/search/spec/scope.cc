@@ -163,19 +163,27 @@ TimeSet after_gaps(const Timeline& timeline, Nanos margin) {
 
 // For each run, an interval that holds its events and its recorded time.
 std::vector<Interval> run_spans(const Timeline& timeline) {
-  std::vector<Interval> spans;
-  for (const Timeline::Run& run : timeline.runs)
-    spans.push_back(run.recorded.empty() ? Interval{kAllTime.end, kAllTime.start}
-                                         : Interval{run.recorded.front().start, run.recorded.back().end});
-  for (const Timeline::Segment& segment : timeline.segments) {
-    Interval& span = spans[segment.run];
-    span = {std::min(span.start, segment.stored.first_time),
-            std::max(span.end, std::min(shifted(segment.stored.last_time, 1), timeline.watermark))};
-  }
+  std::vector<Interval> spans = event_spans(timeline);
+  for (auto&& [run, span] : std::views::zip(timeline.runs, spans))
+    if (!run.recorded.empty())
+      span = {std::min(span.start, run.recorded.front().start), std::max(span.end, run.recorded.back().end)};
   return spans;
 }
 
 }  // namespace
+
+std::vector<Interval> event_spans(const Timeline& timeline) {
+  std::vector<Interval> spans(timeline.runs.size(), {kAllTime.end, kAllTime.start});
+  for (const Timeline::Segment& segment : timeline.segments) {
+    Interval& span = spans[segment.run];
+    span = {std::min(span.start, segment.stored.first_time), end_of_events(timeline, segment)};
+  }
+  return spans;
+}
+
+Nanos end_of_events(const Timeline& timeline, const Timeline::Segment& last) {
+  return timeline.runs[last.run].live ? timeline.watermark : shifted(last.stored.last_time, 1);
+}
 
 std::optional<uint32_t> run_number(std::string_view text) {
   while (text.starts_with(' ')) text.remove_prefix(1);
@@ -220,8 +228,9 @@ expr::Expression time_lies_in(const TimeSet& times) {
     inside.insert(inside.end(), {1, 0});
   }
   inside.pop_back();
-  auto table = std::make_shared<expr::Lookup>("scope", std::vector<expr::Keys>(),
-                                              std::vector{expr::Edges::of(edges)}, std::move(inside));
+  auto table =
+      std::make_shared<expr::Lookup>("scope", std::vector<expr::Keys>(), std::vector{expr::Edges::of(edges)},
+                                     expr::Cells{std::move(inside)});
   const Expression value = look_up(std::move(table), {expr::parse_value({"scope", "time"}, {})}, {});
   return Expression::of(expr::Op::kLess, {Expression::of(expr::Number::of(0.0)), value});
 }

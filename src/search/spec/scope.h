@@ -18,4 +18,10 @@ std::optional<uint32_t> run_number(std::string_view text);
 // ISO 8601, or an integer of nanoseconds.
 std::optional<Nanos> as_time(const Json& json);
 
+// For each run, an interval that holds its events. Compaction doesn't change it, so a live run's goes on to
+// the watermark.
+std::vector<Interval> event_spans(const Timeline& timeline);
+// The end of that interval, given the run's `last` segment.
+Nanos end_of_events(const Timeline& timeline, const Timeline::Segment& last);
+
 }  // namespace corrow

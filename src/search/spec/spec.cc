@@ -41,6 +41,11 @@ Offsets read_pair_window(const SpecEntry& entry) {
   return window;
 }
 
+bool is_reversed(const LookSpec& look) {
+  if (look.from.anchor == look.to.anchor) return look.from.offset > look.to.offset;
+  return look.from.anchor == Subject::kDelayed && look.from.offset >= look.to.offset;
+}
+
 std::vector<std::string> read_columns(const SpecEntry& entry) {
   if (!entry.json().is_array() || entry.json().empty())
     entry.refuse_sort(R"(a list of one or more of the result's columns, such as ["prompt_energy", "dt"])");
@@ -65,7 +70,7 @@ void name_steps_apart(SearchSpec& search) {
 }
 
 Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const SearchRequest& request) {
-  const bool follows_cuts = request.level >= kLevel5 && request.output == SearchOutput::kLiveTime;
+  const bool follows_cuts = request.output == SearchOutput::kLiveTime;
   const Offsets possible = follows_cuts ? possible_dt(search) : search.window.value_or(Offsets{});
   if (!options["dt"].given()) return {possible.low, follows_cuts ? possible.high : possible.low};
   const Nanos dt = options["dt"].offset();
@@ -105,7 +110,8 @@ void complete(SearchSpec& search, SearchOutput output) {
 
 class SearchReader {
  public:
-  explicit SearchReader(const SpecEntry& search) : names_(checked(search), spec_) {
+  SearchReader(const SpecEntry& search, Level level, ReadTables& tables)
+      : names_(checked(search), level, tables, spec_) {
     if (search["window"].given()) spec_.window = read_pair_window(search["window"]);
     if (search["shifts"].given()) {
       if (!spec_.window)
@@ -159,7 +165,7 @@ class SearchReader {
     for (const SpecEntry& axis : entry.items(2)) {
       axis.allow({"of", "bins", "range", "edges"});
       expr::Expression of = expr::parse_value(axis["of"].expression(), scope(Context::kPair));
-      axes.push_back({of, read_axis_edges(axis, of.root().kind)});
+      axes.push_back({of, read_axis_edges(axis, of.root().kind, request.level)});
       axes.back().bare = bare_edges(axis[axis["edges"].given() ? "edges" : "range"], of, axes.back().edges);
       bins *= axes.back().edges.bins();
     }
@@ -180,7 +186,6 @@ class SearchReader {
       probes.sample_end = end.json().get<Nanos>();
     probes.dt = read_probe_dt(options, spec_, request);
     if (const SpecEntry longest = options["max_silence"]; longest.given()) {
-      longest.require_level(request.level, kLevel5);
       probes.max_silence = longest.offset();
       if (*probes.max_silence <= 0) longest.refuse(R"(this must be above 0, such as "10 s".)");
     }
@@ -189,6 +194,7 @@ class SearchReader {
 
   // Without its scope, and not yet completed.
   const SearchSpec& spec() const { return spec_; }
+  size_t terms() const { return names_.terms(); }
 
  private:
   static SpecEntry checked(const SpecEntry& search) {
@@ -267,9 +273,8 @@ class SearchReader {
     if (spec_.shifts && look.from.anchor == look.to.anchor && look.from.anchor == Subject::kDelayed)
       look.place = Subject::kDelayed;
     look.where = entry["where"].cut(scope(Context::kVeto, member));
-    if (look.from.anchor == look.to.anchor && look.from.offset > look.to.offset)
-      spec_.warnings.push_back(
-          std::format("{}.window ends before it starts, so it holds no event.", entry.place()));
+    if (is_reversed(look))
+      entry["window"].refuse("this is reversed, so it would hold no event. Write the earlier end first.");
     return look;
   }
 
@@ -346,10 +351,14 @@ class SearchReader {
   std::map<std::string, expr::Kind, std::less<>> near_outputs_;
 };
 
+Level level_of(const Json& request) {
+  const SpecEntry level = SpecEntry(request, "")[kLevelKey];
+  return level.given() ? level.whole(0, UINT8_MAX) : this_release().level;
+}
+
 SearchRequest read_request(const Json& json, const SpecEntry& search, SearchReader& reader) {
   SpecEntry entry(json, "");
-  SearchRequest request;
-  if (entry[kLevelKey].given()) request.level = entry[kLevelKey].whole(0, UINT8_MAX);
+  SearchRequest request{.level = level_of(json)};
   if (entry["output"].given())
     request.output = static_cast<SearchOutput>(
         entry["output"].choice({"rows", "count", "cut_flow", "histogram", "live_time", "explain", "rates"}));
@@ -364,7 +373,6 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   if (request.output == SearchOutput::kHistogram) reader.read_histogram(options, request);
   request.probes = reader.read_probes(options, request);
   const bool gives_rates = request.output == SearchOutput::kRates;
-  if (gives_rates) entry["output"].require_level(request.level, kLevel5);
   if (const SpecEntry per = options["per"]; per.given()) {
     if (request.output != SearchOutput::kLiveTime && !gives_rates)
       per.refuse("this goes only with live time or rates.");
@@ -375,11 +383,6 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
     request.by = read_by(by, request);
   }
   request.search = reader.spec();
-  search["scope_of"].require_level(request.level, kLevel5);
-  for (const auto& [name, table] : search["tables"].members(SIZE_MAX))
-    table["keys"].require_level(request.level, kLevel5);
-  if (const std::optional<size_t> near = request.search.every_third)
-    search["near"][request.search.near[*near].look.name]["pick"].require_level(request.level, kLevel5);
   read_scope(search, request.search);
   complete(request.search, request.output);
   return request;
@@ -400,25 +403,28 @@ expr::Expression SearchSpec::window_cut() const {
 
 SearchRequest parse_search_request(const Json& json) {
   const SpecEntry search(SpecEntry(json, "")["search"].json(), "");
-  SearchReader reader(search);
+  ReadTables tables;
+  SearchReader reader(search, level_of(json), tables);
   return read_request(json, search, reader);
 }
 
 struct VariantReader::State {
   SpecEntry options;
   SpecEntry search;
-  SearchReader reader{search};
+  SearchReader reader;
 };
 
-VariantReader::VariantReader(const Json& request, const Json& search)
-    : state_(new State{SpecEntry(request, "")["options"], {search, ""}}),
-      first_(read_request(request, state_->search, state_->reader)) {}
+VariantReader::VariantReader(const Json& request, const SpecEntry& search, ReadTables& tables)
+    : state_(new State{SpecEntry(request, "")["options"], search, {search, level_of(request), tables}}),
+      first_(read_request(request, state_->search, state_->reader)),
+      first_terms_(state_->reader.terms()) {}
 
 VariantReader::~VariantReader() = default;
 
 Variant VariantReader::vary(const std::function<const Json&(const std::string& key)>& value_of) {
   Variant variant{state_->reader.varied(state_->search, value_of)};
   variant.dt = read_probe_dt(state_->options, variant.search, first_);
+  variant.terms = state_->reader.terms();
   complete(variant.search, first_.output);
   return variant;
 }

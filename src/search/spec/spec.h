@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -98,15 +99,16 @@ struct EventId {
   auto operator<=>(const EventId&) const = default;
 };
 
-// Edges of a length or a time, in numbers without a unit that may be meant as metres or seconds.
+// Edges of a length or a time, in numbers without a unit that may be meant as metres, centimetres or seconds.
 struct BareEdges {
   std::string place;
-  std::string of;
+  expr::Expression of;
   bool is_length = false;
-  bool is_date = false;  // They are of `time` itself. Others are in doubt for being so small.
+  bool is_date = false;   // They are of `time` itself.
+  bool is_large = false;  // They suit mm as well as cm. Any others are in doubt for being so small.
   expr::Range range;
 
-  // Whether the snapshot's times show that they are meant as they are.
+  // Whether their size, or the snapshot's times, show that they are no metres or seconds.
   bool meet_events(const Timeline& timeline) const;
   [[noreturn]] void refuse() const;
 };
@@ -175,6 +177,16 @@ struct PerSpec {
   std::vector<Interval> intervals;
 };
 
+// What a search asks of the events around its prompts, whatever its cuts pass.
+struct Needs {
+  Offsets reach;                       // From a prompt, to any event that bears on its pairs.
+  std::vector<Offsets> table_reaches;  // The same for those that are looked up in each of SearchSpec::tables.
+  std::set<std::string> columns;       // That its expressions read.
+
+  // Makes these the needs of both. They have the same tables.
+  void join(const Needs& other);
+};
+
 struct SearchRequest {
   SearchSpec search;
   SearchOutput output = SearchOutput::kRows;
@@ -185,6 +197,7 @@ struct SearchRequest {
   std::optional<PerSpec> per;
   std::optional<expr::Expression> by;  // Of rates: a column of kPrompt.
   bool stands_for_several = false;     // Its pairs are those of a sweep's searches, and perhaps more.
+  std::optional<Needs> needs;          // If so, those of its searches together.
   Level level = this_release().level;  // Query::level, by which all nodes must plan.
 };
 

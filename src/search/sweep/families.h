@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/error.h"
-#include "search/spec/spec.h"
+#include "search/search.h"
 
 namespace corrow {
 
@@ -14,7 +14,7 @@ struct Family {
 };
 
 // Reads a request that has `sweep`. Throws kInput.
-std::vector<Family> read_families(const Json& request);
+std::vector<Family> read_families(const Json& request, const Timeline& timeline);
 
 // Does `work`, and makes any input error name that search of the sweep.
 template <class Work>
@@ -25,6 +25,21 @@ decltype(auto) for_place(size_t place, Work work) {
     if (error.fault() != Fault::kInput) throw;
     fail(Fault::kInput, "sweep[{}]: {}", place, error.what());
   }
+}
+
+// The same for work that searches share. There is no telling which of several an error is for, and it may be
+// for none of them alone, so the caller is to split the sweep.
+template <class Work>
+decltype(auto) for_places(std::span<const size_t> places, Work work) {
+  return for_place(places.front(), [&]() -> decltype(auto) {
+    try {
+      return work();
+    } catch (const Error& error) {
+      if (places.size() == 1 || error.fault() != Fault::kInput) throw;
+      fail(Fault::kInput, "{}\nThis may be for any of {} searches that share their work. {}", error.what(),
+           places.size(), kSplitTheSweep);
+    }
+  });
 }
 
 }  // namespace corrow

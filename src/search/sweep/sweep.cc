@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "search/exact/name_check.h"
+#include "search/spec/implication.h"
 #include "search/sweep/varied_pairs.h"
 #include "search/sweep/varied_vetoes.h"
 
@@ -13,6 +15,8 @@ constexpr size_t kMostBins = 4'000'000;
 constexpr size_t kBinsPerSlot = 256;  // What a tally's smallest arrays take.
 constexpr size_t kMostIncrements = 2 * kMostBins;
 constexpr Duration kTimePerPage = 30ms;
+// About a second's work. Planning can't be cancelled, and proofs grow as the square of the cuts.
+constexpr uint64_t kMostProofSteps = 20'000'000;
 
 }  // namespace
 
@@ -29,20 +33,29 @@ Sweep::Planned::Planned(Family family, const std::shared_ptr<const Timeline>& ti
 }
 
 Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
-  for (Family& family : read_families(request)) {
+  const ProofLimit limit(
+      kMostProofSteps,
+      Error(Fault::kInput, std::format("comparing the sweep's cuts is over the limit of {} steps. {}",
+                                       kMostProofSteps, kSplitTheSweep)));
+  for (Family& family : read_families(request, *timeline)) {
     for (const SearchSpec& variant : family.variants)
       for (const std::string& warning : variant.warnings)
         if (!std::ranges::contains(warnings_, warning)) warnings_.push_back(warning);
     const size_t slot = searches_ + families_.size();
-    const Planned& planned = for_place(family.places.front(), [&]() -> Planned& {
-      return families_.emplace_back(std::move(family), timeline, slot);
-    });
+    const std::vector<size_t> places = family.places;
+    const Planned& planned = for_places(
+        places, [&]() -> Planned& { return families_.emplace_back(std::move(family), timeline, slot); });
     searches_ += planned.places.size();
     bins_ += planned.places.size() * (planned.output->bins() + kBinsPerSlot);
     if (bins_ > kMostBins)
-      fail(Fault::kInput, "sweep: its answers are over the limit of {} numbers in all. Split the sweep.",
-           kMostBins);
+      fail(Fault::kInput, "sweep: its answers are over the limit of {} numbers in all. {}", kMostBins,
+           kSplitTheSweep);
   }
+}
+
+void Sweep::check_samples(SegmentCache& cache) const {
+  for (const Planned& family : families_)
+    for_place(family.places.front(), [&] { check_bare_lengths(family.plan, cache); });
 }
 
 bool Sweep::has_work(const Plan& /*plan*/, const Timeline::Segment& segment) const {
@@ -78,7 +91,7 @@ Cursor Sweep::add_page(const Planned& family, const Slice& slice, const PageLimi
                        Page& all) {
   const auto began = Clock::now();
   Reader reader(family.plan, outer);
-  const Page page = family.output->run(slice, limits, reader);
+  const Page page = for_places(family.places, [&] { return family.output->run(slice, limits, reader); });
   family.nanoseconds += std::chrono::nanoseconds(Clock::now() - began).count();
   for (const auto& [key, number] : page.tally) all.count(key + (uint64_t{family.slot} << kSlotBits), number);
   if (all.tally.size() > kMostIncrements) {
@@ -103,7 +116,7 @@ void Sweep::report(const Tally& total, Json& report) const {
       for_place(family.places[variant], [&] { family.output->report(own, answer); });
       if (variant == 0) report["entries"] = std::max(report["entries"].get<int64_t>(), own.at(kEntriesKey));
     }
-    const Nanos final_until = shifted(family.plan.timeline->watermark, -family.plan.reach.high);
+    const Nanos final_until = shifted(family.plan.timeline->watermark, -family.plan.needs.reach.high);
     report["final_until"] = std::min(report["final_until"].get<Nanos>(), final_until);
   }
   report.erase("count");

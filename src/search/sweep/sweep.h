@@ -17,6 +17,9 @@ class Sweep : public Output {
 
   const Plan& first_plan() const { return families_.front().plan; }
 
+  // Search::check_sample().
+  void check_samples(SegmentCache& cache) const;
+
   size_t bins() const override { return bins_; }
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override;
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override;

@@ -86,7 +86,7 @@ class VariedPairs : public Output {
     for (const Expression& part : beyond(hull.prompt, variant.prompt, hull.classes))
       tests.window.push_back(cuts_.add(part.with_subject(Subject::kEvent, Subject::kPrompt)));
     for (const Expression& part : beyond(hull.delayed, variant.delayed, hull.classes))
-      tests.window.push_back(cuts_.add(part.with_subject(Subject::kEvent, Subject::kDelayed)));
+      tests.window.push_back(cuts_.add(part.unshifted().with_subject(Subject::kEvent, Subject::kDelayed)));
     if (hull.window && variant.window->low != hull.window->low)
       tests.window.push_back(cuts_.add(dt_limit(">=", variant.window->low)));
     if (hull.window && variant.window->high != hull.window->high)

@@ -15,7 +15,7 @@ namespace {
 // `k` is a table by `b`, with a bin from 0 to 1 and one from 1 to 2.
 Expression cut_with(const std::string& text, std::vector<double> values) {
   const Edges edges = Edges::of({Number::of(0.0), Number::of(1.0), Number::of(2.0)});
-  const Expression k = look_up(std::make_shared<Lookup>(Lookup("k", {}, {edges}, std::move(values))),
+  const Expression k = look_up(std::make_shared<Lookup>(Lookup("k", {}, {edges}, {std::move(values)})),
                                {parse_value({"by", "b"}, {})}, {});
   auto find_name = [&](const std::string& name, const Span&) {
     return name == "k" ? std::optional(k) : std::nullopt;

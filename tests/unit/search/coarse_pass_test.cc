@@ -65,10 +65,7 @@ class Trial {
       Json request = {{"search", DrawnSearch(events_, form, ~form).live_time_search()},
                       {"output", "live_time"},
                       {"options", {{"probes", 300}, {"volume", "r < 20 m"}, {"dt", 0}}}};
-      if (dice.one_in(2))
-        request["options"]["max_silence"] = 20 * events_.usual_gap();
-      else
-        request[kLevelKey] = kLevel5 - 1;  // It then refuses less of what the events show.
+      if (dice.one_in(2)) request["options"]["max_silence"] = 20 * events_.usual_gap();
       live_times += !compare(request, driving).is_null();
     }
     return counted["count"];

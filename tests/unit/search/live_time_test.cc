@@ -36,7 +36,7 @@ TEST(LiveTime, IsExactForWholeDetectorVetoesHoweverRowsAreSplit) {
       R"({"window": [7, 20], "gap_margin": 15, "times": [[-5, 2003], [2010, 2011], [3990, 8500]],
     "vetoes": [{"events": "flags", "around": "either", "window": [-50, 0]},
                {"window": ["prompt + 3 ns", "delayed + 2 ns"], "where": "energy == 3"},
-               {"window": ["delayed", "prompt"]}]})",
+               {"window": ["delayed - 1 ns", "prompt"]}]})",
       R"({"dt": 7})");
   Json expected = Json::array();
   for (auto [run, start, end] : {std::tuple{1, 15, 4000}, {2, 4000, 7000}, {3, 7045, 8500}}) {

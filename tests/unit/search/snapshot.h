@@ -41,6 +41,7 @@ class TestSnapshot {
   Answer search(const Json& request, const Driving& driving = {}) {
     Search search(request, timeline_);
     Answer answer{Table::zeros(search.schema())};
+    search.check_sample(cache_);
     Tally total;
     for (Slice whole : search.slices()) {
       std::optional<Search> own;
@@ -93,7 +94,8 @@ class TestSnapshot {
                                .first_row = timeline_->rows(),
                                .rows = visible,
                                .schema = std::make_shared<Schema>(rows.schema()),
-                               .recorded = {{times.front(), times[visible - 1] + 1}}});
+                               .recorded = {{times.front(), times[visible - 1] + 1}},
+                               .live = visible < rows.rows});
     for (size_t first = 0; first < visible;) {
       size_t count = std::min(segment_rows(), rows.rows - first);
       timeline_->segments.push_back({.first_row = timeline_->rows(),

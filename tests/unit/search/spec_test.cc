@@ -58,6 +58,11 @@ TEST(Spec, RefusalsGiveThePlaceAndTheFix) {
            std::pair{R"({"veto": []})", "unknown key `veto`. Did you mean `vetoes`?"},
            {R"({"window": ["-1 us", "1 ms"]})", "window: this is negative"},
            {R"({"window": ["2 ms", "1 ms"]})", "window: this is reversed"},
+           {R"({"vetoes": [{"around": "prompt", "window": [0, -9]}]})", "vetoes[0].window: this is reversed"},
+           {R"({"near": {"mu": {"window": ["prompt", "prompt - 1 s"]}}})",
+            "near.mu.window: this is reversed"},
+           {R"({"window": [0, 9], "vetoes": [{"window": ["delayed", "prompt"]}]})",
+            "window: this is reversed"},
            {R"({"classes": {"late": {"with": "true", "window": ["0 ns", "-1 s"]}}})",
             "classes.late.window: this is reversed"},
            {R"({"window": [0, "1000"]})", "window[1], column 1: `1000` is a bare number"},
@@ -125,14 +130,6 @@ void list_parts(Json& json, std::vector<Json*>& parts) {
   for (Json& part : json) {
     parts.push_back(&part);
     list_parts(part, parts);
-  }
-}
-
-TEST(Spec, WhatAnEarlierReleaseLacksWaitsForTheUpgrade) {
-  for (const char* search : {R"({"near": {"n": {"window": [-5, 0], "pick": "all"}}})",
-                             R"({"tables": {"k": {"by": "module", "keys": [0, 3], "values": [1]}}})"}) {
-    EXPECT_THAT(refusal({{"search", Json::parse(search)}, {kLevelKey, 4}}), HasSubstr("finalised"));
-    EXPECT_EQ(refusal({{"search", Json::parse(search)}, {kLevelKey, 5}}), "(accepted)");
   }
 }
 

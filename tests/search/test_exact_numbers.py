@@ -1,0 +1,114 @@
+"""Tables, units and bin edges keep every digit, or the search is refused."""
+
+import math
+from decimal import Decimal
+
+import numpy as np
+import pytest
+from corrow import InputError
+
+from .random_events import EPOCH, MS
+
+ROWS = np.arange(400)
+GAPS = np.random.default_rng(1).integers(20, 400, 200)
+TIMES = EPOCH + ROWS // 2 * MS + ROWS % 2 * np.repeat(GAPS, 2)
+PAIRS = {"prompt": "module == 0", "delayed": "module == 1", "window": ["0 ns", "1 us"]}
+
+
+@pytest.fixture(scope="module")
+def snapshot(cluster):
+    events = {"time": TIMES, "run": ROWS * 0 + 1, "event": 2**60 + ROWS, "module": ROWS % 2, "tof": ROWS / 7}
+    events |= {"signed": 2**60 + ROWS, "high": ROWS.astype(np.uint64) + np.uint64(2**63)}
+    return cluster.connect("exact-numbers").load(events)
+
+
+def values_of(snapshot, expression, **table):
+    found = snapshot.search(define={"c": expression}, tables={"k": table} if table else None)
+    return found.table["prompt_c"].to_pylist()
+
+
+@pytest.mark.parametrize(("delay", "unit"), [(-15, "ns"), (-15.0, "ns"), (-0.015, "us"), (-1.5e-8, "s")])
+def test_whole_nanoseconds_keep_a_time_exact(snapshot, delay, unit):
+    table = {"by": "module", "values": {0: 0, 1: delay}, "unit": unit}
+    assert values_of(snapshot, "time + k", **table) == (TIMES - 15 * (ROWS % 2)).tolist()
+    search = PAIRS | {"define": {"t": "time + k"}, "tables": {"k": table}}
+    for skims in [True, False]:
+        count = snapshot.count(**search, where="delayed.t - prompt.t <= 50 ns", skims=skims)
+        assert count == (GAPS - 15 <= 50).sum()
+
+
+def test_large_integers_stay_exact(snapshot, tmp_path):
+    start = EPOCH - 101
+    (tmp_path / "k.csv").write_text(f"run,k\n1,{start}\n")
+    for table in [
+        {"by": "run", "values": {1: start}},
+        {"by": "run", "runs": [1], "values": np.array([start])},
+        {"by": "module", "edges": [0, 2], "values": [start]},
+        {"file": tmp_path / "k.csv"},
+    ]:
+        assert values_of(snapshot, "time - k", **table, unit="ns") == (TIMES - start).tolist()
+    assert snapshot.count(prompt="time > k", tables={"k": table | {"unit": "ns"}}) == len(ROWS)
+    assert values_of(snapshot, "event - k", by="run", values={1: 2**60 + 1}) == (ROWS - 1).tolist()
+    with pytest.raises(InputError, match=f"would round {start}"):
+        values_of(snapshot, "k", by="module", values={0: start, 1: 0.5})
+
+
+def test_a_table_of_integers_has_null_for_nan(snapshot):
+    table = {"by": "module", "values": {0: math.nan, 1: 5}, "unit": "ns"}
+    assert values_of(snapshot, "k", **table)[:2] == [None, 5]
+    for cut in ["isnan(k)", "k < 9 ns", "not k < 9 ns", "k != 5 ns"]:
+        assert snapshot.count(prompt=cut, tables={"k": table}) == 200
+
+
+def test_a_float_is_not_added_to_a_time_since_1970(snapshot):
+    fractions = {"by": "module", "values": {0: 0, 1: -15.5}}
+    for expression, table in [
+        ("time + k", fractions | {"unit": "ns"}),
+        ("time + k * 1 ns", fractions),
+        ("time + 1 s - tof", {}),
+        ("0.5 ns + time", {}),
+    ]:
+        with pytest.raises(InputError, match=r"is a float, so this would round .* `time \* 1.0`"):
+            values_of(snapshot, expression, **table)
+    assert values_of(snapshot, f"time - {EPOCH} ns - tof") == (TIMES - EPOCH - ROWS / 7).tolist()
+    assert values_of(snapshot, "time * 1.0 - tof") == (TIMES - ROWS / 7).tolist()
+    search = PAIRS | {"tables": {"k": fractions | {"unit": "ns"}}}
+    assert snapshot.count(**search, where="dt + delayed.k - prompt.k <= 50 ns") == (GAPS <= 65).sum()
+
+
+@pytest.mark.parametrize(("unit", "factor"), [("keV", "1e-3"), ("cm", "10"), ("ps", "1e-3"), ("h", "36e11")])
+def test_units_convert_as_they_do_in_a_cut(snapshot, unit, factor):
+    values = [700, 1.1, -0.07, 1e-30, *np.random.default_rng(1).uniform(0, 9, 396).round(3).tolist()]
+    table = {"by": "signed", "edges": [*range(2**60, 2**60 + 401)], "values": values, "unit": unit}
+    assert values_of(snapshot, "k", **table) == [float(Decimal(str(v)) * Decimal(factor)) for v in values]
+
+
+@pytest.mark.parametrize(
+    ("column", "first"), [("event", 2**60), ("signed", 2**60), ("high", 2**63), ("event - 1", 2**60 - 1)]
+)
+def test_integers_are_binned_exactly_beside_any_edge(snapshot, column, first):
+    for far in [first + 2**20, 1e30, 1e300]:
+        edges = [-1e30, 0.2, 0.7, first + 101, far]
+        axis = {"of": f"prompt.{column}", "edges": edges}
+        assert snapshot.histogram(axis).values().tolist() == [0, 0, 101, 299]
+        assert values_of(snapshot, "k", by=column, edges=edges, values=[0, 0, 1, 2]) == [1] * 101 + [2] * 299
+
+
+def test_an_infinite_edge_is_named(snapshot):
+    with pytest.raises(InputError, match=r"tables.k: an edge is infinite.*1e30"):
+        values_of(snapshot, "k", by="tof", edges=[0, math.inf], values=[1])
+
+
+def test_bare_edges_that_suit_centimetres_are_refused(db):
+    x, y, z = np.random.default_rng(0).uniform(-10_000, 10_000, (3, 2000))
+    event = np.arange(2000)
+    snapshot = db.load({"time": EPOCH + event, "run": event * 0 + 1, "event": event, "x": x, "y": y, "z": z})
+    for by, edges in [("r", [0, 1000, 1770]), ("z", [-1000, 0, 1000])]:
+        search = {"prompt": "k > 0", "tables": {"k": {"by": by, "edges": edges, "values": [1, 2]}}}
+        with pytest.raises(InputError, match=r"tables.k.edges: these edges have no unit. In mm they hold"):
+            snapshot.count(**search)
+        with pytest.raises(InputError, match="no unit"):
+            snapshot.sweep([{}, {"prompt": "k > 1"}], **search)
+        for meant in [[f"{edge} cm" for edge in edges], [10 * edge for edge in edges]]:
+            search["tables"]["k"]["edges"] = meant
+            assert snapshot.count(**search) == 2000
