@@ -1,9 +1,11 @@
 #include "cluster/membership.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/text.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
-#include "membership/calls.h"
+#include "cluster/address_check.h"
 #include "membership/upgrade.h"
 
 namespace corrow::cluster {
@@ -12,10 +14,10 @@ namespace {
 // Up to here each node has the configured lifetime. Beyond, the cluster's heartbeats a second stay the same.
 constexpr int64_t kNodesAtFullRate = 250;
 constexpr size_t kVolumesAtOnce = 256;
-// The request is a node's id. The reply is empty unless a process that serves answers at its address.
-constexpr std::string_view kIsServedMethod = "storage.is_served";
-constexpr Duration kIsServedTimeout = 500ms;
-constexpr size_t kWitnesses = 3;  // Any two may fail.
+// However long a heartbeat lasts, the catalog soon hears of the disks, and the node of a drain.
+constexpr Duration kLongestTick = 1250ms;
+constexpr Duration kPatienceAtStart = 1s;
+constexpr Duration kPatienceForAddress = 10s;
 
 // What a member's record should say of its disks.
 struct DiskNews {
@@ -53,7 +55,10 @@ struct DiskNews {
 }  // namespace
 
 Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
-  require_vacancy();
+  answer_as_incarnation(context_);
+  require_vacancy(context_);
+  is_reached_ = address_leads_here(context_, kPatienceAtStart);
+  if (is_reached_ == false) fail(Fault::kRetry, "{}", unreached());
   context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
   enrol();
   context_.catalog.set_precondition(
@@ -65,40 +70,23 @@ Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
   fence_volumes();
 }
 
-// A replaced machine that boots again must not oust its successor, which has its address. Other nodes are
-// asked, since a machine's own name may still lead to itself. Nothing is unsafe if none of them can tell.
-void Membership::require_vacancy() {
+std::string Membership::unreached() const {
   const NodeAddress& self = context_.options.self;
-  const auto roster = context_.map.roster();
-  const auto holder = context_.catalog.view().get<Member>(member_key(self.id));
-  if (!holder || !(*roster)[self.id].up || holder->host() != self.host ||
-      holder->peer_port() != self.peer_port)
-    return;
-  Calls calls(context_.peers);
-  size_t asked = 0;
-  for (const auto& [node, state] : roster->nodes) {
-    if (node != self.id && state.up && asked < kWitnesses)
-      calls.start(asked++, node, kIsServedMethod, std::to_string(self.id), 2 * kIsServedTimeout);
-  }
-  while (asked > 0) {
-    for (const Calls::Answer& answer : calls.wait(kIsServedTimeout)) {
-      --asked;
-      if (!answer.reply) continue;
-      if (answer.reply->empty()) return;
-      fail(Fault::kInput,
-           "another process answers as node {} at {}; stop that one first, or leave this one off", self.id,
-           host_and_port(self.host, self.peer_port));
-    }
-  }
+  return std::format(
+      "the other nodes don't find this process at {}; open that port, or leave this machine off if it was "
+      "replaced",
+      host_and_port(self.host, self.peer_port));
 }
 
-void Membership::serve() {
-  context_.peers.serve(std::string(kIsServedMethod), [this](const Bytes& request, const std::stop_token&) {
-    const auto node = leading_number<NodeId>(request);
-    const bool served = node == context_.self ||
-                        context_.peers.start_call(node, kIsServedMethod, request, kIsServedTimeout).get();
-    return Bytes(served ? "served" : "");
-  });
+// Until a node has found it. With no other node up it beats anyway, so that there is one to ask.
+void Membership::check_address(const std::stop_token& stop) {
+  if (is_reached_ == true) return;
+  is_reached_ =
+      address_leads_here(context_, kPatienceForAddress, stop).or_else([this] { return is_reached_; });
+  const auto is_witness = [this](const auto& node) { return node.first != context_.self && node.second.up; };
+  const auto roster = context_.map.roster();
+  const bool withholds = is_reached_ == false && std::ranges::any_of(roster->nodes, is_witness);
+  if (!withholds_beats_.exchange(withholds) && withholds) spdlog::error("{}", unreached());
 }
 
 void Membership::enrol() {
@@ -157,7 +145,9 @@ void Membership::fence_volumes() {
 void Membership::come_up() {
   beat();
   context_.catalog.sync();
-  heartbeat_ = run_periodically("heartbeat", context_.options.down_after / 8, [this](const std::stop_token&) {
+  const Duration tick = std::min(context_.options.down_after / 8, kLongestTick);
+  address_check_ = run_periodically("address", tick, std::bind_front(&Membership::check_address, this));
+  heartbeat_ = run_periodically("heartbeat", tick, [this](const std::stop_token&) {
     if (!tenure()) return context_.options.replaced();
     context_.options.note_draining((*context_.map.roster())[context_.self].draining);
     beat();
@@ -167,7 +157,7 @@ void Membership::come_up() {
 
 Duration Membership::lifetime() {
   const auto nodes = static_cast<int64_t>(context_.map.roster()->nodes.size());
-  return context_.options.down_after * std::max(nodes, kNodesAtFullRate) / kNodesAtFullRate;
+  return context_.options.down_after / kNodesAtFullRate * std::max(nodes, kNodesAtFullRate);
 }
 
 // Holds for as long as the member record stays as this node sees it; nullopt if that is no longer its own.
@@ -183,7 +173,7 @@ std::optional<Kv::Guard> Membership::tenure() const {
 void Membership::beat() {
   const auto now = Clock::now();
   const std::optional<Kv::Guard> guard = tenure();
-  if (now < next_beat_ || !guard) return;
+  if (now < next_beat_ || !guard || withholds_beats_) return;
   Heartbeat heartbeat;
   heartbeat.set_incarnation(context_.incarnation);
   kv_.keep_alive(alive_key(context_.self), heartbeat.SerializeAsString(), lifetime(), *guard);

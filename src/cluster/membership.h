@@ -11,17 +11,17 @@ class Membership {
  public:
   // Registers a new incarnation, which counts as down until come_up(). Then seals the node's open volumes,
   // so that nothing which its disk may have lost can still be committed. From then on all the catalog's
-  // transactions depend on its being the latest. Throws kRetry, and kInput if the node's address leads to
-  // another process.
+  // transactions depend on its being the latest. Throws kInput if another process serves at the node's
+  // address, and kRetry, also if the address leads nowhere.
   Membership(Context context, Kv& kv);
 
-  // Starts the heartbeat, and keeps the catalog told how the disks are. Throws kRetry.
+  // Starts the heartbeat, and keeps the catalog told how the disks are. The heartbeat stops while other nodes
+  // find that the address has never led here, so that the node's data is repaired. Throws kRetry.
   void come_up();
-  // Starts answering the nodes that start later.
-  void serve();
 
  private:
-  void require_vacancy();
+  std::string unreached() const;
+  void check_address(const std::stop_token& stop);
   void enrol();
   void fence_volumes();
   Duration lifetime();
@@ -32,6 +32,9 @@ class Membership {
   Context context_;
   Kv& kv_;
   Clock::time_point next_beat_;
+  std::optional<bool> is_reached_;  // The last verdict on its address.
+  std::atomic<bool> withholds_beats_ = false;
+  std::jthread address_check_;
   std::jthread heartbeat_;
 };
 

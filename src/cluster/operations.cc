@@ -9,7 +9,7 @@ namespace {
 // Three copies, and two failures.
 constexpr size_t kFewestNodes = 5;
 
-// What the volumes with live objects add up to.
+// What the volumes add up to that have live objects, or are open: a paused writer may yet commit one there.
 struct Census {
   std::unordered_map<NodeId, int64_t> volumes_of;
   int64_t volumes = 0;
@@ -21,19 +21,25 @@ struct Census {
   size_t widest = 0;
 };
 
-Census take_census(const VolumeWalk& volumes, const Roster& roster) {
+// Of the nodes in `roster`, only those in `answering` add to the redundancy.
+Census take_census(const VolumeWalk& volumes, const Roster& roster = {}, const Roster& answering = {}) {
   Census census;
   volumes([&](uint64_t, const VolumePtr& stored) {
-    if (stored->has_written_off())
-      census.written_off_objects += numbers_in(stored->written_off() - stored->released()).size();
     const VolumePtr volume = without_written_off(stored);
-    if (!has_live_objects(*volume)) return;
-    const int tolerance = roster.tolerance(*volume);
+    census.written_off_objects += numbers_in(volume->written_off()).size();
+    const bool live = has_live_objects(*volume);
+    if (!live && volume->sealed()) {
+      for (const Slot& slot : volume->slots())
+        census.volumes_of[slot.node()] += roster.has_remains(*volume, slot);
+      return;
+    }
+    const int tolerance = live ? answering.tolerance(*volume) : std::max(answering.tolerance(*volume), 0);
     ++census.volumes;
     census.tolerates = std::min(tolerance, census.tolerates.value_or(tolerance));
-    census.widest = std::max<size_t>(census.widest, volume->slots_size());
+    if (live) census.widest = std::max<size_t>(census.widest, volume->slots_size());
     for (const Slot& slot : volume->slots()) ++census.volumes_of[slot.node()];
-    if (!roster.is_whole(*volume)) {
+    if (!std::ranges::all_of(volume->slots(),
+                             [&](const Slot& slot) { return answering.is_whole(*volume, slot); })) {
       ++census.degraded_volumes;
       census.degraded_bytes += volume->slot_bytes() * volume->data_fragments();
       census.unmeasured_volumes += volume->slot_bytes() == 0;
@@ -77,8 +83,7 @@ void require_enough_without(Transaction& transaction, NodeId node) {
   transaction.unguarded().scan<Member>(kMemberPrefix, [&](const std::string& key, const auto&) {
     staying += key != member_key(node) && !transaction.get<Member>(key)->draining();
   });
-  const size_t needed =
-      std::max(kFewestNodes, take_census(all_volumes(transaction.unguarded()), {}).widest + 2);
+  const size_t needed = std::max(kFewestNodes, take_census(all_volumes(transaction.unguarded())).widest + 2);
   if (staying < needed) {
     fail(Fault::kConflict, "without node {} there would be {} nodes, and the data needs {}; add a node first",
          node, staying, needed);
@@ -97,7 +102,7 @@ void drain(Transaction& transaction, NodeId node, bool draining) {
 void remove_node(Transaction& transaction, NodeId node) {
   Member member = member_of(transaction, node);
   if (member.removed()) return;
-  if (const int64_t held = take_census(all_volumes(transaction.unguarded()), {}).volumes_of[node]; held > 0) {
+  if (const int64_t held = take_census(all_volumes(transaction.unguarded())).volumes_of[node]; held > 0) {
     fail(Fault::kConflict, "node {} still holds {} volumes; drain it, and wait until it holds none", node,
          held);
   }
@@ -117,7 +122,7 @@ Json storage_status(Context context, const Directory& directory, const std::set<
   Roster answering = *roster;
   for (const NodeId node : silent) answering.nodes.erase(node);
   std::erase_if(answering.nodes, [](const auto& node) { return node.second.has_silent_disk; });
-  Census census = take_census(context.map.volumes(), answering);
+  Census census = take_census(context.map.volumes(), *roster, answering);
   Json nodes = Json::array();
   for (const auto& [id, state] : std::map(std::from_range, roster->nodes)) {
     const NodeAddress address = directory.find(id).value();
@@ -151,6 +156,8 @@ Json disk_status(const Disks& disks) {
                    {"free_bytes", disk.space.available},
                    {"stored_bytes", disk.stored},
                    {"volumes", disk.volumes}});
+    if (disk.device)
+      all.back()["checked_seconds_ago"] = std::chrono::duration<double>(Clock::now() - disk.checked).count();
   }
   return all;
 }

@@ -1,5 +1,6 @@
 #include "cluster/storage.h"
 
+#include "cluster/address_check.h"
 #include "cluster/membership.h"
 #include "cluster/operations.h"
 #include "repair/disk_keeper.h"
@@ -17,6 +18,8 @@ namespace corrow {
 namespace {
 
 constexpr Duration kTick = 250ms;
+constexpr Duration kLongestDiskPeriod = 1s;
+constexpr Duration kPatienceForDisks = 100ms;
 // Or a tenth of a smaller disk.
 constexpr uint64_t kSpareBytes = uint64_t{8} << 30;
 
@@ -38,7 +41,7 @@ DiskOptions disk_options(const StorageOptions& options) {
   return {.own = options.directory,
           .listed = options.disks,
           .is_index = [](uint64_t volume) { return cluster::tier_of(volume) == cluster::kIndex; },
-          .period = std::min(options.down_after, options.disk_timeout) / 10,
+          .period = std::min({options.down_after / 10, options.disk_timeout / 10, kLongestDiskPeriod}),
           .timeout = options.disk_timeout};
 }
 
@@ -92,7 +95,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   state_->membership.come_up();
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
-  state_->membership.serve();
+  cluster::serve_address_checks(state_->context);
   state_->salvage.serve();
   state_->upkeep = run_periodically("storage", kTick, [state = state_.get()](const std::stop_token& stop) {
     state->repairer.tick(stop);
@@ -121,7 +124,11 @@ bool Storage::has_spare_room() const {
   });
 }
 
-Json Storage::disks() const { return cluster::disk_status(state_->store); }
+Json Storage::disks() const {
+  state_->store.check(kPatienceForDisks);
+  return cluster::disk_status(state_->store);
+}
+
 Json Storage::status(const std::set<NodeId>& silent) const {
   return cluster::storage_status(state_->context, state_->directory, silent);
 }

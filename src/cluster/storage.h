@@ -40,7 +40,7 @@ class Storage {
   // From the catalog: the keys "nodes" and "redundancy" of the status in docs/protocol.md.
   // The nodes in `silent` add nothing to the redundancy, though they may not count as down yet.
   Json status(const std::set<NodeId>& silent = {}) const;
-  // This node's own, as they are now: a node's "disks" in that status.
+  // This node's own, as they are now: a node's "disks" in that status. It waits a moment for a fresh check.
   Json disks() const;
   // Whether this node could take more of the index, and leave the live run and repair their room.
   bool has_spare_room() const;

@@ -129,10 +129,18 @@ void DiskKeeper::settle_copies(uint64_t id, const std::vector<Disks::Store>& cop
     return now && context_.map.roster()->is_whole(*now) && context_.store.find(id) == copies.front() &&
            !disk_awaits_review(context_.catalog.view(), context_.self);
   };
-  if (!may_go(volume)) return;
+  // The catalog may not know yet what the home lacks.
+  const NumberSet at_home = objects_in(copies.front()->extents(id)[fragment_in_slot(*volume, *slot)]);
+  if (!is_empty(live_objects(*volume) - at_home) || !may_go(volume)) return;
   context_.catalog.sync();
   if (!may_go(context_.map.volume(id))) return;
-  for (const Disks::Store& spare : copies | std::views::drop(1)) context_.store.remove_copy(id, spare);
+  for (const Disks::Store& spare : copies | std::views::drop(1)) {
+    try {
+      context_.store.remove_copy(id, spare);
+    } catch (const Error& error) {
+      spdlog::debug("spare files of volume {:016x} stay: {}", id, error.what());
+    }
+  }
 }
 
 }  // namespace corrow::cluster

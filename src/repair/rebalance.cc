@@ -32,7 +32,7 @@ std::vector<Job> moves_in(const Roster& roster, const Balance& balance, const Vo
     for (int slot = 0; slot < volume->slots_size(); ++slot) {
       const NodeId holder = volume->slots(slot).node();
       if (fill(holder, 0) > mean && fill(holder, -margin) >= fill(self, margin) &&
-          roster.rack_mates(*volume, slot, self) <= roster.rack_mates(*volume, slot, holder)) {
+          roster.crowding(*volume, slot, self) <= roster.crowding(*volume, slot, holder)) {
         moves.push_back({Job::kRebalance, id, slot, holder});
       }
     }

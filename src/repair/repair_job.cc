@@ -1,5 +1,7 @@
 #include "repair/repair_job.h"
 
+#include <spdlog/spdlog.h>
+
 #include "repair/slot_copy.h"
 
 namespace corrow::cluster {
@@ -13,9 +15,10 @@ class JobRun {
   void mend() {
     const VolumePtr before = context_.map.volume(job_.volume);
     if (!before || before->slots(job_.slot).node() != context_.self) return;
+    if (before->sealed() && context_.store.size(job_.volume) == 0) seek_room(*before);
     const NumberSet whole = copy(missing_objects(*before, before->slots(job_.slot)));
     bool lacking = false;
-    edit([&](Volume& volume, Slot& slot) {
+    edit_slot([&](Volume& volume, Slot& slot) {
       const NumberSet rest = missing_objects(volume, slot) - whole;
       lacking = !is_empty(rest);
       if (slot.node() != context_.self || is_empty(slot.missing() & whole)) return false;
@@ -29,26 +32,59 @@ class JobRun {
   // The claim seals the volume, so the objects to copy are all that it will ever have. It also keeps the
   // sweeper from the copies until the swap has landed or never can.
   void take_over() {
-    if (const VolumePtr volume = context_.map.volume(job_.volume))
-      context_.store.require_room(job_.volume, volume->slot_bytes());
+    const VolumePtr before = context_.map.volume(job_.volume);
+    if (!before || !may_claim(*context_.map.roster(), *before)) return;
+    context_.store.require_room(job_.volume, before->slot_bytes());
     if (!claim()) return;
     const VolumePtr claimed = context_.map.volume(job_.volume);
     if (!claimed) return;
     const auto roster = context_.map.roster();
     const NumberSet stranded = roster->stranded(*claimed, claimed->slots(job_.slot));
     const NumberSet whole = copy(live_objects(*claimed) - stranded);
-    edit([&](Volume& volume, Slot& slot) {
+    join([&](Volume& volume) {
+      Slot& slot = *volume.mutable_slots(job_.slot);
       if (!is_mine_to_take(slot)) return false;
       const NumberSet lacking = live_objects(volume) - whole;
-      const bool gains = is_empty(lacking) || !is_empty(whole) || is_leaving(*roster, slot);
+      const bool gains = is_empty(lacking) || !is_empty(whole) || is_leaving(*roster, slot) ||
+                         has_former_up(*roster, volume, slot);
       if (!gains || !is_empty(lacking - stranded)) fail(Fault::kRetry, "some objects are out of reach");
-      slot = succession(volume, slot, lacking);
+      slot = succession(*roster, volume, slot, lacking);
       return true;
     });
   }
 
+  // The slot is added only once it is whole, so that the volume never counts as degraded. Until then the
+  // volume's lock keeps the sweeper from the copies.
+  void widen() {
+    const VolumePtr before = context_.map.volume(job_.volume);
+    if (!before || !is_needed(*context_.map.roster(), *before)) return;
+    context_.store.require_room(job_.volume, before->slot_bytes());
+    seal();
+    const VolumePtr sealed = without_written_off(context_.map.volume(job_.volume));
+    if (!sealed) return;
+    const NumberSet whole = copy(live_objects(*sealed));
+    const auto roster = context_.map.roster();
+    join([&](Volume& volume) {
+      if (!is_needed(*roster, volume)) return false;
+      const NumberSet lacking = live_objects(volume) - whole;
+      if (!is_empty(lacking - volume.written_off())) fail(Fault::kRetry, "some objects are out of reach");
+      Slot& slot = *volume.add_slots();
+      slot.set_node(context_.self);
+      if (!is_empty(lacking)) *slot.mutable_missing() = lacking;
+      return true;
+    });
+  }
+
+  void seal() {
+    edit([](Volume& volume) {
+      const bool was_open = !volume.sealed();
+      volume.set_sealed(true);
+      return was_open;
+    });
+  }
+
   void give_up() {
-    edit([&](Volume&, Slot& slot) {
+    edit_slot([&](Volume&, Slot& slot) {
       if (!is_mine_to_take(slot)) return false;
       slot.clear_heir();
       return true;
@@ -56,20 +92,41 @@ class JobRun {
   }
 
  private:
-  void edit(const std::function<bool(Volume&, Slot&)>& change) {
+  void edit(const std::function<bool(Volume&)>& change) {
+    context_.catalog.transact(
+        [&](Transaction& transaction) { edit_volume(transaction, job_.volume, change); });
+  }
+  void edit_slot(const std::function<bool(Volume&, Slot&)>& change) {
+    edit([&](Volume& volume) { return change(volume, *volume.mutable_slots(job_.slot)); });
+  }
+
+  // For a change that makes this node a holder. One that is draining may have been taken for empty already.
+  void join(const std::function<bool(Volume&)>& change) {
     context_.catalog.transact([&](Transaction& transaction) {
-      edit_volume(transaction, job_.volume,
-                  [&](Volume& volume) { return change(volume, *volume.mutable_slots(job_.slot)); });
+      if (transaction.get<Member>(member_key(context_.self))->draining())
+        fail(Fault::kRetry, "this node is draining");
+      edit_volume(transaction, job_.volume, change);
     });
   }
 
+  // A disk with too little is still worth trying: once it is full, the slot goes to another node.
+  void seek_room(const Volume& volume) {
+    try {
+      context_.store.require_room(job_.volume, volume.slot_bytes());
+    } catch (const Error& error) {
+      spdlog::debug("volume {:016x} may not fit: {}", job_.volume, error.what());
+    }
+  }
+
   // A stranded object must not keep the rest from being repaired, nor lose a node that may return with it.
-  Slot succession(const Volume& volume, const Slot& before, const NumberSet& lacking) const {
+  Slot succession(const Roster& roster, const Volume& volume, const Slot& before,
+                  const NumberSet& lacking) const {
     Slot after;
     after.set_node(context_.self);
     if (is_empty(lacking)) return after;
     const bool second_time = needs_former(volume, before);
-    if (second_time && !is_empty(lacking - before.missing() - volume.written_off()))
+    if (second_time && !roster[before.former()].up &&
+        !is_empty(lacking - before.missing() - volume.written_off()))
       fail(Fault::kRetry, "two absent nodes may each have a last fragment");
     *after.mutable_missing() = lacking;
     after.set_former(second_time ? before.former() : before.node());
@@ -78,22 +135,32 @@ class JobRun {
 
   bool is_mine_to_take(const Slot& slot) const { return slot.has_heir() && slot.heir() == context_.self; }
 
+  bool has_part_in(const Volume& volume) const {
+    return slot_of(volume, context_.self) || slot_inherited_by(volume, context_.self);
+  }
+
   // A holder that comes back whole keeps its slot.
   bool is_needed(const Roster& roster, const Volume& volume) const {
+    if (job_.kind == Job::kWiden) return volume.slots_size() == job_.slot && !has_part_in(volume);
     const Slot& slot = volume.slots(job_.slot);
     return slot.node() == job_.holder &&
            (job_.kind == Job::kRebalance || is_leaving(roster, slot) || !roster.is_whole(volume, slot));
   }
 
+  // Another slot may have moved since a rebalancing was chosen.
+  bool may_claim(const Roster& roster, const Volume& volume) const {
+    const auto crowding = std::bind_front(&Roster::crowding, &roster, std::cref(volume), job_.slot);
+    return !has_able_heir(roster, volume.slots(job_.slot)) && is_needed(roster, volume) &&
+           !has_part_in(volume) &&
+           (job_.kind != Job::kRebalance || crowding(context_.self) <= crowding(job_.holder));
+  }
+
   bool claim() {
     const auto roster = context_.map.roster();
     bool claimed = false;
-    edit([&](Volume& volume, Slot& slot) {
+    edit_slot([&](Volume& volume, Slot& slot) {
       claimed = is_mine_to_take(slot);
-      if (has_able_heir(*roster, slot) || !is_needed(*roster, volume) || slot_of(volume, context_.self) ||
-          slot_inherited_by(volume, context_.self)) {
-        return false;
-      }
+      if (!may_claim(*roster, volume)) return false;
       volume.set_sealed(true);
       slot.set_heir(context_.self);
       return claimed = true;
@@ -102,11 +169,12 @@ class JobRun {
   }
 
   NumberSet copy(const NumberSet& objects) {
-    const auto pace = [this](size_t bytes) {
+    const bool as_heir = job_.kind == Job::kTakeOver || job_.kind == Job::kRebalance;
+    const auto pace = [this, as_heir](size_t bytes) {
       throttle_.pay(bytes, stop_);
       const VolumePtr volume = context_.map.volume(job_.volume);
       if (!volume || !is_needed(*context_.map.roster(), *volume) ||
-          (job_.kind != Job::kMend && !is_mine_to_take(volume->slots(job_.slot)))) {
+          (as_heir && !is_mine_to_take(volume->slots(job_.slot)))) {
         fail(Fault::kRetry, "it is no longer needed");
       }
     };
@@ -131,6 +199,10 @@ void run_job(Context context, Reader& reader, Throttle& throttle, const Job& job
     case Job::kTakeOver:
     case Job::kRebalance:
       return run.take_over();
+    case Job::kWiden:
+      return run.widen();
+    case Job::kSeal:
+      return run.seal();
     case Job::kGiveUp:
       return run.give_up();
   }

@@ -9,16 +9,24 @@ namespace {
 
 // How long each choice of successor has before the next may step in.
 constexpr Duration kTurn = 2s;
-constexpr size_t kMostChoices = 8;
-// The better placed are most likely just busy, and a slot in the wrong rack stays there.
-constexpr Duration kWorseRackWait = 5min;
+// The better placed are most likely just busy, and a slot in the wrong rack must be moved again.
+constexpr Duration kWaitBeforeCrowding = 5min;
 // A node that has lost slots of this size whole would be slow to refill them all by itself.
 constexpr uint64_t kWorthSpreading = 64 << 20;
+// After this a holder mends its slot, though it should have a successor. The others may have no room.
+constexpr Duration kHoldersWait = 2 * kTurn;
 // When more than two nodes, and more than a tenth of all, go down together, they have most likely not failed:
 // the catalog or the network has. Rebuilding their data would add to the trouble, so they get more time.
 constexpr size_t kMostRealFailures = 2;
 constexpr size_t kNodesForEachRealFailure = 10;
 constexpr int kDelaysForACrowd = 15;
+
+bool needs_seal(const Roster& roster, const Volume& volume) {
+  return !volume.sealed() && !has_live_objects(volume) &&
+         std::ranges::any_of(volume.slots(), [&](const Slot& slot) {
+           return !roster[slot.node()].up || is_leaving(roster, slot);
+         });
+}
 
 }  // namespace
 
@@ -27,8 +35,10 @@ bool has_able_heir(const Roster& roster, const Slot& slot) {
 }
 
 bool is_unsettled(const Roster& roster, const Volume& volume) {
-  return has_live_objects(volume) && std::ranges::any_of(volume.slots(), [&](const Slot& slot) {
-           return !roster.is_whole(volume, slot) || is_leaving(roster, slot) || has_able_heir(roster, slot);
+  const bool live = has_live_objects(volume);
+  return needs_seal(roster, volume) || std::ranges::any_of(volume.slots(), [&](const Slot& slot) {
+           return (live || roster.has_remains(volume, slot)) &&
+                  (!roster.is_whole(volume, slot) || is_leaving(roster, slot) || has_able_heir(roster, slot));
          });
 }
 
@@ -38,9 +48,10 @@ std::set<NodeId> RepairPlanner::find_awaited(const Roster& roster, const VolumeL
                                              Clock::time_point now) const {
   std::set<std::pair<Clock::time_point, NodeId>> down;
   for (const auto& [id, volume] : unsettled) {
+    if (!has_live_objects(*volume)) continue;
     for (const Slot& slot : volume->slots()) {
       const NodeState& holder = roster[slot.node()];
-      if (!holder.up && now - holder.down_since < kDelaysForACrowd * delay_)
+      if (!holder.up && (now - holder.down_since) / kDelaysForACrowd < delay_)
         down.emplace(holder.down_since, slot.node());
     }
   }
@@ -67,40 +78,54 @@ std::optional<Job> RepairPlanner::job_for(const Roster& roster, uint64_t id, con
   if (const auto slot = slot_inherited_by(volume, self_)) {
     return Job{Job::kGiveUp, id, *slot, volume.slots(*slot).node()};
   }
-  if (std::ranges::count_if(volume.slots(), [&](const Slot& slot) { return roster[slot.node()].up; }) <
-      volume.data_fragments()) {
-    return std::nullopt;  // There is nothing to rebuild from until a node comes back.
+  if (needs_seal(roster, volume)) {
+    const bool is_due = note_wait(id, 0, true) >= kTurn || slot_of(volume, self_);
+    return is_due ? std::optional(Job{Job::kSeal, id}) : std::nullopt;
   }
+  const bool can_rebuild = std::ranges::count_if(volume.slots(), [&](const Slot& slot) {
+                             return roster[slot.node()].up;
+                           }) >= volume.data_fragments();
+  std::optional<Job> job;
   for (int i = 0; i < volume.slots_size(); ++i) {
     const Slot& slot = volume.slots(i);
-    if (has_able_heir(roster, slot)) continue;
+    if (!has_live_objects(volume) && !roster.has_remains(volume, slot)) continue;
+    const bool can_copy =
+        (roster[slot.node()].up && is_leaving(roster, slot)) || has_former_up(roster, volume, slot);
+    if (!can_rebuild && !can_copy) continue;  // There is nothing to fetch until a node comes back.
     const bool vacant = needs_successor(roster, volume, slot, now) &&
                         std::ranges::any_of(roster.nodes | std::views::keys,
                                             [&](NodeId node) { return can_inherit(roster, volume, node); });
-    if (vacant && is_own_turn(roster, id, volume, i, now)) return Job{Job::kTakeOver, id, i, slot.node()};
+    const bool claimed = has_able_heir(roster, slot);
+    const Duration waited = vacant ? note_wait(id, i, !claimed) : Duration();
+    if (claimed || job) continue;
+    if (vacant && is_own_turn(roster, id, volume, i, waited)) job = Job{Job::kTakeOver, id, i, slot.node()};
     if (slot.node() != self_ || roster.is_whole(volume, slot)) continue;
     // A disk that is back may have all that the slot lacks, and be the only one that does.
     const bool is_back = is_empty(live_objects(volume) - slot.missing()) && is_here_(id);
-    if (is_back || (!vacant && !roster[self_].unwritable)) {
-      return Job{Job::kMend, id, i, self_};
-    }
+    if (is_back || ((!vacant || waited >= kHoldersWait) && !roster[self_].unwritable))
+      job = Job{Job::kMend, id, i, self_};
   }
-  return std::nullopt;
+  return job;
+}
+
+// Heirs that claim a slot and then fail don't set the wait back, or the next choices might never have a turn.
+Duration RepairPlanner::note_wait(uint64_t id, int slot, bool counts) {
+  const auto before = waits_before_.find({id, slot});
+  if (before == waits_before_.end()) return waits_[{id, slot}];
+  return waits_[{id, slot}] = before->second + (counts ? since_last_plan_ : Duration());
 }
 
 bool RepairPlanner::is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot,
-                                Clock::time_point now) {
-  const auto own = precedence(roster, id, volume, slot, self_, kMostChoices);
-  if (!own) return false;
-  const auto before = vacant_before_.find({id, slot});
-  const auto since = vacant_since_[{id, slot}] = before == vacant_before_.end() ? now : before->second;
-  return now - since >= (own->worse_rack ? kWorseRackWait : kTurn * static_cast<int>(own->behind));
+                                Duration waited) const {
+  const auto own = precedence(roster, id, volume, slot, self_, 1 + waited / kTurn);
+  return own && (!own->crowds || waited >= kWaitBeforeCrowding);
 }
 
 std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& unsettled,
                                      Clock::time_point now) {
   awaited_ = find_awaited(roster, unsettled, now);
-  vacant_before_ = std::exchange(vacant_since_, {});
+  since_last_plan_ = now - std::exchange(last_plan_, now);
+  waits_before_ = std::exchange(waits_, {});
   std::multimap<int, Job> by_tolerance;
   for (const auto& [id, volume] : unsettled) {
     if (const auto job = job_for(roster, id, *volume, now))

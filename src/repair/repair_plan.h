@@ -11,7 +11,9 @@ struct Job {
   enum Kind {
     kMend,       // Fetch what its own slot lacks.
     kTakeOver,   // From a node that is down, draining or unable to mend it.
-    kRebalance,  // Take over from a node that has more than its share.
+    kRebalance,  // Take over from a node that has more than its share, or is too close to another holder.
+    kWiden,      // Add a copy, as this slot.
+    kSeal,       // Keep a late commit out of a volume that has nothing to repair.
     kGiveUp,     // Withdraw as heir, after a job that failed.
   };
   Kind kind;
@@ -26,7 +28,12 @@ bool has_able_heir(const Roster& roster, const Slot& slot);
 inline bool is_leaving(const Roster& roster, const Slot& slot) {
   return roster[slot.node()].draining || (slot.leaving() && roster[slot.node()].up);
 }
-// Some slot is not whole, or is on its way to another node.
+// An earlier holder can be asked for what the slot lacks.
+inline bool has_former_up(const Roster& roster, const Volume& volume, const Slot& slot) {
+  return needs_former(volume, slot) && roster[slot.former()].up;
+}
+// Some slot is not whole, or is on its way to another node. Or the volume is empty but open, and is losing a
+// holder: a paused writer could still commit what that has.
 bool is_unsettled(const Roster& roster, const Volume& volume);
 
 // Finds this node's share of the cluster's repairs. Nodes need not agree: a claim in the catalog decides who
@@ -46,7 +53,8 @@ class RepairPlanner {
   std::set<NodeId> find_awaited(const Roster& roster, const VolumeList& unsettled,
                                 Clock::time_point now) const;
   std::optional<Job> job_for(const Roster& roster, uint64_t id, const Volume& volume, Clock::time_point now);
-  bool is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot, Clock::time_point now);
+  Duration note_wait(uint64_t id, int slot, bool counts);
+  bool is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot, Duration waited) const;
   bool needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
                        Clock::time_point now) const;
 
@@ -54,8 +62,10 @@ class RepairPlanner {
   const Duration delay_;
   const std::function<bool(uint64_t)> is_here_;
   std::set<NodeId> awaited_;
-  // For each slot that needs a successor and might fall to this node: since when.
-  std::map<std::pair<uint64_t, int>, Clock::time_point> vacant_since_, vacant_before_;
+  Clock::time_point last_plan_;
+  Duration since_last_plan_{};
+  // For each slot that needs a successor: for how long no heir has been at work on it.
+  std::map<std::pair<uint64_t, int>, Duration> waits_, waits_before_;
 };
 
 }  // namespace corrow::cluster

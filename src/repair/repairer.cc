@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "repair/rebalance.h"
+#include "repair/reshape.h"
+#include "volumes/placement.h"
 
 namespace corrow::cluster {
 namespace {
@@ -48,6 +50,8 @@ VolumeList Repairer::find_unsettled(const std::shared_ptr<const Roster>& roster)
 std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   if (std::lock_guard lock(mutex_); working_ > 0 || Clock::now() < next_rebalance_) return std::nullopt;
   const VolumeWalk volumes = context_.map.volumes();
+  const int copies = 1 + static_cast<int>(code_for(roster, context_.options).parity);
+  if (const auto job = choose_reshaping(roster, volumes, context_.self, copies)) return job;
   const Balance balance = weigh(roster, volumes);
   // A cluster that is filling fast is uneven by chance, and evens out by itself.
   const bool filling = balance.bytes > kFillingGrowth * std::exchange(bytes_at_last_look_, balance.bytes);

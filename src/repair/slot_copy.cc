@@ -14,6 +14,8 @@ constexpr size_t kObjectsAtOnce = 256;
 constexpr uint32_t kStepBytes = 4 << 20;
 // The holders read the next while one is on the wire, or being synced.
 constexpr size_t kStepsAtOnce = 2;
+// A step comes down to blocks in two cuts.
+constexpr size_t kPiecesInCut = 32;
 
 }  // namespace
 
@@ -27,7 +29,8 @@ NumberSet SlotCopy::run(const NumberSet& objects, bool all_or_none) {
       while (next != parts.end() && ahead.size() < kStepsAtOnce) {
         const auto first = next;
         for (size_t bytes = 0; next != parts.end() && bytes < kStepBytes; ++next) bytes += next->range.length;
-        ahead.push_back(std::async(std::launch::async, &SlotCopy::read, this, std::span(first, next)));
+        ahead.push_back(
+            std::async(std::launch::async, &SlotCopy::read, this, std::span(first, next), all_or_none));
       }
       write(ahead.front().get());
       ahead.pop_front();
@@ -73,14 +76,42 @@ std::vector<SlotCopy::Part> SlotCopy::measure(std::span<const uint32_t> objects)
   return parts;
 }
 
-SlotCopy::Step SlotCopy::read(std::span<const Part> parts) const {
+SlotCopy::Step SlotCopy::read(std::span<const Part> parts, bool all_or_none) const {
   const VolumePtr record = volume();
   Step step{parts};
   step.buffers.reserve(parts.size());
   for (const Part& part : parts)
     step.wants.push_back({part.range, record, step.buffers.emplace_back(part.range.length, 0)});
   reader_.gather(step.wants);
+  std::set<uint32_t> hopeless;
+  for (Want& want : step.wants) {
+    const uint32_t object = want.range.id.object;
+    if (want.outcome != kUnreadable || hopeless.contains(object) || read_in_pieces(want)) continue;
+    if (all_or_none) break;
+    hopeless.insert(object);
+  }
   return step;
+}
+
+// One bad block fails a holder's whole range, so each holder may fail it though every block is sound on some.
+bool SlotCopy::read_in_pieces(Want& want) const {
+  const size_t blocks = (want.out.size() + FragmentFile::kBlock - 1) / FragmentFile::kBlock;
+  if (blocks <= 1) return false;
+  pace_(0);
+  std::vector<Want> pieces;
+  const size_t size = (blocks + kPiecesInCut - 1) / kPiecesInCut * FragmentFile::kBlock;
+  for (size_t at = 0; at < want.out.size(); at += size) {
+    Want& piece = pieces.emplace_back(want);
+    piece.out = want.out.subspan(at, std::min(size, want.out.size() - at));
+    piece.range.offset += at;
+    piece.range.length = piece.out.size();
+  }
+  reader_.gather(pieces);
+  for (Want& piece : pieces) {
+    if (piece.outcome == kUnreadable && !read_in_pieces(piece)) return false;
+  }
+  want.outcome = pieces.front().outcome;
+  return true;
 }
 
 void SlotCopy::write(const Step& step) {

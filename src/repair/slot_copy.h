@@ -30,7 +30,8 @@ class SlotCopy {
   };
 
   std::vector<Part> measure(std::span<const uint32_t> objects);
-  Step read(std::span<const Part> parts) const;
+  Step read(std::span<const Part> parts, bool all_or_none) const;
+  bool read_in_pieces(Want& want) const;
   void write(const Step& step);
   VolumePtr volume() const;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/restore.h"
+#include "repair/repair_plan.h"
 
 namespace corrow::cluster {
 namespace {
@@ -11,15 +12,12 @@ constexpr Duration kLongestPause = 3s;
 // A raw volume outlasts many grace periods of idleness (a day, by default). Otherwise a writer with rare
 // batches would leave a volume behind for each.
 constexpr int kRawIdleGraces = 144;
+// A former holder that is up may have nothing sound to give. After this one that has may take its place.
+constexpr Duration kFormersTurn = 10s;
 
 std::optional<int> part_of(const Volume* volume, NodeId node) {
   if (!volume) return std::nullopt;
   return slot_of(*volume, node).or_else([&] { return slot_inherited_by(*volume, node); });
-}
-
-bool is_former(const Volume& volume, NodeId node) {
-  return std::ranges::any_of(
-      volume.slots(), [&](const Slot& slot) { return slot.former() == node && needs_former(volume, slot); });
 }
 
 Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
@@ -56,7 +54,13 @@ void Sweeper::tick(const std::stop_token& stop) {
   std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });
   for (const uint64_t id : ids) {
     if (stop.stop_requested()) return;
-    if (const auto lock = locks_.try_lock(id)) visit(id, memories_[id]);
+    try {
+      if (const auto lock = locks_.try_lock(id)) visit(id, memories_[id]);
+    } catch (const Error& error) {
+      context_.catalog.sync();  // If that is what failed, the rest would fail too, and each as slowly.
+      spdlog::info("left off sweeping volume {:016x}: {}", id, error.what());
+      memories_[id].foreign_since.reset();
+    }
   }
   if (on_hold_ ? recovered && memories_.size() == ids.size() : was_on_hold) publish_tally();
 }
@@ -88,10 +92,11 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
   }();
   const bool changed = revision != memory.revision || context_.store.size(id) != memory.size_on_disk;
   if (changed) memory.unchanged_since = Clock::now();
+  if (context_.store.size(id) != memory.size_on_disk) memory.damaged.clear();
 
   const auto slot = part_of(volume.get(), context_.self);
+  if (volume) offer_stranded(id, *volume, memory);
   if (!slot) {
-    if (volume && !is_former(*volume, context_.self)) offer_stranded(id, *volume);
     if (!on_hold_) {
       sweep_foreign(id, memory);
     } else if (changed) {
@@ -107,20 +112,53 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
 }
 
 // A node that was replaced, or that took the slot after a restored backup was made, may have a last fragment.
-void Sweeper::offer_stranded(uint64_t id, const Volume& volume) {
+// A holder that is gone reports nothing, so its slot is marked as lacking what is offered.
+void Sweeper::offer_stranded(uint64_t id, const Volume& volume, Memory& memory) {
+  const auto roster = context_.map.roster();
+  if (roster->is_whole(volume) || !(*roster)[context_.self].up) return memory.next_offer.reset();
+  const auto now = Clock::now();
+  const auto own = part_of(&volume, context_.self);
   for (const auto& [index, slot] : std::views::enumerate(volume.slots())) {
-    if (is_empty(slot.missing()) || needs_former(volume, slot)) continue;
-    const NumberSet stranded = context_.map.roster()->stranded(volume, slot) & slot.missing();
-    if (is_empty(stranded & objects_in(context_.store.extents(id)[fragment_in_slot(volume, index)])))
+    const uint32_t fragment = fragment_in_slot(volume, index);
+    const NodeState& holder = (*roster)[slot.node()];
+    const bool is_awaited =
+        !holder.up && !holder.draining && now - holder.down_since < context_.options.repair_delay;
+    if (is_awaited || (own && fragment_in_slot(volume, *own) == fragment) ||
+        (needs_former(volume, slot) && slot.former() == context_.self))
       continue;
+    NumberSet held;
+    for (const Disks::Store& store : context_.store.copies_of(id))
+      held = held | objects_in(store->extents(id)[fragment]);
+    const NumberSet offered = is_empty(held) ? held : held & roster->stranded(volume, slot);
+    if (is_empty(offered)) continue;
+    if (has_former_up(*roster, volume, slot)) {
+      memory.next_offer = memory.next_offer.value_or(now + kFormersTurn);
+      if (now < *memory.next_offer || !has_sound_one(id, fragment, offered, memory)) continue;
+    }
+    memory.next_offer.reset();
     return context_.catalog.transact([&](Transaction& transaction) {
-      edit_volume(transaction, id, [&](Volume& now) {
-        if (needs_former(now, now.slots(index))) return false;
-        now.mutable_slots(index)->set_former(context_.self);
+      edit_volume(transaction, id, [&](Volume& current) {
+        Slot& same = *current.mutable_slots(index);
+        if (same.node() != slot.node() || same.former() != slot.former()) return false;
+        // A holder that is up may have fetched them meanwhile.
+        if (!holder.up) *same.mutable_missing() = same.missing() | offered;
+        same.set_former(context_.self);
         return true;
       });
     });
   }
+}
+
+bool Sweeper::has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const {
+  return std::ranges::any_of(numbers_in(objects), [&](uint32_t object) {
+    const FragmentId name{id, object, fragment};
+    if (memory.damaged.contains(name)) return false;
+    for (const Disks::Store& store : context_.store.copies_of(id)) {
+      if (store->verify(name, [](size_t) {})) return true;
+    }
+    memory.damaged.insert(name);
+    return false;
+  });
 }
 
 // Spare fragments stay for as long as the holders lack any.
@@ -154,15 +192,15 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
     return index == fragment_in_slot(volume, slot) && !extent.has_drafts &&
            is_empty(objects_in(extent) - live);
   });
-  // One of another slot may be the last of its kind.
+  // One of another slot may be the last of its kind, and so may the sound blocks of a draft.
   const bool keeps_spares =
       volume.code_unknown() || std::ranges::any_of(volume.slots(), [&](const Slot& each) {
         return !is_empty(missing_objects(volume, each));
       });
   uint64_t live_bytes = tidy ? context_.store.size(id) : 0;
   for (const FragmentStore::Entry& entry : tidy ? std::vector<FragmentEntry>() : context_.store.list(id)) {
-    if (entry.finished && contains(live, entry.id.object)) {
-      const bool own = entry.id.index == fragment_in_slot(volume, slot);
+    if (contains(live, entry.id.object)) {
+      const bool own = entry.finished && entry.id.index == fragment_in_slot(volume, slot);
       if (own) live_bytes += entry.size;
       if (own || keeps_spares) continue;
     }
@@ -214,7 +252,7 @@ void Sweeper::tidy_record(uint64_t id, const Volume& volume, const Memory& memor
   const bool empty = !has_live_objects(volume);
   const int graces = tier_of(id) == kRaw && !empty ? kRawIdleGraces : 1;
   const bool idle =
-      !on_hold_ && Clock::now() - memory.unchanged_since > graces * context_.options.sweep_grace;
+      !on_hold_ && (Clock::now() - memory.unchanged_since) / graces > context_.options.sweep_grace;
   const auto [less, more] = std::minmax({memory.live_bytes, volume.slot_bytes()});
   // Each change costs every voter a sync, and may make a writer's commit start again.
   const bool is_being_written = Clock::now() - memory.unchanged_since < pause() / 2;

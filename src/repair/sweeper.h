@@ -37,10 +37,13 @@ class Sweeper {
     std::map<Leftover, Clock::time_point> leftovers;
     Tally tally;
     std::optional<Clock::time_point> foreign_since;  // Set while this node has no part in it.
+    std::optional<Clock::time_point> next_offer;     // Set while another node has made one.
+    std::set<FragmentId> damaged;                    // Spare ones that are not worth offering.
   };
 
   void visit(uint64_t id, Memory& memory);
-  void offer_stranded(uint64_t id, const Volume& volume);
+  void offer_stranded(uint64_t id, const Volume& volume, Memory& memory);
+  bool has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const;
   Tally tally_foreign(uint64_t id);
   void publish_tally();
   void sweep_foreign(uint64_t id, Memory& memory);

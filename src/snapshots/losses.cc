@@ -1,5 +1,7 @@
 #include "snapshots/losses.h"
 
+#include <algorithm>
+
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
 
@@ -8,16 +10,24 @@ namespace {
 
 constexpr uint32_t kRowsAtOnce = 1 << 18;
 
+// Calls `visit` with the addresses of the segment's records, some at a time.
+void visit_records(ObjectReader& reader, const SegmentInfo& segment,
+                   const std::function<void(std::span<const Address>)>& visit) {
+  for (uint32_t first = 0; first < segment.rows; first += kRowsAtOnce) {
+    Table rows = read_rows_in_bulk(reader, segment, first, std::min(kRowsAtOnce, segment.rows - first));
+    std::vector<Address> records(std::from_range, addresses_of(rows));
+    std::erase_if(records, [](const Address& address) { return address.volume == 0; });
+    visit(records);
+  }
+}
+
 }  // namespace
 
 std::map<ObjectId, uint64_t> records_by_pack(ObjectReader& reader, const SegmentInfo& segment) {
   std::map<ObjectId, uint64_t> counts;
-  for (uint32_t first = 0; first < segment.rows; first += kRowsAtOnce) {
-    Table rows = read_rows_in_bulk(reader, segment, first, std::min(kRowsAtOnce, segment.rows - first));
-    for (const Address& address : addresses_of(rows)) {
-      if (address.volume != 0) ++counts[{address.volume, address.object}];
-    }
-  }
+  visit_records(reader, segment, [&](std::span<const Address> records) {
+    for (const Address& address : records) ++counts[{address.volume, address.object}];
+  });
   return counts;
 }
 
@@ -29,9 +39,9 @@ Losses losses_in(Context& context, std::span<const SegmentInfo> segments) {
       losses.events += segment.rows;
       continue;
     }
-    for (const auto& [pack, records] : records_by_pack(context.reader, segment)) {
-      if (is_written_off(context.catalog.view(), pack)) losses.records += records;
-    }
+    visit_records(context.reader, segment, [&](std::span<const Address> records) {
+      losses.records += std::ranges::count(context.reader.are_written_off(records), true);
+    });
   }
   return losses;
 }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/threads.h"
+#include <algorithm>
 
 namespace corrow {
 namespace {
@@ -16,7 +16,7 @@ Bay::Bay(Shared& shared, std::string folder, bool trusted)
     : shared_(shared),
       folder_(std::move(folder)),
       trusted_(trusted),
-      thread_(run_periodically("disk", shared.period, [this](const std::stop_token&) { look(); })) {}
+      thread_(std::bind_front(&Bay::keep_looking, this)) {}
 
 Bay::~Bay() { close(); }
 
@@ -28,8 +28,21 @@ bool Bay::close() {
   return !looking_ && (!last_mount_ || last_mount_->is_idle());
 }
 
+// It comes before the disk is opened, since a second store on a disk in service would overwrite its tables.
+std::shared_ptr<void> Bay::claim(FileSystem::Place place) {
+  std::lock_guard lock(shared_.mutex);
+  if (std::ranges::contains(shared_.claimed, place))
+    fail(Fault::kInput, "the same disk is in service in another folder");
+  shared_.claimed.push_back(place);
+  return {nullptr, [&shared = shared_, place](void*) {
+            std::lock_guard released(shared.mutex);
+            std::erase(shared.claimed, place);
+          }};
+}
+
 // An empty folder that is no mount point is most likely one whose disk failed to mount. Null if so.
 std::shared_ptr<Mount> Bay::find_disk() {
+  claim_.reset();
   FileSystem& files = shared_.files;
   const std::string objects = folder_ + "/objects";
   if (!files.locate(objects)) {
@@ -41,14 +54,43 @@ std::shared_ptr<Mount> Bay::find_disk() {
   trusted_ = false;
   const auto place = files.locate(objects);
   if (!place) return nullptr;
+  std::shared_ptr<void> claimed = claim(*place);
   auto mount =
       std::make_shared<Mount>(files, objects, *place, shared_.owner, shared_.isolated, shared_.on_resize);
   mount->begin();
   shared_.welcome(mount);
+  claim_ = std::move(claimed);
   return mount;
 }
 
+void Bay::keep_looking(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    is_asked_ = false;
+    std::promise<void> ended = std::exchange(next_look_, {});
+    end_of_next_look_ = next_look_.get_future();
+    lock.unlock();
+    look();
+    ended.set_value();
+    lock.lock();
+    asked_.wait_for(lock, stop, shared_.period, [this] { return is_asked_; });
+  }
+}
+
+std::shared_future<void> Bay::ask_for_look() {
+  std::lock_guard lock(mutex_);
+  is_asked_ = true;
+  asked_.notify_one();
+  return end_of_next_look_;
+}
+
+Clock::time_point Bay::last_look() const {
+  std::lock_guard lock(mutex_);
+  return last_look_;
+}
+
 void Bay::look() {
+  const auto began = Clock::now();
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Mount> mount = condition_.mount;
   // A write or a removal that hangs could still land on a disk that had been taken back.
@@ -73,6 +115,7 @@ void Bay::look() {
   }
   looking_ = false;
   has_looked_ = true;
+  last_look_ = began;
   ticks_in_look_ = 0;
   looked_.notify_all();
 }
@@ -87,7 +130,10 @@ void Bay::set_out(DiskState state, std::string trouble) {
 
 void Bay::tick() {
   std::lock_guard lock(mutex_);
-  if (looking_ && ++ticks_in_look_ * shared_.period > shared_.timeout)
+  ticks_in_look_ += looking_;
+  // A look only reads, and a disk may still do that while its writes or syncs hang.
+  const int64_t ticks_in_call = condition_.mount ? condition_.mount->tick() : 0;
+  if (std::max(ticks_in_look_, ticks_in_call) * shared_.period > shared_.timeout)
     set_out(DiskState::kFailed, "it hangs");
 }
 

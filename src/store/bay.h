@@ -2,6 +2,7 @@
 
 #include <array>
 #include <condition_variable>
+#include <future>
 #include <thread>
 #include <utility>
 
@@ -33,10 +34,12 @@ class Bay {
     std::string owner;
     FragmentStore::OnResize on_resize;
     Duration period;   // Between checks, and between calls of tick().
-    Duration timeout;  // For a check.
-    // Hears of each new mount before it serves, and may throw to refuse it.
+    Duration timeout;  // For a check, and for any call.
+    // Hears of each new mount before it serves.
     std::function<void(const std::shared_ptr<Mount>&)> welcome;
     std::atomic<bool> isolated = false;  // As in DiskFiles.
+    std::mutex mutex;
+    std::vector<FileSystem::Place> claimed;  // The disks that some bay may be touching.
   };
   struct Condition {
     DiskState state = DiskState::kAbsent;
@@ -51,24 +54,36 @@ class Bay {
   // Notices a hang. Time is counted in ticks, so that a pause of the whole process is not taken for one.
   void tick();
   Condition condition() const;
+  // When the last look that has ended began.
+  Clock::time_point last_look() const;
+  // Brings the next look forward. The result is ready once that has ended.
+  std::shared_future<void> ask_for_look();
   // Waits for the first look at the folder.
   void await(Clock::time_point deadline) const;
   // Ends its service for good. True if it can now be destroyed without waiting for the disk.
   bool close();
 
  private:
+  void keep_looking(const std::stop_token& stop);
   void look();
+  std::shared_ptr<void> claim(FileSystem::Place place);
   std::shared_ptr<Mount> find_disk();
   void set_out(DiskState state, std::string trouble);
 
   Shared& shared_;
   const std::string folder_;
   bool trusted_;
+  std::shared_ptr<void> claim_;  // On the disk of `last_mount_`, until that is idle.
 
   mutable std::mutex mutex_;
   mutable std::condition_variable looked_;
   Condition condition_;
   std::shared_ptr<Mount> last_mount_;  // Kept until its calls have returned.
+  std::condition_variable_any asked_;
+  bool is_asked_ = false;
+  std::promise<void> next_look_;
+  std::shared_future<void> end_of_next_look_ = next_look_.get_future();
+  Clock::time_point last_look_;
   bool looking_ = false;
   bool has_looked_ = false;
   bool closed_ = false;

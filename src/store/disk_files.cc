@@ -1,6 +1,7 @@
 #include "store/disk_files.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/error.h"
 #include "base/threads.h"
@@ -23,7 +24,7 @@ class DiskFiles::Gate {
   // Throws `fault` once the disk is cut off.
   template <class Call>
   auto run_here(Fault fault, const Call& call) {
-    const Presence presence(busy);
+    const Presence presence(busy_[joined_]);
     if (cut.stop_requested()) refuse(fault);
     return call();
   }
@@ -38,8 +39,15 @@ class DiskFiles::Gate {
     return result.get();
   }
 
+  // New calls join one count while the other drains, so a call that never ends stops the two from swapping.
+  int64_t tick() {
+    if (busy_[!joined_] > 0) return ++ticks_draining_;
+    joined_ = !joined_;
+    return ticks_draining_ = 0;
+  }
+  bool is_busy() const { return busy_[0] > 0 || busy_[1] > 0; }
+
   std::stop_source cut;
-  std::atomic<int> busy = 0;
 
  private:
   class Presence {
@@ -74,6 +82,9 @@ class DiskFiles::Gate {
 
   const std::string folder_;
   const std::atomic<bool>& isolated_;
+  std::array<std::atomic<int>, 2> busy_{};
+  std::atomic<bool> joined_ = false;
+  int64_t ticks_draining_ = 0;
   ThreadPool threads_{kCallsAtOnce};
 };
 
@@ -134,7 +145,8 @@ DiskFiles::DiskFiles(FileSystem& files, std::string folder, Place place, const s
 
 void DiskFiles::cut_off() { gate_->cut.request_stop(); }
 bool DiskFiles::is_cut_off() const { return gate_->cut.stop_requested(); }
-bool DiskFiles::is_idle() const { return is_cut_off() && gate_->busy == 0; }
+bool DiskFiles::is_idle() const { return is_cut_off() && !gate_->is_busy(); }
+int64_t DiskFiles::tick() { return gate_->tick(); }
 
 void DiskFiles::require_mounted() {
   if (locate(folder_) != place_) fail(Fault::kRetry, "{} is gone, or no longer mounted", folder_);

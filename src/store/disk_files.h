@@ -18,6 +18,9 @@ class DiskFiles : public FileSystem {
   bool is_cut_off() const;
   // No call is left that could still change the disk. Destroy it only then, or be ready to wait.
   bool is_idle() const;
+  // For one thread at a time. Returns a number of ticks for which some call has been under way, which goes
+  // on rising if one hangs.
+  int64_t tick();
   // Throws kRetry if the folder is no longer the one that it was, as after an unmount.
   void require_mounted();
 

@@ -57,10 +57,6 @@ void Disks::tick() {
 
 void Disks::welcome(const std::shared_ptr<Mount>& mount) {
   std::lock_guard lock(mutex_);
-  // Each would take the other's files for spare ones.
-  if (std::ranges::any_of(
-          mounts_, [&](const auto& other) { return !other->ended() && other->place() == mount->place(); }))
-    fail(Fault::kInput, "the same disk is in service in another folder");
   mounts_.push_back(mount);
   adopt(mount);
 }
@@ -72,8 +68,10 @@ void Disks::adopt(const std::shared_ptr<Mount>& mount) {
 }
 
 size_t Disks::volumes_of(const std::shared_ptr<Mount>& mount) const {
-  return std::ranges::count_if(
-      copies_, [&](const auto& copies) { return std::ranges::contains(copies.second, mount); });
+  return std::ranges::count_if(copies_, [&](const auto& copies) {
+    return std::ranges::contains(copies.second, mount) &&
+           !undeletable_.contains({copies.first, store_of(mount)});
+  });
 }
 
 Bay::Condition Disks::condition_of(const Entry& entry) {
@@ -95,14 +93,42 @@ Disks::Store Disks::require(uint64_t volume) const {
   return store;
 }
 
+std::vector<Disks::Store> Disks::copies_of(uint64_t volume) const {
+  std::lock_guard lock(mutex_);
+  const auto found = copies_.find(volume);
+  if (found == copies_.end() || found->second.front()->ended()) return {};
+  return {std::from_range,
+          found->second | std::views::filter(std::not_fn(&Mount::ended)) | std::views::transform(store_of)};
+}
+
+void Disks::read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop) const {
+  const uint64_t volume = reads.front().id.volume;
+  const std::vector<Store> copies = copies_of(volume);
+  if (copies.size() < 2) return require(volume)->read(reads, urgency, stop);
+  const auto is_unread = [](const FragmentRead& read) { return !read.length; };
+  for (const Store& store : copies) {
+    std::vector<FragmentRead> rest(std::from_range, reads | std::views::filter(is_unread));
+    if (rest.empty()) return;
+    try {
+      store->read(rest, urgency, stop);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing) throw;
+    }
+    auto tried = rest.begin();
+    for (FragmentRead& read : reads) {
+      if (is_unread(read)) read = *tried++;
+    }
+  }
+}
+
 // Disks take turns in proportion to their free space, so that all fill up together. The index goes to the
 // others only if its own disk can't take it, and a silent disk is the last choice.
-std::shared_ptr<Mount> Disks::choose(bool index, uint64_t bytes) {
+std::shared_ptr<Mount> Disks::choose(bool index, const std::function<bool(Mount&)>& fits) {
   std::map<std::pair<bool, bool>, std::vector<std::pair<Entry*, std::shared_ptr<Mount>>>> ranks;
   for (Entry& entry : entries_) {
     const auto [state, trouble, mount] = entry.bay.condition();
     const bool meant = index ? entry.for_index : entry.for_raw;
-    if (mount && (meant || entry.for_raw) && mount->store().writable() && mount->space().available >= bytes)
+    if (mount && (meant || entry.for_raw) && mount->store().writable() && fits(*mount))
       ranks[{state == DiskState::kSilent, !meant}].emplace_back(&entry, mount);
   }
   if (ranks.empty()) return nullptr;
@@ -116,15 +142,52 @@ std::shared_ptr<Mount> Disks::choose(bool index, uint64_t bytes) {
   return mount;
 }
 
-Disks::Store Disks::place(uint64_t volume, uint64_t bytes) {
+void Disks::fail_for_room() const {
+  fail(Fault::kRetry, "its disk takes no writes: {}", trouble().value_or("none has room"));
+}
+
+Disks::Store Disks::place(uint64_t volume) {
   std::unique_lock lock(mutex_);
   if (const auto found = copies_.find(volume); found != copies_.end()) return store_of(found->second.front());
-  if (const auto mount = choose(options_.is_index(volume), bytes)) {
+  if (const auto mount = choose(options_.is_index(volume), [](Mount&) { return true; })) {
     copies_[volume] = {mount};
     return store_of(mount);
   }
   lock.unlock();
-  fail(Fault::kRetry, "its disk takes no writes: {}", trouble().value_or("none has room"));
+  fail_for_room();
+}
+
+// A disk that has some of the volume comes first. Null if none has the room, or while its home is lost.
+std::shared_ptr<Mount> Disks::find_room(uint64_t volume, uint64_t bytes) {
+  const auto fits = [&](Mount& mount) {
+    return FragmentStore::has_room(mount.space(), bytes - std::min(bytes, mount.store().size(volume)));
+  };
+  const auto found = copies_.find(volume);
+  if (found != copies_.end() && found->second.front()->ended()) return nullptr;
+  const bool index = options_.is_index(volume);
+  for (const auto& mount : found == copies_.end() ? Mounts() : found->second) {
+    const auto is_open = [&](const Entry& entry) {
+      return (entry.for_raw || (index && entry.for_index)) && entry.bay.condition().mount == mount;
+    };
+    if (std::ranges::any_of(entries_, is_open) && mount->store().writable() && fits(*mount)) return mount;
+  }
+  return choose(index, fits);
+}
+
+void Disks::put_first(uint64_t volume, const std::shared_ptr<Mount>& mount) {
+  Mounts& copies = copies_[volume];
+  std::erase(copies, mount);
+  copies.insert(copies.begin(), mount);
+  undeletable_.erase({volume, store_of(mount)});
+}
+
+void Disks::require_room(uint64_t volume, uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Mount> mount = find_room(volume, bytes);
+  if (mount) put_first(volume, mount);
+  lock.unlock();
+  if (!mount) fail_for_room();
+  mount->store().require_room(bytes - std::min(bytes, mount->store().size(volume)));
 }
 
 std::vector<Disks::Store> Disks::stores() const {
@@ -140,6 +203,18 @@ std::vector<uint64_t> Disks::volumes() {
   return {std::from_range, copies_ | std::views::keys};
 }
 
+void Disks::check(Duration patience) {
+  const auto deadline = Clock::now() + patience;
+  std::vector<std::shared_future<void>> looks;
+  std::unique_lock lock(mutex_);
+  for (Entry& entry : entries_) {
+    const Bay::Condition condition = entry.bay.condition();
+    if (condition.mount && condition.state != DiskState::kSilent) looks.push_back(entry.bay.ask_for_look());
+  }
+  lock.unlock();
+  for (const auto& look : looks) look.wait_until(deadline);
+}
+
 std::vector<Disks::Report> Disks::report() const {
   std::lock_guard lock(mutex_);
   std::map<const Mount*, size_t> homes;
@@ -151,6 +226,7 @@ std::vector<Disks::Report> Disks::report() const {
   };
   std::vector<Report> reports;
   for (const Entry& entry : entries_ | std::views::filter(std::not_fn(&Entry::closed))) {
+    const Clock::time_point checked = entry.bay.last_look();  // First, so that the rest is no older.
     const auto [state, trouble, mount] = condition_of(entry);
     reports.push_back({entry.folder, entry.for_index, entry.for_raw, state, trouble});
     if (has_lost(entry)) reports.back().state = DiskState::kSilent;
@@ -159,6 +235,7 @@ std::vector<Disks::Report> Disks::report() const {
     reports.back().space = mount->space();
     reports.back().stored = mount->stored();
     reports.back().is_new = mount->store().is_new();
+    reports.back().checked = checked;
     reports.back().volumes = homes[mount.get()];
   }
   return reports;
@@ -199,6 +276,8 @@ std::vector<uint64_t> Disks::lost() const {
 
 void Disks::forget(uint64_t volume) {
   std::lock_guard lock(mutex_);
+  for (const auto& mount : copies_[volume] | std::views::filter(&Mount::ended))
+    undeletable_.erase({volume, store_of(mount)});
   std::erase_if(copies_[volume], [](const auto& mount) { return mount->ended(); });
   if (copies_[volume].empty()) copies_.erase(volume);
 }
@@ -229,13 +308,25 @@ std::map<uint64_t, std::vector<Disks::Store>> Disks::doubled() const {
 
 void Disks::make_home(uint64_t volume, const Store& store) {
   std::lock_guard lock(mutex_);
-  if (const auto found = copies_.find(volume); found != copies_.end())
-    std::ranges::partition(found->second, [&](const auto& mount) { return store_of(mount) == store; });
+  const auto found = copies_.find(volume);
+  for (const auto& mount : found == copies_.end() ? Mounts() : found->second) {
+    if (store_of(mount) == store) put_first(volume, mount);
+  }
 }
 
 void Disks::remove_copy(uint64_t volume, const Store& store) {
-  store->remove_volume(volume);
+  try {
+    store->remove_volume(volume);
+  } catch (const Error&) {
+    std::lock_guard lock(mutex_);
+    if (const auto found = copies_.find(volume); found != copies_.end()) {
+      undeletable_.emplace(volume, store);
+      std::ranges::stable_partition(found->second, [&](const auto& at) { return store_of(at) != store; });
+    }
+    throw;
+  }
   std::lock_guard lock(mutex_);
+  undeletable_.erase({volume, store});
   std::erase_if(copies_[volume], [&](const auto& mount) { return store_of(mount) == store; });
   if (copies_[volume].empty()) copies_.erase(volume);
 }

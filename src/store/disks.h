@@ -32,6 +32,7 @@ class Disks {
     uint64_t stored = 0;
     size_t volumes = 0;
     bool is_new = false;
+    Clock::time_point checked;
   };
 
   // Returns once each disk has answered, or a listed one has timed out. Throws kInput if `own` has another
@@ -41,8 +42,13 @@ class Disks {
 
   // The volume's home, or null if it has none in service.
   Store find(uint64_t volume) const;
-  // The same, but gives it one if it has none, on a disk with `bytes` free. Throws kRetry.
-  Store place(uint64_t volume, uint64_t bytes);
+  // The same, but gives it one if it has none. Throws kRetry.
+  Store place(uint64_t volume);
+  // Gives the volume a home that takes writes, is to stay, and lets it grow to `bytes`. Its files on other
+  // disks become spare ones, so the catalog must count on none of them. Throws kRetry.
+  void require_room(uint64_t volume, uint64_t bytes);
+  // The volume's home, and then each other disk in service that has files of it. None without a home.
+  std::vector<Store> copies_of(uint64_t volume) const;
   // One for each disk in service.
   std::vector<Store> stores() const;
   // Those with a home.
@@ -50,11 +56,10 @@ class Disks {
 
   // These are as in FragmentStore.
   void write(std::span<const FragmentPart> parts, Caching caching, Urgency urgency) {
-    if (!parts.empty()) place(parts.front().id.volume, 0)->write(parts, caching, urgency);
+    if (!parts.empty()) place(parts.front().id.volume)->write(parts, caching, urgency);
   }
-  void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {}) const {
-    require(reads.front().id.volume)->read(reads, urgency, stop);
-  }
+  // What the home can't give may come from spare files.
+  void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {}) const;
   FragmentFile open(FragmentId id) const { return require(id.volume)->open(id); }
   std::map<uint32_t, ExtentSummary> extents(uint64_t volume) const {
     const Store store = find(volume);
@@ -79,10 +84,11 @@ class Disks {
   void remove_volume(uint64_t volume) {
     if (const Store store = find(volume)) remove_copy(volume, store);
   }
-  void require_room(uint64_t volume, uint64_t bytes) { place(volume, bytes)->require_room(bytes); }
 
   // Call it once a period. It follows the list of folders, and notices disks that hang.
   void tick();
+  // Checks the disks in service now, and waits up to `patience` for that.
+  void check(Duration patience);
   std::vector<Report> report() const;
   static FileSystem::Space space_of(const std::vector<Report>& disks);
   // Why the node takes no writes: it has no disk left that takes raw records.
@@ -98,6 +104,7 @@ class Disks {
   // The volumes that are on several disks in service, as when an old one is back. The home comes first.
   std::map<uint64_t, std::vector<Store>> doubled() const;
   void make_home(uint64_t volume, const Store& store);
+  // If it throws, those files no longer keep their disk from retiring, nor stand before other copies.
   void remove_copy(uint64_t volume, const Store& store);
 
  private:
@@ -117,7 +124,10 @@ class Disks {
   void follow_list();
   void welcome(const std::shared_ptr<Mount>& mount);
   void adopt(const std::shared_ptr<Mount>& mount);
-  std::shared_ptr<Mount> choose(bool index, uint64_t bytes);
+  std::shared_ptr<Mount> choose(bool index, const std::function<bool(Mount&)>& fits);
+  std::shared_ptr<Mount> find_room(uint64_t volume, uint64_t bytes);
+  void put_first(uint64_t volume, const std::shared_ptr<Mount>& mount);
+  [[noreturn]] void fail_for_room() const;
   size_t volumes_of(const std::shared_ptr<Mount>& mount) const;
 
   const DiskOptions options_;
@@ -125,6 +135,7 @@ class Disks {
   mutable std::mutex mutex_;
   std::map<uint64_t, Mounts> copies_;  // By volume: its home, then any other disk that has files of it.
   Mounts mounts_;                      // Each has been welcomed. Some may have ended.
+  std::set<std::pair<uint64_t, Store>> undeletable_;  // Copies of volumes that are of no use.
   std::list<Entry> entries_;
 };
 

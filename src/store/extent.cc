@@ -279,7 +279,12 @@ void Extent::remove(std::span<const FragmentEntry> entries) {
 void Extent::destroy() {
   std::lock_guard table_lock(table_mutex_);
   destroyed_ = true;
-  files_.remove(stem_ + std::string(kTableSuffix));
+  try {
+    files_.remove(stem_ + std::string(kTableSuffix));
+  } catch (const Error&) {
+    destroyed_ = false;  // It is as it was, and may be wanted again.
+    throw;
+  }
   files_.remove(path_);
 }
 
@@ -288,6 +293,14 @@ std::optional<Frame> Extent::find(uint32_t object) {
   std::lock_guard lock(mutex_);
   if (object >= frames_.size() || frames_[object] == kNoFrame) return std::nullopt;
   return frames_[object];
+}
+
+std::optional<Frame> Extent::find_draft(uint32_t object) {
+  load();
+  std::lock_guard lock(mutex_);
+  const auto first = drafts_.lower_bound(object);
+  if (first == drafts_.end() || first->first != object || first->second.open) return std::nullopt;
+  return first->second.frame;
 }
 
 std::optional<std::pair<uint32_t, Frame>> Extent::find_from(uint32_t object) {

@@ -56,6 +56,8 @@ class Extent {
     return caching == Caching::kOn ? files_.open(path_) : files_.open_uncached(path_);
   }
   std::optional<Frame> find(uint32_t object);
+  // The object's oldest draft that is not being written. It may be a damaged frame whose row was lost.
+  std::optional<Frame> find_draft(uint32_t object);
   // The first finished fragment whose object is `object` or later.
   std::optional<std::pair<uint32_t, Frame>> find_from(uint32_t object);
   std::vector<FragmentEntry> list();

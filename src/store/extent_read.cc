@@ -83,7 +83,8 @@ void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching,
   const auto window = std::make_shared<Window>(extent.open(caching), turn);
   std::vector<Placed> placed;
   for (FragmentRead& read : reads) {
-    const std::optional<Frame> found = extent.find(read.id.object);
+    std::optional<Frame> found = extent.find(read.id.object);
+    if (!found && read.from_draft) found = extent.find_draft(read.id.object);
     if (!found) continue;
     const FragmentFile frame(read.id, found->length, window, found->start());
     placed.push_back({&read, frame,

@@ -15,6 +15,7 @@ struct FragmentRead {
   std::optional<uint32_t> length;  // That of the whole fragment. It is set once `out` is filled and sound.
   int disk_reads = 0;              // Those made for it. Of neighbours, the first counts them all.
   bool unchecked = false;          // It is as read_unchecked() instead.
+  bool from_draft = false;  // A draft will do, if there is no finished frame. Only for a read by blocks.
 
   bool by_blocks() const { return !checksum && !unchecked; }
 };

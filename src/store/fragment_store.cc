@@ -144,11 +144,12 @@ void FragmentStore::stop_writes(const Error& cause) {
   spdlog::warn("a disk takes no writes: {}", cause.what());
 }
 
+bool FragmentStore::has_room(FileSystem::Space space, uint64_t bytes) {
+  return space.available >= bytes + std::min(kReserveBytes, space.capacity / 20);
+}
+
 void FragmentStore::require_room(uint64_t bytes) {
-  const FileSystem::Space space = files_.space(root_);
-  if (space.available < bytes + std::min(kReserveBytes, space.capacity / 20)) {
-    fail(Fault::kRetry, "the disk of {} is full", root_);
-  }
+  if (!has_room(files_.space(root_), bytes)) fail(Fault::kRetry, "the disk of {} is full", root_);
 }
 
 void FragmentStore::sync(File& file) {

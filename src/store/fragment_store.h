@@ -63,6 +63,8 @@ class FragmentStore {
   // Throws kRetry.
   void note_caught_up();
 
+  // Whether `bytes` more would leave the reserve free.
+  static bool has_room(FileSystem::Space space, uint64_t bytes);
   // Throws unless `bytes` more would fit.
   void require_room(uint64_t bytes);
   // Why the disk takes no writes, once one has failed.

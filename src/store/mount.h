@@ -23,6 +23,8 @@ class Mount {
   void end();
   bool ended() const { return files_.is_cut_off(); }
   bool is_idle() const { return files_.is_idle(); }
+  // As DiskFiles::tick.
+  int64_t tick() { return files_.tick(); }
 
   FragmentStore& store() { return store_; }
   const std::string& objects() const { return objects_; }

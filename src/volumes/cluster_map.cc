@@ -56,6 +56,7 @@ std::shared_ptr<const Roster> ClusterMap::roster() {
   if (!roster_stale_.exchange(false)) return roster_;
   auto fresh = std::make_shared<Roster>();
   const std::vector<NodeAddress> addresses = directory_.all();
+  fresh->machines = Machines(addresses);
   const CatalogView view = catalog_.view();
   for (const NodeAddress& address : addresses) {
     const auto member = view.get<Member>(member_key(address.id));

@@ -118,6 +118,7 @@ std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const
       reads.push_back({ranges[i].id, ranges[i].offset, out[i]});
       if (ranges[i].purpose == Range::kRecord) reads.back().checksum = ranges[i].checksum;
       reads.back().unchecked = ranges[i].purpose == Range::kShare;
+      reads.back().from_draft = ranges[i].purpose == Range::kRepair;
     }
     try {
       context_.store.read(reads, urgency_of(ranges[some.front()], work), stop);

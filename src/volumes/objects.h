@@ -65,7 +65,8 @@ bool is_released(const CatalogView& view, ObjectId object);
 // The objects of a volume that are committed and not released.
 std::vector<ObjectId> live_objects_in(const CatalogView& view, uint64_t volume);
 
-// Whether an operator has declared any object lost, and this one.
+// Whether an operator has declared any object lost, and this one. For a pack that is recoded it can only say
+// whether any of its volume is: ask the ObjectReader.
 bool has_write_offs(const CatalogView& view);
 bool is_written_off(const CatalogView& view, ObjectId object);
 
@@ -86,6 +87,11 @@ class ObjectReader : public ByteSource {
   // for an address that the catalog does not know, and kRetry if some bytes are out of reach.
   virtual void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out,
                          const ReadManner& manner) = 0;
+
+  // Whether an operator has declared each record lost, or any part of the pack. Of a recoded volume only what
+  // lies in a written-off stripe is, so these may read its map. They throw kRetry.
+  virtual std::vector<bool> are_written_off(std::span<const Address> records) = 0;
+  virtual bool is_written_off(ObjectId pack) = 0;
 
   // For each volume of copies, the nodes that hold it and that the catalog takes to be up, in the order of
   // its slots.

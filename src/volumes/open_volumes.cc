@@ -31,9 +31,13 @@ std::vector<std::pair<Standing, NodeId>> OpenVolumes::ranking(Duration least_sil
 }
 
 // A busy node misses pings for moments, and a write would bear with that.
-size_t OpenVolumes::fit_nodes() const {
+size_t OpenVolumes::fit_machines() const {
   const Duration patience = WritePatience(context_.peers.health(), 1, 0).silence;
-  return std::ranges::count_if(ranking(patience) | std::views::keys, is_fit);
+  std::vector<NodeId> fit;
+  for (const auto& [standing, node] : ranking(patience)) {
+    if (is_fit(standing)) fit.push_back(node);
+  }
+  return context_.map.roster()->machines.count(std::move(fit));
 }
 
 void OpenVolumes::require_disks() const {
@@ -42,19 +46,19 @@ void OpenVolumes::require_disks() const {
                     return node.second.unwritable && !node.second.draining;
                   });
   const size_t count = std::ranges::distance(troubled);
-  if (count == 0 || roster->staying() - count >= Code().width()) return;
+  if (count == 0 || roster->staying().size() - count >= Code().width()) return;
   const auto& [node, state] =
       *std::ranges::min_element(troubled, {}, [](const auto& at) { return at.first; });
   fail(Fault::kRetry,
        "the disks are full or failing on {} of the {} nodes, and a write needs {} sound ones: add machines, "
        "or "
        "make room (node {}: {})",
-       count, roster->staying(), Code().width(), node, state.disk_trouble);
+       count, roster->staying().size(), Code().width(), node, state.disk_trouble);
 }
 
 // How many volumes to take turns on. With as many as there are nodes, all nodes get the same share.
 size_t OpenVolumes::lanes() const {
-  const size_t most = std::min(kMostLanes[tier_], context_.map.roster()->staying());
+  const size_t most = std::min(kMostLanes[tier_], context_.map.roster()->staying().size());
   return tier_ == kIndex ? most : std::min(most, 1 + written_ / kBytesToEarnRawLane);
 }
 
@@ -121,13 +125,21 @@ Place OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
 
 Place OpenVolumes::reserve(Code code, size_t bytes, bool steady, Duration least_silence) {
   const auto ranked = ranking(least_silence);
-  if (ranked.size() < code.width()) {
-    fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
-         ranked.size());
-  }
+  const auto roster = context_.map.roster();
+  // Slots share a machine only in a cluster that has too few.
+  const size_t machines = std::min<size_t>(code.width(), roster->machines.count(roster->staying()));
   std::vector<NodeId> best;
-  for (const auto& [standing, node] : ranked) {
-    if (standing <= ranked[code.width() - 1].first) best.push_back(node);
+  const auto suffice = [&] {
+    return best.size() >= code.width() && roster->machines.count(best) >= machines;
+  };
+  const auto are_alike = [](const auto& a, const auto& b) { return b.first <= a.first; };
+  for (const auto alike : ranked | std::views::chunk_by(are_alike)) {
+    best.append_range(alike | std::views::values);
+    if (suffice()) break;
+  }
+  if (!suffice()) {
+    fail(Fault::kRetry, "a write needs {} nodes that are up and have room, and there are {}", code.width(),
+         roster->machines.count(best));
   }
   std::ranges::sort(best);
   Place place = place_among(code, bytes, steady, std::move(best));

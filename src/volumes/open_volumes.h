@@ -15,8 +15,8 @@ class OpenVolumes {
  public:
   OpenVolumes(Context context, Tier tier) : context_(context), tier_(tier) {}
 
-  // How many nodes take data, and are neither silent nor failing.
-  size_t fit_nodes() const;
+  // How many have a node that takes data, and is neither silent nor failing.
+  size_t fit_machines() const;
   // Throws kRetry if so many disks are full or failing that no wait for an absent node would help.
   void require_disks() const;
   // A name never given before, for an object of `bytes`, on nodes that are as well as any. Opens a volume if

@@ -12,6 +12,11 @@ constexpr double kLeastShare = 1.0 / 64;
 
 }  // namespace
 
+Code code_for(const Roster& roster, const StorageOptions& options) {
+  const Code code{options.raw_data_fragments, options.raw_parity_fragments};
+  return code.data > 1 && roster.machines.count(roster.staying()) >= code.width() + 2 ? code : Code();
+}
+
 std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
                                  size_t leading) {
   std::ranges::shuffle(candidates, random_);
@@ -25,16 +30,19 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
   };
 
   std::vector<NodeId> hand;
+  std::vector<NodeId> machines;
   std::map<std::string_view, int> in_rack;
   while (hand.size() < count) {
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
-      return std::tuple(in_rack[roster[node].rack], turns_[node], std::ranges::contains(last_hand_, node));
+      return std::tuple(std::ranges::count(machines, roster.machines.of(node)), in_rack[roster[node].rack],
+                        turns_[node], std::ranges::contains(last_hand_, node));
     });
     if (passes(*best)) {
       ++turns_[*best];
       continue;
     }
     hand.push_back(*best);
+    machines.push_back(roster.machines.of(*best));
     most_turns_ = std::max(most_turns_, ++turns_[*best]);
     if (!roster[*best].rack.empty()) ++in_rack[roster[*best].rack];
     candidates.erase(best);
@@ -55,13 +63,14 @@ std::optional<Precedence> precedence(const Roster& roster, uint64_t id, const Vo
                                      NodeId node, size_t most) {
   if (!can_inherit(roster, volume, node)) return std::nullopt;
   const auto draw = [id](NodeId of) { return mix(id ^ mix(of)); };
-  const std::pair own(roster.rack_mates(volume, slot, node), draw(node));
+  const std::pair own(roster.crowding(volume, slot, node), draw(node));
   Precedence found;
   for (const NodeId other : roster.nodes | std::views::keys) {
-    if ((own.first == 0 && draw(other) >= own.second) || !can_inherit(roster, volume, other)) continue;
-    const std::pair theirs(roster.rack_mates(volume, slot, other), draw(other));
+    if ((own.first == Crowding() && draw(other) >= own.second) || !can_inherit(roster, volume, other))
+      continue;
+    const std::pair theirs(roster.crowding(volume, slot, other), draw(other));
     if (theirs >= own) continue;
-    found.worse_rack |= theirs.first < own.first;
+    found.crowds |= theirs.first < own.first;
     if (++found.behind == most) return std::nullopt;
   }
   return found;

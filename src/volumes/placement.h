@@ -2,12 +2,18 @@
 
 #include <random>
 
+#include "volumes/pack.h"
 #include "volumes/roster.h"
+#include "volumes/storage_options.h"
 
 namespace corrow::cluster {
 
+// That of packs, if the cluster is large enough for it, and copies otherwise. Segments get a copy for each
+// parity fragment, and one more.
+Code code_for(const Roster& roster, const StorageOptions& options);
+
 // Chooses the nodes of one writer's new volumes as if dealing cards: each node has its turn before any has
-// another, and one volume's nodes are not the next one's. Distinct racks come before either.
+// another, and one volume's nodes are not the next one's. Distinct machines and racks come before either.
 // For raw records, a node with a part of the largest capacity takes only that part of its turns.
 class Dealer {
  public:
@@ -31,8 +37,8 @@ bool can_inherit(const Roster& roster, const Volume& volume, NodeId node);
 
 // Where a node stands among those that could take over a slot.
 struct Precedence {
-  size_t behind = 0;        // This many others.
-  bool worse_rack = false;  // One of them would spread the volume over more racks.
+  size_t behind = 0;    // This many others.
+  bool crowds = false;  // One of them would spread the volume over more machines or racks.
 };
 
 // Every node works out the same order (rendezvous hashing), and it differs from volume to volume, which

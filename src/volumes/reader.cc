@@ -174,6 +174,37 @@ void Reader::read_many(std::span<const Address> addresses, std::span<const std::
   fail_as_unread(*std::ranges::find(wants, kUnreadable, &Want::outcome));
 }
 
+std::shared_ptr<const StripeMap> Reader::map_with_losses(uint64_t id) {
+  const VolumePtr recoded = state_.context.catalog.view().get<Volume>(recoded_key(id));
+  if (!recoded || !corrow::is_written_off(state_.context.catalog.view(), {id})) return nullptr;
+  const Stripes::Cell& map = recoded->recoding().map();
+  if (corrow::is_written_off(state_.context.catalog.view(), {map.volume(), map.object()})) return nullptr;
+  return map_of(*recoded);
+}
+
+std::vector<bool> Reader::are_written_off(std::span<const Address> records) {
+  std::map<ObjectId, bool> objects;
+  const auto is_lost = [&](const Address& address) {
+    const auto [at, fresh] = objects.try_emplace({address.volume, address.object});
+    if (fresh) at->second = corrow::is_written_off(state_.context.catalog.view(), at->first);
+    return at->second;
+  };
+  std::map<uint64_t, std::shared_ptr<const StripeMap>> maps;
+  std::vector<bool> lost;
+  for (const Address& record : records) {
+    const auto [map, fresh] = maps.try_emplace(record.volume);
+    if (fresh) map->second = map_with_losses(record.volume);
+    const auto pieces = map->second ? map->second->translate(record) : std::nullopt;
+    lost.push_back(pieces ? std::ranges::any_of(*pieces, is_lost) : is_lost(record));
+  }
+  return lost;
+}
+
+bool Reader::is_written_off(ObjectId pack) {
+  const auto map = map_with_losses(pack.volume);
+  return are_written_off(std::array{map ? map->whole(pack) : Address{pack.volume, pack.number}}).front();
+}
+
 std::unique_ptr<ByteSource> Reader::session() { return std::make_unique<Session>(*this, state_); }
 
 void Reader::read(const Address& address, std::span<char> out) {

@@ -14,6 +14,8 @@ class Reader : public ObjectReader {
   std::unique_ptr<ByteSource> session() override;
   void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out,
                  const ReadManner& manner) override;
+  std::vector<bool> are_written_off(std::span<const Address> records) override;
+  bool is_written_off(ObjectId pack) override;
   std::vector<Holders> holders(std::span<const uint64_t> volumes) override {
     return state_.context.map.holders(volumes);
   }
@@ -27,6 +29,8 @@ class Reader : public ObjectReader {
   // Throws kInput, or kRetry if a recovery may yet find them.
   void require_volumes(std::span<Want> wants);
   std::shared_ptr<const StripeMap> map_of(const Volume& recoded);
+  // Null unless the volume is recoded, and has lost some stripes but not its map.
+  std::shared_ptr<const StripeMap> map_with_losses(uint64_t id);
   // Turns those in recoded volumes into wants of their stripes. Returns the ones that it cut into pieces.
   std::vector<Want> follow_recodings(std::vector<Want>& wants);
 

@@ -10,8 +10,9 @@ const NodeState& Roster::operator[](NodeId node) const {
   return found == nodes.end() ? kUnknown : found->second;
 }
 
-size_t Roster::staying() const {
-  return std::ranges::count(nodes | std::views::values, false, &NodeState::draining);
+std::vector<NodeId> Roster::staying() const {
+  const auto stays = [](const auto& node) { return !node.second.draining; };
+  return {std::from_range, nodes | std::views::filter(stays) | std::views::keys};
 }
 
 double Roster::weight(NodeId node, Tier tier) const {
@@ -32,10 +33,17 @@ bool Roster::is_whole(const Volume& volume) const {
          std::ranges::all_of(volume.slots(), [&](const Slot& slot) { return is_whole(volume, slot); });
 }
 
+bool Roster::has_remains(const Volume& volume, const Slot& slot) const {
+  return !is_empty(volume.written_off()) && (*this)[slot.node()].up &&
+         !is_empty(volume.written_off() - slot.missing());
+}
+
 int Roster::tolerance(const Volume& volume) const {
-  const auto whole =
-      std::ranges::count_if(volume.slots(), [&](const Slot& slot) { return is_whole(volume, slot); });
-  return static_cast<int>(whole) - static_cast<int>(volume.data_fragments());
+  std::vector<NodeId> whole;
+  for (const Slot& slot : volume.slots()) {
+    if (is_whole(volume, slot)) whole.push_back(slot.node());
+  }
+  return machines.to_spare(std::move(whole), volume.data_fragments());
 }
 
 NumberSet Roster::stranded(const Volume& volume) const {
@@ -53,14 +61,16 @@ NumberSet Roster::stranded(const Volume& volume, const Slot& slot) const {
   return (*this)[slot.node()].up ? stranded(volume) & slot.missing() : stranded(volume);
 }
 
-int Roster::rack_mates(const Volume& volume, int slot, NodeId node) const {
+Crowding Roster::crowding(const Volume& volume, int slot, NodeId node) const {
   const std::string& rack = (*this)[node].rack;
-  int mates = 0;
-  for (int i = 0; i < volume.slots_size() && !rack.empty(); ++i) {
-    const Slot& other = volume.slots(i);
-    mates += i != slot && (*this)[other.has_heir() ? other.heir() : other.node()].rack == rack;
+  Crowding found;
+  for (const auto& [index, other] : std::views::enumerate(volume.slots())) {
+    if (index == slot) continue;
+    const NodeId mate = other.has_heir() ? other.heir() : other.node();
+    found.on_machine += machines.of(mate) == machines.of(node);
+    found.in_rack += !rack.empty() && (*this)[mate].rack == rack;
   }
-  return mates;
+  return found;
 }
 
 }  // namespace corrow::cluster

@@ -47,6 +47,13 @@ std::optional<std::vector<Address>> StripeMap::translate(const Address& address)
   return pieces;
 }
 
+Address StripeMap::whole(ObjectId object) const {
+  const auto found = std::ranges::equal_range(objects_, object.number);
+  const auto start = [&](auto at) { return object_starts_[at - objects_.begin()]; };
+  return {object.volume, object.number, 0, 0,
+          static_cast<uint32_t>(start(found.end()) - start(found.begin()))};
+}
+
 size_t StripeMap::bytes() const {
   return objects_.size() * (sizeof(uint32_t) + sizeof(uint64_t)) +
          cells_.size() * (sizeof(Address) + sizeof(uint64_t));

@@ -12,6 +12,8 @@ class StripeMap {
 
   // The pieces that hold the bytes of `address`, in order and without checksums. Nullopt if none do.
   std::optional<std::vector<Address>> translate(const Address& address) const;
+  // All of an object. It has no bytes if the map lacks it.
+  Address whole(ObjectId object) const;
   // Roughly the memory that it takes.
   size_t bytes() const;
 

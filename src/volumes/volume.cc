@@ -71,6 +71,7 @@ VolumePtr without_written_off(const VolumePtr& volume) {
   if (!volume || is_empty(volume->written_off())) return volume;
   auto rest = std::make_shared<Volume>(*volume);
   *rest->mutable_released() = volume->released() | volume->written_off();
+  *rest->mutable_written_off() = volume->written_off() - volume->released();
   return rest;
 }
 

@@ -46,7 +46,8 @@ void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool
 // The objects that must be kept: committed and not released.
 inline NumberSet live_objects(const Volume& volume) { return volume.committed() - volume.released(); }
 bool has_live_objects(const Volume& volume);
-// The volume as repair and the status take it: what is written off counts as released.
+// The volume as repair and the status take it: what is written off counts as released, and what is truly
+// released no longer counts as written off.
 VolumePtr without_written_off(const VolumePtr& volume);
 // The live objects that the slot's node lacks.
 NumberSet missing_objects(const Volume& volume, const Slot& slot);

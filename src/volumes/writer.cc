@@ -50,10 +50,8 @@ ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::str
 // Copies also serve while too few nodes are well for the code: they survive two failures as well. A slow
 // node counts as well, since copies take twice the room until they are recoded.
 Code Writer::raw_code() const {
-  const Code code{context_.options.raw_data_fragments, context_.options.raw_parity_fragments};
-  const bool fits = code.data > 1 && context_.map.roster()->staying() >= code.width() + 2 &&
-                    packs_.fit_nodes() >= code.width();
-  return fits ? code : Code();
+  const Code code = code_for(*context_.map.roster(), context_.options);
+  return code.data > 1 && packs_.fit_machines() >= code.width() ? code : Code();
 }
 
 // It survives as many losses as the packs that it points to.

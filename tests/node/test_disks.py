@@ -5,6 +5,7 @@ import tomllib
 import pytest
 from corrow import cli
 
+from tests.extents import fragments
 from tests.ingest.events import assert_holds, make_run
 from tests.waiting import eventually
 
@@ -44,6 +45,30 @@ def test_a_running_cluster_gains_disks_and_loses_and_retires_one(make_cluster, c
     for node in cluster.nodes[3:]:
         node.wipe()
     assert_holds(db.snapshot(), *(make_run(each, 300) for each in range(1, run + 1)))
+
+
+def test_wait_knows_of_a_disk_that_was_replaced(make_cluster, monkeypatch):
+    cluster = make_cluster(5, disks=1)
+    db = cluster.connect()
+    db.load(make_run(1, 300))
+    node = next(node for node in cluster.nodes if disks_of(db, node.id)["disk-0"]["stored_bytes"])
+
+    def raw_fragments():
+        return {(each.volume, each.object) for each in fragments(node.folder / "disk-0")}
+
+    held = raw_fragments()
+    for turn in range(4):
+        (node.folder / "new/objects").mkdir(parents=True)
+        (node.folder / "disk-0").rename(node.folder / f"old-{turn}")
+        (node.folder / "new").rename(node.folder / "disk-0")
+        assert cli.run(["--config", str(cluster.config), "wait", str(node.id)]) == 0
+        assert raw_fragments() == held
+
+    # A disk that is too slow to be checked for the question.
+    status = db.status()
+    status["nodes"][node.id]["disks"][1]["checked_seconds_ago"] = 3600
+    monkeypatch.setattr(type(db), "status", lambda *_, **__: status)
+    assert cli.run(["--config", str(cluster.config), "wait", str(node.id), "--timeout", "2"]) == 75
 
 
 def test_init_takes_each_machines_disks_from_the_hosts_file(tmp_path):

@@ -37,7 +37,7 @@ Machines::~Machines() {
 
 void Machines::start(NodeId id) {
   if (life(id)) return;
-  auto fresh = std::make_shared<Life>(id, store_, network_, addresses_, seed_ * kCount + id);
+  auto fresh = std::make_shared<Life>(id, store_, network_, addresses_, seed_ * kCount + id, held_commit_);
   if (disks_[id]) fresh->disk.restore(disks_[id]);
   for (size_t bay = 0; bay < options_.storage.disks().size(); ++bay) {
     const auto mounted = std::make_shared<FaultyDisk>();

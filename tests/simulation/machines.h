@@ -1,8 +1,8 @@
 #pragma once
 
 #include "node/node.h"
+#include "simulation/held_commit.h"
 #include "support/lossy_network.h"
-#include "support/memory_kv.h"
 #include "support/mounted_disks.h"
 
 namespace corrow {
@@ -12,8 +12,9 @@ inline const std::vector<std::string> kBays = {"/bay0", "/bay1", "/bay2"};
 
 // One life of a node, from its start to a power cut.
 struct Life {
-  Life(NodeId id, Kv& store, LossyNetwork& network, const std::vector<NodeAddress>& nodes, uint64_t seed)
-      : directory(nodes), link(store, seed), transport(network.attach(id)), peers(id, *transport) {}
+  Life(NodeId id, Kv& store, LossyNetwork& network, const std::vector<NodeAddress>& nodes, uint64_t seed,
+       HeldCommit& held)
+      : directory(nodes), link(store, seed, held), transport(network.attach(id)), peers(id, *transport) {}
 
   void mount(size_t bay, std::shared_ptr<FaultyDisk> mounted) {
     files.mount(kBays[bay], bays[bay] = std::move(mounted));
@@ -24,7 +25,7 @@ struct Life {
   std::map<size_t, std::shared_ptr<FaultyDisk>> bays;
   Directory directory;
   Counters counters;
-  KvLink link;
+  HeldCommit::Link link;
   std::unique_ptr<Transport> transport;
   Peers peers;
   std::unique_ptr<Node> node;
@@ -57,6 +58,7 @@ class Machines {
   // Null if the node is down.
   std::shared_ptr<Life> life(NodeId id) const;
   Kv& catalog() { return store_; }
+  HeldCommit& held_commit() { return held_commit_; }
 
  private:
   void keep_disks(NodeId id, const Life& life);
@@ -65,6 +67,7 @@ class Machines {
   NodeOptions options_;
   std::vector<NodeAddress> addresses_;
   MemoryKv store_;
+  HeldCommit held_commit_;
   LossyNetwork network_;
   bool noisy_ = false;
   std::array<MemoryFileSystem::Image, kCount> disks_;

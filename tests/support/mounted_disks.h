@@ -6,10 +6,11 @@
 
 namespace corrow {
 
-// A disk in memory that can also die or hang.
+// A disk in memory that can also die, hang, or turn read-only.
 class FaultyDisk : public MemoryFileSystem {
  public:
-  enum State { kSound, kDead, kHanging };
+  enum State { kSound, kDead, kHanging, kSyncsHang, kReadOnly };
+  enum Access { kLook, kChange, kSync };
 
   void set_state(State state) {
     std::lock_guard lock(mutex_);
@@ -17,10 +18,23 @@ class FaultyDisk : public MemoryFileSystem {
     changed_.notify_all();
   }
   // Comes before each call.
-  void reach(Fault fault) {
+  void reach(Fault fault, Access access = kLook) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return state_ != kHanging; });
+    changed_.wait(lock, [&] { return state_ != kHanging && (state_ != kSyncsHang || access != kSync); });
     if (state_ == kDead) fail(fault, "input/output error");
+    if (state_ == kReadOnly && access == kChange) fail(fault, "read-only file system");
+  }
+  std::unique_ptr<File> open_to_write(const std::string& path) override {
+    reach(Fault::kRetry, kChange);
+    return MemoryFileSystem::open_to_write(path);
+  }
+  std::unique_ptr<File> open_to_change(const std::string& path) override {
+    reach(Fault::kRetry, kChange);
+    return MemoryFileSystem::open_to_change(path);
+  }
+  void remove(const std::string& path) override {
+    reach(Fault::kRetry, kChange);
+    MemoryFileSystem::remove(path);
   }
 
  private:
@@ -80,13 +94,13 @@ class MountedDisks : public FileSystem {
         : disk_(std::move(disk)), file_(std::move(file)) {}
     void read(uint64_t offset, std::span<char> out) override { reach(Fault::kMissing).read(offset, out); }
     void write(uint64_t offset, std::string_view bytes) override { reach().write(offset, bytes); }
-    void sync() override { reach().sync(); }
+    void sync() override { reach(Fault::kRetry, FaultyDisk::kSync).sync(); }
     void discard(uint64_t offset, uint64_t size) override { reach().discard(offset, size); }
     void prefetch(uint64_t offset, uint64_t size) override { reach(Fault::kMissing).prefetch(offset, size); }
 
    private:
-    File& reach(Fault fault = Fault::kRetry) {
-      if (disk_) disk_->reach(fault);
+    File& reach(Fault fault = Fault::kRetry, FaultyDisk::Access access = FaultyDisk::kLook) {
+      if (disk_) disk_->reach(fault, access);
       return *file_;
     }
     const std::shared_ptr<FaultyDisk> disk_;

@@ -18,15 +18,23 @@ _REMARK_SECONDS = 5.0
 def await_status(
     db: "Database", obstacle: Callable[["Json"], str | None], timeout: float | None, *, counters: bool = False
 ) -> "Json":
-    """The first current status without an obstacle. Gives up on one that stays the same for `timeout`."""
+    """The first current status without an obstacle. Gives up on one that stays the same for `timeout`.
+
+    With `counters` it also knows of all that had happened to the nodes' disks before the call.
+    """
     awaited: str | None = None
     told = None
-    changed_at = told_at = time.monotonic()
+    began = changed_at = told_at = time.monotonic()
+    unchecked = "the nodes to check their disks" if counters else None
     while True:
+        asked_at = time.monotonic()
         answer = db.status(counters=counters)
-        before, awaited = awaited, _stale(answer) or obstacle(answer)
+        before, awaited = awaited, _stale(answer) or obstacle(answer) or unchecked
         if awaited is None:
             return answer
+        # This answer's redundancy may be older than its disks, so only the next can do.
+        if unchecked and _are_checked(answer, within=asked_at - began):
+            unchecked = None
         now = time.monotonic()
         if awaited != before:
             changed_at = now
@@ -36,6 +44,16 @@ def await_status(
             print(f"Waiting for {awaited}.", file=sys.stderr)
             told, told_at = awaited, now
         time.sleep(_POLL_SECONDS)
+
+
+def _are_checked(answer: "Json", within: float) -> bool:
+    """A disk that has failed is `silent` until the catalog knows what was on it."""
+    return all(
+        disk["state"] != "silent" and disk.get("checked_seconds_ago", 0) <= within
+        for node in answer.get("nodes", ())
+        if node["counters"] is not None
+        for disk in node["disks"]
+    )
 
 
 def _stale(answer: "Json") -> str | None:

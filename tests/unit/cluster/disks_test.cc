@@ -126,6 +126,17 @@ TEST_F(SeveralDisks, OneThatHangsSetsItsCallersFree) {
   EXPECT_TRUE(has_everything());
 }
 
+TEST_F(SeveralDisks, OneWhoseSyncsHangFailsThoughItStillReads) {
+  cluster_.options.disk_timeout = 2s;
+  start();
+  fill();
+  disks_[0]->set_state(FaultyDisk::kSyncsHang);
+  bays().mount("/b", nullptr);  // So that a repair writes to the first.
+  ASSERT_TRUE(becomes(0, "failed"));
+  bays().mount("/b", disks_[1]);
+  EXPECT_TRUE(has_everything());
+}
+
 TEST_F(SeveralDisks, OneThatIsSilentCountsAsLost) {
   cluster_.options.disk_timeout = 12s;
   start();
@@ -185,6 +196,31 @@ TEST_F(SeveralDisks, OneThatIsMountedTwiceServesOnce) {
   list({"/a", "/b", "/c"});
   EXPECT_TRUE(becomes(2, "foreign"));
   EXPECT_TRUE(has_everything());
+}
+
+TEST(Disks, TheSecondFolderOfOneIsNeverOpened) {
+  struct Spy : MountedDisks {
+    using MountedDisks::MountedDisks;
+    std::vector<Entry> list(const std::string& path) override {
+      if (path.starts_with("/second")) opened = true;
+      return MountedDisks::list(path);
+    }
+    std::atomic<bool> opened = false;
+  };
+  MemoryFileSystem root;
+  Spy files(root);
+  const auto disk = std::make_shared<FaultyDisk>();
+  for (const char* folder : {"/first", "/second"}) files.mount(folder, disk);
+  std::vector<std::string> listed = {"/first"};
+  Disks disks(files, {"data", [&] { return listed; }, [](uint64_t) { return false; }, 10ms, 1h}, "test",
+              [](uint64_t, int64_t) {});
+  listed.emplace_back("/second");
+  disks.tick();
+  ASSERT_TRUE(eventually([&] { return disks.report().back().state == DiskState::kForeign; }));
+  EXPECT_FALSE(files.opened);
+
+  files.mount("/first", nullptr);
+  EXPECT_TRUE(eventually([&] { return disks.report().back().state == DiskState::kUp; }));
 }
 
 TEST_F(SeveralDisks, OneThatIsBackAfterTheRepairLosesItsSpareFiles) {
@@ -271,6 +307,94 @@ TEST_F(SeveralDisks, OneThatIsNoLongerListedIsEmptiedFirst) {
   EXPECT_TRUE(cluster_.read_back(0));
 }
 
+TEST_F(SeveralDisks, OneThatIsReadOnlyCanBeRetiredAndStopsNoSweep) {
+  cluster_.options.sweep_grace = 1s;
+  start(4);
+  fill();
+  disks_[0]->set_state(FaultyDisk::kReadOnly);
+  for (const Saved& one : cluster_.saved) cluster_.release(one.object());
+  EXPECT_TRUE(eventually([&] { return !has_data(cluster_.disks[0]) && !has_data(*disks_[1]); }));
+  list({"/b"});
+  EXPECT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 2; }));
+}
+
+// A node that gives a slot away keeps its files for a while, and may inherit another slot of that volume.
+TEST(Disks, ThatAreRetiredOnAllNodesAtOnceGetNothingBack) {
+  TestCluster cluster(0);
+  const auto list = [&](NodeId node, const std::string& folder) {
+    cluster.mounts(node).mount(folder, std::make_shared<FaultyDisk>());
+    cluster.listed[node] = std::make_shared<std::vector<std::string>>(1, folder);
+  };
+  for (NodeId node = 0; node < 4; ++node) {
+    list(node, "/old");
+    cluster.start(node);
+  }
+  cluster.fill(0, 1);
+  for (NodeId node = 0; node < 4; ++node) list(node, "/new");
+  const uint64_t id = cluster.saved.back().address.volume;
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::all_of(cluster.nodes_of(id), [&](NodeId node) {
+      const Json disk = cluster[node].storage.disks().back();
+      return disk["folder"] == "/new" && disk["stored_bytes"] > 0;
+    });
+  }));
+  EXPECT_TRUE(cluster.read_back(0));
+}
+
+class TwoDisks : public testing::Test {
+ protected:
+  static constexpr uint64_t kVolume = 1;
+  TwoDisks() {
+    for (const auto& [folder, disk] : std::views::zip(std::array{"/a", "/b"}, disks_)) {
+      disk->set_capacity(100 << 20);
+      files_.mount(folder, disk);
+    }
+    store_.emplace(files_,
+                   DiskOptions{"data", [this] { return listed_; }, [](uint64_t) { return false; }, 10ms, 1h},
+                   "test", [](uint64_t, int64_t) {});
+  }
+  void add_second() {
+    listed_.emplace_back("/b");
+    store_->tick();
+    ASSERT_TRUE(eventually([&] { return store_->stores().size() == 3; }));
+  }
+  void write(uint32_t object) {
+    const FragmentPart part{{kVolume, object}, 5, 0, "bytes"};
+    store_->write({&part, 1}, Caching::kOn, Urgency::kAtOnce);
+  }
+  bool has(uint32_t object) {
+    Bytes bytes(5, 0);
+    FragmentRead read{{kVolume, object}, 0, bytes};
+    fault_of([&] { store_->read({&read, 1}, Urgency::kAtOnce); });
+    return read.length && bytes == "bytes";
+  }
+
+  MemoryFileSystem root_;
+  MountedDisks files_{root_};
+  const std::array<std::shared_ptr<FaultyDisk>, 2> disks_ = {std::make_shared<FaultyDisk>(),
+                                                             std::make_shared<FaultyDisk>()};
+  std::vector<std::string> listed_ = {"/a"};
+  std::optional<Disks> store_;
+};
+
+TEST_F(TwoDisks, ASlotThatFoundNoRoomGoesToOneThatIsAdded) {
+  const auto seek_room = [&] { return fault_of([&] { store_->require_room(kVolume, 98 << 20); }); };
+  EXPECT_EQ(seek_room(), Fault::kRetry);
+  disks_[1]->set_capacity(kGiga);
+  add_second();
+  EXPECT_EQ(seek_room(), std::nullopt);
+}
+
+TEST_F(TwoDisks, ASlotThatWasBegunOnAFullOneMovesAndHidesNothing) {
+  write(0);
+  disks_[1]->set_capacity(kGiga);
+  add_second();
+  ASSERT_EQ(fault_of([&] { store_->require_room(kVolume, 98 << 20); }), std::nullopt);
+  write(1);
+  EXPECT_TRUE(has_data(*disks_[1]));
+  EXPECT_TRUE(has(0) && has(1));
+}
+
 TEST_F(SeveralDisks, CanBeAddedToARunningNodeWithOneFolder) {
   for (NodeId node = 0; node < 3; ++node) cluster_.start(node);
   cluster_.fill(1, 3);
@@ -294,8 +418,8 @@ TEST(Disks, TakeVolumesInProportionToTheirFreeSpace) {
               {"data", [] { return std::vector<std::string>{"/small", "/large"}; },
                [](uint64_t) { return false; }, 1h, 1h},
               "test", [](uint64_t, int64_t) {});
-  for (uint64_t volume = 0; volume < 40; ++volume) disks.place(volume, 0);
-  disks.place(40, 200 * kGiga);
+  for (uint64_t volume = 0; volume < 40; ++volume) disks.place(volume);
+  disks.require_room(40, 200 * kGiga);
   const std::vector<size_t> volumes(std::from_range,
                                     disks.report() | std::views::transform(&Disks::Report::volumes));
   EXPECT_EQ(volumes, (std::vector<size_t>{0, 10, 31}));

@@ -90,6 +90,48 @@ TEST(Fencing, AReplacedMachineThatBootsAgainLeavesItsSuccessorAlone) {
   cluster.fill(1, 1);
 }
 
+// It can call others, but their calls to its node lead nowhere.
+struct OldMachine {
+  explicit OldMachine(TestCluster& cluster) : cluster(cluster) {}
+  ~OldMachine() { peers.close(); }
+  void boot(NodeId node) {
+    storage.emplace(cluster.options_of(node), disk, cluster.kv, catalog, peers, directory, counters);
+  }
+
+  static constexpr NodeId kAddress = 99;
+  TestCluster& cluster;
+  std::unique_ptr<Transport> transport = cluster.network.attach(kAddress);
+  Peers peers{1, *transport};
+  Catalog catalog{cluster.kv};
+  MemoryFileSystem disk;
+  Directory directory;
+  Counters counters;
+  std::optional<Storage> storage;
+};
+
+class DeadSuccessor : public testing::Test {
+ protected:
+  DeadSuccessor() {
+    cluster_.crash(1);
+    EXPECT_TRUE(eventually([&] { return cluster_.is_down(1); }));
+  }
+  TestCluster cluster_{5};
+};
+
+TEST_F(DeadSuccessor, DoesNotLetAReplacedMachineTakeTheNodeBack) {
+  OldMachine old(cluster_);
+  EXPECT_EQ(fault_of([&] { old.boot(1); }), Fault::kRetry);
+  EXPECT_TRUE(cluster_.is_down(1));
+}
+
+TEST_F(DeadSuccessor, StaysDownIfAReplacedMachineBootsWhileNoNodeCanTell) {
+  OldMachine old(cluster_);
+  cluster_.network.isolate(OldMachine::kAddress, true);
+  old.boot(1);
+  cluster_.network.isolate(OldMachine::kAddress, false);
+  EXPECT_TRUE(eventually([&] { return cluster_.is_down(1); }));
+}
+
 TEST(Fencing, AWriteThatReachesAReplacedProcessIsNotCountedAsACopy) {
   TestCluster cluster(5);
   cluster[1].kv.cut(true);

@@ -88,6 +88,62 @@ TEST(Placement, WritesAndRepairsKeepCopiesInDistinctRacks) {
   }
 }
 
+// Whether no volume has two slots on nodes whose ids are the same modulo `groups`.
+bool is_spread(TestCluster& cluster, NodeId groups) {
+  return std::ranges::all_of(cluster.saved, [&](const Saved& one) {
+    const std::vector<NodeId> nodes = cluster.nodes_of(one.address.volume);
+    const auto group_of = [&](NodeId node) { return node % groups; };
+    return std::set(std::from_range, nodes | std::views::transform(group_of)).size() == nodes.size();
+  });
+}
+
+TEST(Placement, CopiesSpreadAgainOnceARackIsBack) {
+  StorageOptions options = TestCluster::quiet();
+  options.repair_delay = 0s;
+  options.rebalance_pause = 100ms;
+  TestCluster cluster(6, options, 3);
+  for (NodeId node = 0; node < 6; ++node) cluster.fill(node, 6);
+  cluster.crash_together({2, 5});
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.start(2);
+  cluster.start(5);
+  EXPECT_TRUE(eventually([&] { return is_spread(cluster, 3); }));
+}
+
+TEST(Placement, NodesOnOneMachineShareNoVolume) {
+  StorageOptions options = TestCluster::quiet();
+  options.repair_delay = 0s;
+  TestCluster cluster(0, options);
+  cluster.host_of = [](NodeId node) { return std::to_string(node % 6); };
+  for (NodeId node = 0; node < 12; ++node) cluster.start(node);
+  for (NodeId node = 0; node < 12; ++node) cluster.fill(node, 3);
+  ASSERT_TRUE(is_spread(cluster, 6));
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 2);
+  cluster.crash_together({0, 6});
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_TRUE(is_spread(cluster, 6));
+  cluster.crash_together({1, 7, 2, 8});
+  EXPECT_TRUE(cluster.read_back(3));
+}
+
+// As release 0.5.0 could leave them.
+TEST(Placement, CopiesOnOneMachineCountOnceAndMoveApart) {
+  TestCluster cluster(6);
+  cluster.saved = {cluster.write_segment(0, 100)};
+  cluster.commit(cluster.saved[0].object());
+  const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
+  cluster.host_of = [&](NodeId node) { return std::to_string(node == nodes[1] ? nodes[0] : node); };
+  const auto restart = [&] {
+    cluster.crash_together(cluster.running());
+    for (NodeId node = 0; node < 6; ++node) cluster.start(node);
+  };
+  restart();
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 1);
+  cluster.options.rebalance_pause = 100ms;
+  restart();
+  EXPECT_TRUE(eventually([&] { return cluster.status()["redundancy"]["tolerates"] == 2; }));
+}
+
 TEST(Placement, TheCatalogDoesNotGrowWithBatches) {
   TestCluster cluster(5);
   cluster.fill(0, 150);
@@ -140,6 +196,40 @@ TEST(RepairPlan, ANodeInTheWrongRackLeavesABusyOneTime) {
   EXPECT_EQ(planner.plan(roster, volumes, down + 1h).size(), 1U);
 }
 
+// The others may all lack the room.
+TEST(RepairPlan, EveryNodeHasATurnInTheEnd) {
+  Roster roster = all_up(30);
+  roster.nodes[0].up = false;
+  const VolumeList volumes = {{8, copies_on({0, 1, 2})}};
+  for (NodeId node = 3; node < 30; ++node) {
+    RepairPlanner planner(node, 0s);
+    planner.plan(roster, volumes, Clock::time_point());
+    EXPECT_EQ(planner.plan(roster, volumes, Clock::time_point(1min)).size(), 1U) << node;
+  }
+}
+
+TEST(RepairPlan, AHolderRefillsALargeSlotThatNoHeirHasTaken) {
+  const Roster roster = all_up(5);
+  const auto volume = std::make_shared<Volume>(*copies_on({0, 1, 2}));
+  volume->set_slot_bytes(1 << 30);
+  Slot& slot = *volume->mutable_slots(0);
+  *slot.mutable_missing() = set_of({0});
+  RepairPlanner planner(0, 20s);
+  const auto jobs_at = [&](Duration time) {
+    return planner.plan(roster, {{8, volume}}, Clock::time_point(time)).size();
+  };
+  EXPECT_EQ(jobs_at(0s), 0U);
+  // Heirs that claim it and fail don't put that off.
+  size_t jobs = 0;
+  for (int second = 1; second < 30; second += 2) {
+    slot.set_heir(3);
+    EXPECT_EQ(jobs_at(second * 1s), 0U);
+    slot.clear_heir();
+    jobs += jobs_at((second + 1) * 1s);
+  }
+  EXPECT_GT(jobs, 0U);
+}
+
 // Node N of the first 20 shares a volume with nodes 20 and 21.
 class Brake : public testing::Test {
  protected:
@@ -170,6 +260,13 @@ TEST_F(Brake, LetsATenthOfTheNodesBeRepairedAtOnceAndMoreAfterFiveMinutes) {
   go_down(4, 15, 10s);
   EXPECT_EQ(replaced(299s).size(), 0U);
   EXPECT_EQ(replaced(310s).size(), 15U);
+}
+
+TEST_F(Brake, HoldsForTheLongestDelayThatTheSettingsAllow) {
+  go_down(0, 15, 0s);
+  RepairPlanner planner(30, 1'000'000'000s);
+  planner.plan(roster, volumes, Clock::time_point(1s));
+  EXPECT_EQ(planner.awaited().size(), 15U);
 }
 
 TEST_F(Brake, HoldsUpNoFailureBeforeOrAfterTheCrowd) {

@@ -31,6 +31,30 @@ TEST(Races, AWriterThatPausedPastARepairCannotCommit) {
   EXPECT_EQ(cluster.commit(late), Commit::kSealed);
 }
 
+// The first object of a volume, so nothing in that is live.
+TEST(Races, AWriterThatPausedWhileAHolderWasDrainedCannotCommit) {
+  TestCluster cluster(6);
+  const ObjectId late = cluster.write_segment(0, 100).object();
+  const NodeId holder = cluster.nodes_of(late.volume)[0];
+  act(cluster, "drain", {{"node", holder}});
+  ASSERT_TRUE(eventually([&] { return cluster.status()["nodes"][holder]["volumes"] == 0; }));
+  EXPECT_EQ(cluster.commit(late), Commit::kSealed);
+}
+
+TEST(Races, AWriterThatPausedWhileItsHoldersWereDestroyedCannotCommit) {
+  for (const size_t count : {1, 3}) {
+    TestCluster cluster(6);
+    const ObjectId late = cluster.write_pack(0, 3, 100)[0].object();
+    for (const NodeId holder : cluster.nodes_of(late.volume) | std::views::take(count))
+      cluster.destroy(holder);
+    ASSERT_TRUE(eventually([&] {
+      EXPECT_GE(cluster.status()["redundancy"]["tolerates"], 0);
+      return cluster.healed();
+    }));
+    EXPECT_EQ(cluster.commit(late), Commit::kSealed);
+  }
+}
+
 TEST(Races, AWriteCannotBeCommittedOnceAHolderHasRestarted) {
   TestCluster cluster(5);
   const ObjectId late = cluster.write_segment(0, 100).object();

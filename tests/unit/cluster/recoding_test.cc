@@ -88,6 +88,37 @@ TEST_F(Recodes, TheStripesGoOnceEveryPackIsReleased) {
   EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kRetry);
 }
 
+TEST_F(Recodes, AStripeThatIsWrittenOffCostsOnlyItsOwnRecords) {
+  cluster.options.sweep_grace = 1h;  // So large a write can outlast the short grace.
+  cluster.crash_together(cluster.running());
+  for (NodeId node = 0; node < 5; ++node) cluster.start(node);
+  const uint64_t id = fill(14 << 20);
+  cluster.options.sweep_grace = small_code().sweep_grace;
+  cluster.crash_together(cluster.running());
+  for (NodeId node = 0; node < 6; ++node) cluster.start(node);
+  ASSERT_TRUE(eventually([&] { return recoded(id) != nullptr; }));
+  const VolumePtr record = recoded(id);
+  ASSERT_GT(count_in(*record), 2U);
+  const auto is_of_stripes = [](const auto& each) { return tier_of(each.first) == kRaw; };
+  const auto& [volume, stripes] = *std::ranges::find_if(record->recoding().objects(), is_of_stripes);
+  const ObjectId stripe{volume, stripes.bounds(0)};
+  for (const NodeId node : cluster.nodes_of(volume)) cluster.blank(node, stripe);
+  EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kRetry);
+  ASSERT_TRUE(eventually([&] {
+    fault_of([&] { cluster.read_back(0); });
+    act(cluster, "write_off", Json::object());
+    return cluster.status()["redundancy"]["written_off_objects"] == 1;
+  }));
+
+  std::vector<bool> unreadable;
+  for (const Saved& one : cluster.saved)
+    unreadable.push_back(fault_of([&] { cluster.read_back(0, {one}); }).has_value());
+  ASSERT_EQ(std::set(std::from_range, unreadable).size(), 2U);
+  const std::vector addresses(std::from_range, cluster.saved | std::views::transform(&Saved::address));
+  EXPECT_EQ(cluster[0].storage.reader().are_written_off(addresses), unreadable);
+  EXPECT_TRUE(cluster[0].storage.reader().is_written_off(cluster.saved[0].object()));
+}
+
 // The steps are its commits: the claim, each stripe and the map with the volumes for them, and the swap.
 class RecodingCrash : public Recodes, public testing::WithParamInterface<int> {
  protected:

@@ -9,12 +9,6 @@ StorageOptions prompt_repair() {
   return options;
 }
 
-Json act(TestCluster& cluster, const std::string& action, const Json& request) {
-  Api api;
-  cluster[cluster.any()].storage.add_operations(api);
-  return api.actions.at(action).run({}, request);
-}
-
 TEST(Repair, AfterTwoNodesAreDestroyedAndRepairedTwoMoreCanGo) {
   TestCluster cluster(7, prompt_repair());
   cluster.fill(0, 14);
@@ -131,6 +125,36 @@ TEST(Repair, TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads) {
   for (const NodeId node : {0, 2, 3, 4}) cluster.destroy(node);
   EXPECT_TRUE(cluster.read_back(1, held));
 }
+
+// Every fragment is damaged, and each in another block. A power cut takes their rows from the tables, so that
+// they look like writes that were never finished.
+void mend_scattered_rot(NodeId cluster_size, bool power_cut) {
+  StorageOptions options = TestCluster::quiet();
+  options.scrub_pause = 50ms;
+  options.sweep_grace = 1s;
+  options.raw_data_fragments = 2;
+  options.raw_parity_fragments = 2;
+  TestCluster cluster(cluster_size, options);
+  do cluster.saved = cluster.write_pack(0, 100, 20'000);
+  while (cluster.commit(cluster.saved[0].object()) == Commit::kSealed);
+  const ObjectId pack = cluster.saved[0].object();
+  const auto nodes = cluster.nodes_of(pack.volume);
+  for (NodeId node = 0; node < cluster_size; ++node) cluster.network.isolate(node, true);
+  if (power_cut) cluster.crash_together(nodes);
+  for (const auto [slot, node] : std::views::enumerate(nodes)) {
+    cluster.flip(node, pack, 100 + slot * FragmentFile::kBlock);
+    if (power_cut) cluster.start(node);
+  }
+  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == std::ssize(nodes); }));
+  for (NodeId node = 0; node < cluster_size; ++node) cluster.network.isolate(node, false);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.crash_together({nodes[0], nodes[1]});
+  EXPECT_TRUE(cluster.read_back(nodes[2]));
+}
+
+TEST(Repair, CopiesThatAreAllDamagedAreMendedBlockByBlock) { mend_scattered_rot(5, false); }
+TEST(Repair, CodedFragmentsThatAreAllDamagedAreMendedBlockByBlock) { mend_scattered_rot(6, false); }
+TEST(Repair, DamagedCopiesAreMendedThoughTheirTablesLackThem) { mend_scattered_rot(5, true); }
 
 TEST(Repair, ASlotIsNotTakenFromANodeThatMayHoldTheLastCopy) {
   TestCluster cluster(5, prompt_repair());
@@ -270,6 +294,87 @@ TEST(WriteOff, TheRestOfTheVolumeIsStillRepaired) {
   EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
+// These nodes are gone for good, and the operator follows the runbook.
+void write_off_with(TestCluster& cluster, const std::vector<NodeId>& gone) {
+  for (const NodeId node : gone) {
+    ASSERT_TRUE(eventually([&] { return cluster.is_down(node); }));
+    act(cluster, "drain", {{"node", node}});
+  }
+  act(cluster, "write_off", Json::object());
+  ASSERT_EQ(cluster.status()["redundancy"]["written_off_objects"], 1);
+}
+
+TEST(WriteOff, WhatIsLeftMovesAwayFromANodeThatIsRetired) {
+  StorageOptions options = TestCluster::quiet();
+  options.raw_data_fragments = 2;
+  options.raw_parity_fragments = 2;
+  TestCluster cluster(10, options);
+  cluster.saved = cluster.write_pack(0, 14, 9000);
+  cluster.commit(cluster.saved[0].object());
+  std::vector<NodeId> failed = cluster.nodes_of(cluster.saved[0].address.volume);
+  const NodeId survivor = failed.back();
+  failed.pop_back();
+  cluster.crash_together(failed);
+  write_off_with(cluster, failed);
+
+  act(cluster, "drain", {{"node", survivor}});
+  ASSERT_TRUE(eventually([&] { return cluster.status()["nodes"][survivor]["volumes"] == 0; }));
+  cluster.destroy(survivor);
+  cluster.start(failed[0]);
+  act(cluster, "write_off", {{"undo", true}});
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+// As many holders as the code needs are replaced. Then all that hold the volume are destroyed.
+void undo_from_earlier_holders(uint32_t data_fragments) {
+  StorageOptions options = prompt_repair();
+  options.raw_data_fragments = data_fragments;
+  options.raw_parity_fragments = 2;
+  TestCluster cluster(12, options);
+  cluster.saved = cluster.write_pack(0, 14, 9000);
+  const ObjectId pack = cluster.saved[0].object();
+  cluster.commit(pack);
+  const std::vector earlier(std::from_range,
+                            cluster.nodes_of(pack.volume) | std::views::take(data_fragments));
+  cluster.crash_together(earlier);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  std::vector<NodeId> gone = cluster.nodes_of(pack.volume);
+  cluster.crash_together(gone);
+  gone.append_range(earlier);
+  write_off_with(cluster, gone);
+
+  for (const NodeId node : earlier) cluster.start(node);
+  act(cluster, "write_off", {{"undo", true}});
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.crash_together(earlier);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+TEST(WriteOff, AnUndoFindsTheCopyOfAnEarlierHolder) { undo_from_earlier_holders(1); }
+TEST(WriteOff, AnUndoFindsTheCodedFragmentsOfEarlierHolders) { undo_from_earlier_holders(2); }
+
+// The slot's former holder is on record, but has nothing to give.
+TEST(Repair, AnEarlierHolderIsHeardThoughAnotherWasAskedInVain) {
+  TestCluster cluster(8, prompt_repair());
+  cluster.saved = {cluster.write_segment(0, 100)};
+  const ObjectId segment = cluster.saved[0].object();
+  cluster.commit(segment);
+  const NodeId earlier = cluster.nodes_of(segment.volume)[0];
+  cluster.crash(earlier);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  const auto nodes = cluster.nodes_of(segment.volume);
+  for (const NodeId node : nodes) cluster.blank(node, segment);
+  for (const NodeId node : nodes) act(cluster, "drain", {{"node", node}});
+  ASSERT_TRUE(eventually(
+      [&] { return std::ranges::all_of(cluster.volume(segment.volume)->slots(), &Slot::has_former); }));
+
+  cluster.start(earlier);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.crash(earlier);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
 TEST(Repair, AFullDiskIsLeftOutOfWritesUntilItHasRoom) {
   TestCluster cluster(5);
   cluster.fill(0, 5);
@@ -291,6 +396,23 @@ TEST(Repair, AFailedSyncIsNeverCountedAsACopy) {
   for (const Saved& one : cluster.saved) EXPECT_EQ(cluster.copies_of(one.object()), 3);
 }
 
+TEST(Repair, TheLongestTimesThatTheSettingsAllowMeanNever) {
+  StorageOptions options = TestCluster::quiet();
+  options.down_after = options.disk_timeout = options.sweep_grace = 1'000'000'000s;
+  std::atomic<bool> draining = false;
+  options.note_draining = [&](bool own) { draining = draining || own; };
+  TestCluster cluster(6, options);
+  cluster.fill(0, 1);
+  act(cluster, "drain", {{"node", 5}});
+  ASSERT_TRUE(eventually([&] { return draining.load(); }));
+  cluster.disks[0].set_capacity(1000);
+  ASSERT_TRUE(eventually([&] {
+    cluster.fill(1, 1);
+    return cluster.status()["nodes"][0]["state"] == "unwritable";
+  }));
+  EXPECT_TRUE(eventually([&] { return cluster.healed(); }));
+}
+
 TEST(Growth, ANewNodeTakesItsShareWhileWritesAndReadsGoOn) {
   StorageOptions options = TestCluster::quiet();
   options.rebalance_pause = 100ms;
@@ -306,6 +428,23 @@ TEST(Growth, ANewNodeTakesItsShareWhileWritesAndReadsGoOn) {
            cluster[5].counters["index_bytes_stored"] > cluster.total("index_bytes_stored") / 12;
   }));
   EXPECT_EQ(cluster[0].directory.all().size(), 6U);
+}
+
+TEST(Growth, OlderSegmentsGetAsManyCopiesAsNewOnes) {
+  StorageOptions options = TestCluster::quiet();
+  options.rebalance_pause = 100ms;
+  TestCluster cluster(7, options);
+  for (int i = 0; i < 10; ++i)
+    cluster.commit(cluster.saved.emplace_back(cluster.write_segment(0, 100)).object());
+  for (NodeId node = 7; node < 12; ++node) cluster.start(node);
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_EQ(cluster.status()["redundancy"]["degraded_volumes"], 0);
+    return cluster.status()["redundancy"]["tolerates"] == 3;
+  }));
+  std::vector<NodeId> nodes = cluster.nodes_of(cluster.saved[0].address.volume);
+  nodes.pop_back();
+  cluster.crash_together(nodes);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
 TEST(Growth, ALateOrderDoesNotOverruleItsOpposite) {

@@ -68,7 +68,7 @@ class TestCluster {
 
   StorageOptions options_of(NodeId node) {
     StorageOptions own = options;
-    own.self = {.id = node, .host = "memory", .rack = racks_ ? std::to_string(node % racks_) : ""};
+    own.self = {.id = node, .host = host_of(node), .rack = racks_ ? std::to_string(node % racks_) : ""};
     own.replaced = [this, node] { replaced = node; };
     own.disks = [&list = listed[node]] {
       const auto folders = list.load();
@@ -160,6 +160,10 @@ class TestCluster {
     (*this)[any()].catalog.sync();
     return (*this)[any()].storage.status();
   }
+  bool is_down(NodeId node) {
+    return std::ranges::none_of(
+        status()["nodes"], [&](const Json& each) { return each["id"] == node && each["state"] != "down"; });
+  }
   // Every stopped node shows as down, and all data is whole again.
   bool healed() {
     const Json now = status();
@@ -213,6 +217,7 @@ class TestCluster {
   }
 
   StorageOptions options;
+  std::function<std::string(NodeId)> host_of = [](NodeId) { return "memory"; };
   MemoryKv kv;
   Catalog catalog{kv};  // The test's own.
   LossyNetwork network;
@@ -227,5 +232,11 @@ class TestCluster {
   std::map<NodeId, MountedDisks> mounts_;
   std::map<NodeId, std::unique_ptr<Process>> processes_;
 };
+
+inline Json act(TestCluster& cluster, const std::string& action, const Json& request) {
+  Api api;
+  cluster[cluster.any()].storage.add_operations(api);
+  return api.actions.at(action).run({}, request);
+}
 
 }  // namespace corrow::cluster
