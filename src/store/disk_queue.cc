@@ -77,6 +77,11 @@ void DiskQueue::Turn::read(size_t bytes, const std::function<void()>& call) {
   call();
 }
 
+bool DiskQueue::lags() const {
+  std::lock_guard lock(mutex_);
+  return seek_ > kSlowSeek || (reading_ > 0 && Clock::now() - last_progress_ >= kStall);
+}
+
 DiskLoad DiskQueue::load() const {
   std::lock_guard lock(mutex_);
   const bool has_work = std::ranges::any_of(classes_ | std::views::drop(1),

@@ -40,6 +40,8 @@ class DiskQueue {
   };
 
   DiskLoad load() const;
+  // A read has stalled, or the latest were slow, however long ago.
+  bool lags() const;
 
  private:
   struct Class {

@@ -40,6 +40,7 @@ class FragmentStore {
   // if it can't tell.
   bool verify(FragmentId id, const std::function<void(size_t)>& pace);
   DiskLoad load() const { return queue_.load(); }
+  bool lags() const { return queue_.lags(); }
 
   // These three never touch the disk.
   std::vector<uint64_t> volumes() const;

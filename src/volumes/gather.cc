@@ -105,11 +105,21 @@ Range Gather::range_for(const Ask& ask) const {
   return range;
 }
 
+// It is then called as any other node's is, so that a late read is hedged.
+bool Gather::own_disk_lags(const Want& want) {
+  const auto [known, fresh] = lagging_.try_emplace(want.range.id.volume);
+  if (fresh) {
+    const Disks::Store store = state_.context.store.find(want.range.id.volume);
+    known->second = store && store->lags();
+  }
+  return known->second;
+}
+
 Gather::Prospect Gather::prospect(const Ask& ask) {
   const Want& want = wants_[ask.want];
   const Slot& slot = want.volume->slots(ask.slot);
   if (contains(slot.missing(), want.range.id.object)) return Prospect::kUnlikely;
-  if (slot.node() == state_.context.self) return Prospect::kLocal;
+  if (slot.node() == state_.context.self && !own_disk_lags(want)) return Prospect::kLocal;
   if (!(*roster_)[slot.node()].up) return Prospect::kUnlikely;
   auto [known, fresh] = standings_.try_emplace(slot.node());
   if (fresh) known->second = health_.standing(slot.node(), work_, least_silence_);
@@ -188,7 +198,8 @@ void Gather::enqueue(Ask ask) {
   const NodeId node = source_of(wants_[ask.want].volume->slots(ask.slot), wants_[ask.want].range.id.object);
   // A bulk read may wait long for its turn at the disk. This thread must watch the others meanwhile.
   const bool waits = work_ == Work::kBulkRead && waits_for_disk(wants_[ask.want].range);
-  (node == state_.context.self && !waits ? local_ : unsent_[node]).push_back(ask);
+  (node == state_.context.self && !waits && !own_disk_lags(wants_[ask.want]) ? local_ : unsent_[node])
+      .push_back(ask);
 }
 
 void Gather::send() {

@@ -82,6 +82,7 @@ class Gather {
 
   bool is_direct(const Ask& ask) const;
   Range range_for(const Ask& ask) const;
+  bool own_disk_lags(const Want& want);
   Prospect prospect(const Ask& ask);
   std::vector<std::pair<Prospect, Ask>> untried(size_t want);
   size_t backlog_of(const Ask& ask);
@@ -110,6 +111,7 @@ class Gather {
   std::vector<Progress> progress_;
   size_t unfilled_ = 0;
   std::map<NodeId, Standing> standings_;  // Looked up once between waits.
+  std::map<uint64_t, bool> lagging_;      // By volume.
   std::map<NodeId, std::vector<Ask>> unsent_;
   std::vector<Ask> local_;
   std::vector<Call> sent_;
