@@ -106,7 +106,7 @@ void Membership::enrol() {
     }
     // So might a disk that it can't see.
     for (const Disks::Report& disk : news.disks) {
-      if (!before && !disk.device)
+      if (!before && !disk.device && (disk.for_raw || disk.for_index))
         fail(Fault::kRetry, "a new node needs all its disks; {}: {}", disk.folder, disk.trouble);
     }
     if (before && before->incarnation() == context_.incarnation) return;

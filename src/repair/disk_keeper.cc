@@ -23,6 +23,25 @@ void edit_volumes(Catalog& catalog, std::span<const uint64_t> ids,
 
 DiskKeeper::DiskKeeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {
   for (const auto& [id, copies] : context_.store.doubled()) context_.store.make_home(id, fullest(id, copies));
+  save_list();
+}
+
+// A full or failing disk for the index must not stop the rest.
+void DiskKeeper::save_list() {
+  try {
+    context_.store.save_list();
+  } catch (const Error& error) {
+    spdlog::debug("the list of disks in use stays as it was: {}", error.what());
+  }
+}
+
+bool DiskKeeper::is_all_repaired() const {
+  if (pending_recovery(context_.catalog.view())) return false;
+  const auto roster = context_.map.roster();
+  bool whole = true;
+  context_.map.volumes()(
+      [&](uint64_t, const VolumePtr& volume) { whole &= roster->is_whole(*without_written_off(volume)); });
+  return whole;
 }
 
 // The seal stops the commit of a write that the disk had acknowledged. The record is written even if it stays
@@ -69,6 +88,8 @@ void DiskKeeper::report() {
 void DiskKeeper::tidy() {
   if (Clock::now() < next_tidy_) return;
   next_tidy_ = Clock::now() + std::min(kTidyPause, context_.options.down_after);
+  if (context_.store.awaits_unlisted() && is_all_repaired()) context_.store.stop_awaiting();
+  save_list();
   for (const auto& [id, copies] : context_.store.doubled()) {
     if (const auto lock = locks_.try_lock(id)) settle_copies(id, copies);
   }

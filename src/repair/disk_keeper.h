@@ -14,10 +14,13 @@ class DiskKeeper {
 
   // Reports the volumes of disks that have failed, or can't keep them. It waits for no disk. Throws kRetry.
   void report();
-  // Leaves each volume on one disk. Throws kRetry.
+  // Leaves each volume on one disk, and keeps track of the disks that the next start must open. Throws
+  // kRetry.
   void tidy();
 
  private:
+  void save_list();
+  bool is_all_repaired() const;
   void report_losses();
   void fence(std::span<const uint64_t> volumes);
   void mark_leaving();

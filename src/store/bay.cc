@@ -12,10 +12,11 @@ constexpr int kSilencesInTimeout = 6;
 
 }  // namespace
 
-Bay::Bay(Shared& shared, std::string folder, bool trusted)
+Bay::Bay(Shared& shared, std::string folder, bool trusted, bool listed)
     : shared_(shared),
       folder_(std::move(folder)),
       trusted_(trusted),
+      listed_(listed),
       thread_(std::bind_front(&Bay::keep_looking, this)) {}
 
 Bay::~Bay() { close(); }
@@ -48,7 +49,7 @@ std::shared_ptr<Mount> Bay::find_disk() {
   if (!files.locate(objects)) {
     const auto own = files.locate(folder_);
     const auto parent = files.locate(folder_ + "/..");
-    if (!trusted_ && (!own || !parent || own->device == parent->device)) return nullptr;
+    if (!trusted_ && (!listed_ || !own || !parent || own->device == parent->device)) return nullptr;
     files.make_directory(objects);
   }
   trusted_ = false;

@@ -48,9 +48,11 @@ class Bay {
   };
 
   // The first time, a `trusted` folder is used even if it is empty and no mount point.
-  Bay(Shared& shared, std::string folder, bool trusted);
+  Bay(Shared& shared, std::string folder, bool trusted, bool listed);
   ~Bay();
 
+  // An empty disk is taken into service only in a folder that is listed.
+  void set_listed(bool listed) { listed_ = listed; }
   // Notices a hang. Time is counted in ticks, so that a pause of the whole process is not taken for one.
   void tick();
   Condition condition() const;
@@ -73,6 +75,7 @@ class Bay {
   Shared& shared_;
   const std::string folder_;
   bool trusted_;
+  std::atomic<bool> listed_;
   std::shared_ptr<void> claim_;  // On the disk of `last_mount_`, until that is idle.
 
   mutable std::mutex mutex_;

@@ -1,8 +1,12 @@
 #include "store/disks.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <ranges>
+
+#include "store/disk_list.h"
 
 namespace corrow {
 namespace {
@@ -16,14 +20,65 @@ Disks::Disks(FileSystem& files, DiskOptions options, std::string owner, Fragment
       shared_{files,           std::move(owner), std::move(on_resize),
               options_.period, options_.timeout, std::bind_front(&Disks::welcome, this)} {
   follow_list();
-  const auto deadline = Clock::now() + options_.timeout;
-  for (const Entry& entry : entries_) entry.bay.await(entry.for_index ? Clock::time_point::max() : deadline);
+  const auto await_all = [this] {
+    const auto deadline = Clock::now() + options_.timeout;
+    for (const Entry& entry : entries_)
+      entry.bay.await(entry.for_index ? Clock::time_point::max() : deadline);
+  };
+  await_all();
   const Bay::Condition own = entries_.front().bay.condition();
   if (own.state == DiskState::kForeign) throw Error(Fault::kInput, own.trouble);
+  // After the listed ones, which may lead to the same disks.
+  if (add_unlisted()) await_all();
   if (stores().empty()) throw Error(Fault::kRetry, own.trouble);
 }
 
 Disks::~Disks() = default;
+
+std::shared_ptr<Mount> Disks::own_mount() const {
+  std::lock_guard lock(mutex_);
+  return entries_.front().bay.condition().mount;
+}
+
+// False if the last run used no others.
+bool Disks::add_unlisted() {
+  std::vector<std::string> folders;
+  try {
+    if (const auto own = own_mount()) folders = read_disk_list(own->files(), options_.own);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kMissing) throw;
+    spdlog::warn("a disk that was retiring may be missed: {}", error.what());
+  }
+  std::lock_guard lock(mutex_);
+  std::erase_if(folders, [this](const auto& folder) {
+    return std::ranges::contains(entries_, folder, &Entry::folder);
+  });
+  for (const std::string& folder : folders) {
+    shared_.isolated = true;
+    entries_.emplace_back(shared_, folder, false, false).awaited = true;
+  }
+  return !folders.empty();
+}
+
+void Disks::save_list() {
+  std::vector<std::string> folders;
+  std::unique_lock lock(mutex_);
+  for (const Entry& entry : entries_) {
+    if (!entry.for_index && !entry.closed) folders.push_back(entry.folder);
+  }
+  lock.unlock();
+  if (const auto own = own_mount()) write_disk_list(own->files(), options_.own, folders);
+}
+
+bool Disks::awaits_unlisted() const {
+  std::lock_guard lock(mutex_);
+  return std::ranges::any_of(entries_, &Entry::awaited);
+}
+
+void Disks::stop_awaiting() {
+  std::lock_guard lock(mutex_);
+  for (Entry& entry : entries_) entry.awaited = false;
+}
 
 // A disk that is no longer listed serves until it has no volumes left.
 void Disks::follow_list() {
@@ -41,7 +96,10 @@ void Disks::follow_list() {
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
     entry->for_raw = std::ranges::contains(listed, entry->folder);
-    entry->closed |= !entry->for_raw && !entry->for_index && volumes_of(entry->bay.condition().mount) == 0;
+    entry->bay.set_listed(entry->for_raw || entry->for_index);
+    entry->awaited &= entry->bay.condition().state == DiskState::kAbsent;
+    entry->closed |= !entry->for_raw && !entry->for_index && !entry->awaited &&
+                     volumes_of(entry->bay.condition().mount) == 0;
     if (entry->closed && entry->bay.close()) gone.splice(gone.end(), entries_, entry);
   }
 }

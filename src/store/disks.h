@@ -87,6 +87,11 @@ class Disks {
 
   // Call it once a period. It follows the list of folders, and notices disks that hang.
   void tick();
+  // Notes in the node's own folder which others are in use, for the next start. Throws kRetry.
+  void save_list();
+  // Whether a disk that is no longer listed was in use before the start, and may yet be mounted.
+  bool awaits_unlisted() const;
+  void stop_awaiting();
   // Checks the disks in service now, and waits up to `patience` for that.
   void check(Duration patience);
   std::vector<Report> report() const;
@@ -110,11 +115,13 @@ class Disks {
  private:
   using Mounts = std::vector<std::shared_ptr<Mount>>;
   struct Entry {
-    Entry(Bay::Shared& shared, const std::string& path, bool own) : folder(path), bay(shared, path, own) {}
+    Entry(Bay::Shared& shared, const std::string& path, bool own, bool listed = true)
+        : folder(path), bay(shared, path, own, listed) {}
     const std::string folder;
     bool for_index = false;
     bool for_raw = false;
     bool closed = false;
+    bool awaited = false;            // It was in use before the start, and may yet be mounted.
     std::array<double, 2> credit{};  // Towards its next volume of raw records, and of the index.
     Bay bay;
   };
@@ -122,6 +129,8 @@ class Disks {
   static Bay::Condition condition_of(const Entry& entry);
   Store require(uint64_t volume) const;
   void follow_list();
+  bool add_unlisted();
+  std::shared_ptr<Mount> own_mount() const;
   void welcome(const std::shared_ptr<Mount>& mount);
   void adopt(const std::shared_ptr<Mount>& mount);
   std::shared_ptr<Mount> choose(bool index, const std::function<bool(Mount&)>& fits);

@@ -26,6 +26,7 @@ class Mount {
   // As DiskFiles::tick.
   int64_t tick() { return files_.tick(); }
 
+  FileSystem& files() { return files_; }
   FragmentStore& store() { return store_; }
   const std::string& objects() const { return objects_; }
   FileSystem::Place place() const { return place_; }

@@ -9,8 +9,8 @@ namespace corrow {
 // A disk in memory that can also die, hang, or turn read-only.
 class FaultyDisk : public MemoryFileSystem {
  public:
-  enum State { kSound, kDead, kHanging, kSyncsHang, kReadOnly };
-  enum Access { kLook, kChange, kSync };
+  enum State { kSound, kDead, kHanging, kReadsHang, kSyncsHang, kReadOnly };
+  enum Access { kLook, kRead, kChange, kSync };
 
   void set_state(State state) {
     std::lock_guard lock(mutex_);
@@ -20,7 +20,10 @@ class FaultyDisk : public MemoryFileSystem {
   // Comes before each call.
   void reach(Fault fault, Access access = kLook) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return state_ != kHanging && (state_ != kSyncsHang || access != kSync); });
+    changed_.wait(lock, [&] {
+      return state_ != kHanging && (state_ != kReadsHang || access != kRead) &&
+             (state_ != kSyncsHang || access != kSync);
+    });
     if (state_ == kDead) fail(fault, "input/output error");
     if (state_ == kReadOnly && access == kChange) fail(fault, "read-only file system");
   }
@@ -92,7 +95,9 @@ class MountedDisks : public FileSystem {
    public:
     OpenFile(std::shared_ptr<FaultyDisk> disk, std::unique_ptr<File> file)
         : disk_(std::move(disk)), file_(std::move(file)) {}
-    void read(uint64_t offset, std::span<char> out) override { reach(Fault::kMissing).read(offset, out); }
+    void read(uint64_t offset, std::span<char> out) override {
+      reach(Fault::kMissing, FaultyDisk::kRead).read(offset, out);
+    }
     void write(uint64_t offset, std::string_view bytes) override { reach().write(offset, bytes); }
     void sync() override { reach(Fault::kRetry, FaultyDisk::kSync).sync(); }
     void discard(uint64_t offset, uint64_t size) override { reach().discard(offset, size); }

@@ -2,6 +2,8 @@
 
 #include "store/disks.h"
 
+#include <future>
+
 #include "repair/rebalance.h"
 #include "test_cluster.h"
 #include "volumes/placement.h"
@@ -305,6 +307,51 @@ TEST_F(SeveralDisks, OneThatIsNoLongerListedIsEmptiedFirst) {
   EXPECT_FALSE(has_data(*disks_[0]));
   cluster_.crash_together({1, 2});
   EXPECT_TRUE(cluster_.read_back(0));
+}
+
+// No other node can take its slots, so it is still retiring when the power fails.
+TEST_F(SeveralDisks, OneThatIsRetiringStillServesAfterARestartEvenIfMountedLate) {
+  start();
+  fill();
+  list({"/b"});
+  ASSERT_TRUE(eventually([&] { return disk(0)["state"] == "retiring"; }));
+  cluster_.crash_together({0, 1, 2});
+  cluster_.start(0);
+  EXPECT_TRUE(cluster_.read_back(0));
+
+  cluster_.crash(0);
+  bays().mount("/a", nullptr);
+  cluster_.start(0);
+  EXPECT_EQ(fault_of([&] { cluster_.read_back(0); }), Fault::kRetry);
+  bays().mount("/a", disks_[0]);
+  EXPECT_TRUE(eventually([&] { return !fault_of([&] { EXPECT_TRUE(cluster_.read_back(0)); }); }));
+}
+
+TEST_F(SeveralDisks, OneThatIsTakenAwayWhileTheNodeIsStoppedIsForgottenAfterTheRepair) {
+  start();
+  fill();
+  cluster_.crash(0);
+  list({"/b"});
+  const auto other = std::make_shared<FaultyDisk>();
+  bays().mount("/a", other);
+  cluster_.start(0);
+  EXPECT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 2; }));
+  EXPECT_TRUE(other->list("/").empty());
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_F(SeveralDisks, ReadsGoRoundTheNodesOwnOneOnceItLags) {
+  cluster_.options.disk_timeout = 1h;
+  start();
+  fill();
+  for (const auto& disk : disks_) disk->set_state(FaultyDisk::kReadsHang);
+  std::list<std::future<bool>> reads;
+  EXPECT_TRUE(eventually([&] {
+    reads.push_back(std::async(std::launch::async, [&] { return cluster_.read_back(0); }));
+    return reads.back().wait_for(1s) == std::future_status::ready;
+  }));
+  for (const auto& disk : disks_) disk->set_state(FaultyDisk::kSound);
+  for (std::future<bool>& read : reads) EXPECT_TRUE(read.get());
 }
 
 TEST_F(SeveralDisks, OneThatIsReadOnlyCanBeRetiredAndStopsNoSweep) {
