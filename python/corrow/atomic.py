@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from corrow.errors import InputError
+from corrow.errors import Error, InputError
 
 PathLike = str | os.PathLike[str]
 PRIVATE = 0o600
@@ -27,6 +27,8 @@ def replacing(path: PathLike, mode: int = 0o666) -> Iterator[Path]:
         with draft.open("rb") as file:
             os.fsync(file.fileno())
         draft.replace(path)
+    except OSError as error:
+        raise Error(f"can't write {path}: {error.strerror or error}") from error
     finally:
         draft.unlink(missing_ok=True)
 

@@ -1,9 +1,12 @@
 """A file of raw records that was interrupted is finished without fetching everything again."""
 
 import os
+import resource
 import subprocess
 import sys
+import zlib
 
+import corrow
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -99,3 +102,54 @@ def test_what_another_fetch_left_is_not_used(db, tmp_path, asked, suffix):
     assert asked == [90, 90]
     assert holds(path, table)
     assert list(tmp_path.iterdir()) == [path]
+
+
+def framed_events():
+    """Records of one length that end in their own CRC-32, so that all have the same checksum."""
+    bodies = [os.urandom((1 << 20) - 4) for _ in range(90)]
+    raw = [body + zlib.crc32(body).to_bytes(4, "little") for body in bodies]
+    return events(pairs=30).drop_columns("raw").append_column("raw", pa.array(raw))
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+def test_equal_checksums_do_not_pass_for_the_same_records(db, tmp_path, asked, suffix):
+    table, path = framed_events(), tmp_path / f"raw.{suffix}"
+    snapshot = db.load(table)
+    interrupt(snapshot.search(), path)
+    snapshot.search(prompt="event > 0").save_records(path)
+    assert holds(path, table[1:])
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+def test_no_record_takes_the_place_of_a_damaged_one(db, tmp_path, asked, suffix):
+    table, path = framed_events(), tmp_path / f"raw.{suffix}"
+    result = db.load(table).search()
+    with interrupt(result, path).open("r+b") as file:
+        file.seek(50 << 20)
+        file.write(bytes(8192))
+    result.save_records(path)
+    assert asked[1] < 90
+    assert holds(path, table)
+
+
+def test_a_fetch_resumes_though_later_events_have_come(db, tmp_path, asked):
+    table, later, path = large_events(), events(run=2), tmp_path / "raw.parquet"
+    interrupt(db.load(table).search(), path)
+    db.load(later).search().save_records(path)
+    assert asked[1] < 90
+    assert holds(path, pa.concat_tables([table.select(["raw"]), later.select(["raw"])]))
+
+
+def test_a_fetch_that_fills_the_disk_says_so_and_resumes(db, tmp_path, asked):
+    table, path = large_events(), tmp_path / "raw.parquet"
+    result, limits = db.load(table).search(), resource.getrlimit(resource.RLIMIT_FSIZE)
+    asked.append(90)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (60 << 20, limits[1]))
+    try:
+        with pytest.raises(corrow.Error, match=r"can't write .*raw\.parquet"):
+            result.save_records(path)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    result.save_records(path)
+    assert asked[-1] < 60
+    assert holds(path, table)

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 
 from corrow import fetch
 from corrow.origin import ORIGIN_KEY
+from corrow.saved.parquet_pages import sound_bytes
 
 _LONGEST_GAP_BYTES = 64 << 20  # Between two records: the other columns of a row group.
 
@@ -37,13 +38,16 @@ def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable
 
 
 def read_draft(draft: Path, addresses: pa.Array) -> Iterator[pa.Array]:
-    """Nothing opens a file without its footer. But each record lies there plain, after its length."""
+    """Nothing opens a file without its footer. But each record lies there plain, after its length.
+
+    It looks no further than the first damage, or it might take the next record for a damaged one.
+    """
     with draft.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
-        at = 0
+        at, end = 0, sound_bytes(data)
 
         def find(length: int, checksum: int) -> bytes:
             nonlocal at
-            prefix, limit = length.to_bytes(4, "little"), at + _LONGEST_GAP_BYTES
+            prefix, limit = length.to_bytes(4, "little"), min(at + _LONGEST_GAP_BYTES, end)
             while (at := data.find(prefix, at, limit) + 1) > 0:
                 record = data[at + 3 : at + 3 + length]
                 if zlib.crc32(record) == checksum:
