@@ -9,7 +9,8 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from corrow.atomic import PathLike
-from corrow.errors import InputError
+from corrow.connection import Connection
+from corrow.errors import ConflictError, InputError
 from corrow.fetch import ADDRESS, same_records
 from corrow.origin import Origin
 from corrow.pairs import Pairs
@@ -59,7 +60,7 @@ class Comparison:
 
 
 def compare(
-    earlier: Pairs, later: Pairs, runs: Mapping[str, Iterable[int]], hidden: Sequence[str]
+    db: Connection, earlier: Pairs, later: Pairs, runs: Mapping[str, Iterable[int]], hidden: Sequence[str]
 ) -> Comparison:
     """`runs` are by snapshot id. The `hidden` columns serve only to place the members in time."""
     keys = earlier.origin.columns_for("a comparison", ["run", "event"], earlier.table.column_names)
@@ -76,7 +77,7 @@ def compare(
     old, new = before.take(both["before"]), after.take(both["after"])
     differs = np.zeros(len(both), bool)
     for name in set(before.column_names) & set(after.column_names):
-        differs |= ~_same(old[name], new[name])
+        differs |= ~_same(db, old[name], new[name])
     gained, only_later = _unmatched(later, both["after"], earlier.origin, runs, hidden)
     lost, only_earlier = _unmatched(earlier, both["before"], later.origin, runs, hidden)
     return Comparison(
@@ -117,10 +118,15 @@ def _unmatched(
     return rows.filter(covered), rows.filter(~covered)
 
 
-def _same(old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray[np.bool_]:
+def _same(db: Connection, old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray[np.bool_]:
     """NaN and null count as equal to themselves."""
     if old.type == ADDRESS:
-        return same_records(old, new)
+        try:
+            return same_records(db, old, new)
+        except ConflictError as error:
+            raise ConflictError(
+                f"{error}; to compare the rest, give `columns` without the addresses"
+            ) from None
     if old.type != new.type:
         whole = pa.types.is_integer(old.type) and pa.types.is_integer(new.type)
         old, new = (

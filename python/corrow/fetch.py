@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from corrow import crc, memory, workers
 from corrow.connection import Connection
 from corrow.errors import InputError, RetryableError
-from corrow.gateways import LANES, Pace, Patience, Work
+from corrow.gateways import LANES, Pace, Work
 from corrow.progress import Progress
 from corrow.wire import Call, Json, Node, encode
 
@@ -59,10 +59,21 @@ def lengths(addresses: pa.Array) -> NDArray[np.int64]:
     return fields_or_zeros(addresses)["length"].astype(np.int64)
 
 
-def same_records(these: pa.ChunkedArray, those: pa.ChunkedArray) -> NDArray[np.bool_]:
-    """Row for row, by length and checksum: a record that is uploaded again gets another address."""
-    one, other = (fields_or_zeros(as_addresses(each))[["length", "checksum"]] for each in (these, those))
-    return np.asarray((one == other) & (these.is_null().to_numpy() == those.is_null().to_numpy()))
+def same_records(db: Connection, these: pa.ChunkedArray, those: pa.ChunkedArray) -> NDArray[np.bool_]:
+    """Row for row. A record that is uploaded again gets another address, so some may have to be read.
+
+    Equal lengths and checksums prove nothing: all records that end in their own CRC-32 have the same one.
+    """
+    old, new = as_addresses(these), as_addresses(those)
+    one, other = fields_or_zeros(old), fields_or_zeros(new)
+    same = np.asarray(one[["length", "checksum"]] == other[["length", "checksum"]])
+    same &= these.is_null().to_numpy() == those.is_null().to_numpy()
+    rows = np.flatnonzero(same & (one["place"] != other["place"]) & (one["length"] > 0))
+    if len(rows):
+        pairs = pa.concat_arrays([old, new]).take(np.stack([rows, rows + len(old)], axis=1).ravel())
+        records = (record for batch in fetch_batches(db, pairs) for record in batch["raw"].to_pylist())
+        same[rows] = [first == second for first, second in zip(records, records, strict=True)]
+    return same
 
 
 def chunks(addresses: pa.Array) -> Iterator[pa.Array]:
@@ -130,7 +141,10 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
 
 
 def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatch]:
-    size = int(lengths(addresses).sum())
+    sizes = lengths(addresses)
+    size = int(sizes.sum())
+    # A record can't be cut, so large ones start with fewer requests.
+    at_first = int(np.clip(_CHUNK_BYTES // sizes[:LANES].max(initial=1), 1, LANES))
     memory.expect_download(size)
     request = {"op": "fetch", "dataset": db.dataset, "bulk": size > _CHUNK_BYTES}
     abandoned, started = Event(), time.monotonic()
@@ -145,7 +159,7 @@ def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatc
 
     try:
         with Progress("fetching", " records", len(addresses)) as progress:
-            for batches in workers.in_order(tasks(), _CHUNKS_AT_ONCE, at_first=LANES):
+            for batches in workers.in_order(tasks(), _CHUNKS_AT_ONCE, at_first):
                 for batch in batches:
                     progress.add(batch.num_rows)
                     yield batch
@@ -159,7 +173,7 @@ def _fetch_chunk(
     addresses: pa.Array,
     wanted: Wanted,
     gateway: Callable[[], Node],
-    patience: Patience,
+    patience: Pace,
     abandoned: Event,
 ) -> list[pa.RecordBatch]:
     batches: list[pa.RecordBatch] = []
@@ -168,7 +182,10 @@ def _fetch_chunk(
         def resume() -> Work[pa.RecordBatch]:
             return partial(_download, request, wanted.split(sum(batch.num_rows for batch in batches))[1])
 
-        with closing(db.gateways.stream(resume, patience, _has_rows, gateway())) as stream:
+        stream = db.gateways.stream(
+            resume, patience, _has_rows, gateway(), queue_moved=lambda: patience.last_answer
+        )
+        with closing(stream):
             for batch in stream:
                 if abandoned.is_set():
                     return []

@@ -10,6 +10,7 @@ from collections.abc import Callable, Generator
 from contextlib import closing
 from dataclasses import dataclass
 from hashlib import blake2b
+from heapq import nlargest
 from itertools import islice
 from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar
@@ -17,7 +18,17 @@ from typing import Any, Generic, TypeVar
 from corrow import workers
 from corrow.config import Config
 from corrow.errors import DeniedError, RetryableError
-from corrow.wire import Call, Json, Node, OverloadedError, TransportError, UntrustedNodeError, encode
+from corrow.wire import (
+    PING_SECONDS,
+    Call,
+    Json,
+    MissedPingError,
+    Node,
+    OverloadedError,
+    TransportError,
+    UntrustedNodeError,
+    encode,
+)
 
 T = TypeVar("T")
 Work = Callable[[Call], Generator[T, None, None]]
@@ -30,6 +41,10 @@ _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
 _OVERLOAD_PAUSE_SECONDS = 0.25, 10.0  # The least and the most.
 _END = object()
 _RANDOM = random.SystemRandom()  # Scripts that share a seed must not share a gateway.
+
+
+def _always(_: object) -> bool:
+    return True
 
 
 class Patience:
@@ -47,6 +62,10 @@ class Patience:
     def later(self) -> float:
         return max(self._between_messages, self.first())
 
+    def may_race(self, _silent: list[Node]) -> bool:
+        """Whether another node may be asked, since these have not answered in time."""
+        return True
+
     def observe(self, seconds: float) -> None:
         self._deviation += (abs(seconds - self._mean) - self._deviation) / 4
         self._mean += (seconds - self._mean) / 8
@@ -62,11 +81,19 @@ class Pace(Patience):
         super().__init__(at_first)
         self._learnt = learnt
         self._at_first = at_first
+        self._silent: set[Node] = set()  # Since the last answer.
+        self.last_answer = 0.0  # By time.monotonic.
 
     def first(self) -> float:
         return max(self._least, self._learnt.first())
 
+    def may_race(self, silent: list[Node]) -> bool:
+        """If more are silent than may be down, it is the link that is slow, and races would only fill it."""
+        self._silent |= set(silent)
+        return len(self._silent) <= _IMMEDIATE_RETRIES
+
     def observe(self, seconds: float) -> None:
+        self._silent, self.last_answer = set(), time.monotonic()
         self._learnt.observe(seconds)
         self._least = min(max(4 * seconds, 0.98 * self._least), self._at_first)
 
@@ -125,25 +152,38 @@ class Gateways:
         patience = self.patience("ping behind streams" if lane else "ping")
         return self.once(Call.ping, patience, node)
 
-    def once(self, ask: Callable[[Call], T], patience: Patience, first: Node | None = None) -> T:
+    def once(
+        self,
+        ask: Callable[[Call], T],
+        patience: Patience,
+        first: Node | None = None,
+        queue_moved: Callable[[], float] = lambda: 0,
+    ) -> T:
+        """If it waits behind other requests, `queue_moved` says when one of those last succeeded."""
+
         def work(call: Call) -> Generator[T, None, None]:
             yield ask(call)
 
-        with closing(self.stream(lambda: work, patience, first=first)) as answers:
+        race = _Race(self, lambda: work, patience, first, queue_moved)
+        with closing(race.messages(_always, _always)) as answers:
             return next(answers)
 
     def stream(
         self,
         resume: Callable[[], Work[T]],
         patience: Patience,
-        is_progress: Callable[[T], bool] = lambda _: True,
+        is_progress: Callable[[T], bool] = _always,
         first: Node | None = None,
+        shows_work: Callable[[T], bool] = _always,
+        queue_moved: Callable[[], float] = lambda: 0,
     ) -> Generator[T, None, None]:
         """Yields a request's messages, moving from node to node. Closing it cancels the request.
 
         `resume` is called for each try, and must give work that starts after the last message yielded.
+        A message `is_progress` if no other try would have to earn it again. Others may still show work,
+        which keeps the request from timing out. `queue_moved` is as for `once`.
         """
-        return _Race(self, resume, patience, first).messages(is_progress)
+        return _Race(self, resume, patience, first, queue_moved).messages(is_progress, shows_work)
 
     def pick(self, busy: list[Node], lane: int = 0) -> Node | None:
         """Goes beyond the usual nodes only in place of those that are busy or avoided."""
@@ -186,8 +226,7 @@ class _Try:
                     inbox.put((self, message))
                     if count >= _MESSAGES_AHEAD and not self.call.cancelled:
                         self.taken.get()
-                    if self.call.cancelled:
-                        raise RetryableError(f"the call to {self.call.node.address} was cancelled")
+                    self.call.check_wanted()
             inbox.put((self, _END))
         except BaseException as error:
             inbox.put((self, error))
@@ -205,8 +244,14 @@ class _Race(Generic[T]):
     """The tries at one request. All start from the same place, so the first to answer cancels the others."""
 
     def __init__(
-        self, gateways: Gateways, resume: Callable[[], Work[T]], patience: Patience, first: Node | None
+        self,
+        gateways: Gateways,
+        resume: Callable[[], Work[T]],
+        patience: Patience,
+        first: Node | None,
+        queue_moved: Callable[[], float] = lambda: 0,
     ) -> None:
+        self._queue_moved = queue_moved
         self._gateways = gateways
         self._resume = resume
         self._patience = patience
@@ -216,9 +261,15 @@ class _Race(Generic[T]):
         self._failures: list[RetryableError] = []  # Since the last progress.
         self._silence = 0.0  # Allowed between messages, if more than usual.
         self._untrusted: set[Node] = set()
-        self._next_try = self._last_message = self._last_progress = time.monotonic()
+        self._ping_seconds = PING_SECONDS
+        self._lost_work: list[
+            float
+        ] = []  # The seconds of it in each try that failed since the last progress.
+        self._next_try = self._last_message = self._last_work = self._last_progress = time.monotonic()
 
-    def messages(self, is_progress: Callable[[T], bool]) -> Generator[T, None, None]:
+    def messages(
+        self, is_progress: Callable[[T], bool], shows_work: Callable[[T], bool]
+    ) -> Generator[T, None, None]:
         try:
             while True:
                 sender, message = self._receive()
@@ -234,9 +285,12 @@ class _Race(Generic[T]):
                     self._silence = max(3 * (time.monotonic() - self._last_message), 0.9 * self._silence)
                 yield message
                 self._last_message = time.monotonic()  # After the yield: a slow reader is no silent node.
+                if progress or shows_work(message):
+                    self._last_work = self._last_message
                 if progress:
                     self._last_progress = self._last_message
                     self._failures.clear()
+                    self._lost_work.clear()
                 at_stake = self._last_message - self._last_progress  # Another node would do that work again.
                 self._next_try = self._last_message + max(self._patience.later(), self._silence, at_stake / 4)
         finally:
@@ -245,15 +299,18 @@ class _Race(Generic[T]):
 
     def _receive(self) -> tuple[_Try, Any]:
         """The next post from a try that still counts. Starts another try whenever one is due."""
-        deadline = self._last_message + self._gateways.timeout
+
+        def deadline() -> float:
+            return max(self._last_work, self._queue_moved()) + self._gateways.timeout
+
         while True:
             now = time.monotonic()
             if now >= self._next_try and self._inbox.empty():
                 self._start(now)
             try:
-                sender, message = self._wait(until=min(self._next_try, deadline, now + 60))
+                sender, message = self._wait(until=min(self._next_try, deadline(), now + 60))
             except Empty:
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= deadline():
                     raise self._give_up() from None
                 continue
             if sender in self._tries:
@@ -268,11 +325,15 @@ class _Race(Generic[T]):
             return self._inbox.get(timeout=min(overslept, _JUST_NOW_SECONDS))
 
     def _start(self, now: float) -> None:
+        silent = [attempt.call.node for attempt in self._tries]
+        if silent and not self._patience.may_race(silent):
+            self._next_try = now + self._patience.first()
+            return
         self._next_try = now + self._patience.first() * 2 ** len(self._tries)
-        node = self._first or self._gateways.pick([attempt.call.node for attempt in self._tries])
+        node = self._first or self._gateways.pick(silent)
         self._first = None
         if node is not None:
-            attempt, work = _Try(Call(node), now, SimpleQueue()), self._resume()
+            attempt, work = _Try(Call(node, self._ping_seconds), now, SimpleQueue()), self._resume()
             self._tries.append(attempt)
             workers.spawn(lambda: attempt.pump(work, self._inbox), attempt.interrupt)
 
@@ -302,8 +363,14 @@ class _Race(Generic[T]):
             self._untrusted.add(attempt.call.node)
             if len(self._untrusted) > min(len(self._gateways), LANES) // 2:
                 raise DeniedError(str(error))
+        if isinstance(error, MissedPingError):
+            self._ping_seconds = max(min(4 * self._ping_seconds, self._gateways.timeout / 2), PING_SECONDS)
+        if attempt.answered:
+            self._lost_work.append(max(self._last_work - max(attempt.started, self._last_progress), 0))
+        # Work that went down with a node was no wait. But a request that always fails late must end too.
+        excused = sum(nlargest(_IMMEDIATE_RETRIES, self._lost_work))
         now = time.monotonic()
-        if now - self._last_progress >= self._gateways.timeout:
+        if now - max(self._last_progress + excused, self._queue_moved()) >= self._gateways.timeout:
             raise self._give_up()
         excess = min(len(self._failures) - _IMMEDIATE_RETRIES, 6)
         pause = 0.005 * 2**excess if excess > 0 else 0

@@ -1,7 +1,7 @@
 """The times and addresses that a fetch needs, from the index."""
 
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from corrow import event_numbers, members
 from corrow.connection import Connection
-from corrow.errors import InputError
+from corrow.errors import ConflictError, InputError
 from corrow.fetch import ADDRESS, same_records
 from corrow.members import Members, Reach
 from corrow.query import Query
@@ -93,10 +93,9 @@ class Lookup:
         given = np.clip(named["time"].to_numpy(), stored - _FARTHEST, stored + _FARTHEST)
         differs = kept = np.zeros(len(named), bool)
         if "address" in named.column_names:
-            same, had = (
-                same_records(named["address"], found["address"]),
-                named["address"].is_valid().to_numpy(),
-            )
+            had, same = named["address"].is_valid().to_numpy(), np.zeros(len(named), bool)
+            with suppress(ConflictError):  # Records that were written off vouch for nothing.
+                same = same_records(self._connect(), named["address"], found["address"])
             differs, kept = had & ~same, had & same
         reach = np.abs(stored - given) - ~differs
         doubtful = np.flatnonzero(~kept & (reach >= 0))

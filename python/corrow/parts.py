@@ -43,6 +43,10 @@ def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None
     yield from _in_parts(gateways, request, place, metadata["end"])
 
 
+def _shows_work(message: Message) -> bool:
+    return not message[1].get("stalled")
+
+
 def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Generator[Message, None, None]:
     """One request, kept up to date so that another gateway can go on with it. A part names its `first`."""
 
@@ -64,7 +68,7 @@ def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Gen
 
     kind, least = ("part of a result", 0.25) if first else ("search", 0.02)
     patience = gateways.patience(kind, least, _MISSED_SIGN_OF_LIFE_SECONDS)
-    with closing(gateways.stream(resume, patience, is_progress, first)) as stream:
+    with closing(gateways.stream(resume, patience, is_progress, first, _shows_work)) as stream:
         for batch, metadata in stream:
             request["snapshot"] = metadata["snapshot"]
             if request["output"] == "rows" and "cursor" in metadata:

@@ -239,7 +239,7 @@ class Snapshot:
             search["columns"] = [*columns, *hidden]
         later = Snapshot.named(self.db, later)
         runs = {self.id: self.runs, later.id: later.runs}
-        return compare(self.search(**search), later.search(**search), runs, hidden)
+        return compare(self.db, self.search(**search), later.search(**search), runs, hidden)
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
         return Query(self.db, self.id, self._in_good_runs(search), output, **options)

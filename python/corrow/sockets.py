@@ -11,8 +11,8 @@ _IPV4_AS_IPV6 = bytes(10) + b"\xff\xff"
 
 
 def shut_down_all_to(address: str) -> None:
-    """Breaks this process's connections to HOST:PORT, made or half made. Does nothing but on Linux."""
-    if sys.platform != "linux":
+    """Breaks this process's connections to HOST:PORT, and on Linux half-made ones. Not on Windows."""
+    if sys.platform == "win32":
         return
     host, _, port = address.rpartition(":")
     with suppress(OSError):
@@ -20,18 +20,26 @@ def shut_down_all_to(address: str) -> None:
             (socket.inet_pton(family, str(peer[0])), int(peer[1]))
             for family, *_, peer in socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)
         }
-        for descriptor in os.listdir("/proc/self/fd"):
-            with suppress(OSError, KeyError):
+        for descriptor in os.listdir("/dev/fd"):
+            with suppress(OSError):
                 _shut_down_if_to(int(descriptor), peers)
 
 
 def _shut_down_if_to(descriptor: int, peers: set[tuple[bytes, int]]) -> None:
     # Told that it is non-blocking, Python leaves its mode alone, whatever the default timeout.
-    found = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK, fileno=descriptor)
+    found = socket.socket(type=socket.SOCK_STREAM | getattr(socket, "SOCK_NONBLOCK", 0), fileno=descriptor)
     try:
-        name = found.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, _SOCKADDR_BYTES[found.family])
-        host = name[4:8] if found.family == socket.AF_INET else name[8:24].removeprefix(_IPV4_AS_IPV6)
-        if (host, int.from_bytes(name[2:4])) in peers:
+        if found.family in _SOCKADDR_BYTES and _peer_of(found) in peers:
             found.shutdown(socket.SHUT_RDWR)
     finally:
         found.detach()
+
+
+def _peer_of(found: socket.socket) -> tuple[bytes, int]:
+    if sys.platform == "linux":
+        name = found.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, _SOCKADDR_BYTES[found.family])
+        host, port = name[4:8] if found.family == socket.AF_INET else name[8:24], int.from_bytes(name[2:4])
+    else:
+        text, port, *_ = found.getpeername()
+        host = socket.inet_pton(found.family, text)
+    return host.removeprefix(_IPV4_AS_IPV6), port

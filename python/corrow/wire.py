@@ -1,5 +1,6 @@
 """Single Flight calls to a single node, as docs/protocol.md describes them."""
 
+import ctypes
 import json
 import os
 import threading
@@ -21,11 +22,10 @@ from corrow.lanes import Lane
 Json = dict[str, Any]
 
 _KINDS = {"input": InputError, "conflict": ConflictError, "denied": DeniedError, "retry": RetryableError}
+# Pings end a call to a node that has stopped without closing its connections.
+PING_SECONDS = 4.0
 _CHANNEL_OPTIONS = [
-    # Pings end a call to a node that has stopped without closing its connections.
     ("grpc.keepalive_time_ms", 1000),
-    ("grpc.keepalive_timeout_ms", 4000),
-    ("grpc.http2.ping_timeout_ms", 4000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.max_reconnect_backoff_ms", 500),
     ("grpc.min_reconnect_backoff_ms", 4000),  # Despite its name, the time to connect in.
@@ -34,10 +34,15 @@ _CHANNEL_OPTIONS = [
 # An upload takes lanes once it has sent this much this fast. On a slower link they would only queue.
 _LANES_AFTER_BYTES = 8 << 20
 _LANES_FROM_BYTES_A_SECOND = 200e6
+_SLOW_LINK_BATCH_BYTES = 256 << 10  # Each that has gone shows that the upload moves.
 
 
 class TransportError(RetryableError):
     """The node could not be reached, or the connection broke."""
+
+
+class MissedPingError(TransportError):
+    """The node has stopped, or the ping was queued behind the data on a slow link."""
 
 
 class OverloadedError(RetryableError):
@@ -50,15 +55,21 @@ class UntrustedNodeError(TransportError):
 
 @cache
 def _grpc_process() -> int:
-    """The process that first connected."""
+    """The process that first connected.
+
+    With its last channel, gRPC ends its threads. At exit that would race with OpenSSL, which frees their
+    state. So one channel, which never connects, outlives Python.
+    """
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(flight.FlightClient("grpc://localhost:1")))
     return os.getpid()
 
 
 class Node:
     """A connection to one node, made on first use. Safe to share between threads."""
 
-    def __init__(self, address: str, config: Config) -> None:
+    def __init__(self, address: str, config: Config, ping_seconds: float = PING_SECONDS) -> None:
         self.address = address
+        self.ping_seconds = ping_seconds
         self.last_heard = 0.0  # By time.monotonic.
         self._config = config
         self._client: flight.FlightClient | None = None
@@ -78,11 +89,15 @@ class Node:
             )
         with self._lock:
             if self._client is None:
+                pings = [
+                    (name, int(self.ping_seconds * 1000))
+                    for name in ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")
+                ]
                 try:
                     self._client = flight.FlightClient(
                         f"grpc+tls://{self.address}",
                         tls_root_certs=self._config.authority.encode(),
-                        generic_options=_CHANNEL_OPTIONS,
+                        generic_options=_CHANNEL_OPTIONS + pings,
                     )
                 except pa.ArrowInvalid:
                     raise InputError(f"client.toml: {self.address!r} is not HOST:PORT") from None
@@ -90,7 +105,11 @@ class Node:
 
     def twin(self) -> "Node":
         """The same node, over a connection of its own."""
-        return Node(self.address, self._config)
+        return Node(self.address, self._config, self.ping_seconds)
+
+    def with_pings(self, seconds: float) -> "Node":
+        """The same node, over a connection whose pings may take that long."""
+        return self if seconds == self.ping_seconds else Node(self.address, self._config, seconds)
 
     def disconnect(self) -> None:
         """The connection closes once the calls that still use it have ended."""
@@ -104,8 +123,9 @@ class Node:
 class Call:
     """One request to one node. `cancel` may come from any thread."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, ping_seconds: float = PING_SECONDS) -> None:
         self.node = node
+        self._line = node.with_pings(ping_seconds)
         self.cancelled = False
         self._reader: flight.FlightStreamReader | None = None
 
@@ -114,16 +134,22 @@ class Call:
         if (reader := self._reader) is not None:
             reader.cancel()
 
+    def check_wanted(self) -> None:
+        """Flight can cancel only a download. Other calls stop here, before each step."""
+        if self.cancelled:
+            raise RetryableError(f"the call to {self.node.address} was cancelled")
+
     def ping(self) -> Node:
         """Returns the node, once it has shown that it is running."""
         with _Translated(self.node), suppress(NotImplementedError):
             # Not list_actions: if a stopping node cancels that, pyarrow interrupts the main thread.
-            self.node.client.get_schema(flight.FlightDescriptor.for_command(b"ping"), self.node.options)
+            self._line.client.get_schema(flight.FlightDescriptor.for_command(b"ping"), self.node.options)
         return self.node
 
     def action(self, name: str, request: bytes) -> Json:
+        self.check_wanted()
         with _Translated(self.node):
-            results = list(self.node.client.do_action(flight.Action(name, request), self.node.options))
+            results = list(self._line.client.do_action(flight.Action(name, request), self.node.options))
         if not results:
             raise RetryableError(f"{self.node.address} ended the call without an answer")
         return _decode(results[0].body)
@@ -132,7 +158,7 @@ class Call:
         """Yields each batch with its metadata. Without `threads`, the calling one decompresses them."""
         options = self.node.options if threads else self.node.options_for_one_thread
         with _Translated(self.node):
-            self._reader = reader = self.node.client.do_get(flight.Ticket(request), options)
+            self._reader = reader = self._line.client.do_get(flight.Ticket(request), options)
             if self.cancelled:
                 reader.cancel()
             for batch, metadata in reader:
@@ -147,14 +173,16 @@ class Call:
         """
         with _Translated(self.node):
             descriptor = flight.FlightDescriptor.for_command(request)
-            writer, answers = self.node.client.do_put(descriptor, schema, self.node.options)
+            writer, answers = self._line.client.do_put(descriptor, schema, self.node.options)
             try:
-                batches = iter(batches)
+                batches = iter(batches) if self._line is self.node else _in_small_pieces(batches)
                 for fast in _send(writer, batches):
                     yield None
+                    self.check_wanted()
                     if lanes and fast:
                         lanes = False
                         yield from self._send_in_lanes(writer, answers, schema, batches)
+                self.check_wanted()
                 writer.write_metadata(pa.py_buffer(b'{"end": true}'))
                 writer.done_writing()
                 answer = yield from _next_answer(answers)
@@ -177,7 +205,7 @@ class Call:
         """Sends the rest, unless the node offers no lanes. Only the own stream tells why they failed."""
 
         def connect(number: int) -> flight.FlightStreamWriter:
-            node, request = self.node.twin(), encode({"op": "lane", "key": offer["key"], "lane": number})
+            node, request = self._line.twin(), encode({"op": "lane", "key": offer["key"], "lane": number})
             lane, greeting = node.client.do_put(
                 flight.FlightDescriptor.for_command(request), schema, node.options
             )
@@ -202,6 +230,12 @@ class Call:
         except (pa.ArrowException, flight.FlightError, OSError):
             writer.close()
             raise
+
+
+def _in_small_pieces(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    for batch in batches:
+        rows = batch.num_rows * _SLOW_LINK_BATCH_BYTES // max(batch.nbytes, 1) + 1
+        yield from (batch.slice(first, rows) for first in range(0, batch.num_rows, rows))
 
 
 def _send(writer: flight.FlightStreamWriter, batches: Iterator[pa.RecordBatch]) -> Iterator[bool]:
@@ -279,4 +313,5 @@ class _Translated:
             raise InputError("a request may have 32 MiB, and an uploaded batch 512 MiB") from None
         if "certificate verify failed" in cause.lower().replace("_", " "):
             raise UntrustedNodeError(f"{self._address} has no certificate from the authority in client.toml")
-        raise TransportError(f"{self._address}: {cause}") from None
+        missed_ping = "ping timeout" in cause or "keepalive" in cause.lower()
+        raise (MissedPingError if missed_ping else TransportError)(f"{self._address}: {cause}") from None

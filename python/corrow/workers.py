@@ -17,7 +17,7 @@ from typing import TypeVar
 T = TypeVar("T")
 _Inbox = SimpleQueue[Callable[[], None]]
 
-# Longer than a call to a dead or paused node can block, given the channel options in wire.py.
+# Longer than a call can take to connect, given the channel options in wire.py.
 _EXIT_GRACE_SECONDS = 6.0
 
 _busy: dict[_Inbox, Callable[[], None]] = {}  # With what interrupts each.
@@ -45,7 +45,9 @@ def spawn(task: Callable[[], None], interrupt: Callable[[], None] = lambda: None
 
 
 def submit(task: Callable[[], T]) -> Future[T]:
+    """The task starts at once, so its future can't be cancelled."""
     future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
 
     def run() -> None:
         try:

@@ -4,6 +4,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 
@@ -51,8 +52,24 @@ def silent_node(*, accepts):
         yield f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-@pytest.mark.parametrize(("accepts", "lingers"), [(True, 0), (False, 0), (False, 5)])
-def test_a_call_that_is_still_connecting(cluster, dataset, tmp_path, accepts, lingers):
+OUTSIDE_LINUX = """
+import types, corrow.sockets
+corrow.sockets.sys = types.SimpleNamespace(platform="darwin")
+"""
+HALF_MADE = pytest.mark.xfail(reason="only Linux says where a socket is still connecting to", strict=False)
+
+
+@pytest.mark.parametrize(
+    ("accepts", "lingers", "before"),
+    [
+        (True, 0, ""),
+        (False, 0, ""),
+        (False, 5, ""),
+        pytest.param(True, 0, OUTSIDE_LINUX, id="paused, outside Linux"),
+        pytest.param(False, 0, OUTSIDE_LINUX, id="dead, outside Linux", marks=HALF_MADE),
+    ],
+)
+def test_a_call_that_is_still_connecting(cluster, dataset, tmp_path, accepts, lingers, before):
     config = Config.read(cluster.config)
     with silent_node(accepts=accepts) as silent:
         replace(config, nodes=[silent, config.nodes[0]]).write(tmp_path / "client.toml")
@@ -61,7 +78,7 @@ while (first := db.gateways.pick([])).address != {silent!r}:
     db = corrow.connect(sys.argv[1])
 db.users()
 """
-        run_to_exit(body, tmp_path, dataset, lingers=lingers)
+        run_to_exit(body, tmp_path, dataset, before, lingers)
 
 
 def test_calls_to_a_gateway_that_was_paused_after_connecting(make_cluster):
@@ -89,3 +106,19 @@ next(rows)
 """
     handler = "import atexit; atexit.register(lambda: print(snapshot.count()))"
     assert run_to_exit(body, cluster.config, dataset, handler) == ["3000"]
+
+
+def test_scripts_whose_connections_were_refused_do_not_crash_at_their_exit(cluster, tmp_path):
+    """It is a race between threads, which one script in fifteen used to lose."""
+    config = Config.read(cluster.config)
+    with socket.socket() as first, socket.socket() as second:
+        for closed in (first, second):
+            closed.bind(("127.0.0.1", 0))
+        dead = [f"127.0.0.1:{closed.getsockname()[1]}" for closed in (first, second)]
+        replace(config, nodes=[*dead, *config.nodes[:3]]).write(tmp_path / "client.toml")
+        script = (
+            PROLOGUE + "all = [corrow.connect(sys.argv[1]) for _ in range(20)]\n[db.users() for db in all]"
+        )
+        command = [sys.executable, "-c", script, tmp_path, "main"]
+        with ThreadPoolExecutor(4) as threads:
+            assert not any(threads.map(lambda _: subprocess.run(command, cwd=tmp_path).returncode, range(48)))
