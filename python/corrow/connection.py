@@ -1,16 +1,23 @@
 """The way to one dataset of a cluster, which every call takes. `Database` puts the calls on top of it."""
 
 import math
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
+from corrow import workers
 from corrow.config import Config
-from corrow.gateways import Gateways
-from corrow.wire import Json
+from corrow.errors import RetryableError
+from corrow.gateways import Gateways, Patience
+from corrow.wire import Call, Json, encode
 
 # A second node may race the first at these. Not so `add_user`, whose loser could undo a later removal.
-_HARMLESS_IF_LATE = ("open_run", "close_run", "revert", "tag")
+_HARMLESS_IF_LATE = ("open_run", "close_run", "revert", "tag", "abandon")
 # These say when they were ordered, so that a late try can't overrule the opposite order.
 _UNDOABLE = ("drain", "write_off")
+# These overrule whatever they find, but only while their caller waits. So each try says when it was made.
+_OVERRULING = ("open_run", "revert")
 
 
 class Connection:
@@ -27,8 +34,28 @@ class Connection:
         if name in _UNDOABLE:
             request = self.read("revision") | request
         patience = 1.0 if name in _HARMLESS_IF_LATE else math.inf
-        return self.gateways.write(name, {"dataset": self.dataset, **request}, patience)
+        request = {"dataset": self.dataset, **request}
+        if name not in _OVERRULING:
+            return self.gateways.write(name, request, patience)
+
+        def ask(call: Call) -> Json:
+            return call.action(name, encode(call.action("revision", b"") | request))
+
+        return self.gateways.once(ask, Patience(patience), self.gateways.responsive())
 
     def read(self, name: str, /, **request: Any) -> Json:
         """The same, quicker, for an action that changes nothing."""
         return self.gateways.read(name, {"dataset": self.dataset, **request})
+
+    @contextmanager
+    def new_request(self) -> Iterator[str]:
+        """The key `request` for one write. If the block gives up, the cluster is told not to carry it out.
+
+        Flight can't cancel a call that has been sent whole.
+        """
+        request = os.urandom(16).hex()
+        try:
+            yield request
+        except (RetryableError, KeyboardInterrupt):
+            workers.submit(lambda: self.action("abandon", request=request))
+            raise

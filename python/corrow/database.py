@@ -1,6 +1,5 @@
 """A connection to one dataset of a cluster."""
 
-import os
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
@@ -119,20 +118,26 @@ class Database(Connection):
 
     def revert(self, run: int, version: int) -> Snapshot:
         """Makes an earlier version of a run the current one."""
-        return Snapshot.after(
-            self, self.action("revert", run=run, version=version, request=os.urandom(16).hex())
-        )
+        with self.new_request() as request:
+            return Snapshot.after(self, self.action("revert", run=run, version=version, request=request))
 
     def trim(self, run: int, until: Any) -> Snapshot:
         """Makes a new version of a run that ends at `until`, without the events and recorded time after it.
 
         That undoes a batch with a wrong time. A live run is closed first, which stops its writer.
         """
+        from corrow.loading import trim_run
+
         end = times.instant(until, "until")
         for each in self.runs():
             if each["run"] == run and each["live"] and each["rows"] and each["start"] < end < each["end"]:
+                # The cluster would refuse it too, but only once the run is closed for good.
+                if not self.snapshot().count(runs=[run], times=[[each["start"], end]]):
+                    raise InputError(
+                        f"run {run} has recorded no event before {end}, so nothing would be left of it"
+                    )
                 self.open_run(run).close()
-        return Snapshot.after(self, self.action("trim", run=run, until=end, request=os.urandom(16).hex()))
+        return Snapshot.after(self, trim_run(self, run, end))
 
     def open_run(self, run: int, *, future: bool = False) -> "LiveRun":
         """Starts or resumes the live run, fencing any earlier writer. `future` is as for `load`."""

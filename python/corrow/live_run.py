@@ -6,7 +6,7 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import Future, wait
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from itertools import count
 from typing import Any, Self
 
@@ -17,6 +17,7 @@ from corrow.connection import Connection
 from corrow.errors import Error
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, common_schema, fit, open_events
+from corrow.spent import read_once
 from corrow.wire import Call, Json, encode
 
 _NO_EVENTS = pa.schema({"time": pa.int64(), "run": pa.uint32(), "event": pa.uint64()})
@@ -53,6 +54,7 @@ class LiveRun:
         self._in_flight: deque[_InFlight] = deque()  # The oldest first.
         self._failure: BaseException | None = None  # The first, of a submitted batch.
         self._failed_until: float = math.inf  # The end of the earliest that failed.
+        self._last_saved = 0.0  # By time.monotonic.
         self._lock = threading.Lock()
         # Everything before it is saved. None until the first batch is.
         self.watermark: int | None = db.action("open_run", **self._names)["watermark"]
@@ -74,7 +76,6 @@ class LiveRun:
         call on this writer raises its error: open the run again, and go on from its watermark.
         """
         batch = self._read(events, until, since, set)
-        batch = replace(batch, pieces=[_copied(piece) for piece in batch.pieces])
         size = sum(piece.nbytes for piece in batch.pieces)
         self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - size)
         ends = [self.watermark, *(earlier.until for earlier in self._in_flight)]
@@ -125,8 +126,8 @@ class LiveRun:
         request["until"] = times.instant(until, "until")
         if since is not None:
             request["since"] = times.instant(since, "since")
-        sources = [] if events is None else open_events(events, options)
-        pieces = [piece for source in sources for piece in source.batches()]
+        sources = [] if events is None else open_events(read_once(events), options)
+        pieces = [_copied(piece) for source in sources for piece in source.batches()]
         if not pieces:
             return _Batch(request, _NO_EVENTS, [])
         return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)
@@ -142,9 +143,11 @@ class LiveRun:
 
         # The cluster acknowledges rows that it already has, so a silent node can be raced by a second.
         gateways = self._db.gateways
-        answer = gateways.once(send, gateways.patience("append", least=1.0), gateways.responsive(lane))
+        patience = gateways.patience("append", least=1.0)
+        answer = gateways.once(send, patience, gateways.responsive(lane), lambda: self._last_saved)
         until = batch.request["until"]
         with self._lock:
+            self._last_saved = time.monotonic()
             self.watermark = until if self.watermark is None else max(self.watermark, until)
         return Snapshot.after(self._db, answer)
 
@@ -157,5 +160,5 @@ class LiveRun:
 
 
 def _copied(piece: pa.RecordBatch) -> pa.RecordBatch:
-    """Arrow shares a NumPy array's memory, which a DAQ may fill again while the batch is still being sent."""
+    """Arrow shares a NumPy array's memory, which a DAQ may fill again while some try is still sending it."""
     return pa.record_batch([pa.concat_arrays([column]) for column in piece.columns], piece.schema)

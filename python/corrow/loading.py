@@ -1,7 +1,5 @@
 """Sending whole runs to the cluster."""
 
-import math
-import os
 import time
 import warnings
 from collections.abc import Generator, Iterable, Iterator
@@ -23,13 +21,14 @@ from corrow.sources import (
     WidenedError,
     common_schema,
     fit,
-    rereadable,
 )
 from corrow.sources.faults import ColumnsError
 from corrow.sources.survey import open_loadable, with_other_columns
+from corrow.spent import read_once
 from corrow.wire import Call, Json, encode
 
 _LANE_TIMEOUT_SECONDS = 5  # A node would take over a minute to notice a lane that drops its packets.
+_LEAST_PATIENCE_SECONDS = 6  # A node waits 5 s for a free slot. A second try takes the place of the first.
 _TRIES_WITH_LANES = 2  # After those, the lanes may be what fails.
 
 
@@ -49,7 +48,6 @@ def load_runs(
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
     options = ReadOptions.of(set, **reading)
-    events = rereadable(events)
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
     request |= {
         "future": bool(future),
@@ -60,6 +58,9 @@ def load_runs(
     }
     if live is not None:
         request["live"] = times.intervals(live, "live")
+    events = read_once(events)
+    if operation == "reprocess" and not dry_run:
+        request |= db.read("revision")  # For all tries, so that none replaces what was saved after the first.
     while True:
         try:
             answer = _upload_groups(db, request, open_loadable(events, options))
@@ -72,8 +73,17 @@ def load_runs(
         return answer
 
 
+def trim_run(db: Connection, run: int, until: int) -> Json:
+    """An upload without rows, since only an upload hears that the work goes on."""
+    request = {"op": "trim", "dataset": db.dataset, "run": run, "until": until, **db.read("revision")}
+    return _send(db, request, pa.schema([]), [])
+
+
 def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json:
-    """One upload has one schema. Files with others go apart, unless that would publish part of a run."""
+    """One upload has one schema. Files with others go apart, unless that would publish part of a run.
+
+    Each upload is told of the others' runs, and none is saved until all have passed a dry run.
+    """
     if not sources:
         raise InputError("there is nothing to load: the list of files is empty")
     groups: dict[frozenset[tuple[str, pa.DataType]], list[Source]] = {}
@@ -81,14 +91,20 @@ def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json
         groups.setdefault(frozenset((field.name, field.type) for field in source.schema), []).append(source)
     if len(groups) == 1:
         return _upload(db, request, sources)
-    answers = [_upload(db, request | {"dry_run": True}, group) for group in groups.values()]
-    runs = [run["run"] for answer in answers for run in answer["runs"]]
-    if len(set(runs)) < len(runs):
+    dry = {"dry_run": True}
+    surveys = [_upload(db, request | dry | {"survey": True}, group)["runs"] for group in groups.values()]
+    runs = [run for survey in surveys for run in survey]
+    if len({run["run"] for run in runs}) < len(runs):
         return _upload(db, request, sources)
+    uploads = [
+        (request | {"beside": [run for other in surveys if other is not survey for run in other]}, group)
+        for survey, group in zip(surveys, groups.values(), strict=True)
+    ]
+    answers = [_upload(db, own | dry, group) for own, group in uploads]
     if not request["dry_run"]:
         if refusals := [run["refusal"] for answer in answers for run in answer["runs"] if "refusal" in run]:
             raise InputError(refusals[0])
-        answers = [_upload(db, request, group) for group in groups.values()]
+        answers = [_upload(db, own, group) for own, group in uploads]
     lists = [key for key, value in answers[-1].items() if isinstance(value, list)]
     return answers[-1] | {key: [item for answer in answers for item in answer.get(key, ())] for key in lists}
 
@@ -96,9 +112,11 @@ def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
     schema = common_schema(sources)
     request = request | {"expect_dates": any(source.may_count_ticks for source in sources)}
-    command = encode(
-        request | {"request": os.urandom(16).hex(), "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS}
-    )
+    with _hinting(sources[0], request):
+        return _send(db, request, schema, sources)
+
+
+def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source]) -> Json:
     tries = count()
     counts = [source.rows for source in sources]
     furthest = 0
@@ -123,12 +141,15 @@ def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
         """A try starts again from the first row, so it gains only past the furthest of the others."""
         return isinstance(message, int) and message > furthest
 
-    stream = db.gateways.stream(lambda: work, Patience(math.inf), is_progress, db.gateways.responsive())
-    total = None if None in counts else sum(filter(None, counts))
-    with closing(stream), Progress("loading", " events", total) as progress, _hinting(sources[0], request):
-        while isinstance(message := next(stream), int):
-            progress.add(max(message - furthest, 0))
-            furthest = max(furthest, message)
+    patience = Patience(max(db.gateways.timeout / 3, _LEAST_PATIENCE_SECONDS))
+    total = None if None in counts or not sources else sum(filter(None, counts))
+    with db.new_request() as name, Progress("loading", " events", total) as progress:
+        command = encode(request | {"request": name, "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS})
+        stream = db.gateways.stream(lambda: work, patience, is_progress, db.gateways.responsive())
+        with closing(stream):
+            while isinstance(message := next(stream), int):
+                progress.add(max(message - furthest, 0))
+                furthest = max(furthest, message)
     return message
 
 

@@ -163,7 +163,7 @@ Json disk_status(const Disks& disks) {
 }
 
 void add_node_operations(Context context, Api& api) {
-  api.actions["revision"] = {Role::kAdmin, [context](const Caller&, const Json&) {
+  api.actions["revision"] = {Role::kRead, [context](const Caller&, const Json&) {
                                return Json{{"revision", current_revision(context.catalog)}};
                              }};
   api.actions["drain"] = {Role::kAdmin, [context](const Caller&, const Json& request) {

@@ -10,6 +10,7 @@
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
+#include "writing/receipts.h"
 
 namespace corrow {
 
@@ -82,6 +83,12 @@ void Datasets::add_operations(Api& api) {
     return Json::object();
   });
   write(api.actions, "trim", std::bind_front(&dataset::Loads::trim, &state.loads));
+  write(api.uploads, "trim", [&state](const Caller& caller, const Json& request, const Upload& upload) {
+    if (upload()) fail(Fault::kInput, "the upload 'trim' takes no rows");
+    return state.loads.trim(caller, request);
+  });
+  write(api.actions, "abandon",
+        [&context](const Caller&, const Json& request) { return dataset::abandon(context, request); });
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads));
   write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
   write(api.uploads, "append", [&state](const Caller&, const Json& request, const Upload& upload) {

@@ -67,6 +67,8 @@ void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::f
   }
 }
 
+bool Scatter::is_stalled() const { return Clock::now() - last_work_ > 2 * kEffortPeriod; }
+
 void Scatter::dispatch(size_t window_bytes) {
   const uint32_t first_call = next_call_;
   size_t held_before = 0;
@@ -205,6 +207,8 @@ void Scatter::receive(Clock::time_point until) {
   for (const auto& [id, known] : efforts) {
     if (!calls_.contains(id)) continue;
     Call& call = calls_.at(id);
+    // Any call takes a little work to get to its first read.
+    if (known.busy || (call.known.took > 0s && known.work > call.last_worked.work)) last_work_ = Clock::now();
     call.known = known;
     pass_on_backlog(call.node, known);
     if (known.work > call.last_worked.work) call.last_worked = known;
@@ -260,6 +264,7 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   worker(calls_.at(id).node).warming |= reply.declined;
   const bool worked =
       std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
+  if (worked || reply.busy) last_work_ = Clock::now();
   // A node that has done nothing must not end the work of another.
   if (!worked && std::ranges::any_of(calls_.at(id).parts, [](Part part) { return part->calls.size() > 1; }))
     return withdraw(id);

@@ -31,6 +31,8 @@ class Scatter {
   void advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone);
 
   Ledger& ledger() { return ledger_; }
+  // Whether no node has lately worked on the search, or kept it waiting for other work.
+  bool is_stalled() const;
 
  private:
   using Part = Ledger::Part;
@@ -129,6 +131,7 @@ class Scatter {
   uint32_t first_round_ = 0;   // Its number of calls.
   size_t expected_bytes_ = 0;  // From all calls.
   bool has_hedged_ = false;
+  Clock::time_point last_work_ = started_;
   Duration patience_ = kWorthAMove;  // For its largest segment.
   Clock::time_point next_review_ = started_ + kWorthAMove;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "index/bands.h"
+#include "index/column_name.h"
 
 namespace corrow {
 namespace {
@@ -22,7 +23,7 @@ Schema parse_schema(WireReader& in) {
   for (auto count = in.get<uint32_t>(); count > 0; --count) {
     auto type = in.get<Type>();
     require_well_formed(type <= Type::kAddress, "a column's type is known");
-    schema.push_back({std::string(in.bytes(in.get<uint32_t>())), type});
+    schema.push_back({name_in_utf8(in.bytes(in.get<uint32_t>())), type});
   }
   require_well_formed(schema.size() >= kFirstSelectionColumn && schema[kTimeColumn].type == Type::kInt64 &&
                           schema[kRunColumn].type == Type::kUInt32 &&

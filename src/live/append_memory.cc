@@ -1,17 +1,39 @@
 #include "live/append_memory.h"
 
-#include <utility>
-
 #include "base/error.h"
+#include "base/types.h"
 
 namespace corrow::dataset {
+namespace {
+
+// An early batch yields only between its pieces, and its client may be slow.
+constexpr Duration kLongestWaitForYield = 5s;
+
+}  // namespace
+
+void AppendMemory::refuse() const {
+  fail(Fault::kRetry, "other batches fill the {} MiB that this node has for appends ('append_bytes')",
+       total_ >> 20);
+}
+
+void AppendMemory::yield_if_wanted() const {
+  if (waiting_ > 0) refuse();
+}
 
 AppendMemory::Share::~Share() {
   std::lock_guard lock(memory_.mutex_);
-  memory_.used_ -= held_;
+  hold(0, false);
 }
 
-void AppendMemory::Share::grow(size_t bytes) {
+void AppendMemory::Share::hold(size_t bytes, bool early) {
+  memory_.used_ += bytes - held_;
+  memory_.used_early_ += (early ? bytes : 0) - (early_ ? held_ : 0);
+  held_ = bytes;
+  early_ = early;
+  memory_.changed_.notify_all();
+}
+
+void AppendMemory::Share::grow(size_t bytes, bool early) {
   // No batch leaves less free than an eighth of what it holds. So large ones can't crowd out a detector's.
   const size_t headroom = (held_ + bytes) / 8;
   const size_t total = memory_.total_;
@@ -22,15 +44,23 @@ void AppendMemory::Share::grow(size_t bytes) {
         "of time, or raise the setting 'append_bytes'",
         total >> 20);
   }
-  std::lock_guard lock(memory_.mutex_);
-  if (memory_.used_ + bytes + headroom > total) {
-    // At once, or the batch that it competes with would be refused too.
-    memory_.used_ -= std::exchange(held_, 0);
-    fail(Fault::kRetry, "other batches fill the {} MiB that this node has for appends ('append_bytes')",
-         total >> 20);
+  const auto fits = [&] { return memory_.used_ + bytes + headroom <= total; };
+  const auto could_fit = [&] { return memory_.used_ - memory_.used_early_ + bytes + headroom <= total; };
+  std::unique_lock lock(memory_.mutex_);
+  hold(held_, early);
+  if (!early && !fits() && could_fit()) {
+    ++memory_.waiting_;
+    lock.unlock();
+    memory_.on_wanted_();
+    lock.lock();
+    memory_.changed_.wait_for(lock, kLongestWaitForYield, [&] { return fits() || !could_fit(); });
+    --memory_.waiting_;
   }
-  memory_.used_ += bytes;
-  held_ += bytes;
+  if (!fits() || (early && memory_.waiting_ > 0)) {
+    hold(0, false);  // At once, or the batch that it competes with would be refused too.
+    memory_.refuse();
+  }
+  hold(held_ + bytes, early);
 }
 
 }  // namespace corrow::dataset

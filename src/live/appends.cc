@@ -24,7 +24,8 @@ struct Appends::Saved {
   std::shared_ptr<const pb::Version> version;
   std::vector<SegmentInfo> segments;
   uint64_t opened = 0;             // The revision that made it the live run.
-  std::vector<Interval> recorded;  // Only if the run is resumed.
+  uint64_t revision = 0;           // The latest.
+  std::vector<Interval> recorded;  // Only if the run is resumed, or the batch starts in it.
 
   std::optional<Nanos> watermark() const { return watermark_of(*version); }
 };
@@ -103,18 +104,30 @@ std::vector<SegmentInfo> store_rows(Context& context, ThreadPool& pool, const Ta
 
 Appends::Appends(Context& context)
     : context_(context),
-      memory_(context.options.append_bytes),
-      subscription_(context.catalog.subscribe(std::string(key::kVersions), [this](const auto&) {
-        std::lock_guard lock(mutex_);
-        version_changed_.notify_all();
-      })) {}
+      memory_(context.options.append_bytes, [this] { wake_waiting(); }),
+      subscription_(
+          context.catalog.subscribe(std::string(key::kVersions), [this](const auto&) { wake_waiting(); })) {}
 
-Appends::Saved Appends::read_saved(const LiveWriter& who) {
+void Appends::wake_waiting() {
+  std::lock_guard lock(mutex_);
+  version_changed_.notify_all();
+}
+
+bool Appends::is_early(const LiveBatch& batch) {
+  if (!batch.after) return false;
+  const CatalogView view = context_.catalog.view();
+  const auto table = context_.tables.latest(view, batch.who.dataset);
+  return table->is_live(batch.who.run) && watermark_of(*version_of(view, table->live->id)) < batch.after;
+}
+
+Appends::Saved Appends::read_saved(const LiveBatch& batch) {
+  const LiveWriter& who = batch.who;
   const CatalogView view = context_.catalog.view();
   const auto table = context_.tables.latest(view, who.dataset);
   auto [id, version] = own_live_run(view, *table, who);
-  Saved saved{id, version, segments_of(view, id), table->live->changed};
-  if (version->live().resumed()) saved.recorded = recorded_of(view, id, *version);
+  Saved saved{id, version, segments_of(view, id), table->live->changed, table->revision};
+  if (version->live().resumed() || (batch.since && batch.since < saved.watermark()))
+    saved.recorded = recorded_of(view, id, *version);
   return saved;
 }
 
@@ -155,7 +168,7 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
 // A batch that has to wait for its turn is stored meanwhile, once the run's columns are known. A recovery may
 // bring back whatever is stored, and checks only its numbers. So it must pass all other checks first.
 std::optional<Appends::Stored> Appends::store_ahead(const LiveBatch& batch) {
-  const Saved saved = read_saved(batch.who);
+  const Saved saved = read_saved(batch);
   const Nanos after = *batch.after;
   if (saved.watermark() >= after || saved.version->rows() == 0 || batch.events.rows == 0 ||
       batch.rows_before(after) > 0)
@@ -177,7 +190,8 @@ std::optional<Appends::Stored> Appends::store_ahead(const LiveBatch& batch) {
 void Appends::wait_for_predecessor(const LiveBatch& batch) {
   const auto deadline = Clock::now() + kLongestWaitForPredecessor;
   std::unique_lock lock(mutex_);
-  while (read_saved(batch.who).watermark() < batch.after) {
+  while (read_saved(batch).watermark() < batch.after) {
+    memory_.yield_if_wanted();
     if (version_changed_.wait_until(lock, deadline) == std::cv_status::timeout) {
       fail(Fault::kRetry,
            "run {} has not reached {}, where the batch before this one ends; send that one first",
@@ -202,7 +216,8 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
   add_step(stepped, step, process_);
   if (stepped.rows() == 0 && rows.rows > 0 && !batch.has_time_unit) {
     refuse_coarse_times(std::array{RunTimes{batch.who.run, rows.rows, from_record(stepped.live().span())}},
-                        *context_.tables.latest(context_.catalog.view(), batch.who.dataset));
+                        *context_.tables.latest(context_.catalog.view(), batch.who.dataset),
+                        batch.present.latest());
   }
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
   note_changes(context_, batch.who.dataset, saved.opened);
@@ -242,25 +257,28 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
 }
 
 Json Appends::run(const Json& request, const Upload& upload) {
-  const LiveBatch batch(request, upload, memory_);
+  const LiveBatch batch(request, upload, memory_, std::bind_front(&Appends::is_early, this));
   context_.catalog.sync();
   std::optional<Stored> ahead;
   if (batch.after) {
     ahead = store_ahead(batch);
     wait_for_predecessor(batch);
   }
+  uint64_t revision = 0;
   // Another try of this batch, here or on another node, may commit first. Then this one is a resend.
   while (true) {
-    const Saved saved = read_saved(batch.who);
+    const Saved saved = read_saved(batch);
+    revision = saved.revision;
     size_t resent = 0;
     if (const std::optional<Nanos> watermark = saved.watermark()) {
       resent = batch.rows_before(*watermark);
-      compare_resent(context_.reader, batch, resent, *saved.version, saved.segments);
+      compare_resent(context_.reader, batch, resent, *saved.version, saved.segments, saved.recorded);
       if (batch.until <= *watermark) break;
     }
     if (extend(batch, saved, resent, std::exchange(ahead, std::nullopt))) break;
   }
-  return written(context_, batch.who.dataset);
+  const CatalogView view = context_.catalog.view();
+  return written(view, *context_.tables.holding(view, batch.who.dataset, revision, {&batch.who.run, 1}));
 }
 
 }  // namespace corrow::dataset

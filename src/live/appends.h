@@ -19,7 +19,9 @@ class Appends {
  private:
   struct Saved;
   struct Stored;
-  Saved read_saved(const LiveWriter& who);
+  void wake_waiting();
+  bool is_early(const LiveBatch& batch);
+  Saved read_saved(const LiveBatch& batch);
   // Stores the batch from `first_row` on, to follow the watermark `follows`. `rows` are those rows.
   Stored store(const LiveBatch& batch, const Saved& saved, std::optional<Nanos> follows, Interval step,
                Table rows, size_t first_row);

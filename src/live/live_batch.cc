@@ -29,7 +29,7 @@ size_t bytes_to_append(const Batch& batch, size_t derived_columns) {
 
 }  // namespace
 
-LiveBatch::LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory)
+LiveBatch::LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory, const IsEarly& is_early)
     : who(request),
       until(time_of(request, "until")),
       since(optional_time_of(request, "since")),
@@ -37,7 +37,7 @@ LiveBatch::LiveBatch(const Json& request, const Upload& upload, AppendMemory& me
       present(request),
       memory_(memory) {
   if (since && *since > until) fail(Fault::kInput, "'since' ({}) is later than 'until' ({})", *since, until);
-  receive(request, upload);
+  receive(request, upload, is_early);
   if (events.rows == 0) return;
   const auto other = std::ranges::find_if(runs_of(events), [&](uint32_t run) { return run != who.run; });
   if (other != runs_of(events).end()) {
@@ -65,7 +65,7 @@ Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t 
   return rows;
 }
 
-void LiveBatch::receive(const Json& request, const Upload& upload) {
+void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly& is_early) {
   const std::vector<std::string> steps = texts_of(request, "set");
   expr::Derivation derivation(steps);
   has_time_unit = derivation.states_time_unit();
@@ -77,7 +77,7 @@ void LiveBatch::receive(const Json& request, const Upload& upload) {
       fail(Fault::kInput, "the batch has over {} MiB; append it in shorter steps of time",
            kMaxAppendBytes >> 20);
     }
-    memory_.grow(bytes_to_append(*batch, steps.size()));
+    memory_.grow(bytes_to_append(*batch, steps.size()), is_early(*this));
     derivation.apply(batch->table, std::move(batch->decimals));
     if (batch->table.find("run") == nullptr) add_run_column(batch->table, who.run);
     Table part = to_events(std::move(batch->table), batch->raw, events.rows);

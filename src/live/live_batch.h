@@ -10,7 +10,9 @@ namespace corrow::dataset {
 struct LiveBatch {
   // Throws kInput if the request or the events break a rule that needs no knowledge of the run.
   // It holds its share of `memory` for as long as it lives.
-  LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory);
+  // `is_early` says whether the run has yet to reach its `after`.
+  using IsEarly = std::function<bool(const LiveBatch&)>;
+  LiveBatch(const Json& request, const Upload& upload, AppendMemory& memory, const IsEarly& is_early);
 
   size_t rows_before(Nanos time) const;
   // Rows [first, first + count) in the columns of the run `version`, with addresses yet to be filled in.
@@ -27,7 +29,7 @@ struct LiveBatch {
   std::vector<std::optional<std::string_view>> records;  // One for each row, or none at all.
 
  private:
-  void receive(const Json& request, const Upload& upload);
+  void receive(const Json& request, const Upload& upload, const IsEarly& is_early);
   void sort();
 
   AppendMemory::Share memory_;

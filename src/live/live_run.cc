@@ -6,6 +6,7 @@
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
+#include "writing/receipts.h"
 
 namespace corrow::dataset {
 namespace {
@@ -17,7 +18,7 @@ constexpr int kRememberedWriters = 64;
        who.run);
 }
 
-void begin_run(Transaction& transaction, const RunTable& table, const LiveWriter& who) {
+VersionId begin_run(Transaction& transaction, const RunTable& table, const LiveWriter& who) {
   if (table.find(who.run) != nullptr) {
     fail(Fault::kConflict, "run {} is already saved and closed; use reprocess to change it", who.run);
   }
@@ -31,9 +32,10 @@ void begin_run(Transaction& transaction, const RunTable& table, const LiveWriter
   version.mutable_live()->set_writer(who.writer);
   transaction.put(key::version(id), std::move(version));
   put_change(transaction, who.dataset, table, std::vector{run_change(id, 1, std::nullopt)});
+  return id;
 }
 
-// Remembering the old writers keeps a delayed open_run of one of them from taking the run back.
+// The old writers are remembered, since those that 0.5.0 let in have no receipt.
 void take_over(Transaction& transaction, VersionId id, pb::Version version, const LiveWriter& who) {
   pb::Version::Live& live = *version.mutable_live();
   if (std::ranges::contains(live.fenced(), who.writer)) fail_fenced(who);
@@ -60,8 +62,26 @@ void note_fences(Context& context, const LiveWriter& who) {
            [&](Transaction& transaction) { put_receipt(transaction, receipt, id.write); });
 }
 
-std::string closing_key(const LiveWriter& who) {
-  return key::receipt(who.dataset, hash_bytes(std::format("close {}", who.run), who.writer));
+std::string receipt_key(std::string_view deed, const LiveWriter& who) {
+  return key::receipt(who.dataset, hash_bytes(std::format("{} {}", deed, who.run), who.writer));
+}
+
+// Makes `who` the writer, unless another has been let in since the catalog's revision `ordered`. The run's
+// own record can't tell that: every batch changes it, and it goes with a run that had none.
+void let_in(Transaction& transaction, const RunTable& table, const LiveWriter& who, Kv::Revision ordered) {
+  const std::string last_opening = key::receipt(who.dataset, hash_bytes("last opening", 1));
+  if (const Record* last = transaction.unguarded().find(last_opening); last && last->changed() > ordered)
+    fail(Fault::kRetry, "another writer has opened a run since this 'revision'; ask for a fresh one");
+  if (table.is_live(who.run))
+    take_over(transaction, table.live->id, *version_of(transaction.unguarded(), table.live->id), who);
+  const VersionId id = table.is_live(who.run) ? table.live->id : begin_run(transaction, table, who);
+  put_receipt(transaction, receipt_key("open", who), id.write);
+  put_receipt(transaction, last_opening, id.write);
+}
+
+Json answer_to(Context& context, const LiveWriter& who, std::string_view deed) {
+  const CatalogView view = context.catalog.view();
+  return written(view, *table_after(context, view, who.dataset, receipt_key(deed, who), {&who.run, 1}));
 }
 
 }  // namespace
@@ -85,20 +105,25 @@ std::pair<VersionId, std::shared_ptr<const pb::Version>> own_live_run(const Cata
 
 Json open_run(Context& context, const Json& request) {
   const LiveWriter who(request);
+  const Kv::Revision ordered = revision_of(request);
   Json watermark;
   context.catalog.transact([&](Transaction& transaction) {
-    watermark = nullptr;
-    if (transaction.get<pb::Receipt>(closing_key(who))) {
+    if (is_done(transaction, receipt_key("close", who)))
       fail(Fault::kConflict, "this writer has already closed run {}", who.run);
-    }
     const auto table = context.tables.latest(transaction, who.dataset);
-    if (!table->is_live(who.run)) return begin_run(transaction, *table, who);
-    const auto version = transaction.get<pb::Version>(key::version(table->live->id));
-    if (version->live().has_span()) watermark = version->live().span().end();
-    if (version->live().writer() != who.writer) take_over(transaction, table->live->id, *version, who);
+    const auto version =
+        table->is_live(who.run) ? transaction.get<pb::Version>(key::version(table->live->id)) : nullptr;
+    watermark = version && version->live().has_span() ? Json(version->live().span().end()) : Json();
+    const bool has_opened = is_done(transaction, receipt_key("open", who));
+    if (version && version->live().writer() == who.writer) {
+      if (!has_opened) put_receipt(transaction, receipt_key("open", who), table->live->id.write);
+      return;
+    }
+    if (has_opened) fail_fenced(who);
+    let_in(transaction, *table, who, ordered);
   });
   note_fences(context, who);
-  Json answer = written(context, who.dataset);
+  Json answer = answer_to(context, who, "open");
   answer["watermark"] = watermark;
   return answer;
 }
@@ -106,7 +131,7 @@ Json open_run(Context& context, const Json& request) {
 Json close_run(Context& context, const Json& request) {
   const LiveWriter who(request);
   context.catalog.transact([&](Transaction& transaction) {
-    if (transaction.get<pb::Receipt>(closing_key(who))) return;
+    if (is_done(transaction, receipt_key("close", who))) return;
     const auto table = context.tables.latest(transaction, who.dataset);
     const auto [id, version] = own_live_run(transaction.unguarded(), *table, who);
     // Appends are guarded by this record, so writing it stops those under way.
@@ -116,10 +141,10 @@ Json close_run(Context& context, const Json& request) {
     const auto change =
         started ? run_change(id, 1, from_record(version->live().span())) : run_change(id, 0, {});
     put_change(transaction, who.dataset, *table, std::vector{change});
-    put_receipt(transaction, closing_key(who), id.write);
+    put_receipt(transaction, receipt_key("close", who), id.write);
     if (started) claim_compaction(transaction, who.dataset, id, context.options.self);
   });
-  return written(context, who.dataset);
+  return answer_to(context, who, "close");
 }
 
 }  // namespace corrow::dataset

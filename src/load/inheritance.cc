@@ -1,5 +1,6 @@
 #include "load/inheritance.h"
 
+#include <algorithm>
 #include <cmath>
 #include <ranges>
 
@@ -24,11 +25,23 @@ double gap_to_alike(const CloseEvents& close, std::span<const Nanos> stored, siz
   return INFINITY;
 }
 
+[[noreturn]] void fail_lost(const Table& events, size_t row) {
+  fail(Fault::kConflict,
+       "a part of the index of run {} was lost and written off, and its packs do not show which raw record "
+       "event {} had; include 'raw'",
+       runs_of(events)[row], numbers_of(events)[row]);
+}
+
+bool may_hold(std::span<const SegmentInfo> segments, uint64_t event) {
+  return std::ranges::any_of(
+      segments, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
+}
+
 }  // namespace
 
-Inheritance::Inheritance(ObjectReader& reader, std::span<const Sequence> versions)
+Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions)
     : reader_(reader), versions_(versions) {
-  for (const Sequence& version : versions) witnesses_.emplace_back(reader, version);
+  for (const Ancestor& version : versions) witnesses_.emplace_back(reader, version.segments);
 }
 
 void Inheritance::fill_addresses(Table& events) {
@@ -36,15 +49,25 @@ void Inheritance::fill_addresses(Table& events) {
   EventNumbers numbers(events);
   const std::span<Address> addresses = addresses_of(events);
   size_t unknown = events.rows;
+  std::vector<bool> taken(events.rows);
+  std::vector<bool> doubted(events.rows);  // A later version may have had it, without a record.
   for (size_t version = 0; version < versions_.size() && unknown > 0; ++version) {
     std::vector<Nanos> stored(events.rows, kNoWatermark);
     CloseEvents close(events);
-    numbers.take_each(reader_, versions_[version], events.rows,
+    numbers.take_each(reader_, versions_[version].segments, events.rows,
                       [&](uint32_t row, const Table& old, uint32_t at) {
                         addresses[row] = old.columns.back().values<Address>()[at];
                         stored[row] = times_of(old)[at];
                         close.compare(row, old, at);
+                        taken[row] = true;
+                        if (doubted[row] && addresses[row].volume != 0) fail_lost(events, row);
+                        if (!counts_.slip) counts_.slip = find_slip(events, row, old, at);
                       });
+    for (size_t row = 0; row < events.rows && !versions_[version].lost.empty(); ++row) {
+      if (taken[row] || !may_hold(versions_[version].lost, numbers_of(events)[row])) continue;
+      if (!versions_[version].has_all_records) fail_lost(events, row);
+      doubted[row] = true;
+    }
     std::vector<TimeWitness::Event> found;
     for (const auto rows : std::views::iota(size_t{0}, events.rows) | std::views::chunk(kEventsAtOnce)) {
       found.clear();
@@ -61,6 +84,11 @@ void Inheritance::fill_addresses(Table& events) {
     }
   }
   counts_.unknown_events += unknown;
+  for (size_t row = 0; row < events.rows && unknown > 0; ++row) {
+    const Nanos time = times_of(events)[row];
+    if (!taken[row])
+      counts_.unknown = {std::min(counts_.unknown.start, time), std::max(counts_.unknown.end, time + 1)};
+  }
 }
 
 Inherited Inheritance::result() const {

@@ -6,6 +6,7 @@
 #include "load/lost_index.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
+#include "writing/record_digest.h"
 
 namespace corrow::dataset {
 namespace {
@@ -21,6 +22,32 @@ constexpr size_t kSegmentTasks = 16;
 
 // What the runs that the upload seems to have moved on from may hold in memory together.
 constexpr size_t kIdleBufferBytes = 96 << 20;
+
+std::map<uint32_t, uint64_t> records_digests(const Table& events, RawRecords records) {
+  std::map<uint32_t, uint64_t> by_run;
+  for (size_t first = 0; const auto rows : runs_of(events) | std::views::chunk_by(std::equal_to())) {
+    by_run[rows.front()] +=
+        records_digest(numbers_of(events).subspan(first, rows.size()), records.subspan(first));
+    first += rows.size();
+  }
+  return by_run;
+}
+
+void sort_by_run(Table& events) {
+  sort_events(events);
+  if (std::ranges::is_sorted(runs_of(events))) return;
+  std::vector<uint32_t> order(std::from_range, std::views::iota(0U, static_cast<uint32_t>(events.rows)));
+  std::ranges::stable_sort(order, {}, [runs = runs_of(events)](uint32_t row) { return runs[row]; });
+  events = events.take(order);
+}
+
+// `events` has rows, of one run and in event order.
+UploadedRun summary_of(const Table& events) {
+  return {.number = runs_of(events)[0],
+          .rows = events.rows,
+          .events = {times_of(events).front(), times_of(events).back() + 1},
+          .fields_digest = fields_digest(events)};
+}
 
 }  // namespace
 
@@ -86,50 +113,42 @@ void Intake::submit(Table table, std::optional<RawColumn> raw) {
       [this, table = std::move(table), raw = std::move(raw), first_row]() mutable {
         return prepare(std::move(table), raw, first_row);
       },
-      [this](std::vector<Part> parts) {
-        for (Part& part : parts) gather(std::move(part));
+      [this](Prepared batch) {
+        if (batch.runs.size() == 1) return gather(std::move(batch.events), batch.runs[0], batch.records);
+        for (size_t first = 0; const UploadedRun& part : batch.runs)
+          gather(batch.events.slice(std::exchange(first, first + part.rows), part.rows), part, batch.records);
       });
 }
 
-std::vector<Intake::Part> Intake::prepare(Table table, const std::optional<RawColumn>& raw,
-                                          uint64_t first_row) const {
-  Table events = to_events(std::move(table), raw, first_row);
-  const auto held = std::make_shared<HeldRecords>();
+Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const {
+  Prepared batch{to_events(std::move(table), raw, first_row)};
+  Table& events = batch.events;
+  std::map<uint32_t, uint64_t> digests;
   if (raw) {
+    digests = records_digests(events, raw->records);
     const std::span<Address> addresses = addresses_of(events);
     if (staging_ == nullptr) {
       describe_records(raw->records, addresses);
     } else if (HeldRecords::suits(raw->records, runs_of(events))) {
-      *held = HeldRecords(raw->records, addresses);
+      batch.records = HeldRecords(raw->records, addresses);
     } else {
       staging_->store_pack(raw->records, events);
     }
   }
-  std::vector<Part> parts;
-  for (Table& of_run : split_by_run(std::move(events))) {
-    sort_events(of_run);
-    UploadedRun summary{.number = runs_of(of_run)[0],
-                        .rows = of_run.rows,
-                        .events = {times_of(of_run).front(), times_of(of_run).back() + 1},
-                        .fields_digest = fields_digest(of_run)};
-    parts.push_back({std::move(of_run), std::move(summary), held});
+  sort_by_run(events);
+  for (size_t first = 0; const auto rows : runs_of(events) | std::views::chunk_by(std::equal_to())) {
+    batch.runs.push_back(rows.size() == events.rows ? summary_of(events)
+                                                    : summary_of(events.slice(first, rows.size())));
+    batch.runs.back().records_digest = digests[rows.front()];
+    first += rows.size();
   }
-  return parts;
+  return batch;
 }
 
-// The current version comes first. Earlier ones still know the events that it has dropped.
-std::vector<Sequence> Intake::inherited_by(uint32_t run) const {
+std::vector<Ancestor> Intake::inherited_by(uint32_t run) const {
   const auto history = replaced_.find(run);
   if (uploaded_.has_raw || history == replaced_.end()) return {};
-  std::vector<VersionId> versions;
-  bool any_record = false;
-  for (const pb::Change::Run& change : history->second | std::views::reverse) {
-    const VersionId id{change.write(), run};
-    if (std::ranges::contains(versions, id)) continue;
-    any_record |= version_of(context_.catalog.view(), id)->raw_digest() != 0;
-    versions.push_back(id);
-  }
-  return any_record ? segments_to_inherit_from(context_, scratch_, versions) : std::vector<Sequence>();
+  return ancestors_of(context_, scratch_, history->second);
 }
 
 Intake::Run& Intake::run_for(uint32_t number) {
@@ -137,22 +156,28 @@ Intake::Run& Intake::run_for(uint32_t number) {
   if (runs_.size() == kMaxRunsInLoad) {
     fail(Fault::kInput, "the upload has over {} runs; split it, or check its column 'run'", kMaxRunsInLoad);
   }
+  if ((runs_.size() + 1) * given_.size() > kMaxRunColumnsInLoad) {
+    fail(Fault::kInput,
+         "the upload has over {} runs, the limit for {} columns; split it, or check its column 'run'",
+         runs_.size(), given_.size());
+  }
   RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_}, inherited_by(number));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
 }
 
-void Intake::gather(Part part) {
+void Intake::gather(Table events, const UploadedRun& part, const HeldRecords& records) {
   if (uploaded_.schema.empty()) {
-    Table sample = part.events.slice(0, 0);
+    Table sample = events.slice(0, 0);
     addresses_of(sample);
     uploaded_.schema = sample.schema();
   }
-  if (staging_ == nullptr) ranges_.add(part.events);
-  Run& run = run_for(part.summary.number);
-  run.summary.rows += part.summary.rows;
-  run.summary.fields_digest += part.summary.fields_digest;
-  run.summary.events = {std::min(run.summary.events.start, part.summary.events.start),
-                        std::max(run.summary.events.end, part.summary.events.end)};
+  if (staging_ == nullptr) ranges_.add(events);
+  Run& run = run_for(part.number);
+  run.summary.rows += part.rows;
+  run.summary.fields_digest += part.fields_digest;
+  run.summary.records_digest += part.records_digest;
+  run.summary.events = {std::min(run.summary.events.start, part.events.start),
+                        std::max(run.summary.events.end, part.events.end)};
 
   buffered_bytes_ -= run.writer.buffered_bytes();
   if (run.buffering) buffering_.erase(*run.buffering);
@@ -163,7 +188,7 @@ void Intake::gather(Part part) {
     buffered_bytes_ -= idle.writer.buffered_bytes();
     idle.writer.flush();
   }
-  run.writer.add(std::move(part.events), *part.records);
+  run.writer.add(std::move(events), records);
   run.buffering = buffering_.insert(buffering_.end(), &run);
   buffered_bytes_ += run.writer.buffered_bytes();
 }

@@ -14,6 +14,7 @@ struct UploadedRun {
   Interval events{std::numeric_limits<Nanos>::max(), kNoWatermark};  // From the first to just after the last.
   uint64_t fields_digest = 0;
   uint64_t raw_digest = 0;
+  uint64_t records_digest = 0;
   std::vector<SegmentInfo> segments;
   std::optional<Inherited> inherited;  // If it took its raw records from saved versions.
 };
@@ -41,11 +42,11 @@ class Intake {
   const ColumnRanges& ranges() const { return ranges_; }
 
  private:
-  // The rows of one run in one batch.
-  struct Part {
-    Table events;
-    UploadedRun summary;
-    std::shared_ptr<const HeldRecords> records;  // Of the whole batch.
+  // A batch that workers have checked. A table for each of its runs might take far more memory.
+  struct Prepared {
+    Table events;                   // By run, and then in event order.
+    std::vector<UploadedRun> runs;  // Their rows in this batch.
+    HeldRecords records;
   };
   struct Run {
     UploadedRun summary;
@@ -56,10 +57,10 @@ class Intake {
   void join(Batch batch);
   void submit_joined();
   void submit(Table table, std::optional<RawColumn> raw);
-  std::vector<Part> prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const;
-  void gather(Part part);
+  Prepared prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const;
+  void gather(Table events, const UploadedRun& part, const HeldRecords& records);
   Run& run_for(uint32_t number);
-  std::vector<Sequence> inherited_by(uint32_t run) const;
+  std::vector<Ancestor> inherited_by(uint32_t run) const;
 
   Context& context_;
   ThreadPool& pool_;

@@ -1,13 +1,14 @@
 #include "load/loads.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "expr/derive.h"
 #include "load/publication.h"
 #include "load/trim.h"
 #include "snapshots/request.h"
-#include "snapshots/snapshots.h"
 #include "writing/notes.h"
+#include "writing/receipts.h"
 
 namespace corrow::dataset {
 namespace {
@@ -50,6 +51,25 @@ void receive(const Upload& upload, const std::function<void(Batch)>& take) {
   waiting.drain();
 }
 
+// The key "runs" of a survey's answer, and "beside" of a request.
+Json to_survey(std::span<const UploadedRun> runs) {
+  Json survey = Json::array();
+  for (const UploadedRun& run : runs)
+    survey.push_back({{"run", run.number}, {"start", run.events.start}, {"end", run.events.end}});
+  return survey;
+}
+
+std::vector<UploadedRun> runs_beside(const Json& request) {
+  std::vector<UploadedRun> runs;
+  if (!has(request, "beside")) return runs;
+  for (const Json& run : request["beside"].get_ref<const Json::array_t&>()) {
+    runs.push_back({.number = number_of(run, "run"), .events = {time_of(run, "start"), time_of(run, "end")}});
+    if (runs.back().events.start >= runs.back().events.end)
+      fail(Fault::kInput, "'beside': run {} must end after it starts", runs.back().number);
+  }
+  return runs;
+}
+
 }  // namespace
 
 Loads::Loads(Context& context, Stagings& stagings)
@@ -64,6 +84,19 @@ void Loads::upkeep() {
 }
 
 Json Loads::trim(const Caller& caller, const Json& request) {
+  const std::string dataset = dataset_of(request);
+  const std::string receipt = receipt_key_of(request);
+  bool done = false;
+  context_.catalog.transact([&](Transaction& transaction) { done = is_done(transaction, receipt); });
+  if (done) {
+    const std::array runs{number_of(request, "run")};
+    Json answer = published(context_, dataset, receipt, runs);
+    if (table_after(context_, context_.catalog.view(), dataset, receipt, runs)->find(runs[0])->span.end >
+        time_of(request, "until"))
+      fail_reused();
+    note_changes(context_, dataset);
+    return answer;
+  }
   const Trimming trimming = plan_trim(context_, request);
   return run(caller, trimming.request, trimming.upload, true, trimming.base);
 }
@@ -73,7 +106,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   const std::string dataset = dataset_of(request);
   expr::Derivation derivation(texts_of(request, "set"));
   const LoadRequest load{dataset,
-                         key::receipt(dataset, request_id_of(request)),
+                         receipt_key_of(request),
                          reprocess,
                          live_intervals_of(request),
                          Present(request),
@@ -81,8 +114,11 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          flag_of(request, "expect_dates"),
                          derivation.numbers_events(),
                          Consent(request),
-                         base != nullptr};
-  const bool dry_run = flag_of(request, "dry_run");
+                         base != nullptr,
+                         revision_of(request),
+                         runs_beside(request)};
+  const bool survey = flag_of(request, "survey");
+  const bool dry_run = survey || flag_of(request, "dry_run");
   if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
   const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);
 
@@ -90,24 +126,27 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
   Staging staging(stagings_, caller, dataset, load.receipt);
   if (!dry_run) staging.open();
-  History replaced = reprocess ? read_history(context_.catalog.view(), dataset, base->revision) : History();
+  History replaced =
+      reprocess && !survey ? read_history(context_.catalog.view(), dataset, base->revision) : History();
   Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced));
   receive(upload, [&](Batch batch) {
     derivation.apply(batch.table, std::move(batch.decimals));
     intake.add(std::move(batch));
+    caller.working();
   });
   const Uploaded uploaded = intake.finish();
   if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
+  if (survey) return {{"runs", to_survey(uploaded.runs)}};
 
-  Publication publication(context_, load, *base, uploaded);
+  Publication publication(context_, caller, load, *base, uploaded);
   Json answer;
   if (dry_run) {
     answer = {{"runs", publication.rehearse()}, {"columns", intake.ranges().report()}};
   } else {
-    Json runs = publication.publish(staging);
+    publication.publish(staging);
+    const std::vector runs(std::from_range, uploaded.runs | std::views::transform(&UploadedRun::number));
+    answer = published(context_, dataset, load.receipt, runs);
     note_changes(context_, dataset, std::nullopt, staging.persistence());
-    answer = written(context_, load.dataset);
-    answer["runs"] = std::move(runs);
     for (const UploadedRun& run : uploaded.runs)
       context_.counters["rows_loaded"] += static_cast<int64_t>(run.rows);
   }

@@ -7,7 +7,7 @@
 
 namespace corrow::dataset {
 
-// Serves the uploads "load" and "reprocess", and the action "trim". Safe to use from many threads.
+// Serves "load", "reprocess" and "trim". Safe to use from many threads.
 class Loads {
  public:
   Loads(Context& context, Stagings& stagings);

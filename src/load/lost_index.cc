@@ -11,14 +11,20 @@
 namespace corrow::dataset {
 namespace {
 
-// Calls `visit` with the version's events in each pack that it stored.
-void visit_packs(Context& context, VersionId id, const std::function<void(const Table&)>& visit) {
+// Those in which the version stored packs of its own.
+std::vector<uint64_t> volumes_of(const CatalogView& view, VersionId id) {
   const std::string prefix = key::uses(id.write);
   std::vector<uint64_t> volumes;
-  context.catalog.view().scan<pb::Use>(prefix, [&](const std::string& key, const auto& use) {
+  view.scan<pb::Use>(prefix, [&](const std::string& key, const auto& use) {
     if (std::ranges::binary_search(use->runs(), id.run))
       volumes.push_back(leading_number<uint64_t>(key.substr(prefix.size()), 16));
   });
+  return volumes;
+}
+
+// Calls `visit` with the version's events in each pack that it stored.
+void visit_packs(Context& context, VersionId id, const std::function<void(const Table&)>& visit) {
+  const std::vector<uint64_t> volumes = volumes_of(context.catalog.view(), id);
   for (const uint64_t volume : volumes) {
     const std::vector<ObjectId> packs = live_objects_in(context.catalog.view(), volume);
     for (const ObjectId& pack : packs) {
@@ -69,41 +75,55 @@ StandIns make_stand_ins(Context& context, Staging& scratch, VersionId id, std::s
   return made;
 }
 
+VersionId id_of(const pb::Change::Run& change) { return {change.write(), change.run()}; }
+
+// The version that this one was made from, if it took all of that one's records and no others.
+std::optional<VersionId> same_records_as(const CatalogView& view, VersionId id,
+                                         std::span<const pb::Change::Run> history) {
+  const auto made = std::ranges::find(history, id, id_of);
+  if (made == history.begin() || !volumes_of(view, id).empty()) return std::nullopt;
+  const VersionId parent = id_of(*std::prev(made));
+  const uint64_t digest = version_of(view, id)->raw_digest();
+  if (digest == 0 || digest != version_of(view, parent)->raw_digest()) return std::nullopt;
+  return parent;
+}
+
+Ancestor ancestor_of(Context& context, Staging& scratch, VersionId id,
+                     std::span<const pb::Change::Run> history) {
+  Ancestor ancestor;
+  const Sequence segments = segments_of(context.catalog.view(), id);
+  for (const SegmentInfo& segment : segments) {
+    const bool is_lost = is_written_off(context.catalog.view(), object_of(segment));
+    (is_lost ? ancestor.lost : ancestor.segments).push_back(segment);
+  }
+  if (ancestor.lost.empty()) return ancestor;
+  if (const auto parent = same_records_as(context.catalog.view(), id, history))
+    return ancestor_of(context, scratch, *parent, history);
+  const auto version = version_of(context.catalog.view(), id);
+  const StandIns made = make_stand_ins(context, scratch, id, ancestor.lost);
+  ancestor.has_all_records = made.raw_digest == version->raw_digest();
+  if (made.records == version->rows()) ancestor.lost.clear();
+  // A pack that survives has the right records, whatever became of the others.
+  ancestor.segments.append_range(made.segments);
+  std::ranges::stable_sort(ancestor.segments, {}, &SegmentInfo::first_time);
+  return ancestor;
+}
+
 }  // namespace
 
-std::vector<Sequence> segments_to_inherit_from(Context& context, Staging& scratch,
-                                               std::span<const VersionId> versions) {
-  std::vector<Sequence> sequences;
-  for (size_t index = 0; index < versions.size(); ++index) {
-    const VersionId id = versions[index];
-    Sequence segments = segments_of(context.catalog.view(), id);
-    Sequence lost;
-    std::erase_if(segments, [&](const SegmentInfo& segment) {
-      if (!is_written_off(context.catalog.view(), object_of(segment))) return false;
-      lost.push_back(segment);
-      return true;
-    });
-    if (!lost.empty()) {
-      const auto version = version_of(context.catalog.view(), id);
-      const auto earlier =
-          index + 1 < versions.size() ? version_of(context.catalog.view(), versions[index + 1]) : nullptr;
-      // With the same records as the version before, it has nothing to add.
-      if (earlier && earlier->raw_digest() == version->raw_digest() && version->raw_digest() != 0) continue;
-      const StandIns made = make_stand_ins(context, scratch, id, lost);
-      // No label names an event without a record, so it would take that of an earlier version.
-      if (made.raw_digest != version->raw_digest() || (earlier && made.records != version->rows())) {
-        fail(Fault::kConflict,
-             "a part of the index of run {} was lost and written off, and its packs do not show which raw "
-             "record each "
-             "event had; include 'raw'",
-             id.run);
-      }
-      segments.append_range(made.segments);
-      std::ranges::stable_sort(segments, {}, &SegmentInfo::first_time);
-    }
-    sequences.push_back(std::move(segments));
+std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
+                                   std::span<const pb::Change::Run> history) {
+  std::vector<VersionId> versions;
+  bool any_record = false;
+  for (const VersionId id : history | std::views::reverse | std::views::transform(id_of)) {
+    if (std::ranges::contains(versions, id)) continue;
+    any_record |= version_of(context.catalog.view(), id)->raw_digest() != 0;
+    versions.push_back(id);
   }
-  return sequences;
+  std::vector<Ancestor> ancestors;
+  if (!any_record) return ancestors;
+  for (const VersionId id : versions) ancestors.push_back(ancestor_of(context, scratch, id, history));
+  return ancestors;
 }
 
 }  // namespace corrow::dataset

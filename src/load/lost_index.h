@@ -5,10 +5,19 @@
 
 namespace corrow::dataset {
 
-// The segments of `versions`, which are of one run and the latest first, for a reprocessing to take raw
-// records from. Scratch segments, made from the labels of the run's packs, stand in for any that are written
-// off. Throws kConflict if those do not show which record each event had.
-std::vector<Sequence> segments_to_inherit_from(Context& context, Staging& scratch,
-                                               std::span<const VersionId> versions);
+// A version of a run, as a reprocessing takes raw records from it.
+struct Ancestor {
+  // Scratch segments, made from the labels of its packs, may stand in for those that are written off.
+  Sequence segments;
+  // Written off, so nothing says which events they had.
+  Sequence lost;
+  // But `segments` have all of those that had a record.
+  bool has_all_records = true;
+};
+
+// The versions in a run's `history`, the current one first. Earlier ones still know the events that it has
+// dropped. Empty if none has a record.
+std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
+                                   std::span<const pb::Change::Run> history);
 
 }  // namespace corrow::dataset

@@ -5,8 +5,11 @@
 
 #include "load/recorded.h"
 #include "load/turns.h"
+#include "snapshots/bulk_read.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
+#include "writing/receipts.h"
+#include "writing/record_digest.h"
 #include "writing/time_unit.h"
 
 namespace corrow::dataset {
@@ -23,30 +26,25 @@ void check_disjoint(const Range& runs, Span span, Number number) {
   }
 }
 
-// All of a dataset's loads publish by swapping one record, and losing that race would cost a whole upload. So
-// this goes on for as long as the catalog answers, within reason.
-void transact_patiently(Catalog& catalog, const std::function<void(Transaction&)>& body) {
-  constexpr int kMostTries = 4;
-  for (int tries = 1;; ++tries) {
-    try {
-      return catalog.transact(body);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kRetry || tries == kMostTries) throw;
-    }
-    catalog.sync();
-  }
-}
-
 uint64_t first_event(std::span<const SegmentInfo> segments) {
   return std::ranges::min(segments | std::views::transform(&SegmentInfo::min_event));
 }
 
-// The time around the events of `runs[index]` that is no other run's: neither of the upload, nor saved.
+// The upload's runs and those beside it, in order of time.
+std::vector<UploadedRun> all_runs(const Uploaded& uploaded, const LoadRequest& request) {
+  std::vector<UploadedRun> all = request.beside;
+  for (const UploadedRun& run : uploaded.runs) all.push_back({.number = run.number, .events = run.events});
+  std::ranges::sort(all, {}, &UploadedRun::events);
+  return all;
+}
+
+// The time around the events of `all[index]` that is no other run's, new or saved. Saved ones that the
+// upload's `runs` replace don't count.
 Interval room_for(const CatalogView& view, const RunTable& table, std::span<const UploadedRun> runs,
-                  size_t index) {
-  const Interval events = runs[index].events;
-  Interval room{index > 0 ? runs[index - 1].events.end : INT64_MIN,
-                index + 1 < runs.size() ? runs[index + 1].events.start : INT64_MAX};
+                  std::span<const UploadedRun> all, size_t index) {
+  const Interval events = all[index].events;
+  Interval room{index > 0 ? all[index - 1].events.end : INT64_MIN,
+                index + 1 < all.size() ? all[index + 1].events.start : INT64_MAX};
   const auto avoid = [&](uint32_t run, Interval span) {
     const bool before = span.end <= events.start && span.end > room.start;
     const bool after = span.start >= events.end && span.start < room.end;
@@ -60,34 +58,45 @@ Interval room_for(const CatalogView& view, const RunTable& table, std::span<cons
   return room;
 }
 
-Json report_run(const UploadedRun& run, uint32_t version, bool changed) {
-  return {{"run", run.number}, {"version", version}, {"rows", run.rows}, {"changed", changed}};
+Json report_run(uint32_t run, uint64_t rows, uint32_t version, bool changed) {
+  return {{"run", run}, {"version", version}, {"rows", rows}, {"changed", changed}};
 }
 
 }  // namespace
 
-Publication::Publication(Context& context, const LoadRequest& request, const RunTable& base,
-                         const Uploaded& uploaded)
-    : context_(context), request_(request), base_(base), has_raw_(uploaded.has_raw) {
-  check_disjoint(uploaded.runs, &UploadedRun::events, &UploadedRun::number);
+Publication::Publication(Context& context, const Caller& caller, const LoadRequest& request,
+                         const RunTable& base, const Uploaded& uploaded)
+    : context_(context),
+      caller_(caller),
+      request_(request),
+      base_(base),
+      seen_(std::min(base.revision, revision_at(context.catalog.view(), request.dataset, request.ordered))),
+      has_raw_(uploaded.has_raw) {
+  const std::vector<UploadedRun> all = all_runs(uploaded, request);
+  check_disjoint(all, &UploadedRun::events, &UploadedRun::number);
   std::vector<std::vector<Interval>> shares;
-  if (request.live) shares = share_recorded(*request.live, uploaded.runs);
-  for (const auto& [index, run] : std::views::enumerate(uploaded.runs)) {
+  if (request.live) shares = share_recorded(*request.live, all);
+  for (const UploadedRun& run : uploaded.runs) {
+    const size_t index = std::ranges::lower_bound(all, run.events, {}, &UploadedRun::events) - all.begin();
     std::optional<std::vector<Interval>> declared;
+    bool fits = request.trims;
     const RunTable::Entry* old = base.find(run.number);
     const CatalogView view = context.catalog.view();
     const auto replaced = old != nullptr ? version_of(view, old->id) : nullptr;
     if (request.live) {
       declared = std::move(shares[index]);
     } else if (replaced && replaced->declared()) {
-      std::vector<Interval> before = recorded_of(view, old->id, *replaced);
-      if (const auto segments = segments_of(view, old->id); !segments.empty()) {
-        before = follow_shift(std::move(before), {segments.front().first_time, segments.back().last_time + 1},
-                              run.events, run.rows);
+      const std::vector<SegmentInfo> segments = segments_of(view, old->id);
+      const Interval old_events =
+          segments.empty() ? old->span : Interval{segments.front().first_time, segments.back().last_time + 1};
+      Interval room =
+          room_for(view, *context.tables.latest(view, request.dataset), uploaded.runs, all, index);
+      if (!candidates_.empty()) room.start = std::max(room.start, candidates_.back().span.end);
+      if (auto kept = inherit_recorded(recorded_of(view, old->id, *replaced), old_events, run.events,
+                                       run.rows, room)) {
+        declared = std::move(kept->recorded);
+        fits = kept->fits && run.rows == replaced->rows();
       }
-      declared = inherit_recorded(
-          std::move(before), run.events,
-          room_for(view, *context.tables.latest(view, request.dataset), uploaded.runs, index));
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
     pb::Version version;
@@ -96,7 +105,7 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
     for (const Interval& on : recorded) *version.add_recorded() = to_record(on);
     version.set_declared(declared.has_value());
     if (declared && replaced && (!request.live || request.trims))
-      version.set_carried_over(!is_vouched(*replaced) || (!request.trims && run.rows != replaced->rows()));
+      version.set_carried_over(!is_vouched(*replaced) || !fits);
     version.set_fields_digest(run.fields_digest);
     version.set_raw_digest(run.raw_digest);
     const Interval span{std::min(run.events.start, recorded.front().start),
@@ -110,17 +119,32 @@ Publication::Publication(Context& context, const LoadRequest& request, const Run
   if (!request.has_time_unit) {
     std::vector<RunTimes> times;
     for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
-    refuse_coarse_times(times, base);
+    refuse_coarse_times(times, base, request.present.latest());
     if (request.expect_dates) refuse_undated_times(times, base);
   }
   if (request.reprocess && request.numbers_events && !has_raw_ && !request.consent.trust_numbers) {
     for (const UploadedRun& run : uploaded.runs) check_numbering(run);
   }
-  find_losses();
+}
+
+// All of a dataset's loads publish by swapping one record, and losing that race would cost a whole upload. So
+// this goes on for as long as the catalog answers, within reason.
+void Publication::transact(const std::function<void(Transaction&)>& body) {
+  constexpr int kMostTries = 4;
+  for (int tries = 1;; ++tries) {
+    examine_saved();
+    if (caller_.gone()) fail(Fault::kRetry, "the load was cancelled");
+    try {
+      return context_.catalog.transact(body);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry || tries == kMostTries) throw;
+    }
+    context_.catalog.sync();
+  }
 }
 
 // What the upload leaves out, its raw records or its recorded time, is no difference.
-bool Publication::is_current(const Candidate& candidate, const CatalogView& view, VersionId id) const {
+bool Publication::has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const {
   const auto saved = version_of(view, id);
   const pb::Version& given = candidate.version;
   return given.rows() == saved->rows() && given.fields_digest() == saved->fields_digest() &&
@@ -151,13 +175,56 @@ void Publication::check_numbering(const UploadedRun& run) const {
        run.number);
 }
 
-void Publication::find_losses() {
+bool Publication::has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const {
+  if (!has_raw_ || candidate.run.raw_digest == 0) return true;
+  const auto step = [&] {
+    if (caller_.gone()) fail(Fault::kRetry, "the load was cancelled");
+    caller_.working();
+  };
+  uint64_t digest = 0;
+  for (const SegmentInfo& segment : saved) {
+    const uint32_t rows = rows_to_read(context_.reader, segment);
+    for (uint32_t first = 0; first < segment.rows; first += rows) {
+      const Table events =
+          read_rows_in_bulk(context_.reader, segment, first, std::min(rows, segment.rows - first));
+      digest += read_records_digest(context_.reader, events, step);
+    }
+  }
+  return digest == candidate.run.records_digest;
+}
+
+// It reads, so a transaction can't do it.
+void Publication::examine_saved() {
+  if (context_.catalog.view().find(request_.receipt) != nullptr) return;
   const auto table = context_.tables.latest(context_.catalog.view(), request_.dataset);
   for (const Candidate& candidate : candidates_) {
     const RunTable::Entry* saved = table->find(candidate.run.number);
-    if (saved == nullptr || !is_current(candidate, context_.catalog.view(), saved->id)) continue;
+    if (saved == nullptr || examined_.contains(saved->id) ||
+        !has_same_digests(candidate, context_.catalog.view(), saved->id))
+      continue;
     const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), saved->id);
-    if (const Losses losses = losses_in(context_, segments); losses.any()) losses_[saved->id] = losses;
+    const Losses losses = losses_in(context_, segments);
+    examined_[saved->id] = {losses, !losses.any() && has_same_records(candidate, segments)};
+  }
+}
+
+// Records are inherited only within a run.
+void Publication::check_edges(const CatalogView& view, const RunTable& table, const UploadedRun& run) const {
+  if (has_raw_ || request_.consent.trust_numbers || (run.inherited && run.inherited->unknown_events == 0))
+    return;
+  const Interval unknown = run.inherited ? run.inherited->unknown : run.events;
+  for (const Nanos time : {unknown.start, unknown.end - 1}) {
+    const auto holds_it = [&](const RunTable::Entry& saved) {
+      return saved.span.start <= time && time < saved.span.end;
+    };
+    if (holds_it(*table.find(run.number))) continue;
+    const auto other = std::ranges::find_if(table.closed, holds_it);
+    if (other == table.closed.end() || version_of(view, other->id)->raw_digest() == 0) continue;
+    fail(Fault::kInput,
+         "run {} would gain an event at {}, in the time of run {}, and an event that changes its run loses "
+         "its "
+         "raw record; include 'raw', or if the event is new, say 'trust_numbers' (--trust-numbers)",
+         run.number, time, other->id.run);
   }
 }
 
@@ -179,8 +246,7 @@ void Publication::check_replaceable(uint32_t run, const RunTable::Entry* saved) 
     fail(Fault::kInput, "dataset '{}' has no run {} to reprocess; use load for a new run", request_.dataset,
          run);
   }
-  const RunTable::Entry* expected = base_.find(run);
-  if (expected == nullptr || expected->changed != saved->changed) {
+  if (saved->changed > seen_) {
     fail(Fault::kConflict, "run {} became version {} during this upload; reprocess it again to replace that",
          run, saved->version);
   }
@@ -195,16 +261,19 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
       fail(Fault::kConflict, "run {} is live, so it can't be loaded or reprocessed; close it first", run);
     }
     const RunTable::Entry* saved = table.find(run);
-    if (saved != nullptr && losses_.contains(saved->id)) {
-      check_restores(run, losses_.at(saved->id));
-    } else if (saved != nullptr && is_current(candidate, transaction.unguarded(), saved->id)) {
-      plan.report.push_back(report_run(candidate.run, saved->version, false));
-      continue;
+    if (saved != nullptr && has_same_digests(candidate, transaction.unguarded(), saved->id)) {
+      const auto examined = examined_.find(saved->id);
+      if (examined == examined_.end()) fail(Fault::kRetry, "run {} keeps changing", run);
+      if (examined->second.losses.any()) check_restores(run, examined->second.losses);
+      if (examined->second.is_same) {
+        plan.report.push_back(report_run(run, candidate.run.rows, saved->version, false));
+        continue;
+      }
     }
     check_replaceable(run, saved);
     const uint32_t version = saved != nullptr ? saved->versions + 1 : 1;
     plan.changes.push_back(run_change({write.value_or(0), run}, version, candidate.span));
-    plan.report.push_back(report_run(candidate.run, version, true));
+    plan.report.push_back(report_run(run, candidate.run.rows, version, true));
     if (saved == nullptr) continue;
     const auto replaced = version_of(transaction.unguarded(), saved->id);
     const Replacement replacement(candidate.run, candidate.version, *replaced, has_raw_);
@@ -215,58 +284,79 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     if (objection) plan.report.back()["refusal"] = *objection;
   }
   check_placement(transaction, table, plan.changes);
+  for (const Candidate& candidate : candidates_) {
+    if (request_.reprocess) check_edges(transaction.unguarded(), table, candidate.run);
+  }
   return plan;
 }
 
-Json Publication::report_done(const RunTable& table, uint64_t write) const {
-  Json report = Json::array();
+// Another try has left the receipt. It must have had this content.
+void Publication::check_same_upload() const {
+  const std::vector runs(std::from_range, candidates_ | std::views::transform([](const Candidate& each) {
+                                            return each.run.number;
+                                          }));
+  const auto table = table_after(context_, context_.catalog.view(), request_.dataset, request_.receipt, runs);
   for (const Candidate& candidate : candidates_) {
-    const RunTable::Entry* saved = table.find(candidate.run.number);
-    if (saved == nullptr)
-      fail(Fault::kInput, "this 'request' was used for another upload; pick a new one for each");
-    report.push_back(report_run(candidate.run, saved->version, saved->id.write == write));
+    const RunTable::Entry* saved = table->find(candidate.run.number);
+    if (saved == nullptr || !has_same_digests(candidate, context_.catalog.view(), saved->id)) fail_reused();
+    const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), saved->id);
+    if (!has_same_records(candidate, segments)) fail_reused();
   }
-  return report;
 }
 
 Json Publication::rehearse() {
   Json report;
-  context_.catalog.transact([&](Transaction& transaction) {
+  transact([&](Transaction& transaction) {
     report = plan(transaction, *context_.tables.latest(transaction, request_.dataset), std::nullopt).report;
   });
   return report;
 }
 
-Json Publication::publish(Staging& staging) {
+void Publication::publish(Staging& staging) {
   std::vector<Staging::Run> runs;
   for (const Candidate& candidate : candidates_) {
     runs.push_back({candidate.run.number, &candidate.version, candidate.run.segments});
   }
+  examine_saved();  // Before it joins the queue.
   staging.record(runs);
   wait_for_turn(context_, request_.dataset, staging.write());
-  Json report;
-  transact_patiently(context_.catalog, [&](Transaction& transaction) {
+  transact([&](Transaction& transaction) {
     const auto table = context_.tables.latest(transaction, request_.dataset);
-    if (const auto receipt = transaction.get<pb::Receipt>(request_.receipt)) {
-      report = report_done(*table, receipt->write());
-      return;
-    }
-    Plan decided = plan(transaction, *table, staging.write());
+    if (is_done(transaction, request_.receipt)) return;
+    const Plan decided = plan(transaction, *table, staging.write());
     staging.publish(transaction, decided.changes);
     if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, decided.changes);
     put_receipt(transaction, request_.receipt, staging.write());
-    report = std::move(decided.report);
   });
-  return report;
+  const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
+  if (receipt && receipt->write() != staging.write()) check_same_upload();
+}
+
+Json published(Context& context, const std::string& dataset, const std::string& receipt,
+               std::span<const uint32_t> runs) {
+  const CatalogView view = context.catalog.view();
+  const auto table = table_after(context, view, dataset, receipt, runs);
+  const uint64_t write = view.get<pb::Receipt>(receipt)->write();
+  Json report = Json::array();
+  for (const uint32_t run : runs) {
+    const RunTable::Entry* saved = table->find(run);
+    if (saved == nullptr) fail_reused();
+    const uint64_t rows = view.read<pb::Version>(key::version(saved->id))->rows();
+    report.push_back(report_run(run, rows, saved->version, saved->id.write == write));
+  }
+  Json answer = written(view, *table);
+  answer["runs"] = std::move(report);
+  return answer;
 }
 
 Json revert(Context& context, const Json& request) {
   const std::string dataset = dataset_of(request);
   const uint32_t run = number_of(request, "run");
   const uint32_t version = number_of(request, "version");
-  const std::string receipt_key = key::receipt(dataset, request_id_of(request));
+  const std::string receipt_key = receipt_key_of(request);
+  const Kv::Revision ordered = revision_of(request);
   context.catalog.transact([&](Transaction& transaction) {
-    if (transaction.get<pb::Receipt>(receipt_key)) return;
+    if (is_done(transaction, receipt_key)) return;
     const auto table = context.tables.latest(transaction, dataset);
     if (table->is_live(run)) fail(Fault::kConflict, "run {} is live, and has no other version", run);
     const RunTable::Entry* saved = table->find(run);
@@ -279,10 +369,15 @@ Json revert(Context& context, const Json& request) {
     const std::vector changes{*std::ranges::find(history.at(run), version, &pb::Change::Run::version)};
     put_receipt(transaction, receipt_key, changes[0].write());
     if (version == saved->version) return;
+    if (saved->changed > revision_at(transaction.unguarded(), dataset, ordered))
+      fail(Fault::kRetry, "run {} has changed since this 'revision'; ask for a fresh one", run);
     check_placement(transaction, *table, changes);
     put_change(transaction, dataset, *table, changes);
   });
-  return written(context, dataset);
+  const CatalogView view = context.catalog.view();
+  const auto table = table_after(context, view, dataset, receipt_key, {&run, 1});
+  if (table->find(run) == nullptr || table->find(run)->version != version) fail_reused();
+  return written(view, *table);
 }
 
 }  // namespace corrow::dataset

@@ -17,7 +17,9 @@ struct LoadRequest {
   bool expect_dates = false;
   bool numbers_events = false;  // By their rows in the upload.
   Consent consent;
-  bool trims = false;  // `live` is what a trim leaves of the saved recorded time.
+  bool trims = false;               // `live` is what a trim leaves of the saved recorded time.
+  Kv::Revision ordered = 0;         // The catalog's, before the first try.
+  std::vector<UploadedRun> beside;  // Runs that other uploads bring along with these: only their times.
 };
 
 // Decides what an upload does to the run table, and makes that one change.
@@ -25,12 +27,13 @@ class Publication {
  public:
   // `base` is the table that the upload began on. Throws kInput if the upload's runs overlap each other,
   // or lie in the future or in 1970 by mistake.
-  Publication(Context& context, const LoadRequest& request, const RunTable& base, const Uploaded& uploaded);
+  Publication(Context& context, const Caller& caller, const LoadRequest& request, const RunTable& base,
+              const Uploaded& uploaded);
 
-  // Each returns the key "runs" of the answer, or throws kConflict or kInput and changes nothing. Where
-  // publish() would refuse to drop something, rehearse() reports that.
-  Json rehearse();
-  Json publish(Staging& staging);
+  // Each throws kConflict or kInput and changes nothing. Where publish() would refuse to drop something,
+  // rehearse() reports that.
+  Json rehearse();  // Returns the key "runs" of the answer.
+  void publish(Staging& staging);
 
  private:
   struct Candidate {
@@ -46,21 +49,34 @@ class Publication {
 
   // `write` is nullopt for a dry run.
   Plan plan(Transaction& transaction, const RunTable& table, std::optional<uint64_t> write) const;
-  bool is_current(const Candidate& candidate, const CatalogView& view, VersionId id) const;
+  void transact(const std::function<void(Transaction&)>& body);
+  bool has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const;
+  bool has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const;
+  void examine_saved();
   void check_numbering(const UploadedRun& run) const;
-  void find_losses();
+  void check_edges(const CatalogView& view, const RunTable& table, const UploadedRun& run) const;
+  void check_same_upload() const;
   void check_restores(uint32_t run, const Losses& losses) const;
   void check_replaceable(uint32_t run, const RunTable::Entry* saved) const;
-  Json report_done(const RunTable& table, uint64_t write) const;
 
   Context& context_;
+  const Caller& caller_;
   const LoadRequest& request_;
   const RunTable& base_;
+  const uint64_t seen_;  // The dataset's last revision that the upload may replace.
   bool has_raw_;
   std::vector<Candidate> candidates_;  // In order of time.
-  // The saved versions that equal a candidate, but were hit by a write-off.
-  std::map<VersionId, Losses> losses_;
+  // What reading shows of the saved versions that have a candidate's digests.
+  struct Examined {
+    Losses losses;
+    bool is_same = false;
+  };
+  std::map<VersionId, Examined> examined_;
 };
+
+// The answer to a load whose receipt this node has seen. Throws kInput if that was a load of other runs.
+Json published(Context& context, const std::string& dataset, const std::string& receipt,
+               std::span<const uint32_t> runs);
 
 // The action "revert".
 Json revert(Context& context, const Json& request);

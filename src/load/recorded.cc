@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <set>
+
+#include "base/time_set.h"
 
 namespace corrow::dataset {
 namespace {
@@ -13,7 +17,8 @@ bool overlap(Interval a, Interval b) { return a.start < b.end && b.start < a.end
 std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> declared,
                                                   std::span<const UploadedRun> runs) {
   std::vector<std::vector<Interval>> shares(runs.size());
-  for (Interval rest : declared) {
+  const std::set starts(std::from_range, declared | std::views::transform(&Interval::start));
+  for (Interval rest : united({declared.begin(), declared.end()})) {
     size_t run =
         std::ranges::upper_bound(runs, rest.start, {}, [](auto& r) { return r.events.end; }) - runs.begin();
     const bool between_runs = run > 0 && run < runs.size() && !overlap(rest, runs[run].events);
@@ -26,8 +31,9 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
     }
     run = std::min(run, runs.size() - 1);
     for (; run + 1 < runs.size() && runs[run + 1].events.start < rest.end; ++run) {
-      shares[run].push_back({rest.start, runs[run + 1].events.start});
-      rest.start = runs[run + 1].events.start;
+      const Nanos start = *std::prev(starts.upper_bound(runs[run + 1].events.start));
+      const Nanos edge = start >= runs[run].events.end ? start : runs[run + 1].events.start;
+      shares[run].push_back({std::exchange(rest.start, edge), edge});
     }
     shares[run].push_back(rest);
   }
@@ -37,36 +43,46 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
     fail(Fault::kInput, "no 'live' interval meets run {}, whose events lie from {} to {} ns",
          runs[run].number, events.start, events.end - 1);
   }
+  if (runs.size() == 1) return shares;
+  for (const auto& [on, run] :
+       {std::pair(shares.front().front(), &runs.front()), {shares.back().back(), &runs.back()}}) {
+    if (overlap(on, run->events)) continue;
+    fail(Fault::kInput,
+         "the 'live' interval [{}, {}] meets no run; leave it out, or if it is run {}'s, load that run "
+         "separately",
+         on.start, on.end, run->number);
+  }
   return shares;
 }
 
-std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_events, Interval new_events,
-                                   uint64_t rows) {
-  if (declared.empty() ||
-      (declared.front().start <= new_events.start && new_events.end <= declared.back().end))
-    return declared;
+std::optional<InheritedTime> inherit_recorded(std::vector<Interval> declared, Interval old_events,
+                                              Interval events, uint64_t rows, Interval room) {
+  if (declared.empty()) return std::nullopt;
   using Wide = long double;  // It holds every time exactly.
-  const Wide first = static_cast<Wide>(new_events.start) - static_cast<Wide>(old_events.start);
-  const Wide last = static_cast<Wide>(new_events.end) - static_cast<Wide>(old_events.end);
   constexpr Wide kChanceGaps = 10;
-  const Wide gap = (static_cast<Wide>(new_events.end) - static_cast<Wide>(new_events.start)) / rows;
-  if (std::abs(first) <= kChanceGaps * gap || last / first < 0.5 || last / first > 2) return declared;
-  const auto moved = [shift = last / first < 1 ? last : first](Nanos time) {
+  const Wide chance = kChanceGaps * (static_cast<Wide>(events.end) - static_cast<Wide>(events.start)) / rows;
+  const Wide first = static_cast<Wide>(events.start) - static_cast<Wide>(old_events.start);
+  const Wide last = static_cast<Wide>(events.end) - static_cast<Wide>(old_events.end);
+  const Interval before{declared.front().start, declared.back().end};
+  const bool have_left = events.start < before.start || before.end < events.end;
+  const bool follows = have_left && std::abs(first) > chance && last / first >= 0.5 && last / first <= 2;
+  const Wide shift = !follows ? 0 : last / first < 1 ? last : first;
+  const auto moved = [&](Nanos time) {
     return static_cast<Nanos>(std::clamp<Wide>(static_cast<Wide>(time) + shift, INT64_MIN, INT64_MAX));
   };
-  for (Interval& on : declared) on = {moved(on.start), moved(on.end)};
-  return declared;
-}
-
-std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared, Interval events,
-                                                      Interval room) {
-  for (Interval& on : declared) on = {std::max(on.start, room.start), std::min(on.end, room.end)};
+  for (Interval& on : declared)
+    on = {std::max(moved(on.start), room.start), std::min(moved(on.end), room.end)};
   std::erase_if(declared, [](Interval on) { return on.start >= on.end; });
   if (declared.empty() || !overlap({declared.front().start, declared.back().end}, events))
     return std::nullopt;
-  declared.front().start = std::min(declared.front().start, events.start);
-  declared.back().end = std::max(declared.back().end, events.end);
-  return declared;
+  // `by` is how far the old events lay beyond an end, and `move` how far the outermost has moved.
+  const auto were_left_out = [&](Wide by, Wide move) { return by > (move == shift ? 0 : chance); };
+  if (!were_left_out(static_cast<Wide>(before.start) - static_cast<Wide>(old_events.start), first))
+    declared.front().start = std::min(declared.front().start, events.start);
+  if (!were_left_out(static_cast<Wide>(old_events.end) - static_cast<Wide>(before.end), last))
+    declared.back().end = std::max(declared.back().end, events.end);
+  return InheritedTime{std::move(declared),
+                       std::abs(first - shift) <= chance && std::abs(last - shift) <= chance};
 }
 
 }  // namespace corrow::dataset

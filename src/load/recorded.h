@@ -7,21 +7,24 @@
 // When the detector was on during loaded runs.
 namespace corrow::dataset {
 
-// Shares the intervals that a load declares among its runs, which are in order of time and don't overlap. An
-// interval that holds events of several runs is cut at each one's first event. Throws kInput if a run gets
-// nothing, or an interval's run can't be told.
+// Shares the intervals that a load declares among its runs, which are in order of time and don't overlap. The
+// intervals may come in any order, and touch or overlap. Time without a break is cut between two runs where
+// an interval starts, or else at the later one's first event. Throws kInput if a run gets nothing, or an
+// interval's run can't be told.
 std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> declared,
                                                   std::span<const UploadedRun> runs);
 
-// What an earlier version `declared`, moved along with its events if those have left it, and their first and
-// last have moved about alike, and further than chance moves the ends of so many `rows`. Each range of events
-// is from the first to just after the last.
-std::vector<Interval> follow_shift(std::vector<Interval> declared, Interval old_events, Interval new_events,
-                                   uint64_t rows);
+struct InheritedTime {
+  std::vector<Interval> recorded;
+  bool fits = false;  // Its ends lie to the events as they did before, but for chance.
+};
 
-// What an earlier version declared, stretched at its ends to hold the new version's `events`, and cut back to
-// the `room` between its neighbours. nullopt if the events have moved away from it altogether.
-std::optional<std::vector<Interval>> inherit_recorded(std::vector<Interval> declared, Interval events,
-                                                      Interval room);
+// What an earlier version `declared`, for the `rows` events of a new one. Each range of events is from the
+// first to just after the last. nullopt if the events have moved away from it altogether.
+//  - It moves along with the events if those have left it, and their first and last have moved about alike.
+//  - An end is stretched to hold the new events, unless old ones were left out beyond it.
+//  - It is cut back to the `room` between the run's neighbours.
+std::optional<InheritedTime> inherit_recorded(std::vector<Interval> declared, Interval old_events,
+                                              Interval events, uint64_t rows, Interval room);
 
 }  // namespace corrow::dataset

@@ -75,6 +75,11 @@ void Replacement::check_same_events(const Consent& consent, bool numbered_by_row
         "the events of run {} would get other events' raw records: event {} has the columns of another event "
         "of the same time, {}; {}",
         run_.number, event->number, event->stored, kHowToKeepRecords);
+  if (const auto& slip = run_.inherited->slip)
+    fail(Fault::kInput,
+         "the events of run {} would get other events' raw records: those from event {} on have the '{}' of "
+         "those from event {} on; {}",
+         run_.number, slip->event, slip->column, slip->other, kHowToKeepRecords);
   if (const auto& event = run_.inherited->too_close; event && numbered_by_row)
     fail(Fault::kInput,
          "the events of run {} are numbered by row, and could get other events' raw records: event {} {}, "

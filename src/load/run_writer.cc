@@ -32,8 +32,8 @@ std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
 void RunWriter::add(Table events, const HeldRecords& records) {
   if (!records.empty()) records_.adopt(records, addresses_of(events));
   const size_t segment_rows = full_segment_rows(sink_.context, events.schema());
-  const size_t sortable =
-      std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / (events.bytes() / events.rows));
+  row_bytes_ = events.bytes() / events.rows;
+  const size_t sortable = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / row_bytes_);
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
   // The latest rows stay behind, so that rows which arrive a little late still find their place.
   const size_t slack = unit / 16;
@@ -108,8 +108,9 @@ std::vector<SegmentInfo> RunWriter::finish() {
     merging_ = true;
     raw_digest_ = 0;
     start_inheriting();
-    merge_sequences(sink_.context.reader, unmerged, sink_.context.options.sort_rows,
-                    [this](Table events) { add(std::move(events)); });
+    // The merge holds its rows twice, beside the buffer.
+    const size_t rows = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / 2 / row_bytes_);
+    merge_sequences(sink_.context.reader, unmerged, rows, [this](Table events) { add(std::move(events)); });
     flush();
     sink_.window.drain();
     ++sink_.context.counters["runs_merged"];

@@ -27,7 +27,7 @@ class RunWriter {
   };
 
   // Each event takes its raw record from the first of the versions `inherited` that has the event.
-  RunWriter(Sink sink, std::vector<Sequence> inherited) : sink_(sink), inherited_(std::move(inherited)) {
+  RunWriter(Sink sink, std::vector<Ancestor> inherited) : sink_(sink), inherited_(std::move(inherited)) {
     start_inheriting();
   }
 
@@ -53,9 +53,10 @@ class RunWriter {
   void submit(Store store);
 
   Sink sink_;
-  std::vector<Sequence> inherited_;
+  std::vector<Ancestor> inherited_;
   std::optional<Inheritance> inheritance_;
   RowBuffer buffer_;
+  size_t row_bytes_ = 0;
   HeldRecords records_;  // Of rows in the buffer.
   std::vector<Sequence> sequences_;
   std::optional<EventKey> last_;  // Of the last sequence.

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "snapshots/events.h"
 #include "volumes/label.h"
+#include "writing/receipts.h"
 
 namespace corrow::dataset {
 namespace {
@@ -134,7 +135,7 @@ void Staging::open() {
   context_.catalog.transact([&](Transaction& transaction) {
     // Without this guard, a try that timed out could land after the load was published and its staging record
     // erased. The published runs would then look abandoned.
-    transaction.get<pb::Receipt>(receipt_);
+    is_done(transaction, receipt_);
     if (transaction.get<pb::Staging>(key::staging(write_))) return;
     pb::Staging staging;
     staging.set_node(context_.options.self);
@@ -143,6 +144,7 @@ void Staging::open() {
 }
 
 pb::Staging Staging::require_open(Transaction& transaction) const {
+  is_done(transaction, receipt_);
   const auto staging = transaction.get<pb::Staging>(key::staging(write_));
   if (!staging || staging->state() != pb::Staging::OPEN) {
     fail(Fault::kRetry, "the load was silent for so long that its data was reclaimed");

@@ -34,8 +34,8 @@ class Stagings {
 };
 
 // What one load has committed but not yet published. It is reclaimed unless it is published before this
-// object is destroyed. Every step throws kRetry once another node has taken the load for abandoned. Safe to
-// use from many threads.
+// object is destroyed. Every step throws kRetry once another node has taken the load for abandoned, and
+// kConflict once its client has abandoned it. Safe to use from many threads.
 class Staging {
  public:
   // `receipt` is a key that the publishing transaction creates.

@@ -32,7 +32,6 @@ Trimming plan_trim(Context& context, const Json& request) {
   const std::string dataset = dataset_of(request);
   const uint32_t run = number_of(request, "run");
   const Nanos until = time_of(request, "until");
-  context.catalog.sync();
   const CatalogView view = context.catalog.view();
   auto table = context.tables.latest(view, dataset);
   if (table->is_live(run))
@@ -48,7 +47,9 @@ Trimming plan_trim(Context& context, const Json& request) {
   if (segments.empty() || segments.front().first_time >= until || live.empty())
     fail(Fault::kInput, "run {} has recorded no event before {}, so nothing would be left of it", run, until);
   Json reprocessing = {{"dataset", dataset}, {"live", std::move(live)}, {"drop_events", true}};
-  if (has(request, "request")) reprocessing["request"] = request["request"];
+  for (const char* key : {"request", "revision"}) {
+    if (has(request, key)) reprocessing[key] = request[key];
+  }
   return {std::move(table), std::move(reprocessing),
           events_before(context.reader, std::move(segments), version->schema_size(), until)};
 }

@@ -11,7 +11,8 @@ struct Trimming {
   Upload upload;
 };
 
-// Throws kConflict for the live run, and kInput if there is no such run or nothing would be left of it.
+// The catalog is synced. Throws kConflict for the live run, and kInput if there is no such run or nothing
+// would be left of it.
 Trimming plan_trim(Context& context, const Json& request);
 
 }  // namespace corrow::dataset

@@ -2,12 +2,12 @@
 
 #include <mutex>
 
-#include "base/types.h"
+#include "base/api.h"
 #include "net/flight_call.h"
 
 namespace corrow {
 
-// Tells a client, at most once a second, that its upload is getting on. Safe to use from many threads.
+// Tells a client, at most four times a second, that its upload is getting on. Safe to use from many threads.
 class SignsOfLife {
  public:
   explicit SignsOfLife(FlightCall& call) : call_(call) {}
@@ -15,7 +15,7 @@ class SignsOfLife {
   void send() {
     std::lock_guard lock(mutex_);
     if (Clock::now() < next_ || (!client_reads_ && sent_ == kMostUnread)) return;
-    next_ = Clock::now() + 1s;
+    next_ = Clock::now() + kHeartbeat;
     ++sent_;
     // The operation learns of a lost client from Caller::gone.
     call_.write(R"({"working": true})");

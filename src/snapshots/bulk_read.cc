@@ -45,4 +45,11 @@ Table read_rows_in_bulk(ObjectReader& reader, const SegmentInfo& segment, uint32
   return read_rows(source, segment, first, count);
 }
 
+uint32_t rows_to_read(ObjectReader& reader, const SegmentInfo& segment) {
+  constexpr size_t kMostBytes = 64 << 20;
+  size_t row_bytes = 0;
+  for (const Field& field : read_footer(reader, segment).schema) row_bytes += width(field.type);
+  return static_cast<uint32_t>(kMostBytes / row_bytes);
+}
+
 }  // namespace corrow::dataset

@@ -18,6 +18,8 @@ struct Context {
   Counters& counters;
   RunTables tables;
   OldSegments old_segments{catalog, options.upkeep_period};
+  // What most nodes' clocks said when they were last asked. No earlier time is in the future.
+  mutable std::atomic<Nanos> last_present = kNoWatermark;
   std::mutex noting;  // Held while changes are noted, so that those who wait share the next note.
 
   // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "index/column_name.h"
 #include "snapshots/write_limits.h"
 
 namespace corrow::dataset {
@@ -84,6 +85,8 @@ void check_columns(const Table& batch) {
     if (name.empty() || name.size() > kMaxNameBytes) {
       fail(Fault::kInput, "a column's name has 1 to {} bytes, unlike {:.200?}", kMaxNameBytes, name);
     }
+    if (const std::string shown = name_in_utf8(name); shown != name)
+      fail(Fault::kInput, "column '{}': its name is not in UTF-8; convert it, or rename the column", shown);
     if (!names.insert(name).second) fail(Fault::kInput, "there are two columns named '{}'", name);
     if (name == "raw") fail(Fault::kInput, "the column 'raw' must be binary: it holds the raw records");
     if (name == kAddress || column.field.type == Type::kAddress) {

@@ -5,6 +5,8 @@
 #include <cstring>
 #include <ranges>
 
+#include "index/column_name.h"
+
 namespace corrow::dataset {
 namespace key {
 
@@ -101,7 +103,7 @@ void set_schema(pb::Version& version, const Schema& schema) {
 Schema schema_of(const pb::Version& version) {
   Schema schema;
   for (const auto& field : version.schema())
-    schema.push_back({field.name(), static_cast<Type>(field.type())});
+    schema.push_back({name_in_utf8(field.name()), static_cast<Type>(field.type())});
   return schema;
 }
 

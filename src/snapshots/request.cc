@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/time_set.h"
 #include "snapshots/records.h"
 #include "snapshots/write_limits.h"
 
@@ -77,6 +76,11 @@ std::vector<std::string> texts_of(const Json& request, const char* key) {
   return list.get<std::vector<std::string>>();
 }
 
+int64_t revision_of(const Json& request) {
+  if (!has(request, "revision")) return INT64_MAX;
+  return to_integer<int64_t>(request["revision"], "revision", "the answer of the action 'revision'");
+}
+
 std::optional<std::vector<Interval>> live_intervals_of(const Json& request) {
   if (!has(request, "live")) return std::nullopt;
   const Json& list = request["live"];
@@ -94,7 +98,7 @@ std::optional<std::vector<Interval>> live_intervals_of(const Json& request) {
     }
     given.push_back(interval);
   }
-  return united(std::move(given));
+  return given;
 }
 
 uint64_t request_id_of(const Json& request) {

@@ -23,7 +23,10 @@ Nanos time_of(const Json& request, const char* key);
 std::optional<Nanos> optional_time_of(const Json& request, const char* key);
 std::vector<std::string> texts_of(const Json& request, const char* key);  // Empty if absent.
 
-// The key "live": ordered and disjoint, with touching intervals joined.
+// The key "revision": the catalog's, when the client gave the order. Without it, nothing came later.
+int64_t revision_of(const Json& request);
+
+// The key "live", as given.
 std::optional<std::vector<Interval>> live_intervals_of(const Json& request);
 
 // The same for every try of a request that has the key "request"; otherwise random.

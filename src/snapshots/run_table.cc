@@ -97,6 +97,26 @@ std::shared_ptr<const RunTable> RunTables::latest(Transaction& transaction, cons
   return latest(transaction.unguarded(), dataset);
 }
 
+std::shared_ptr<const RunTable> RunTables::holding(const CatalogView& view, const std::string& dataset,
+                                                   uint64_t revision, std::span<const uint32_t> runs) {
+  auto table = latest(view, dataset);
+  const auto is_kept = [&](uint32_t run) {
+    const RunTable::Entry* entry = table->is_live(run) ? &*table->live : table->find(run);
+    return entry != nullptr && entry->changed <= revision;
+  };
+  if (table->revision == revision || std::ranges::all_of(runs, is_kept)) return table;
+  return std::make_shared<RunTable>(replay(view, dataset, {}, revision));
+}
+
+uint64_t revision_at(const CatalogView& view, const std::string& dataset, Kv::Revision then) {
+  const auto revisions = std::views::iota(uint64_t{0}, latest_revision(view, dataset));
+  const auto was_followed = [&](uint64_t revision) {
+    const Record* next = view.find(key::change(dataset, revision + 1));
+    return next != nullptr && next->changed() <= then;
+  };
+  return std::ranges::partition_point(revisions, was_followed) - revisions.begin();
+}
+
 History read_history(const CatalogView& view, const std::string& dataset, uint64_t revision) {
   History history;
   for (uint64_t step = 1; step <= revision; ++step) {

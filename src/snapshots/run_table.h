@@ -37,6 +37,9 @@ class RunTables {
   std::shared_ptr<const RunTable> latest(const CatalogView& view, const std::string& dataset);
   // The transaction commits only if this is still the latest table.
   std::shared_ptr<const RunTable> latest(Transaction& transaction, const std::string& dataset);
+  // A table that has `runs` as they were at `revision`: the latest, unless one of them has changed since.
+  std::shared_ptr<const RunTable> holding(const CatalogView& view, const std::string& dataset,
+                                          uint64_t revision, std::span<const uint32_t> runs);
 
  private:
   std::mutex mutex_;
@@ -50,6 +53,9 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
 
 // 0 if there is no such dataset.
 uint64_t latest_revision(const CatalogView& view, const std::string& dataset);
+
+// The dataset's revision when the catalog had the revision `then`.
+uint64_t revision_at(const CatalogView& view, const std::string& dataset, Kv::Revision then);
 
 // For each closed run, every change that made one of its versions current, oldest first.
 using History = std::map<uint32_t, std::vector<pb::Change::Run>>;

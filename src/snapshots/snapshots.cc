@@ -201,9 +201,8 @@ Json Snapshots::status() {
   return datasets;
 }
 
-Json written(Context& context, const std::string& dataset) {
-  const CatalogView view = context.catalog.view();
-  const SnapshotId id = current_snapshot(view, *context.tables.latest(view, dataset));
+Json written(const CatalogView& view, const RunTable& table) {
+  const SnapshotId id = current_snapshot(view, table);
   return {{"snapshot", {{"id", id.text()}, {"watermark", id.shown_watermark()}}}};
 }
 

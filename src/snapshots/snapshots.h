@@ -31,7 +31,7 @@ class Snapshots {
   Timelines timelines_;
 };
 
-// The answer to a write that this node has just committed or seen committed.
-Json written(Context& context, const std::string& dataset);
+// The answer to a write that `table` holds.
+Json written(const CatalogView& view, const RunTable& table);
 
 }  // namespace corrow::dataset

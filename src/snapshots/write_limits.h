@@ -10,6 +10,8 @@ namespace corrow::dataset {
 inline constexpr size_t kMaxRecordBytes = 16 << 20;
 inline constexpr size_t kMaxAppendBytes = 512 << 20;
 inline constexpr size_t kMaxRunsInLoad = 50'000;
+// Each run has buffers and a schema of its own, and all are published together.
+inline constexpr size_t kMaxRunColumnsInLoad = 2'000'000;
 inline constexpr size_t kMaxRecordedIntervals = 50'000;
 inline constexpr size_t kMaxColumns = 1000;
 inline constexpr size_t kMaxNameBytes = 128;

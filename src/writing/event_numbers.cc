@@ -12,9 +12,6 @@ namespace {
 
 using NumberedRow = hwy::K64V64;
 
-// Bounds the memory of a look-up in a full segment.
-constexpr uint32_t kReadRows = 1 << 20;
-
 std::vector<NumberedRow> by_number(const Table& events) {
   std::vector<NumberedRow> rows;
   rows.reserve(events.rows);
@@ -52,9 +49,9 @@ template <class Found>
 void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segments, Found found) const {
   for (const SegmentInfo& segment : segments) {
     if (!meets(segment)) continue;
-    for (uint64_t first = 0; first < segment.rows; first += kReadRows) {
-      const Table stored =
-          read_rows_in_bulk(source, segment, first, std::min<uint64_t>(kReadRows, segment.rows - first));
+    const uint64_t step = rows_to_read(source, segment);
+    for (uint64_t first = 0; first < segment.rows; first += step) {
+      const Table stored = read_rows_in_bulk(source, segment, first, std::min(step, segment.rows - first));
       const std::vector<NumberedRow> theirs = by_number(stored);
       auto ours = std::ranges::lower_bound(rows_, theirs.front().key, {}, &NumberedRow::key);
       for (const auto& [stored_row, number] : theirs) {

@@ -18,9 +18,10 @@ Present::Present(const Json& request)
     : future_is_meant_(flag_of(request, "future")), client_clock_(optional_time_of(request, "clock")) {}
 
 void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const {
-  if (future_is_meant_ || end <= watermark || is_near(end, wall_clock())) return;
-  if (client_clock_ && is_near(end, *client_clock_)) return;
+  if (future_is_meant_ || end <= watermark || end <= context.last_present) return;
+  if (client_clock_ && is_near(end, *client_clock_) && is_near(end, wall_clock())) return;
   const Nanos now = context.options.cluster_clock();
+  context.last_present = now;
   if (is_near(end, now)) return;
   fail(
       Fault::kInput,
@@ -33,9 +34,12 @@ void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nan
 
 void Present::refuse_future_step(const Context& context, uint32_t run, Nanos end,
                                  std::optional<Nanos> watermark) const {
-  // A writer that shows no clock has only its short steps to speak for it, should all nodes' clocks be
-  // behind.
-  if (!client_clock_ && watermark && is_near(end, *watermark)) return;
+  // The live writer is the one that all this protects, so no node's clock may stop it.
+  if (client_clock_ && is_near(end, *client_clock_)) return;
+  // One that shows no clock may take short steps, but not those that would take it ahead of this node's.
+  if (!client_clock_ && watermark && is_near(end, *watermark) &&
+      is_near(end, wall_clock()) == is_near(*watermark, wall_clock()))
+    return;
   refuse_future(context, run, end, kNoWatermark);
 }
 

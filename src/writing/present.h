@@ -9,12 +9,14 @@ class Present {
  public:
   explicit Present(const Json& request);
 
-  // Throws kInput if `end` is past `watermark`, and in the future by the clocks of this node, the client and
-  // most nodes alike. So no wrong clock refuses anything.
+  // Throws kInput if `end` is past `watermark`, and in the future. It is not if most nodes' clocks say so, or
+  // the client's and this node's both. So no one wrong clock refuses anything, or admits it.
   void refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const;
   // The same for a batch of the live run, whose own `watermark` this is.
   void refuse_future_step(const Context& context, uint32_t run, Nanos end,
                           std::optional<Nanos> watermark) const;
+  // By this node's clock or the client's, whichever is later.
+  Nanos latest() const { return std::max(wall_clock(), client_clock_.value_or(kNoWatermark)); }
 
  private:
   bool future_is_meant_;

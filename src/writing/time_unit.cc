@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "snapshots/options.h"
-
 // journal/time-units.md gives the reasons for these bounds.
 namespace corrow::dataset {
 namespace {
@@ -23,12 +21,12 @@ constexpr std::array<Unit, 3> kUnits{
 constexpr Nanos kEarliestDate = nanoseconds(sys_days(2002y / January / 1).time_since_epoch()).count();
 constexpr Nanos kLongestUsualRun = nanoseconds(days(31)).count();
 constexpr Nanos kLeastUsualGap = 1000;  // Between a run's events, on average.
+constexpr Nanos kDay = nanoseconds(days(1)).count();
 constexpr Nanos kEndOf1970 = nanoseconds(days(365)).count();
 
 // The unit in which the span starts between kEarliestDate and tomorrow, and also ends there unless it ends in
 // nanoseconds. Null if there is none.
-const Unit* unit_of_dates(Interval span) {
-  const Nanos tomorrow = wall_clock() + nanoseconds(days(1)).count();
+const Unit* unit_of_dates(Interval span, Nanos tomorrow) {
   const Nanos last = span.end >= kEarliestDate ? span.start : span.end;
   const auto found = std::ranges::find_if(kUnits, [&](const Unit& unit) {
     return span.start >= kEarliestDate / unit.length && last <= tomorrow / unit.length;
@@ -40,9 +38,10 @@ bool is_early(Interval span) { return span.start < kEndOf1970; }
 
 }  // namespace
 
-void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table) {
-  const auto suspect = std::ranges::find_if(runs, [](const RunTimes& run) {
-    const Unit* unit = unit_of_dates(run.span);
+void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table, Nanos now) {
+  const Nanos tomorrow = std::min(now, INT64_MAX - kDay) + kDay;
+  const auto suspect = std::ranges::find_if(runs, [&](const RunTimes& run) {
+    const Unit* unit = unit_of_dates(run.span, tomorrow);
     if (unit == nullptr) return false;
     if (run.span.end >= kEarliestDate) return true;
     const Nanos length = run.span.end - run.span.start;
@@ -50,14 +49,14 @@ void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table) 
   });
   if (suspect == runs.end()) return;
   // A simulation that counts from 0 passes through such times on its way.
-  const auto counts_from_zero = [](Interval span) {
-    return is_early(span) && unit_of_dates(span) == nullptr;
+  const auto counts_from_zero = [&](Interval span) {
+    return is_early(span) && unit_of_dates(span, tomorrow) == nullptr;
   };
   if (std::ranges::any_of(runs, counts_from_zero, &RunTimes::span) ||
       std::ranges::any_of(table.closed, is_early, &RunTable::Entry::span)) {
     return;
   }
-  const Unit& unit = *unit_of_dates(suspect->span);
+  const Unit& unit = *unit_of_dates(suspect->span, tomorrow);
   if (suspect->span.end >= kEarliestDate) {
     fail(Fault::kInput,
          "run {} ends in nanoseconds, but starts at {}, which looks like Unix {}; "

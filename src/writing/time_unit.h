@@ -14,7 +14,7 @@ struct RunTimes {
 
 // Unix seconds, milliseconds or microseconds would pass for nanoseconds of January 1970, in a run that can't
 // be deleted. Throws kInput if one of `runs`, which are about to join `table`, very likely has such times.
-void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table);
+void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table, Nanos now);
 
 // Clock ticks can't be told from a simulation's nanoseconds, so the first run of a dataset whose times are no
 // recent dates must state their unit. Throws kInput if one of `runs` is that.

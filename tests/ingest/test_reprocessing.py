@@ -213,3 +213,31 @@ def test_a_files_own_numbers_are_believed_unless_tied_events_have_traded_columns
     with pytest.raises(corrow.InputError, match="has the columns of another event of the same time"):
         db.reprocess(modules(TIED, [2, 3, 1], **numbered))
     assert db.reprocess(modules(TIED, [7], **numbered)).runs == {1: 2}
+
+
+def test_runs_that_were_recorded_back_to_back_take_a_corrected_drift(db):
+    runs = [make_run(run, 1000, raw=False) for run in (1, 2, 3)]
+    runs = [
+        run.set_column(0, "time", [EPOCH + np.arange(1000) * 10**6 + n * 10**9 + 500])
+        for n, run in enumerate(runs)
+    ]
+    db.load(runs, live=[[EPOCH + n * 10**9, EPOCH + (n + 1) * 10**9] for n in range(3)])
+    times = [run["time"].to_numpy() for run in runs]
+    corrected = [
+        run.set_column(0, "time", [time + 10**8 - (time - EPOCH) // 10**4])
+        for run, time in zip(runs, times, strict=True)
+    ]
+    db.reprocess(corrected)
+    recorded = [run["recorded"] for run in db.runs()]
+    assert [each[-1][1] for each in recorded[:-1]] == [each[0][0] for each in recorded[1:]]
+
+
+@pytest.mark.parametrize("edge", [1100, 900])
+def test_events_that_change_their_run_do_not_lose_their_records_unasked(db, edge):
+    events, records = {"time": RANDOM, "event": ROW}, {"raw": [b"%d" % row for row in ROW]}
+    db.load(events | records | {"run": 1 + (ROW >= 1000)})
+    moved = events | {"run": 1 + (edge <= ROW)}
+    with pytest.raises(corrow.InputError, match="changes its run loses its raw record"):
+        db.reprocess(moved)
+    assert db.reprocess(moved, trust_numbers=True, dry_run=True)["runs"]
+    assert db.reprocess(moved | records).runs == {1: 2, 2: 2}

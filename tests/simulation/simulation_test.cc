@@ -10,6 +10,7 @@
 #include "cluster.pb.h"
 #include "simulation/client.h"
 #include "simulation/disk_faults.h"
+#include "simulation/late_tries.h"
 #include "simulation/model.h"
 #include "store/extent.h"
 #include "support/errors.h"
@@ -198,6 +199,15 @@ void Simulation::keep_the_promises(const std::function<void()>& fault) {
 
 TEST_P(Simulation, KeepsThePromises) {
   keep_the_promises([this] { inject_fault(); });
+}
+
+TEST_P(Simulation, LateTriesUndoNothing) {
+  LateTries late(machines_, seed_);
+  machines_.set_noisy(true);
+  const std::jthread writer = repeat(1, std::bind_front(&LateTries::step, &late));
+  while (late.delivered() < 12 && !HasFailure()) inject_fault();
+  machines_.set_noisy(false);
+  for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
 }
 
 // It writes copies at first. Later faults strike while those are recoded, and read by their old addresses.

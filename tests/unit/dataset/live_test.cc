@@ -324,6 +324,37 @@ TEST(Future, AWriterWithARightClockGoesOnThoughAllNodesAreAMonthBehind) {
   EXPECT_EQ(site[1].timeline()->watermark, truth + kHour + 1);
 }
 
+TEST(Future, IsNotLoadedOnTheWordOfOneFastClock) {
+  const Nanos fast = wall_clock();
+  const Nanos truth = fast - 24 * kHour;
+  Site site({.cluster_clock = [truth] { return truth; }});
+  const auto refused = Fails(Fault::kInput, "in the future");
+  EXPECT_THAT([&] { site[0].load(moved_to(fast, make_run(1, 4)), {{"clock", truth}}); }, refused);
+  const Nanos faster = fast + 24 * kHour;
+  EXPECT_THAT([&] { site[0].load(moved_to(faster, make_run(1, 4)), {{"clock", faster}}); }, refused);
+  const Writer writer{site, 1};
+  writer.open();
+  EXPECT_THAT([&] { writer.append({}, fast, {{"clock", truth}}); }, refused);
+  writer.append({}, truth, {{"clock", truth}});
+}
+
+TEST(Future, IsNotReachedInShortSteps) {
+  Site site;
+  const Writer writer{site, 1};
+  writer.open();
+  const auto replay = [&, now = wall_clock()] {
+    for (Nanos until = now; until < now + kHour; until += kHour / 60) writer.append({}, until);
+  };
+  EXPECT_THAT(replay, Fails(Fault::kInput, "in the future"));
+}
+
+TEST(Future, AGatewayWhoseClockIsBehindStillKnowsTodayInSeconds) {
+  Site site;
+  const Nanos truth = wall_clock() + 720 * kHour;
+  EXPECT_THAT([&] { site[0].load({{truth / 1'000'000'000, 1, 0}}, {{"clock", truth}}); },
+              Fails(Fault::kInput, "looks like Unix seconds"));
+}
+
 TEST(Future, AMendedRunLetsTheLiveRunInAndEarlierSnapshotsStayAsTheyWere) {
   Site site;
   const Events wrong = {{100, 1, 0}, {900, 1, 1}};

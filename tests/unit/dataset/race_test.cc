@@ -134,11 +134,12 @@ TEST(Races, ADelayedFirstTryDoesNotUndoALaterSwap) {
   Site site;
   site[0].load(make_run(1, 10));
   const Json revert = {{"run", 1}, {"version", 1}, {"request", "b"}};
-  site[0].reprocess(make_run(1, 10, 2), {{"request", "a"}});
-  site[0].act("revert", revert);
+  const Json swapped = site[0].reprocess(make_run(1, 10, 2), {{"request", "a"}});
+  const Json reverted = site[0].act("revert", revert);
   const std::string last = id_of(site[0].reprocess(make_run(1, 10, 3), {{"request", "c"}}));
-  EXPECT_EQ(id_of(site[1].reprocess(make_run(1, 10, 2), {{"request", "a"}})), last);
-  EXPECT_EQ(id_of(site[2].act("revert", revert)), last);
+  EXPECT_EQ(site[1].reprocess(make_run(1, 10, 2), {{"request", "a"}}), swapped);
+  EXPECT_EQ(site[2].act("revert", revert), reverted);
+  EXPECT_EQ(site[0].latest(), last);
 }
 
 TEST(Races, TwoTriesOfOneBatchSaveItOnce) {

@@ -1,0 +1,111 @@
+#include "load/slip.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <ranges>
+
+#include "snapshots/events.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr size_t kFirstField = 3;
+constexpr size_t kStretchRows = 128;
+constexpr size_t kLeastRows = 6;  // Fewer might match by chance.
+// How far off a stretch is looked for. A longer slip lasts for long too, so few stretches need look
+// everywhere.
+constexpr size_t kNearRows = 256;
+constexpr size_t kRowsBetweenFarLooks = 1 << 18;
+
+std::string_view bytes_in(const Column& column, size_t first, size_t rows) {
+  const size_t size = width(column.field.type);
+  return std::string_view(column.data).substr(first * size, rows * size);
+}
+
+// Some rows of the upload, and the stored rows that have their numbers.
+struct Stretch {
+  const Table& events;
+  const Table& stored;
+  size_t row;
+  size_t at;
+  size_t rows;
+
+  // Null unless it has the same type.
+  const Column* before(const Column& given) const {
+    const Column* column = stored.find(given.field.name);
+    return column != nullptr && column->field == given.field && given.field.name != kAddress ? column
+                                                                                             : nullptr;
+  }
+
+  bool matches(const Column& given, size_t first) const {
+    return bytes_in(given, row, rows) == bytes_in(*before(given), first, rows);
+  }
+
+  bool varies(const Column& given) const {
+    size_t steps = 0;
+    for (size_t next = row + 1; next < row + rows; ++next)
+      steps += bytes_in(given, next, 1) != bytes_in(given, next - 1, 1);
+    return steps >= std::min(kStretchRows / 4, rows - 1);
+  }
+
+  // As a count of the rows would, whichever events they are.
+  bool rises(const Column& given) const {
+    return visit_type(given.field.type, [&]<class T>(T) {
+      const std::span<const T> values = given.values<T>().subspan(row, rows);
+      return std::ranges::adjacent_find(values, std::greater_equal<T>()) == values.end();
+    });
+  }
+
+  // How much the gaps between the times differ from those of the stored rows from `first` on.
+  long double misfit(size_t first) const {
+    const auto correction = [&](size_t index) {
+      return static_cast<long double>(times_of(events)[row + index]) - times_of(stored)[first + index];
+    };
+    long double sum = 0;
+    for (size_t index = 1; index < rows; ++index) sum += std::abs(correction(index) - correction(index - 1));
+    return sum;
+  }
+
+  // Whether the times, or an unchanged column, show that these are not the stored rows from `first` on.
+  bool rules_out(size_t first) const {
+    return misfit(first) > 2 * misfit(at) + static_cast<long double>(rows) ||
+           std::ranges::any_of(events.columns | std::views::drop(kFirstField), [&](const Column& given) {
+             return before(given) && matches(given, at) && !matches(given, first) && !rises(given);
+           });
+  }
+
+  // The first stored row, up to `reach` away, from which the column has these very values.
+  std::optional<size_t> find(const Column& given, size_t reach) const {
+    const size_t first = at - std::min(at, reach);
+    const std::string_view all = bytes_in(*before(given), first, at - first + reach + rows);
+    const std::string_view wanted = bytes_in(given, row, rows);
+    const auto* found =
+        static_cast<const char*>(memmem(all.data(), all.size(), wanted.data(), wanted.size()));
+    const size_t size = width(given.field.type);
+    if (found == nullptr || (found - all.data()) % size != 0) return std::nullopt;
+    return first + (found - all.data()) / size;
+  }
+};
+
+}  // namespace
+
+std::optional<Slip> find_slip(const Table& events, size_t row, const Table& stored, size_t at) {
+  // A short run has shorter stretches, so that one fits beside its own place.
+  const size_t longest = std::clamp(events.rows / 4, kLeastRows, kStretchRows);
+  if (row % longest != 0) return std::nullopt;
+  const Stretch stretch{events, stored, row, at, std::min({longest, events.rows - row, stored.rows - at})};
+  if (stretch.rows < kLeastRows || !std::ranges::equal(numbers_of(events).subspan(row, stretch.rows),
+                                                       numbers_of(stored).subspan(at, stretch.rows)))
+    return std::nullopt;
+  const size_t reach = row % kRowsBetweenFarLooks == 0 ? stored.rows : kNearRows;
+  for (const Column& given : events.columns | std::views::drop(kFirstField)) {
+    if (!stretch.before(given) || stretch.matches(given, at)) continue;
+    const std::optional<size_t> other = stretch.find(given, reach);
+    if (other && stretch.varies(given) && !stretch.rules_out(*other))
+      return Slip{given.field.name, numbers_of(events)[row], numbers_of(stored)[*other]};
+  }
+  return std::nullopt;
+}
+
+}  // namespace corrow::dataset

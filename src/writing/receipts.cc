@@ -1,0 +1,42 @@
+#include "writing/receipts.h"
+
+#include "snapshots/request.h"
+
+namespace corrow::dataset {
+namespace {
+
+constexpr uint64_t kNoWrite = 0;
+
+}  // namespace
+
+std::string receipt_key_of(const Json& request) {
+  return key::receipt(dataset_of(request), request_id_of(request));
+}
+
+bool is_done(Transaction& transaction, const std::string& receipt) {
+  const auto saved = transaction.get<pb::Receipt>(receipt);
+  if (saved && saved->write() == kNoWrite) fail(Fault::kConflict, "this 'request' has been abandoned");
+  return saved != nullptr;
+}
+
+void fail_reused() {
+  fail(Fault::kInput, "this 'request' was used for another upload or action; pick a new one for each");
+}
+
+std::shared_ptr<const RunTable> table_after(Context& context, const CatalogView& view,
+                                            const std::string& dataset, const std::string& receipt,
+                                            std::span<const uint32_t> runs) {
+  const Record* saved = view.find(receipt);
+  if (saved == nullptr) fail(Fault::kRetry, "the catalog was restored during the write");
+  return context.tables.holding(view, dataset, revision_at(view, dataset, saved->changed()), runs);
+}
+
+Json abandon(Context& context, const Json& request) {
+  const std::string receipt = key::receipt(dataset_of(request), hash_bytes(text_of(request, "request")));
+  context.catalog.transact([&](Transaction& transaction) {
+    if (!transaction.get<pb::Receipt>(receipt)) put_receipt(transaction, receipt, kNoWrite);
+  });
+  return Json::object();
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "snapshots/context.h"
+
+// A write commits a receipt with its change, so all tries of it have one effect and one answer.
+namespace corrow::dataset {
+
+// The key for the request's receipt.
+std::string receipt_key_of(const Json& request);
+
+// Whether the request has had its effect. Throws kConflict if its client has abandoned it.
+bool is_done(Transaction& transaction, const std::string& receipt);
+
+// For a request whose receipt is that of a write with another effect.
+[[noreturn]] void fail_reused();
+
+// A table that has `runs` as the write with that receipt left them. The view has the receipt.
+std::shared_ptr<const RunTable> table_after(Context& context, const CatalogView& view,
+                                            const std::string& dataset, const std::string& receipt,
+                                            std::span<const uint32_t> runs);
+
+// The action "abandon". Unless the request has had its effect, it never will.
+Json abandon(Context& context, const Json& request);
+
+}  // namespace corrow::dataset

@@ -1,0 +1,45 @@
+"""One load of tables whose columns differ, and how `live` is shared among runs."""
+
+import corrow
+import pyarrow as pa
+import pytest
+
+from tests.ingest.events import EPOCH, SECOND, make_run
+
+ONE, TWO = (make_run(run, 10) for run in (1, 2))
+LIVE = [[EPOCH + run * SECOND - 500, EPOCH + run * SECOND + 20_000] for run in (1, 2)]
+
+
+def with_psd(table, value):
+    return table.append_column("psd", pa.array([value] * len(table)))
+
+
+def recorded(db):
+    return [run["recorded"] for run in db.runs()]
+
+
+def test_a_run_in_tables_of_two_types_can_be_loaded_again(db):
+    halves = [with_psd(ONE[:5], 0), with_psd(ONE[5:], 0.5)]
+    first = db.load(halves)
+    assert db.load(halves) == db.reprocess(halves) == first
+
+
+@pytest.mark.parametrize("dry_run", [True, False])
+def test_runs_that_overlap_are_refused_before_any_is_saved(db, dry_run):
+    overlapping = TWO.drop_columns("time").append_column("time", ONE["time"])
+    with pytest.raises(corrow.InputError, match="overlap"):
+        db.load([ONE, with_psd(overlapping, 0.5)], dry_run=dry_run)
+    assert db.load(ONE).written[0]["changed"]
+
+
+@pytest.mark.parametrize("second", [TWO, with_psd(TWO, 0.5)], ids=["one schema", "two"])
+@pytest.mark.parametrize("live", [LIVE, [[LIVE[0][0], LIVE[1][0]], LIVE[1]]], ids=["apart", "touching"])
+def test_each_run_gets_the_interval_that_was_declared_for_it(db, second, live):
+    db.load([second, ONE], live=live)
+    assert recorded(db) == [[interval] for interval in live]
+
+
+@pytest.mark.parametrize("run", [0, 3])
+def test_the_interval_of_a_run_that_is_left_out_goes_to_no_other(db, run):
+    with pytest.raises(corrow.InputError, match="meets no run"):
+        db.load([ONE, TWO], live=[*LIVE, [EPOCH + run * SECOND, EPOCH + run * SECOND + 1000]])

@@ -1,0 +1,90 @@
+#include "cluster.pb.h"
+#include "snapshots/records.h"
+#include "volumes/volume.h"
+#include "writer.h"
+
+namespace corrow::dataset {
+namespace {
+
+// What a version of a run has on the disks.
+struct Stored {
+  std::vector<ObjectId> index;
+  std::vector<ObjectId> packs;
+};
+
+Stored stored_by(Gateway& gateway, const Json& answer) {
+  Stored stored;
+  const auto timeline = gateway.timeline(id_of(answer));
+  for (const Timeline::Segment& segment : timeline->segments) {
+    stored.index.push_back(object_of(segment.stored));
+    const Table rows = read_rows(gateway.reader(), segment.stored, 0, segment.rows);
+    for (const Address& address : rows.find("address")->values<Address>()) {
+      if (address.volume != 0) stored.packs.push_back({address.volume, address.object});
+    }
+  }
+  return stored;
+}
+
+void write_off(Gateway& gateway, std::span<const ObjectId> objects) {
+  gateway.catalog.transact([&](Transaction& transaction) {
+    for (const ObjectId& object : objects) {
+      cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
+        *volume.mutable_written_off() = volume.written_off() | cluster::set_of({object.number});
+        return true;
+      });
+    }
+    transaction.put("write_off/last", cluster::Mark());
+  });
+}
+
+// Each record ends in its own CRC-32, so all editions have the same lengths and checksums.
+Events edition(char name, float energy) {
+  Events events = make_run(1, 120, energy);
+  for (Event& event : events) {
+    if (!event.raw) continue;
+    const uint32_t crc = checksum(*event.raw += name);
+    event.raw->append(reinterpret_cast<const char*>(&crc), sizeof crc);
+  }
+  return events;
+}
+
+TEST(LostIndex, AVersionWithItsOwnPacksHandsOnThoseAndNotAnEarlierVersions) {
+  Site site;
+  const Stored first = stored_by(site[0], site[0].load(edition('a', 1)));
+  const Stored second = stored_by(site[0], site[0].reprocess(edition('b', 20)));
+  write_off(site[0], first.packs);
+  write_off(site[0], second.index);
+  site[0].reprocess(edition('b', 20), {}, false);
+  EXPECT_EQ(site[0].read(), edition('b', 20));
+}
+
+TEST(LostIndex, AVersionWithoutPacksHandsOnThoseOfTheOneThatItWasMadeFrom) {
+  Site site;
+  site[0].load(edition('a', 1));
+  site[0].reprocess(edition('b', 20));
+  const Stored third = stored_by(site[0], site[0].reprocess(edition('b', 30), {}, false));
+  for (const int version : {1, 3}) site[0].act("revert", {{"run", 1}, {"version", version}});
+  write_off(site[0], third.index);
+  site[0].reprocess(edition('b', 30), {}, false);
+  EXPECT_EQ(site[0].read(), edition('b', 30));
+}
+
+TEST(LostIndex, AnEarlierVersionThatIsLostMattersOnlyForEventsThatItMayHaveHad) {
+  Site site;
+  const Stored first = stored_by(site[0], site[0].load(edition('a', 1)));
+  write_off(site[0], first.index);
+  write_off(site[0], first.packs);
+  const auto refused = Fails(Fault::kConflict, "include 'raw'");
+  EXPECT_THAT([&] { site[0].reprocess(edition('a', 20), {}, false); }, refused);
+
+  site[0].reprocess(part(edition('a', 1), 0, 110));
+  const Events grown = part(edition('a', 20), 0, 110) + Events{{edition('a', 1).back().time, 1, 500}};
+  site[0].reprocess(grown, {}, false);
+  EXPECT_EQ(site[0].read(), grown);
+  EXPECT_THAT([&] { site[0].reprocess(edition('a', 30), {}, false); }, refused);
+  EXPECT_EQ(site[0].read(id_of(site[0].act("trim", {{"run", 1}, {"until", grown[100].time}}))),
+            part(grown, 0, 100));
+}
+
+}  // namespace
+}  // namespace corrow::dataset
