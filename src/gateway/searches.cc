@@ -96,6 +96,7 @@ class Searches::Result : public Download {
     Table rows = ledger.take(search_.schema(), kBatchBytes);
     Batch next = batch(std::move(rows), ledger.cursor());
     if (next.table.rows > 0) next.note["end"] = end_;
+    if (scatter_->is_stalled()) next.note["stalled"] = true;
     if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
     if (ledger.complete()) {
       next.note["done"] = done_ = true;
