@@ -40,7 +40,8 @@ class Pass {
   // Notes work of so many tests of an event, and has a pause point every few milliseconds of it. Classes
   // within classes multiply the work, so the count belongs to the pass, and not to any one look.
   void spend(size_t tests) {
-    if ((unpaused_ += tests) < kTestsPerPause) return;
+    unpaused_ += tests;
+    if (unpaused_ < kTestsPerPause) return;
     unpaused_ = 0;
     pause_point();
   }

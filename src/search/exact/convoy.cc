@@ -15,9 +15,9 @@ void Convoy::thin_out(size_t anchor, size_t most_bytes, Spans& spans) {
   if (size_ == 1) return;
   const auto now = Clock::now();
   if (!closes_) closes_ = now + kWorkPerLoad * (now - began_);
-  if (in_first_chunk_ && now > *closes_) size_ = std::min(size_, anchor + 1);
+  if (in_first_chunk_ && now > *closes_) size_ = std::min(size_, anchor / stretches_ + 1);
   if (!owners_.empty() && page_.rows.bytes() > 2 * most_bytes) drop_rows_beyond(owners_.size() / 2);
-  std::ranges::fill(std::span(spans.end).subspan(size_), 0);
+  std::ranges::fill(std::span(spans.end).subspan(anchors()), 0);
 }
 
 // The first prompt keeps all its rows.

@@ -17,11 +17,18 @@ class Convoy {
  public:
   static constexpr size_t kLongest = 256;
 
-  // Keeps references to `prompts` and `page`. It `began` to read the first chunk then.
-  Convoy(const Events& prompts, size_t size, Page& page, Clock::time_point began)
-      : prompts_(prompts), size_(size), page_(page), first_row_(page.rows.rows), began_(began) {}
+  // Keeps references to `prompts` and `page`. Each is an anchor once for each of the `stretches`. It `began`
+  // to read the first chunk then.
+  Convoy(const Events& prompts, size_t size, size_t stretches, Page& page, Clock::time_point began)
+      : prompts_(prompts),
+        size_(size),
+        stretches_(stretches),
+        page_(page),
+        first_row_(page.rows.rows),
+        began_(began) {}
 
   size_t size() const { return size_; }
+  size_t anchors() const { return size_ * stretches_; }
 
   // After `pairs` were given to the output.
   void note(const Tuples& pairs);
@@ -37,6 +44,7 @@ class Convoy {
 
   const Events& prompts_;
   size_t size_;
+  const size_t stretches_;
   Page& page_;
   const size_t first_row_;        // Of the page's rows that are theirs.
   std::vector<uint64_t> owners_;  // The prompt of each of those.

@@ -9,7 +9,6 @@
 namespace corrow {
 namespace {
 
-using expr::Expression;
 using expr::Lookup;
 using expr::Node;
 using expr::Subject;

@@ -36,6 +36,23 @@ constexpr size_t kMostCandidates = 1 << 13;
 // The exact engine gets this many rows of a crowd, and twice as many each time that the crowd goes on.
 constexpr uint64_t kFirstCrowdRows = 1 << 12;
 
+// The delayed events in some windows, from `first_row` on, a chunk at a time.
+struct Chunks {
+  Chunks(Reader& reader, const Windows& windows, uint64_t first_row)
+      : scope(std::in_place, reader),
+        scan(reader, Plan::kDelayedRole, windows.united(), {first_row}),
+        events(scan.next(kWindowChunk)) {}
+
+  void move_on() {
+    scope.emplace(events.reader());
+    events = scan.next(kWindowChunk);
+  }
+
+  std::optional<Reader::Scope> scope;
+  Scan scan;
+  Events events;
+};
+
 // The cursor only moves forward, and the page holds exactly the pairs that it has passed.
 class PairFinder {
  public:
@@ -186,53 +203,36 @@ class PairFinder {
   // Returns how many of the prompts it finished; or 0, if it stopped part way and has moved the cursor there.
   size_t pair_up(const Tuples& prompts) {
     const auto began = Clock::now();
-    std::optional<Reader::Scope> scope(reader_);
     const Events& events = prompts[Subject::kPrompt];
     const Offsets window = plan_.span();
-    Windows windows = Windows::of(prompts, {Subject::kPrompt, window.low}, {Subject::kPrompt, window.high});
-    Scan scan(reader_, Plan::kDelayedRole, windows.united(), {std::max(events.row(0) + 1, cursor_.delayed)});
-    Events delayed = scan.next(kWindowChunk);
+    const Windows windows =
+        Windows::of(prompts, {Subject::kPrompt, window.low}, {Subject::kPrompt, window.high});
+    Chunks delayed(reader_, windows, std::max(events.row(0) + 1, cursor_.delayed));
 
     // The prompts whose whole window is in the chunk.
-    const size_t covered = scan.done()
-                               ? prompts.size()
-                               : std::ranges::upper_bound(windows.end, scan.time()) - windows.end.begin();
-    if (covered > 0) {
-      Spans spans = later_events(events, delayed, windows, covered);
-      group_ = std::max(reader_.shared_work > Duration() ? kLargestBatch : kSmallestGroup,
-                        kGroupPerWindow * spans.length(0));
-      return match(prompts, delayed, spans) ? covered : 0;
-    }
-
-    // Rows with third events have an order of their own, so there the first prompt goes alone.
-    const size_t begun = std::ranges::lower_bound(windows.start, scan.time()) - windows.start.begin();
-    const size_t most = thirds_ != nullptr && !output_.schema().empty() ? 1 : Convoy::kLongest;
-    for (Convoy convoy(events, std::clamp<size_t>(begun, 1, most), page_, began);;) {
-      Spans spans = later_events(events, delayed, windows, convoy.size());
-      if (!match(prompts, delayed, spans, &convoy)) return 0;
-      convoy.end_first_chunk();
-      if (scan.done() || windows.end[convoy.size() - 1] <= scan.time()) {
-        convoy.sort_rows();
-        return convoy.size();
-      }
-      if (convoy.size() == 1) {
-        cursor_ = {events.row(0), scan.row()};
-        return 0;
-      }
-      scope.emplace(reader_);
-      delayed = scan.next(kWindowChunk);
-    }
+    const size_t covered = delayed.scan.done() ? prompts.size()
+                                               : std::ranges::upper_bound(windows.end, delayed.scan.time()) -
+                                                     windows.end.begin();
+    if (covered == 0)
+      return pair_up_in_convoy({events, convoy_size(events, delayed.scan.time()), 1, page_, began}, prompts,
+                               windows, delayed);
+    Spans spans = later_events(events, delayed.events, windows, covered);
+    group_ = std::max(reader_.shared_work > Duration() ? kLargestBatch : kSmallestGroup,
+                      kGroupPerWindow * spans.length(0));
+    return match(prompts, delayed.events, spans) ? covered : 0;
   }
 
   // The same for shifts that lie far apart. Each prompt is an anchor once for each stretch, and the group is
-  // as large as lets one chunk hold all their windows.
+  // as large as lets one chunk hold all their windows, if it holds those of one.
   size_t pair_up_by_stretches(const Tuples& prompts) {
-    const size_t stretches = plan_.stretches.size();
+    const auto began = Clock::now();
+    const size_t stretches = plan_.stretches.size(), most = kLargestBatch / stretches + 1;
     const Events& events = prompts[Subject::kPrompt];
-    for (;; group_ = (std::min(group_, events.size()) + 1) / 2) {
-      Reader::Scope scope(reader_);
-      group_ = std::min(group_, kLargestBatch / stretches + 1);
-      const size_t count = std::min(group_, events.size());
+    const size_t in_convoy =
+        std::min(convoy_size(events, shifted(events.times()[0], plan_.stretches[0].high + 1)), most);
+    for (bool one_exceeds = false;; group_ = (std::min(group_, events.size()) + 1) / 2) {
+      group_ = std::min(group_, most);
+      const size_t count = one_exceeds ? in_convoy : std::min(group_, events.size());
       Indices repeated;
       Windows windows;
       for (uint32_t prompt = 0; const Nanos time : events.times().first(count)) {
@@ -242,19 +242,45 @@ class PairFinder {
           windows.end.push_back(shifted(time, high + 1));
         }
       }
-      Scan scan(reader_, Plan::kDelayedRole, windows.united(),
-                {std::max(events.row(0) + 1, cursor_.delayed)});
-      const Events delayed = scan.next(kWindowChunk);
-      if (!scan.done() && count > 1) continue;
-      const Tuples anchors = prompts.take(repeated);
-      Spans spans = later_events(anchors[Subject::kPrompt], delayed, windows, repeated.size());
-      if (!match(anchors, delayed, spans)) return 0;
-      if (!scan.done()) {
-        cursor_ = {events.row(0), scan.row()};
-        return 0;
+      Chunks delayed(reader_, windows, std::max(events.row(0) + 1, cursor_.delayed));
+      if (!delayed.scan.done()) {
+        one_exceeds |= count == 1;
+        if (!one_exceeds || count != in_convoy) continue;
+        return pair_up_in_convoy({events, count, stretches, page_, began}, prompts.take(repeated), windows,
+                                 delayed);
       }
+      const Tuples anchors = prompts.take(repeated);
+      Spans spans = later_events(anchors[Subject::kPrompt], delayed.events, windows, repeated.size());
+      if (!match(anchors, delayed.events, spans)) return 0;
       if (count == group_) group_ += group_ / 8 + 1;
       return count;
+    }
+  }
+
+  // Those whose windows start `before` then. Rows with third events have an order of their own, so there the
+  // first prompt goes alone.
+  size_t convoy_size(const Events& prompts, Nanos before) const {
+    if (thirds_ != nullptr && !output_.schema().empty()) return 1;
+    const std::span<const Nanos> times = prompts.times();
+    return std::clamp<size_t>(
+        std::ranges::lower_bound(times, shifted(before, -plan_.span().low)) - times.begin(), 1,
+        Convoy::kLongest);
+  }
+
+  // Returns as pair_up() does.
+  size_t pair_up_in_convoy(Convoy convoy, const Tuples& anchors, const Windows& windows, Chunks& delayed) {
+    for (;; delayed.move_on()) {
+      Spans spans = later_events(anchors[Subject::kPrompt], delayed.events, windows, convoy.anchors());
+      if (!match(anchors, delayed.events, spans, &convoy)) return 0;
+      convoy.end_first_chunk();
+      if (delayed.scan.done() || windows.end[convoy.anchors() - 1] <= delayed.scan.time()) {
+        convoy.sort_rows();
+        return convoy.size();
+      }
+      if (convoy.size() == 1) {
+        cursor_ = {anchors[Subject::kPrompt].row(0), delayed.scan.row()};
+        return 0;
+      }
     }
   }
 

@@ -33,6 +33,14 @@ TEST(LongWindows, PromptsShareAWindowThatExceedsAChunk) {
   const auto [count, reads] = count_and_reads({{"prompt", "flags == 1"}, {"window", {"0 s", "2.8 s"}}});
   EXPECT_GT(count, 40 * 270'000);
   EXPECT_LT(reads, 4);
+
+  Json close = {{"prompt", "flags == 1"}, {"window", {"0 s", "2.8 s"}}, {"where", "distance <= 0 mm"}};
+  const int64_t on_time = count_and_reads(close).first;
+  close["shifts"] = {"0 s", "1 h"};
+  const auto [shifted_count, shifted_reads] = count_and_reads(close);
+  EXPECT_EQ(shifted_count, on_time);
+  EXPECT_LT(shifted_reads,
+            25);  // The group is halved several times before it is clear that no chunk will do.
 }
 
 TEST(LongWindows, DeadPromptsAreDroppedThoughEachPageEndsAtOnce) {
@@ -46,7 +54,9 @@ TEST(LongWindows, DeadPromptsAreDroppedThoughEachPageEndsAtOnce) {
 
 // A chunk also ends after some hundreds of segments, so here small windows take several.
 TEST(LongWindows, GiveTheSameAnswersInAnyNumberOfChunks) {
-  const std::vector<Table> runs = runs_of(random_events({700, 1e6, 6000}, 2));
+  std::vector<TestEvent> events = random_events({700, 1e6, 6000}, 2);
+  for (TestEvent& event : events | std::views::drop(500)) event.time += 20'000'000'000;
+  const std::vector<Table> runs = runs_of(events);
   TestSnapshot whole(runs, [] { return 700; }), split(runs, [] { return 1; });
   for (
       const char* text :
@@ -54,6 +64,7 @@ TEST(LongWindows, GiveTheSameAnswersInAnyNumberOfChunks) {
        R"({"prompt": "energy > 2", "window": ["20 ms", "300 ms"], "shifts": ["0 s", "100 ms"], "where": "distance < 2 m"})",
        R"({"prompt": "energy > 2", "window": ["0 s", "400 ms"],
                "vetoes": [{"events": "flags == 1", "around": "either", "window": ["-40 ms", "0 s"]}]})",
+       R"({"prompt": "energy > 2", "window": ["0 s", "400 ms"], "shifts": ["0 s", "20.3 s"], "where": "distance < 2 m"})",
        R"({"prompt": "energy > 3", "window": ["0 s", "400 ms"], "where": "distance < 1.5 m",
                "near": {"all": {"around": "delayed", "window": ["0 s", "2 ms"], "pick": "all"}}})"}) {
     SCOPED_TRACE(text);
