@@ -51,6 +51,7 @@ class Machines {
   MemoryFileSystem::Image& disk(NodeId id, size_t bay) { return bays_.at(id)[bay]; }
   // For the nodes that start from now on.
   void set_coded(bool coded) { options_.storage.raw_data_fragments = coded ? 2 : 1; }
+  void set_sweep_grace(Duration grace) { options_.storage.sweep_grace = grace; }
   void isolate(NodeId id, bool isolated);
   // Loses and delays messages and catalog commits, or stops doing so.
   void set_noisy(bool noisy);
