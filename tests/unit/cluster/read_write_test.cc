@@ -277,19 +277,33 @@ TEST(ReadWrite, PacksStayCodedWhileNodesAreSilentForLessThanAWriteWouldWait) {
 }
 
 TEST(ReadWrite, OnlyAnUrgentWriteLeavesASlowNode) {
-  const auto moves = [](bool urgent) {
+  struct Outcome {
+    bool met, kept, moved;
+  };
+  const auto write_twice = [](bool urgent) {
+    std::atomic<bool> met = false;  // Outlives the handlers.
     TestCluster cluster(5);
     for (const std::string_view method : {kPutMethod, kPutPatientMethod}) {
-      cluster[4].peers.serve(std::string(method), [](const Bytes&, const std::stop_token& abandoned) {
+      cluster[4].peers.serve(std::string(method), [&](const Bytes&, const std::stop_token& abandoned) {
+        met = true;
         sleep_for(800ms, abandoned);
         return Bytes();
       });
     }
-    for (int write = 0; write < 2; ++write) cluster.write_segment(0, 100, {.urgent = urgent});
-    return cluster.total("writes_moved") > 0;
+    bool kept = false;
+    for (int write = 0; write < 2; ++write) {
+      const Saved saved = cluster.write_segment(0, 100, {.urgent = urgent});
+      kept |= std::ranges::contains(cluster.nodes_of(saved.address.volume), 4);
+    }
+    return Outcome{met, kept, cluster.total("writes_moved") > 0};
   };
-  EXPECT_FALSE(moves(false));
-  EXPECT_TRUE(eventually([&] { return moves(true); }));
+  const Outcome patient = write_twice(false);
+  EXPECT_TRUE(patient.met && patient.kept);
+  EXPECT_FALSE(patient.moved);
+  EXPECT_TRUE(eventually([&] {
+    const Outcome urgent = write_twice(true);
+    return urgent.met && urgent.moved && !urgent.kept;
+  }));
 }
 
 TEST(ReadWrite, APatientWriteWaitsForRoomAndAnUrgentOneNeedsNone) {

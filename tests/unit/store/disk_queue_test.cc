@@ -28,12 +28,22 @@ TEST(DiskQueue, BulkReadsWaitTheirTurnAndOthersDoNot) {
 
 TEST(DiskQueue, AReadThatNobodyAwaitsAnyMoreLeavesTheQueue) {
   DiskQueue queue;
-  const Turn first(queue, Urgency::kBackground);
-  const Turn second(queue, Urgency::kBackground);
-  const Turn third(queue, Urgency::kBackground);
-  const std::jthread fourth([&](const std::stop_token& stop) {
-    EXPECT_EQ(fault_of([&] { Turn(queue, Urgency::kBackground, stop).read(1, [] {}); }), Fault::kRetry);
-  });
+  {
+    const Turn first(queue, Urgency::kBackground);
+    const Turn second(queue, Urgency::kBackground);
+    const Turn third(queue, Urgency::kBackground);
+    std::atomic<bool> began = false, ended = false;
+    const std::jthread fourth([&](const std::stop_token& stop) {
+      began = true;
+      EXPECT_EQ(fault_of([&] { Turn(queue, Urgency::kBackground, stop).read(1, [] {}); }), Fault::kRetry);
+      ended = true;
+    });
+    ASSERT_TRUE(eventually([&] { return began.load(); }));
+    std::this_thread::sleep_for(50ms);
+    EXPECT_FALSE(ended);
+  }
+  Turn(queue, Urgency::kAtOnce).read(1, [] {});
+  EXPECT_EQ(queue.load(), DiskLoad::kIdle);
 }
 
 TEST(DiskQueue, BackgroundWorkGoesOneAtATimeWhileOthersUseTheDisk) {
