@@ -6,12 +6,18 @@
 #include <filesystem>
 #include <ranges>
 
+#include "base/json.h"
 #include "store/disk_list.h"
 
 namespace corrow {
 namespace {
 
 Disks::Store store_of(const std::shared_ptr<Mount>& mount) { return {mount, &mount->store()}; }
+
+// A path may have any bytes, but the catalog and the status take only UTF-8.
+std::string in_utf8(const std::string& text) {
+  return Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace));
+}
 
 }  // namespace
 
@@ -286,7 +292,7 @@ std::vector<Disks::Report> Disks::report() const {
   for (const Entry& entry : entries_ | std::views::filter(std::not_fn(&Entry::closed))) {
     const Clock::time_point checked = entry.bay.last_look();  // First, so that the rest is no older.
     const auto [state, trouble, mount] = condition_of(entry);
-    reports.push_back({entry.folder, entry.for_index, entry.for_raw, state, trouble});
+    reports.push_back({in_utf8(entry.folder), entry.for_index, entry.for_raw, state, in_utf8(trouble)});
     if (has_lost(entry)) reports.back().state = DiskState::kSilent;
     if (!mount) continue;
     reports.back().device = mount->place().device;
@@ -320,7 +326,7 @@ std::optional<std::string> Disks::trouble() const {
     if (!own) return std::nullopt;
     if (!first) first = own;
   }
-  return first;
+  return first.transform(in_utf8);
 }
 
 std::vector<uint64_t> Disks::lost() const {

@@ -161,6 +161,14 @@ TEST_F(SeveralDisks, AFolderWithNothingMountedIsLeftEmpty) {
   EXPECT_TRUE(has_everything());
 }
 
+TEST_F(SeveralDisks, AFolderWhoseNameIsNotUtf8LeavesTheCatalogAndTheStatusReadable) {
+  start();
+  list({"/a", "/b", "/caf\xe9"});
+  ASSERT_TRUE(becomes(2, "absent"));
+  EXPECT_TRUE(cluster_.status().dump().contains("/caf"));
+  EXPECT_TRUE(cluster_[0].storage.disks().dump().contains("/caf"));
+}
+
 TEST_F(SeveralDisks, ANewNodeWaitsForAllOfThem) {
   list({"/nowhere"});
   EXPECT_EQ(fault_of([&] { cluster_.start(0); }), Fault::kRetry);
