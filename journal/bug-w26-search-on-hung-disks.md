@@ -10,4 +10,4 @@ The tester of the leads hung the reads of all three holders. A count with a time
 
 **Cost.** None.
 
-**Test.** `tests/faults/test_slow_calls.py`.
+**Test.** `StallTest` in `scatter_test.cc`, and `tests/client/test_long_calls.py`. The fault harness's slow disk can't show it, since it polls, and that counts as work.

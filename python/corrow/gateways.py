@@ -305,6 +305,8 @@ class _Race(Generic[T]):
 
         while True:
             now = time.monotonic()
+            if self._last_message > deadline():  # Messages may come without end, and show no work.
+                raise self._give_up()
             if now >= self._next_try and self._inbox.empty():
                 self._start(now)
             try:
@@ -387,4 +389,6 @@ class _Race(Generic[T]):
             error for error in self._failures if not isinstance(error, TransportError)
         ] or self._failures
         cause = telling[-1] if telling else "no node answers"
+        if not telling and self._last_message > self._last_work:
+            cause = "no node gets on with it, as when the disks that hold its data hang"
         return RetryableError(f"no progress for {self._gateways.timeout:g} s: {cause}")

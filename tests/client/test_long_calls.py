@@ -3,14 +3,16 @@
 import socket
 import threading
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 
 import corrow
+import pyarrow as pa
 import pytest
+from corrow import parts
 from corrow.config import Config
 from corrow.gateways import Gateways, Pace, Patience
-from corrow.wire import TransportError
+from corrow.wire import Call, TransportError
 
 from tests.ingest.events import assert_holds, make_run, time_at
 
@@ -98,3 +100,20 @@ def test_a_transfer_is_not_raced_on_all_nodes_when_it_is_the_link_that_is_slow()
 
     gateways.once(download, Pace(Patience(0.001), at_first=0.001))
     assert len(asked) <= 3  # Two nodes may be down.
+
+
+@pytest.mark.parametrize("stalled", [True, False])
+def test_heartbeats_keep_a_search_waiting_only_while_it_is_worked_on(monkeypatch, stalled):
+    clock, beats, empty = time.monotonic, [], pa.record_batch({"row": pa.array([], pa.int64())})
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + 10 * len(beats))
+
+    def download(*_, **__):
+        while len(beats) < 30:
+            yield empty, {"snapshot": "s", "cursor": "0.0"} | ({"stalled": True} if stalled else {})
+        yield empty, {"snapshot": "s", "done": True}
+
+    monkeypatch.setattr(Call, "download", download)
+    gateways = Gateways(Config(["a.invalid:1"], "token", ""), timeout=60)
+    with pytest.raises(corrow.RetryableError) if stalled else nullcontext():
+        for message in parts.messages(gateways, {"output": "count"}):
+            beats.append(message)

@@ -27,6 +27,10 @@ struct Ring : ObjectReader {
     }
     return all;
   }
+  std::vector<bool> are_written_off(std::span<const Address> addresses) override {
+    return std::vector<bool>(addresses.size());
+  }
+  bool is_written_off(ObjectId) override { return false; }
   size_t copies = 3;
 };
 
@@ -238,6 +242,27 @@ TEST_F(ScatterTest, CallsThatNoNodeWorksOnAreGivenUp) {
   Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
   EXPECT_THAT([&] { scatter.advance(1 << 20, Clock::now() + 2min, [] { return false; }); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("out of reach")));
+}
+
+class StallTest : public ScatterTest {
+ protected:
+  // No call is ever answered.
+  bool stalls_within(Duration time) {
+    trouble = [](NodeId, const std::stop_token& abandoned) { sleep_for(1h, abandoned); };
+    Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
+    for (const auto end = Clock::now() + time; Clock::now() < end;) {
+      scatter.advance(1 << 20, Clock::now() + 50ms, [] { return false; });
+      if (scatter.is_stalled()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(StallTest, ASearchThatNoNodeWorksOnHasStalled) { EXPECT_TRUE(stalls_within(10s)); }
+
+TEST_F(StallTest, OneWhosePagesTakeLongHasNot) {
+  effort = 1h;
+  EXPECT_FALSE(stalls_within(4s));
 }
 
 TEST_F(ScatterTest, AGatewayThatIsCutOffRefusesBeforeItsCallsTimeOut) {
