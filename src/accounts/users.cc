@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kAdmin = "admin";
 constexpr std::string_view kRefresh = "refresh_users";
+constexpr std::string_view kRemovals = "removed/";
 constexpr size_t kTokenDigits = 64;
 
 std::string sha256(std::string_view text) {
@@ -33,7 +34,7 @@ Role parse_role(std::string_view name) {
 
 // A paused gateway may carry out a request to add the user long after another has, and after the removal.
 std::string removal_key(const proto::User& user) {
-  return std::format("removed/{}/{}/{}", user.name(), user.role(), user.token_sha256());
+  return std::format("{}{}/{}/{}", kRemovals, user.name(), user.role(), user.token_sha256());
 }
 
 // Tells a user from a later one of the same name, and gives away nothing of the token.
@@ -57,6 +58,22 @@ std::expected<Caller, std::string_view> admit(const CatalogView& view, const std
 std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256) {
   if (sha256(token) != admin_token_sha256) return std::nullopt;
   return Caller{std::string(kAdmin), Role::kAdmin};
+}
+
+std::vector<std::string> removals_in(const CatalogView& view) {
+  std::vector<std::string> keys;
+  view.scan<proto::User>(kRemovals, [&](const std::string& key, const auto&) { keys.push_back(key); });
+  return keys;
+}
+
+void remove_again(Transaction& transaction, const std::string& removal) {
+  if (transaction.get<proto::User>(removal)) return;
+  transaction.put(removal, proto::User());
+  const std::string token_key = "token/" + removal.substr(removal.rfind('/') + 1);
+  const auto user = transaction.get<proto::User>(token_key);
+  if (!user || removal_key(*user) != removal) return;
+  transaction.erase("user/" + user->name());
+  transaction.erase(token_key);
 }
 
 Users::Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, Transport& transport,

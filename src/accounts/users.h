@@ -13,6 +13,11 @@ namespace corrow {
 // The user `admin`, if `token` is the one of the node's configuration. Needs no catalog.
 std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256);
 
+// Names each user who was ever removed, in a way that gives away no token.
+std::vector<std::string> removals_in(const CatalogView& view);
+// For a restored catalog, which may not know of that one.
+void remove_again(Transaction& transaction, const std::string& removal);
+
 // Accounts. The catalog holds only a hash of each token. Close `transport` before destroying it.
 class Users {
  public:

@@ -41,6 +41,9 @@ void note_declaration(Transaction& transaction, uint64_t declaration) {
   restore.clear_doubts_agreed();
   restore.clear_unheard();
   restore.clear_late();
+  restore.clear_passed();
+  restore.clear_knows_disks();
+  restore.clear_heard();
   transaction.put(kKey, std::move(record));
 }
 

@@ -74,7 +74,9 @@ struct Storage::State {
   cluster::Holder holder{context, std::bind_front(&cluster::Inspector::suspect, &inspector)};
   cluster::Reader reader{context, holder};
   cluster::Writer writer{context};
-  cluster::Salvage salvage{context, directory};
+  cluster::Memos memos{context, files};
+  cluster::Salvage salvage{context, directory, memos};
+  cluster::Witness witness{context, inspector};
   cluster::VolumeLocks locks;
   cluster::DiskKeeper keeper{context, locks};
   cluster::Sweeper sweeper{context, locks};
@@ -91,16 +93,17 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
   state_->inspector.take_inventory();
   state_->keeper.report();
-  cluster::keep_witnesses(state_->context);
+  state_->witness.tick();
   state_->membership.come_up();
   // Nothing can fail from here on, so no handler is left pointing at a state that was given up.
   state_->holder.serve();
   cluster::serve_address_checks(state_->context);
+  state_->memos.serve();
   state_->salvage.serve();
   state_->upkeep = run_periodically("storage", kTick, [state = state_.get()](const std::stop_token& stop) {
     state->repairer.tick(stop);
     state->inspector.tick(stop);
-    cluster::keep_witnesses(state->context);
+    state->witness.tick();
     state->sweeper.tick(stop);
     state->keeper.tidy();
     state->recoder.tick(stop);

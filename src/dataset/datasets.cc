@@ -6,7 +6,9 @@
 #include "live/conversion.h"
 #include "load/loads.h"
 #include "load/publication.h"
+#include "recovery/memo_writer.h"
 #include "recovery/recovery.h"
+#include "recovery/second_tries.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
@@ -17,10 +19,14 @@ namespace corrow {
 struct Datasets::State {
   State(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
         const cluster::Salvage& salvage, Counters& counters)
-      : context{std::move(options), catalog, writer, reader, counters}, recovery(context, salvage) {}
+      : context{std::move(options), catalog, writer, reader, counters},
+        recovery(context, salvage),
+        memos(context, salvage) {}
 
   dataset::Context context;
   dataset::Recovery recovery;
+  dataset::MemoWriter memos;
+  dataset::SecondTries second_tries{context};
   dataset::Snapshots snapshots{context};
   dataset::Stagings stagings{context};
   dataset::Loads loads{context, stagings};
@@ -61,19 +67,25 @@ void Datasets::add_operations(Api& api) {
   read("losses", &dataset::Snapshots::losses);
   read("tags", &dataset::Snapshots::tags);
 
-  // A write before the recovery would take the place of what is to be recovered.
+  // A write before the recovery would take the place of what is to be recovered. Its answer may show others'
+  // changes, so those need their notes too.
+  const auto noted = [&context](const Json& request, const std::function<Json()>& run) {
+    require_recovered(context.catalog.view());
+    Json answer = run();
+    note_changes(context, dataset::dataset_of(request));
+    return answer;
+  };
   const auto write = [&](auto& operations, const char* name, auto run) {
-    operations[name] = {Role::kWrite, [run, &context](const auto&... arguments) {
-                          require_recovered(context.catalog.view());
-                          return run(arguments...);
-                        }};
+    operations[name] = {
+        Role::kWrite, [run, noted, &state](const Caller& caller, const Json& request, const auto&... upload) {
+          Json answer = noted(request, [&] { return run(caller, request, upload...); });
+          state.memos.write();
+          return answer;
+        }};
   };
   const auto change = [&](const char* name, auto run) {
-    write(api.actions, name, [run, &context](const Caller&, const Json& request) {
-      Json answer = run(context, request);
-      note_changes(context, dataset::dataset_of(request));
-      return answer;
-    });
+    write(api.actions, name,
+          [run, &context](const Caller&, const Json& request) { return run(context, request); });
   };
   change("revert", &dataset::revert);
   change("open_run", &dataset::open_run);
@@ -91,14 +103,31 @@ void Datasets::add_operations(Api& api) {
         [&context](const Caller&, const Json& request) { return dataset::abandon(context, request); });
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads));
   write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
-  write(api.uploads, "append", [&state](const Caller&, const Json& request, const Upload& upload) {
-    return state.appends.run(request, upload);
-  });
+  api.uploads["append"] = {Role::kWrite,
+                           [noted, &state](const Caller&, const Json& request, const Upload& upload) {
+                             const auto watch = state.second_tries.watch(request);
+                             Json answer = noted(request, [&] { return state.appends.run(request, upload); });
+                             if (watch.is_suspect) state.memos.write();
+                             return answer;
+                           }};
 }
 
 void Datasets::note_level() {
   require_recovered(state_->context.catalog.view());
   dataset::keep_note(state_->context, {});
+  state_->memos.write();
+}
+
+void Datasets::note_after(Api& api, const std::string& action) {
+  auto& run = api.actions.at(action).run;
+  run = [inner = run, &state = *state_](const Caller& caller, const Json& request) {
+    Json answer = inner(caller, request);
+    if (pending_recovery(state.context.catalog.view())) return answer;
+    const std::set<std::string> datasets = dataset::datasets_in(state.context.catalog.view());
+    for (const std::string& dataset : datasets) try_to_note_changes(state.context, dataset);
+    state.memos.write();
+    return answer;
+  };
 }
 
 std::shared_ptr<const Timeline> Datasets::resolve(const std::string& dataset, const std::string& snapshot) {

@@ -25,6 +25,9 @@ class Datasets {
   void add_operations(Api& api);
   // Returns once the disks show the level in force. Throws kRetry.
   void note_level();
+  // Has that action of `api` answer only once a recovery would know of it, or would do without what it gave
+  // up.
+  void note_after(Api& api, const std::string& action);
 
   // `snapshot` is "latest" (one linearizable read), an id or a tag. An id or tag that this node's catalog
   // knows needs no quorum. Throws kInput for one that a synced catalog does not know. Cheap when repeated.

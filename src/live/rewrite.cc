@@ -12,21 +12,26 @@
 namespace corrow::dataset {
 namespace {
 
-std::vector<EncodedSegment> encode_as_one(Context& context, std::span<const SegmentInfo> inputs) {
+Table read_as_one(Context& context, std::span<const SegmentInfo> inputs) {
   RowBuffer buffer;
   const size_t rows =
       std::ranges::fold_left(inputs | std::views::transform(&SegmentInfo::rows), size_t{0}, std::plus());
   for (const SegmentInfo& input : inputs)
     buffer.add(read_rows_in_bulk(context.reader, input, 0, input.rows), rows);
-  Table all = buffer.take(rows);
-  return encode_segments(context, all, rows);
+  return buffer.take(rows);
 }
 
 }  // namespace
 
 void rewrite_segments(Context& context, const Rewrite& rewrite, const Persistence& persistence,
                       const std::function<bool(Transaction&)>& also) {
-  std::vector<EncodedSegment> encoded = encode_as_one(context, rewrite.inputs);
+  replace_segments(context, rewrite, read_as_one(context, rewrite.inputs), persistence, also);
+}
+
+void replace_segments(Context& context, const Rewrite& rewrite, Table rows, const Persistence& persistence,
+                      const std::function<bool(Transaction&)>& also) {
+  std::vector<EncodedSegment> encoded = encode_segments(context, rows, rows.rows);
+  rows = {};
   // The inputs are deleted with their labels, so what replaces them must speak for all batches so far.
   pb::Note so_far = describe_so_far(context.catalog.view(), rewrite.dataset, rewrite.id);
   label_segment(context, encoded.front(), std::move(so_far), rewrite.first_row);

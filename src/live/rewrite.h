@@ -19,4 +19,8 @@ void rewrite_segments(
     Context& context, const Rewrite& rewrite, const Persistence& persistence = {},
     const std::function<bool(Transaction&)>& also = [](Transaction&) { return true; });
 
+// The same, for inputs that can't be read. `rows` are theirs.
+void replace_segments(Context& context, const Rewrite& rewrite, Table rows, const Persistence& persistence,
+                      const std::function<bool(Transaction&)>& also);
+
 }  // namespace corrow::dataset

@@ -48,14 +48,33 @@ void Node::add_operations(Api& api) {
   fetches_.add_operations(api);
   users_.add_operations(api);
   monitor_.add_operations(api);
+  // Until a recovery has ended, the catalog does not know all that a node holds.
+  for (const char* action : {"drain", "write_off", "remove_node"}) {
+    auto& run = api.actions.at(action).run;
+    run = [this, inner = run](const Caller& caller, const Json& request) {
+      catalog_.sync();
+      require_recovered(catalog_.view());
+      return inner(caller, request);
+    };
+  }
+  for (const char* action : {"write_off", "remove_node", "remove_user"}) datasets_.note_after(api, action);
 }
 
 void Node::catch_up(Kv::Revision revision) {
   catalog_.wait_past(revision - 1, Clock::now() + kLongestCatchUp);
 }
 
+// A recovery may yet find data that has no copy to spare.
+Json Node::storage_status(const std::set<NodeId>& silent) const {
+  const bool recovering = pending_recovery(catalog_.view()) != nullptr;
+  Json status = storage_.status(silent);
+  Json& tolerates = status["redundancy"]["tolerates"];
+  if (recovering) tolerates = std::min(tolerates.get<int>(), 0);
+  return status;
+}
+
 Json Node::status(bool activity) {
-  Json status = storage_.status();
+  Json status = storage_status({});
   status["datasets"] = datasets_.status();
   status["searches"] = Json::array();
   status["health"] = Json::array();

@@ -41,10 +41,12 @@ class Node {
   // Gives this node's copy of the catalog a moment to reach `revision`.
   void catch_up(Kv::Revision revision);
   // That key of the status, if the nodes `silent` are lost.
-  Json redundancy(const std::set<NodeId>& silent) const { return storage_.status(silent)["redundancy"]; }
+  Json redundancy(const std::set<NodeId>& silent) const { return storage_status(silent)["redundancy"]; }
   Json disks() const { return storage_.disks(); }
 
  private:
+  Json storage_status(const std::set<NodeId>& silent) const;
+
   Peers& peers_;
   Catalog catalog_;
   RestoreReview restore_;

@@ -26,6 +26,12 @@ struct Limits {
   }
 };
 
+pb::Note parse_note(const Bytes& label) {
+  pb::Note note;
+  check(note.ParseFromString(label), "a label with a sound checksum is a note");
+  return note;
+}
+
 SegmentInfo own_segment(const pb::Note& note, ObjectId object) {
   SegmentInfo segment = from_record(note.segment());
   segment.footer.volume = object.volume;
@@ -58,6 +64,14 @@ void add_note(Evidence& evidence, const pb::Note& note, ObjectId object, const L
   if (note.has_segment()) batch.segments[note.segment().first_row()] = own_segment(note, object);
 }
 
+void add_memo(Evidence& evidence, const cluster::Memo& memo) {
+  pb::Reached reached;
+  check(reached.ParseFromString(memo.datasets()), "a memo with a sound checksum can be parsed");
+  evidence.reached.insert_range(reached.revisions());
+  for (const pb::Note::Run& run : reached.live())
+    evidence.runs[{run.write(), run.run()}].reached = run.version();
+}
+
 // Its packs were synced before its labels. If they can't all be on unread disks, they were swept as unwanted.
 bool is_whole(const FoundBatch& batch, const cluster::Findings& findings) {
   uint64_t rows = 0;
@@ -70,11 +84,23 @@ bool is_whole(const FoundBatch& batch, const cluster::Findings& findings) {
 
 }  // namespace
 
-Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch) : last_epoch(epoch) {
+std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings) {
+  std::vector<Rewritten> all;
+  for (const auto& [object, label] : findings.labels) {
+    const pb::Note note = parse_note(label);
+    if (!note.has_segment() || note.runs().empty()) continue;
+    all.push_back({note.dataset(),
+                   {note.runs(0).write(), note.runs(0).run()},
+                   to_record(own_segment(note, object), note.segment().first_row())});
+  }
+  return all;
+}
+
+Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch)
+    : last_epoch(std::max(epoch, findings.memo.epoch())) {
   std::map<uint32_t, std::map<ObjectId, pb::Note>, std::greater<>> epochs;
   for (const auto& [object, label] : findings.labels) {
-    pb::Note note;
-    check(note.ParseFromString(label), "a label with a sound checksum is a note");
+    pb::Note note = parse_note(label);
     last_epoch = std::max(last_epoch, note.epoch());
     level = std::max(level, note.level());
     if (note.epoch() >= epoch) epochs[note.epoch()][object] = std::move(note);
@@ -86,6 +112,7 @@ Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch) : last_epo
       if (note.has_restart()) limits.add(note);
     }
   }
+  if (findings.memo.epoch() == last_epoch) add_memo(*this, findings.memo);
   for (RunEvidence& run : runs | std::views::values) {
     for (FoundBatch& batch : run.batches | std::views::values) batch.whole = is_whole(batch, findings);
   }

@@ -18,7 +18,17 @@ struct RunEvidence {
   std::vector<pb::Version> states;          // Each was committed once.
   std::map<Address, pb::Segment> segments;  // Each holds committed rows. By their footers.
   std::map<uint64_t, FoundBatch> batches;   // By their ids.
+  std::optional<pb::Version> reached;       // As a memo has it.
 };
+
+// A segment that was made from others, by compaction or conversion.
+struct Rewritten {
+  std::string dataset;
+  VersionId id;
+  pb::Segment segment;
+};
+// All that were found, of whichever epoch.
+std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings);
 
 // The notes on the disks, sorted by what they are about. It leaves out those of histories that an earlier
 // recovery has given up.
@@ -26,9 +36,10 @@ struct Evidence {
   // The catalog has taken what it wanted from the notes before `epoch`.
   Evidence(const cluster::Findings& findings, uint32_t epoch);
 
-  uint32_t last_epoch = 0;                                               // Of any note, or of the catalog.
-  uint32_t level = 0;                                                    // The highest of any note.
+  uint32_t last_epoch = 0;  // Of any note or memo, or of the catalog.
+  uint32_t level = 0;       // The highest of any note.
   std::map<std::string, std::multimap<uint64_t, pb::Note::Step>> steps;  // By dataset and revision.
+  std::map<std::string, uint64_t> reached;  // By dataset: the last change that a memo knows to have a note.
   std::map<VersionId, RunEvidence> runs;
   std::vector<pb::Note::NamedTag> tags;  // The latest epoch first.
 };

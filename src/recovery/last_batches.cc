@@ -15,10 +15,6 @@ auto content_of(const pb::Version& version) {
   return std::tuple(version.rows(), version.fields_digest(), version.raw_digest());
 }
 
-auto content_of(const pb::Note::Batch& batch) {
-  return std::pair(from_record(batch.step()), content_of(batch.added()));
-}
-
 // `seen` lacks the intervals of its pages.
 bool is_same_state(const pb::Version& run, const pb::Version& seen) {
   const auto interval = [](const pb::Interval& on) { return from_record(on); };
@@ -34,30 +30,36 @@ class Trail {
     for (const FoundBatch& batch : evidence.batches | std::views::values) {
       const pb::Note::Batch& label = batch.label;
       if (!same_history(run, label.seen())) continue;
-      seen_.emplace(watermark_of(label.seen()), &label.seen());
-      note_fences(label.seen());
+      see(label.seen());
       if (batch.whole && (label.has_follows() || follows(from_record(label.step()), closed_until)))
         tries_.emplace(label.has_follows() ? Watermark(label.follows()) : std::nullopt, &batch);
     }
+    if (evidence.reached && same_history(run, *evidence.reached)) see(*evidence.reached);
   }
 
   // The furthest that the run is known to have got.
   Watermark furthest() const { return seen_.empty() ? std::nullopt : seen_.rbegin()->first; }
 
-  // The tries that could have been committed next.
-  std::vector<const FoundBatch*> successors(const pb::Version& run) const {
+  // The tries that could have been committed next. With `before_a_gap`, they need not lead all the way to the
+  // next state that was seen.
+  std::vector<const FoundBatch*> successors(const pb::Version& run, bool before_a_gap = false) const {
     std::vector<const FoundBatch*> found;
     const Watermark from = watermark_of(run);
     for (auto [at, end] = tries_.equal_range(from); at != end; ++at) {
       const pb::Note::Batch& label = at->second->label;
       const auto fenced = fenced_by_.find(label.seen().live().writer());
-      if ((fenced == fenced_by_.end() || fenced->second > from) && leads_on(run, label))
+      if ((fenced == fenced_by_.end() || fenced->second > from) && leads_on(run, label, before_a_gap))
         found.push_back(at->second);
     }
     return found;
   }
 
  private:
+  void see(const pb::Version& state) {
+    seen_.emplace(watermark_of(state), &state);
+    note_fences(state);
+  }
+
   void note_fences(const pb::Version& state) {
     for (const uint64_t writer : state.live().fenced()) {
       Watermark& by = fenced_by_.try_emplace(writer, watermark_of(state)).first->second;
@@ -66,7 +68,7 @@ class Trail {
   }
 
   // Whether the run could have come through this batch to the next state in which it was seen.
-  bool leads_on(pb::Version run, const pb::Note::Batch& batch) const {
+  bool leads_on(pb::Version run, const pb::Note::Batch& batch, bool before_a_gap) const {
     const auto seen = seen_.upper_bound(watermark_of(run));
     try {
       add_batch(run, batch, batch.process());
@@ -74,7 +76,7 @@ class Trail {
       return false;
     }
     if (seen == seen_.end()) return true;
-    if (seen->first > watermark_of(run)) return !successors(run).empty();
+    if (seen->first > watermark_of(run)) return before_a_gap || !successors(run).empty();
     return seen->first == watermark_of(run) && is_same_state(run, *seen->second);
   }
 
@@ -88,9 +90,19 @@ std::string text_of(Watermark watermark) { return watermark ? std::to_string(*wa
 
 }  // namespace
 
+bool has_same_tries(const pb::Version& a, const pb::Version& b) {
+  return a.tries_digest() != 0 && a.tries_digest() == b.tries_digest() &&
+         watermark_of(a) == watermark_of(b) && content_of(a) == content_of(b);
+}
+
 bool same_history(const pb::Version& a, const pb::Version& b) {
+  const auto stands_for = [](const pb::Version& later, const pb::Version& earlier) {
+    return std::ranges::any_of(later.live().appenders(), [&](const pb::Version::Appender& appender) {
+      return std::ranges::contains(appender.stands_for(), earlier.tries_digest());
+    });
+  };
   const Watermark shared = std::min(watermark_of(a), watermark_of(b));
-  return !shared || process_at(a, *shared) == process_at(b, *shared);
+  return !shared || process_at(a, *shared) == process_at(b, *shared) || stands_for(a, b) || stands_for(b, a);
 }
 
 void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process) {
@@ -100,14 +112,27 @@ void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process)
   *run.mutable_live()->mutable_fenced() = batch.seen().live().fenced();
 }
 
-LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until) {
+LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until,
+                              const Holds& holds) {
   const Trail trail(run, evidence, closed_until);
   LastBatches last;
   pb::Version state = run;
-  for (auto next = trail.successors(state); !next.empty(); next = trail.successors(state)) {
-    const pb::Note::Batch& label = next.front()->label;
-    if (std::ranges::any_of(
-            next, [&](const FoundBatch* other) { return content_of(other->label) != content_of(label); })) {
+  while (true) {
+    const bool before_a_gap = trail.successors(state).empty();
+    const std::vector<const FoundBatch*> next = trail.successors(state, before_a_gap);
+    if (next.empty()) break;
+    const auto end_of = [](const FoundBatch* batch) { return batch->label.step().end(); };
+    const FoundBatch* longest = *std::ranges::max_element(next, {}, end_of);
+    const pb::Note::Batch& label = longest->label;
+    // Nothing that was acknowledged is lost with it, not even a batch that follows it.
+    const auto may_go = [&](const FoundBatch* other) {
+      if (other == longest) return true;
+      pb::Version after = state;
+      add_batch(after, other->label, other->label.process());
+      return (end_of(other) == end_of(longest) || trail.successors(after, true).empty()) &&
+             holds(*longest, *other);
+    };
+    if (!std::ranges::all_of(next, may_go)) {
       last.doubt = std::format(
           "different batches follow {}, and the disks do not show which was acknowledged; it would end "
           "before them",
@@ -115,9 +140,10 @@ LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidenc
       return last;
     }
     const bool only_try = std::ranges::all_of(next, [&](const FoundBatch* other) {
-      return other == next.front() || (label.packs().empty() && other->label.process() == label.process());
+      return other == longest || (label.packs().empty() && other->label.process() == label.process());
     });
-    last.batches.push_back({next.front(), only_try, trail.furthest() >= label.step().end()});
+    last.batches.push_back(
+        {longest, only_try && !before_a_gap, trail.furthest() >= label.step().end() && !before_a_gap});
     add_batch(state, label, label.process());
   }
   if (trail.furthest() > watermark_of(state)) {

@@ -4,9 +4,11 @@
 
 // A batch is labelled before it is committed, so its label does not say whether it was. Later labels do,
 // since each shows the run as it then stood. Of the very last batches, any that could have been committed may
-// come back, but only if no other could have been committed in its place.
+// come back, but only if it holds all of any other that could have been committed in its place.
 namespace corrow::dataset {
 
+// Both are the state after the very same tries, whoever is named as their appenders.
+bool has_same_tries(const pb::Version& a, const pb::Version& b);
 // Both are states of one history of a live run, as far as the earlier one goes.
 bool same_history(const pb::Version& a, const pb::Version& b);
 
@@ -20,9 +22,13 @@ struct LastBatches {
   std::string doubt;           // Empty unless an acknowledged batch may follow them.
 };
 
+// Whether the first has just the second's events and records, up to the end of the second.
+using Holds = std::function<bool(const FoundBatch&, const FoundBatch&)>;
+
 // The batches that follow `run`, a committed state with all its recorded intervals. The other runs have the
 // watermark `closed_until`.
-LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until);
+LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until,
+                              const Holds& holds);
 
 // Throws kInput if the run would have too many gaps.
 void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process);

@@ -6,8 +6,10 @@
 #include <list>
 #include <ranges>
 
+#include "accounts/users.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
+#include "recovery/memo_writer.h"
 #include "recovery/replay.h"
 #include "repair/relink.h"
 #include "snapshots/snapshot_id.h"
@@ -23,14 +25,7 @@ using Restore = proto::Lineage::Restore;
 constexpr int kShowDoubtsAfter = 6;
 // A recovery that waits leaves the disks alone for this many times as long as it took to list them.
 constexpr int kRest = 4;
-
-std::set<std::string> datasets_in(const CatalogView& view) {
-  std::set<std::string> names;
-  view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    names.insert(key.substr(key::kHeads.size()));
-  });
-  return names;
-}
+constexpr size_t kUsersAtOnce = 256;
 
 pb::Note describe_restart(Context& context) {
   pb::Note note;
@@ -61,9 +56,23 @@ std::vector<std::string> doubts_about_witnesses(const cluster::Findings& finding
   return doubts;
 }
 
+// Whether the catalog has objects in that map's volume that were not found as copies. Any other map may
+// belong to a recoding that is under way.
+bool is_needed(const Catalog& catalog, const cluster::Findings& findings, const Bytes& map) {
+  cluster::Stripes stripes;
+  check(stripes.ParseFromString(map), "a map with a sound checksum can be parsed");
+  const auto volume = cluster::find_volume(catalog.view(), stripes.volume());
+  if (!volume) return false;
+  const auto is_found = [&](uint32_t number) { return findings.has({stripes.volume(), number}); };
+  return volume->code_unknown() ||
+         !std::ranges::all_of(numbers_in(live_objects(*volume) & stripes.objects()), is_found);
+}
+
 void note_unheard(Restore& restore, const cluster::Findings& findings) {
-  for (const NodeId node : findings.absent) restore.add_unheard()->set_node(node);
-  for (const auto& [node, folder] : findings.unread) {
+  std::set<std::pair<NodeId, std::string>> places = findings.unread;
+  for (const NodeId node : findings.absent) places.emplace(node, "");
+  for (const proto::Lineage::Witness& known : restore.unheard()) places.erase({known.node(), known.folder()});
+  for (const auto& [node, folder] : places) {
     proto::Lineage::Witness& witness = *restore.add_unheard();
     witness.set_node(node);
     witness.set_folder(folder);
@@ -74,13 +83,7 @@ void note_unheard(Restore& restore, const cluster::Findings& findings) {
 
 bool Recovery::upkeep(const std::stop_token& stop) {
   if (!pending_recovery(context_.catalog.view())) return true;
-  if (Clock::now() < next_attempt_ || !salvage_.is_first_node()) return false;
-  context_.catalog.transact([&](Transaction& transaction) {
-    proto::Lineage lineage = get_recovery(transaction);
-    if (lineage.restore().recoverer() == recoverer_) return;
-    lineage.mutable_restore()->set_recoverer(recoverer_);
-    put_recovery(transaction, std::move(lineage));
-  });
+  if (Clock::now() < next_attempt_ || !turn_.take()) return false;
   attempt(progress_until(stop));
   return false;
 }
@@ -100,14 +103,25 @@ Progress Recovery::progress_until(const std::stop_token& stop) const {
   };
 }
 
-void Recovery::check_turn(Transaction& transaction) const {
-  if (get_recovery(transaction).restore().recoverer() != recoverer_)
-    fail(Fault::kRetry, "another node has taken the recovery over");
+// Otherwise it is this node that is cut off, and nobody should be asked to give the others up.
+bool Recovery::hears_most(const cluster::Findings& findings) const {
+  const std::vector<NodeId> up = salvage_.nodes_up();
+  const auto answered = [&](NodeId node) { return std::ranges::contains(findings.present, node); };
+  return 2 * std::ranges::count_if(up, answered) > std::ssize(up);
+}
+
+void Recovery::remove_users_again(const cluster::Findings& findings) const {
+  for (const auto some : findings.removed_users | std::views::chunk(kUsersAtOnce)) {
+    context_.catalog.transact([&](Transaction& transaction) {
+      turn_.check(transaction);
+      for (const std::string& removal : some) remove_again(transaction, removal);
+    });
+  }
 }
 
 void Recovery::edit(const std::function<bool(Restore&)>& change) const {
   context_.catalog.transact([&](Transaction& transaction) {
-    check_turn(transaction);
+    turn_.check(transaction);
     edit_restore(transaction, change);
   });
 }
@@ -118,12 +132,16 @@ cluster::Findings Recovery::survey(const Progress& progress) const {
 }
 
 void Recovery::attempt(const Progress& progress) {
+  const auto in_turn = std::bind_front(&Turn::check, &turn_);
+  salvage_.seal(in_turn);
   const auto start = Clock::now();
   cluster::Findings findings = survey(progress);
   next_attempt_ = Clock::now() + std::min<Duration>(kRest * (Clock::now() - start), 1min);
+  if (!hears_most(findings)) return turn_.pass();
+  remove_users_again(findings);
+  salvage_.retire(findings, in_turn);
   if (!has_witnesses(findings)) return;
 
-  const auto in_turn = std::bind_front(&Recovery::check_turn, this);
   Reinstatement catalog(context_, salvage_, findings, in_turn, progress);
   relink_recodings(context_.catalog, salvage_, findings, in_turn);
   salvage_.reseat(findings, in_turn);
@@ -132,6 +150,7 @@ void Recovery::attempt(const Progress& progress) {
   catalog.transact([&](Transaction& transaction) { finalise_again(transaction, evidence.level); });
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
   datasets.insert_range(evidence.steps | std::views::keys);
+  datasets.insert_range(evidence.reached | std::views::keys);
   std::list<Replay> replays;
   std::vector<std::string> doubts;
   for (const std::string& dataset : datasets)
@@ -152,23 +171,29 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
       return false;
     });
   };
+  const Kv::Revision listed_from = context_.catalog.view().revision();
   cluster::Findings findings = survey(progress);
-  // Any other may belong to a recoding that is under way.
-  std::erase_if(findings.maps, [&](const auto& map) {
-    cluster::Stripes stripes;
-    check(stripes.ParseFromString(map.second), "a map with a sound checksum can be parsed");
-    const auto volume = cluster::find_volume(context_.catalog.view(), stripes.volume());
-    return !volume || !volume->code_unknown();
-  });
-  relink_recodings(context_.catalog, salvage_, findings, unchanged);
+  const auto maps = findings.maps;
+  const auto relink = [&] {
+    findings.maps = maps;
+    std::erase_if(findings.maps,
+                  [&](const auto& map) { return !is_needed(context_.catalog, findings, map.second); });
+    relink_recodings(context_.catalog, salvage_, findings, unchanged);
+  };
+  relink();
   salvage_.reseat(findings, unchanged);
   Reinstatement catalog(context_, salvage_, findings, unchanged, progress);
   catalog.read_unread();
+  catalog.replace_lost_segments(listed_from);
+  relink();  // The segments have named more packs.
   catalog.transact([&](Transaction& transaction) {
     edit_restore(transaction, [&](Restore& restore) {
-      // Whatever this survey has missed is still owed.
-      restore.clear_unheard();
+      // Whatever this survey has missed is still owed. A disk that it has read early still needs its review.
       note_unheard(restore, findings);
+      auto& heard = *restore.mutable_heard();
+      heard.erase(std::remove_if(heard.begin(), heard.end(),
+                                 [&](uint64_t disk) { return !findings.disks.contains(disk); }),
+                  heard.end());
       restore.clear_late();
       return true;
     });
@@ -236,6 +261,7 @@ std::vector<std::string> Recovery::save_tags(const Reinstatement& catalog, const
 void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch) {
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
   catalog.forget_lost_notes(datasets);
+  salvage_.enter_absent(findings, std::bind_front(&Turn::check, &turn_));
   catalog.transact([&](Transaction& transaction) {
     proto::Lineage lineage = get_recovery(transaction);
     lineage.set_epoch(epoch);
@@ -252,6 +278,8 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
       restore.clear_nodes_agreed();
     }
     note_unheard(restore, findings);
+    restore.set_knows_disks(true);
+    restore.mutable_heard()->Assign(findings.disks.begin(), findings.disks.end());
     return true;
   });
   spdlog::info("the restored catalog has recovered what the disks hold");

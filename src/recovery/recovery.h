@@ -3,12 +3,13 @@
 #include "catalog.pb.h"
 #include "recovery/evidence.h"
 #include "recovery/reinstatement.h"
+#include "recovery/turn.h"
 
 namespace corrow::dataset {
 
-// After a restore, puts back in the catalog what the disks hold beyond the backup. It falls to the first node
-// that is up, and any other may start over. Disks that it had to do without are read when they turn up. See
-// docs/formats/notes.md.
+// After a restore, puts back in the catalog what the disks hold beyond the backup. It falls to one node,
+// and any other may go on from its last commit. Disks that it had to do without are read when they turn up.
+// See docs/formats/notes.md.
 class Recovery {
  public:
   Recovery(Context& context, const cluster::Salvage& salvage) : context_(context), salvage_(salvage) {}
@@ -21,7 +22,8 @@ class Recovery {
   void hear_late_witnesses(const Progress& progress);
   cluster::Findings survey(const Progress& progress) const;
   Progress progress_until(const std::stop_token& stop) const;
-  void check_turn(Transaction& transaction) const;
+  bool hears_most(const cluster::Findings& findings) const;
+  void remove_users_again(const cluster::Findings& findings) const;
   void edit(const std::function<bool(proto::Lineage::Restore&)>& change) const;
   bool has_witnesses(const cluster::Findings& findings);
   bool may_go_on(const std::vector<std::string>& doubts, bool shows = true) const;
@@ -30,7 +32,7 @@ class Recovery {
 
   Context& context_;
   const cluster::Salvage& salvage_;
-  const uint64_t recoverer_ = random_id();
+  const Turn turn_{context_, salvage_};
   Clock::time_point next_attempt_;
   std::vector<std::string> unheard_;  // The doubts about witnesses, as of the last try.
   Clock::time_point unheard_since_;

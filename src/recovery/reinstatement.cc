@@ -6,6 +6,9 @@
 #include "base/threads.h"
 #include "live/compaction.h"
 #include "live/live_steps.h"
+#include "live/rewrite.h"
+#include "snapshots/bulk_read.h"
+#include "snapshots/events.h"
 #include "snapshots/losses.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
@@ -14,12 +17,25 @@
 namespace corrow::dataset {
 namespace {
 
-constexpr size_t kRunsAtOnce = 1024;
+constexpr size_t kSwapsAtOnce = 1024;
 // More would starve a small machine's own calls, so that the holders seem silent and the reads fail.
 constexpr unsigned kReadsForEachCore = 2;
 constexpr unsigned kMostParallelReads = 16;
+constexpr int kReadTries = 3;
 // The records that come with a run's segments, or with a change.
 constexpr size_t kKeysBesides = 4;
+
+unsigned parallel_reads() { return std::min(kReadsForEachCore * core_count(), kMostParallelReads); }
+
+std::map<ObjectId, uint64_t> read_packs(ObjectReader& reader, const SegmentInfo& segment) {
+  for (int tries = 1;; ++tries) {
+    try {
+      return records_by_pack(reader, segment);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kRetry || tries == kReadTries) throw;
+    }
+  }
+}
 
 // Joins small steps, in order, into as few commits as the catalog takes.
 class Commits {
@@ -54,35 +70,44 @@ class Commits {
 struct Swap {
   std::vector<pb::Segment> out;
   std::vector<pb::Segment> in;
+  uint64_t rows_in = 0;
 };
 
 // Each swap leaves the saved segments without a gap or an overlap. There is at least one.
 std::vector<Swap> plan_swaps(std::span<const pb::Segment> saved, std::span<const pb::Segment> wanted,
-                             size_t most_keys) {
+                             size_t most_keys, uint64_t most_rows) {
   std::vector<Swap> swaps(1);
   while (!saved.empty() || !wanted.empty()) {
     const bool level = !wanted.empty() && (saved.empty() || saved[0].first_row() == wanted[0].first_row());
-    if (level && swaps.back().out.size() + swaps.back().in.size() >= most_keys) swaps.emplace_back();
+    const Swap& last = swaps.back();
+    if (level && (last.out.size() + last.in.size() >= most_keys || last.rows_in >= most_rows))
+      swaps.emplace_back();
     const bool takes_saved =
         !saved.empty() && (wanted.empty() || saved[0].first_row() <= wanted[0].first_row());
     const bool takes_wanted = level || !takes_saved;
     const bool same = takes_saved && takes_wanted && saved[0].footer() == wanted[0].footer();
     if (takes_saved && !same) swaps.back().out.push_back(saved[0]);
-    if (takes_wanted && !same) swaps.back().in.push_back(wanted[0]);
+    if (takes_wanted && !same) swaps.back().rows_in += swaps.back().in.emplace_back(wanted[0]).rows();
     saved = saved.subspan(takes_saved);
     wanted = wanted.subspan(takes_wanted);
   }
   return swaps;
 }
 
-// Nodes lay their snapshots out anew, and this one compacts the run if need be.
-void note_moved_rows(Transaction& transaction, const std::string& dataset, const RunState& run, NodeId self) {
+// Nodes then lay their snapshots out anew.
+void note_moved_rows(Transaction& transaction, const std::string& dataset) {
   const auto saved = transaction.get<pb::Layout>(key::layout(dataset));
   pb::Layout layout = saved ? *saved : pb::Layout();
   layout.set_live_merges(layout.live_merges() + 1);
   layout.set_closed_merges(layout.closed_merges() + 1);
   transaction.put(key::layout(dataset), std::move(layout));
-  if (watermark_of(run.version)) claim_compaction(transaction, dataset, run.id, self);
+}
+
+// The rows might be of a history that was given up.
+bool are_rows_of(const Table& rows, const SegmentInfo& segment) {
+  const auto [least, most] = std::ranges::minmax(numbers_of(rows));
+  return times_of(rows).front() == segment.first_time && times_of(rows).back() == segment.last_time &&
+         least == segment.min_event && most == segment.max_event;
 }
 
 // The saved pages stay.
@@ -140,6 +165,12 @@ std::set<ObjectId> lost_notes(const CatalogView& view, const cluster::Findings& 
 
 }  // namespace
 
+struct Reinstatement::Part {
+  const RunState* run;
+  Swap swap;
+  bool is_last;
+};
+
 void Reinstatement::transact(const std::function<void(Transaction&)>& body) const {
   context_.catalog.transact([&](Transaction& transaction) {
     check_turn_(transaction);
@@ -158,12 +189,12 @@ void Reinstatement::adopt_contents(const Contents& contents) {
   adopt(objects);
 
   Commits commits(*this, context_.options.keys_in_recovery_commit);
-  ThreadPool pool(std::min<unsigned>(kReadsForEachCore * core_count(), kMostParallelReads));
+  ThreadPool pool(parallel_reads());
   std::vector<std::pair<VersionId, std::future<std::map<ObjectId, uint64_t>>>> reads;
   for (const auto& [id, segments] : contents) {
     for (const SegmentInfo& segment : segments) {
       if (findings_.has(object_of(segment))) {
-        reads.emplace_back(id, pool.submit([&] { return records_by_pack(context_.reader, segment); }));
+        reads.emplace_back(id, pool.submit([&] { return read_packs(context_.reader, segment); }));
       } else {
         pb::Unread unread;
         unread.set_write(id.write);
@@ -205,6 +236,38 @@ void Reinstatement::read_unread() {
   }
 }
 
+// The merged segment itself would not do: it may have more rows than the run has kept.
+void Reinstatement::replace_lost_segments(Kv::Revision listed_from) {
+  for (const auto& [dataset, id, source] : rewritten_segments(findings_)) {
+    const SegmentInfo stored = from_record(source);
+    std::vector<pb::Segment> lost;
+    {
+      const CatalogView view = context_.catalog.view();
+      if (is_released(view, object_of(stored))) continue;
+      view.scan<pb::Segment>(key::segments(id), [&](const std::string& key, const auto& segment) {
+        if (view.find(key)->changed() <= listed_from && !findings_.has(object_of(from_record(*segment))) &&
+            segment->first_row() >= source.first_row() &&
+            segment->first_row() + segment->rows() <= source.first_row() + source.rows())
+          lost.push_back(*segment);
+      });
+    }
+    if (lost.empty()) continue;
+    adopt_contents({{id, {stored}}});
+    for (const pb::Segment& segment : lost) {
+      const SegmentInfo input = from_record(segment);
+      Table rows =
+          read_rows_in_bulk(context_.reader, stored, segment.first_row() - source.first_row(), input.rows);
+      if (!are_rows_of(rows, input)) continue;
+      replace_segments(context_, {dataset, id, segment.first_row(), {&input, 1}}, std::move(rows), {},
+                       [&](Transaction& transaction) {
+                         note_moved_rows(transaction, dataset);
+                         return true;
+                       });
+    }
+    transact([&](Transaction& transaction) { release_object(transaction, object_of(stored)); });
+  }
+}
+
 // They may be gone from the disks. The recovery ends by writing one that replaces them.
 void Reinstatement::drop_notes(VersionId id) const {
   while (!some_run_notes(context_.catalog.view(), id).empty()) {
@@ -214,38 +277,48 @@ void Reinstatement::drop_notes(VersionId id) const {
   }
 }
 
-void Reinstatement::put_runs(const std::string& dataset, std::span<const RunState> runs) {
-  const size_t most_keys = context_.options.keys_in_recovery_commit;
-  for (const auto some : runs | std::views::chunk(kRunsAtOnce)) {
-    std::map<VersionId, std::vector<Swap>> swaps;
-    Contents added;
-    for (const RunState& run : some) {
-      std::vector<pb::Segment> saved;
-      context_.catalog.view().scan<pb::Segment>(
-          key::segments(run.id), [&](const std::string&, const auto& segment) { saved.push_back(*segment); });
-      for (const Swap& swap : swaps[run.id] = plan_swaps(saved, run.segments, most_keys)) {
-        for (const pb::Segment& segment : swap.in) added[run.id].push_back(from_record(segment));
-      }
-    }
-    adopt_contents(added);
-    Commits commits(*this, most_keys);
-    for (const RunState& run : some) {
-      drop_notes(run.id);
-      for (const Swap& swap : swaps[run.id]) {
-        const bool last = &swap == &swaps[run.id].back();
-        const size_t keys = 2 * swap.out.size() + swap.in.size() + kKeysBesides;
-        commits.add(keys, last ? run.version.ByteSizeLong() : 0, [&, last](Transaction& transaction) {
-          put_swap(transaction, run, swap);
-          if (watermark_of(run.version) || !swap.out.empty())
-            note_moved_rows(transaction, dataset, run, context_.options.self);
-          if (!last) return;
-          if (run.version.has_live()) return put_once_live(transaction, dataset, run.id, run.version);
-          transaction.put(key::version(run.id), run.version);
-        });
-      }
-    }
-    commits.flush();
+void Reinstatement::put_parts(const std::string& dataset, std::span<const Part> parts) {
+  Contents added;
+  for (const Part& part : parts) {
+    for (const pb::Segment& segment : part.swap.in) added[part.run->id].push_back(from_record(segment));
   }
+  adopt_contents(added);
+  Commits commits(*this, context_.options.keys_in_recovery_commit);
+  for (const Part& part : parts) {
+    drop_notes(part.run->id);
+    const size_t keys = 2 * part.swap.out.size() + part.swap.in.size() + kKeysBesides;
+    commits.add(keys, part.is_last ? part.run->version.ByteSizeLong() : 0, [&](Transaction& transaction) {
+      const RunState& run = *part.run;
+      put_swap(transaction, run, part.swap);
+      if (watermark_of(run.version) || !part.swap.out.empty()) note_moved_rows(transaction, dataset);
+      if (watermark_of(run.version)) claim_compaction(transaction, dataset, run.id, context_.options.self);
+      if (!part.is_last) return;
+      if (run.version.has_live()) return put_once_live(transaction, dataset, run.id, run.version);
+      transaction.put(key::version(run.id), run.version);
+    });
+  }
+  commits.flush();
+}
+
+// It commits after each round of reads. No later try reads a segment that is in the catalog.
+void Reinstatement::put_runs(const std::string& dataset, std::span<const RunState> runs) {
+  const uint64_t full = context_.options.segment_rows;
+  std::vector<Part> parts;
+  uint64_t rows = 0;
+  for (const RunState& run : runs) {
+    std::vector<pb::Segment> saved;
+    context_.catalog.view().scan<pb::Segment>(
+        key::segments(run.id), [&](const std::string&, const auto& segment) { saved.push_back(*segment); });
+    std::vector<Swap> swaps = plan_swaps(saved, run.segments, context_.options.keys_in_recovery_commit, full);
+    for (Swap& swap : swaps) {
+      rows += swap.rows_in;
+      parts.push_back({&run, std::move(swap), &swap == &swaps.back()});
+      if (rows < parallel_reads() * full && parts.size() < kSwapsAtOnce) continue;
+      put_parts(dataset, std::exchange(parts, {}));
+      rows = 0;
+    }
+  }
+  put_parts(dataset, parts);
 }
 
 void Reinstatement::put_steps(const std::string& dataset,

@@ -36,6 +36,10 @@ class Reinstatement {
   // Adopts the packs of the segments that an earlier try or recovery could not find, and that this one has.
   void read_unread();
 
+  // For after a recovery, while writes go on. Each segment that the catalog had by `listed_from`, and that
+  // was not found, is written anew if a merged or converted one has its rows.
+  void replace_lost_segments(Kv::Revision listed_from);
+
   // Saves the versions, with the objects that they need. Each has at least the rows that the catalog has of
   // it.
   void put_runs(const std::string& dataset, std::span<const RunState> runs);
@@ -48,7 +52,9 @@ class Reinstatement {
 
  private:
   using Contents = std::map<VersionId, std::vector<SegmentInfo>>;
+  struct Part;
 
+  void put_parts(const std::string& dataset, std::span<const Part> parts);
   void adopt_contents(const Contents& contents);
   void drop_notes(VersionId id) const;
 

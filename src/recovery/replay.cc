@@ -5,11 +5,8 @@
 
 #include "live/live_steps.h"
 #include "recovery/tiling.h"
-#include "snapshots/bulk_read.h"
-#include "snapshots/events.h"
-#include "writing/event_numbers.h"
+#include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
-#include "writing/writing.h"
 
 namespace corrow::dataset {
 namespace {
@@ -25,6 +22,9 @@ bool is_final(const CatalogView& view, VersionId id) {
 
 bool is_later(const pb::Version& state, const pb::Version& than) {
   if (watermark_of(state) != watermark_of(than)) return watermark_of(state) > watermark_of(than);
+  // A recovery has given its last batches another appender, and ids have been made from that.
+  if (const auto end = watermark_of(state); end && process_at(state, *end) != process_at(than, *end))
+    return true;
   return std::ranges::contains(state.live().fenced(), than.live().writer());
 }
 
@@ -38,8 +38,9 @@ const RunEvidence& Replay::evidence_of(VersionId id) const {
 // Whether the notes are of another history of the run than the catalog's.
 bool Replay::has_rival(const CatalogView& view, VersionId id) const {
   const auto saved = view.get<pb::Version>(key::version(id));
-  return saved &&
-         !std::ranges::all_of(evidence_of(id).states, std::bind_front(same_history, std::cref(*saved)));
+  const std::vector<pb::Version>& states = evidence_of(id).states;
+  return saved && !std::ranges::all_of(states, std::bind_front(same_history, std::cref(*saved))) &&
+         std::ranges::none_of(states, std::bind_front(has_same_tries, std::cref(*saved)));
 }
 
 // The furthest state that is known to have been committed. nullopt if there is none.
@@ -60,8 +61,10 @@ std::optional<RunState> Replay::best_state(VersionId id) {
   }
   if (has_rival(view, id)) {
     // The backup's tags must keep their answers, so it wins.
-    doubts_.insert(std::format(
-        "run {} went another way after an earlier restore; it would stay as in this backup", id.run));
+    doubts_.insert(
+        std::format("run {} went another way after an earlier restore; it would stay as in this backup, "
+                    "whereas a restore without one keeps the later way",
+                    id.run));
   } else {
     for (const pb::Version& state : evidence_of(id).states) {
       if (!best || is_later(state, *best)) best = state;
@@ -143,10 +146,18 @@ std::vector<std::string> Replay::save_facts() {
   save_compactions();
   save_steps();
   const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
+  if (const auto known = evidence_.reached.find(dataset_);
+      doubts_.empty() && known != evidence_.reached.end() && known->second > table->revision) {
+    doubts_.insert(
+        std::format("its runs had changes up to number {}, but the last are missing from the disks, as when "
+                    "more than two are old; it would end at change {}",
+                    known->second, table->revision));
+  }
   if (table->live) live_ = best_state(table->live->id);
   if (live_) {
     catalog_.put_runs(dataset_, {&*live_, 1});
-    last_ = find_last_batches(live_->version, evidence_of(live_->id), table->watermark);
+    last_ = find_last_batches(live_->version, evidence_of(live_->id), table->watermark,
+                              std::bind_front(&BatchChecks::holds, &checks_));
     if (!last_.doubt.empty())
       doubts_.insert(std::format("in its live run {}, {}", live_->id.run, last_.doubt));
   } else if (table->live) {
@@ -159,45 +170,21 @@ std::vector<std::string> Replay::save_facts() {
                            })};
 }
 
-// A batch that is stored ahead of its turn may then have been refused for its numbers.
-bool Replay::has_new_numbers(const RunState& run, const FoundBatch& batch) const {
-  if (batch.segments.empty() || !batch.label.has_follows() ||
-      batch.label.follows() == watermark_of(batch.label.seen()))
-    return true;
-  const std::vector<SegmentInfo> segments(std::from_range, batch.segments | std::views::values);
-  catalog_.adopt({std::from_range, objects_of(segments)});
-  Table rows;
-  for (const SegmentInfo& segment : segments)
-    append_to(rows, read_rows_in_bulk(context_.reader, segment, 0, segment.rows));
-  std::vector<SegmentInfo> before;
-  for (const pb::Segment& segment : run.segments) before.push_back(from_record(segment));
-  const auto is_found = [&](const SegmentInfo& segment) { return findings_.has(object_of(segment)); };
-  try {
-    catalog_.adopt({std::from_range, objects_of(before)});
-    if (std::ranges::all_of(before, is_found) && !EventNumbers(rows).find_any(context_.reader, before))
-      return true;
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kInput) throw;
-  }
-  catalog_.transact([&](Transaction& transaction) {
-    for (const ObjectId& object : objects_of(segments)) release_object(transaction, object);
-  });
-  return false;
-}
-
 void Replay::save_last_batches() {
   if (!live_) return;
   RunState run = *live_;
   // From the first batch that may not be the very try that was committed, snapshots get other ids.
   std::optional<uint64_t> stand_in;
   for (const auto& [batch, only_try, confirmed] : last_.batches) {
-    if (!confirmed && !has_new_numbers(run, *batch)) break;
+    if (!confirmed && !checks_.has_new_numbers(run, *batch)) break;
     const bool none_unseen =
         findings_.is_complete() || (confirmed && batch->label.added().tries_digest() != 0);
     if (!stand_in && !(only_try && none_unseen)) stand_in = random_id();
     for (const auto& [first_row, segment] : batch->segments)
       run.segments.push_back(to_record(segment, run.version.rows() + first_row));
     add_batch(run.version, batch->label, stand_in.value_or(batch->label.process()));
+    if (stand_in && batch->label.added().tries_digest() != 0)
+      run.version.mutable_live()->mutable_appenders()->rbegin()->add_stands_for(run.version.tries_digest());
   }
   // The writer's next batch must not vouch for the time of batches that were given up.
   if (!findings_.is_complete() || !doubts_.empty())

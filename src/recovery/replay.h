@@ -1,7 +1,7 @@
 #pragma once
 
+#include "recovery/batch_checks.h"
 #include "recovery/last_batches.h"
-#include "recovery/reinstatement.h"
 
 namespace corrow::dataset {
 
@@ -29,13 +29,13 @@ class Replay {
   bool gather_runs(const pb::Note::Step& step, std::map<VersionId, RunState>& runs);
   void save_compactions();
   void save_steps();
-  bool has_new_numbers(const RunState& run, const FoundBatch& batch) const;
 
   Context& context_;
   const cluster::Findings& findings_;
   const Evidence& evidence_;
   Reinstatement& catalog_;
   const std::string dataset_;
+  const BatchChecks checks_{context_, findings_, catalog_};
 
   std::set<std::string> doubts_;
   std::optional<RunState> live_;

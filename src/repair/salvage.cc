@@ -1,12 +1,16 @@
 #include "repair/salvage.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
 #include "base/plain.h"
 #include "base/text.h"
+#include "catalog/restore.h"
 #include "membership/calls.h"
 #include "repair/pack_code.h"
+#include "repair/seating.h"
 #include "volumes/holder.h"
 #include "volumes/label.h"
 #include "volumes/pack.h"
@@ -15,28 +19,17 @@
 namespace corrow::cluster {
 namespace {
 
-// The request is the first volume to list, in decimal. The reply is a DiskListing.
+// The request is the first volume to list, in decimal. The reply is a DiskListing. It has all labels, unless
+// kReadsLabels follows, which release 0.5.0 neither sends nor heeds.
 constexpr std::string_view kListMethod = "storage.list";
+constexpr std::string_view kReadsLabels = " reads labels";
 constexpr Duration kListTimeout = 60s;
-constexpr Duration kListFor = 2s;
+constexpr Duration kListFor = 250ms;  // What a node loses when it restarts.
+constexpr Duration kAskAgainAfter = 100ms;
 constexpr size_t kListingBytes = 1 << 20;
 constexpr size_t kVolumesAtOnce = 256;
 // Enough of each fragment that no wrong code fits by chance.
 constexpr uint32_t kSampleBytes = 256;
-
-NumberSet held_by(const Findings::Volume& found, NodeId node, uint32_t fragment) {
-  NumberSet held;
-  for (const Findings::Holding& holding : found.holdings) {
-    if (holding.node == node && holding.fragment == fragment) held = held | holding.objects;
-  }
-  return held;
-}
-
-uint32_t fragments_seen(const Findings::Volume& found) {
-  uint32_t count = 1;
-  for (const Findings::Holding& holding : found.holdings) count = std::max(count, holding.fragment + 1);
-  return count;
-}
 
 // An object of which the most holders have a fragment.
 uint32_t commonest_object(const Findings::Volume& found) {
@@ -49,103 +42,78 @@ uint32_t commonest_object(const Findings::Volume& found) {
   return held.back().bounds(0);
 }
 
-// The node outside the volume that has the most of `wanted` for the slot, and more than `least`.
-std::optional<NodeId> best_holder(const Findings::Volume& found, const Volume& volume, int slot,
-                                  const NumberSet& wanted, size_t least) {
-  std::optional<NodeId> best;
-  for (const Findings::Holding& holding : found.holdings) {
-    if (holding.fragment != fragment_in_slot(volume, slot) || slot_of(volume, holding.node)) continue;
-    if (const size_t count = numbers_in(holding.objects & wanted).size(); count > least) {
-      least = count;
-      best = holding.node;
+Member member_at(const NodeAddress& address) {
+  Member member;
+  member.set_host(address.host);
+  member.set_rack(address.rack);
+  member.set_client_port(address.client_port);
+  member.set_peer_port(address.peer_port);
+  member.set_etcd_client_port(address.etcd_client_port);
+  member.set_etcd_peer_port(address.etcd_peer_port);
+  return member;
+}
+
+// How far one node's listing has got. One that fails is asked again from there, for as long as the survey
+// lasts.
+struct Lister {
+  // Null if the call failed.
+  void note(const DiskListing* listing) {
+    is_asked = false;
+    if (!listing) {
+      failed_at = Clock::now();
+      return;
     }
+    if (next == 0) disks.insert_range(listing->disks());
+    std::erase_if(disks, [&](uint64_t disk) { return !std::ranges::contains(listing->disks(), disk); });
+    next = listing->has_next() ? std::optional(listing->next()) : std::nullopt;
+    answered_at = Clock::now();
   }
-  return best;
+
+  // One that has begun gets time to restart.
+  bool is_awaited(Duration patience) const {
+    return next && (failed_at <= answered_at || (next != 0 && Clock::now() - answered_at < patience));
+  }
+
+  std::optional<uint64_t> next = 0;  // nullopt once it is complete.
+  std::set<uint64_t> disks;          // Those in service for all of it.
+  bool is_asked = false;
+  Clock::time_point answered_at = Clock::time_point::min();
+  Clock::time_point failed_at = Clock::time_point::min();
+};
+
+void add_label(Findings& findings, ObjectId object, Bytes label) {
+  if (label.starts_with(kMapMark)) {
+    findings.maps.try_emplace(object, label.substr(kMapMark.size()));
+  } else {
+    findings.labels.try_emplace(object, std::move(label));
+  }
 }
 
-// Without its code a volume gets no parity, so that repair derives nothing from a guess.
-uint32_t width_of(const Findings::Volume& found, uint64_t id, uint32_t parity, size_t nodes) {
-  if (tier_of(id) == kIndex) return std::clamp<uint32_t>(found.holdings.size(), Code().width(), 1 + parity);
-  if (std::max(found.data_fragments, fragments_seen(found)) == 1) return Code().width();
-  if (found.data_fragments == 0) return fragments_seen(found);
-  return std::max(fragments_seen(found), std::min<uint32_t>(found.data_fragments + parity, nodes));
-}
-
-// It has no objects yet. A slot that no disk has anything for stays with its node in `before`, or goes to any
-// other.
-Volume make_volume(const Findings& findings, const Findings::Volume& found, uint64_t id,
-                   const NumberSet& wanted, uint32_t parity, const Volume& before = {}) {
-  constexpr NodeId kVacant = ~NodeId{0};
-  std::vector<NodeId> nodes = findings.present;
-  std::ranges::rotate(nodes,
-                      nodes.begin() + static_cast<ptrdiff_t>(id / 2 % std::max<size_t>(nodes.size(), 1)));
-  nodes.append_range(findings.absent);
-  const auto width = std::max<size_t>(width_of(found, id, parity, nodes.size()), before.slots_size());
-  if (nodes.size() < width)
-    fail(Fault::kRetry, "a volume needs {} nodes, and there are {}", width, nodes.size());
-
-  Volume volume;
-  volume.set_data_fragments(found.data_fragments > 0 ? found.data_fragments : fragments_seen(found));
-  volume.set_code_unknown(found.data_fragments == 0 && tier_of(id) == kRaw);
-  for (size_t slot = 0; slot < width; ++slot) volume.add_slots()->set_node(kVacant);
-  for (auto [index, slot] : std::views::enumerate(*volume.mutable_slots()))
-    slot.set_node(best_holder(found, volume, index, wanted, 0).value_or(kVacant));
-  const auto is_free = [&](NodeId node) { return !slot_of(volume, node); };
-  for (auto [slot, earlier] : std::views::zip(*volume.mutable_slots(), before.slots())) {
-    if (slot.node() == kVacant && is_free(earlier.node())) slot.set_node(earlier.node());
-  }
-  for (Slot& slot : *volume.mutable_slots()) {
-    if (slot.node() == kVacant) slot.set_node(*std::ranges::find_if(nodes, is_free));
-  }
-  return volume;
-}
-
-void add_objects(Volume& volume, const Findings::Volume& found, const NumberSet& added) {
-  volume.set_sealed(true);
-  *volume.mutable_committed() = volume.committed() | added;
-  for (auto [index, slot] : std::views::enumerate(*volume.mutable_slots())) {
-    const uint32_t fragment = fragment_in_slot(volume, index);
-    slot.clear_heir();  // It would not copy them.
-    const NumberSet held = held_by(found, slot.node(), fragment) & added;
-    *slot.mutable_missing() = slot.missing() | (added - held);
-    // The slot has moved since the backup.
-    if (const auto holder = best_holder(found, volume, index, added, numbers_in(held).size())) {
-      slot.set_former(slot.node());
-      slot.set_node(*holder);
-      *slot.mutable_missing() = live_objects(volume) - held_by(found, *holder, fragment);
-    }
+void add_listing(Findings& findings, NodeId node, const DiskListing& listing) {
+  for (const std::string& folder : listing.unread()) findings.unread.emplace(node, folder);
+  if (listing.has_new_disk()) findings.with_new_disks.insert(node);
+  if (is_later(listing.memo(), findings.memo)) findings.memo = listing.memo();
+  findings.removed_users.insert_range(listing.memo().removed_users());
+  for (const DiskListing::Holding& holding : listing.holdings()) {
+    if (is_empty(holding.objects())) continue;
+    Findings::Volume& volume = findings.volumes[holding.volume()];
+    volume.holdings.push_back({node, holding.fragment(), holding.objects()});
+    volume.data_fragments = std::max(volume.data_fragments, holding.data_fragments());
+    for (const auto& [number, label] : holding.labels())
+      add_label(findings, {holding.volume(), number}, label);
   }
 }
 
 }  // namespace
 
-bool Findings::has(ObjectId object) const {
-  if (recoded.contains(object.volume)) return contains(recoded.at(object.volume), object.number);
-  const auto volume = volumes.find(object.volume);
-  if (volume == volumes.end() || volume->second.data_fragments == 0) return false;
-  std::set<uint32_t> fragments;
-  for (const Holding& holding : volume->second.holdings) {
-    if (contains(holding.objects, object.number)) fragments.insert(holding.fragment);
-  }
-  return fragments.size() >= volume->second.data_fragments;
-}
-
-std::set<NodeId> Findings::lacking() const {
-  std::set<NodeId> nodes = with_new_disks;
-  nodes.insert_range(absent);
-  nodes.insert_range(unread | std::views::keys);
-  return nodes;
-}
-
-bool Findings::is_complete() const { return lacking().size() <= Code().parity; }
-
 void Salvage::serve() {
   context_.peers.serve(std::string(kListMethod), [this](const Bytes& request, const std::stop_token&) {
-    return list_disks(leading_number<uint64_t>(request)).SerializeAsString();
+    return list_disks(request).SerializeAsString();
   });
 }
 
-void Salvage::list_volume(FragmentStore& store, uint64_t volume, DiskListing& listing) const {
+// `room` is for labels.
+void Salvage::list_volume(FragmentStore& store, uint64_t volume, size_t& room, DiskListing& listing) const {
   const VolumePtr record = context_.map.volume(volume);
   std::map<uint32_t, std::vector<FragmentId>> fragments;
   for (const FragmentStore::Entry& entry : store.list(volume)) {
@@ -163,8 +131,14 @@ void Salvage::list_volume(FragmentStore& store, uint64_t volume, DiskListing& li
           if (!(record && contains(record->committed(), id.object)) && !store.verify(id, [](size_t) {}))
             continue;
           FragmentFile file = store.open(id);
-          if (Bytes label = read_label(file); !label.empty())
+          if (Bytes label = read_label(file); label.size() > room) {
+            DiskListing::Span& span = (*holding.mutable_unsent_labels())[id.object];
+            span.set_offset(file.length() - kLabelTrailerBytes - label.size());
+            span.set_length(label.size());
+          } else if (!label.empty()) {
+            room -= label.size();
             (*holding.mutable_labels())[id.object] = std::move(label);
+          }
         } else if (fragment == 0 && objects.empty()) {
           Bytes head(sizeof(PackHead), '\0');
           store.open(id).read_blocks(0, head);
@@ -179,7 +153,9 @@ void Salvage::list_volume(FragmentStore& store, uint64_t volume, DiskListing& li
   }
 }
 
-DiskListing Salvage::list_disks(uint64_t first_volume) const {
+DiskListing Salvage::list_disks(std::string_view request) const {
+  const auto first_volume = leading_number<uint64_t>(request);
+  size_t room = request.ends_with(kReadsLabels) ? kCallBytes : SIZE_MAX;
   const std::vector<Disks::Store> stores = context_.store.stores();
   const auto deadline = Clock::now() + kListFor;
   const std::set<uint64_t> volumes(std::from_range, context_.store.volumes());
@@ -189,20 +165,63 @@ DiskListing Salvage::list_disks(uint64_t first_volume) const {
       listing.set_next(*at);
       break;
     }
-    for (const Disks::Store& store : stores) list_volume(*store, *at, listing);
+    for (const Disks::Store& store : stores) list_volume(*store, *at, room, listing);
   }
   for (const Disks::Report& disk : context_.store.report()) {
     if (!disk.device) listing.add_unread(disk.folder);
     if (disk.is_new) listing.set_has_new_disk(true);
+    if (disk.label != 0) listing.add_disks(disk.label);
+  }
+  if (first_volume == 0) {
+    for (const NodeAddress& node : directory_.all()) listing.add_nodes(node.id);
+    *listing.mutable_memo() = memos_.kept();
   }
   if (stores != context_.store.stores()) fail(Fault::kMissing, "a disk came or went while it was listed");
   return listing;
 }
 
-bool Salvage::is_first_node() const {
+std::vector<NodeId> Salvage::nodes_up() const {
+  std::vector<NodeId> nodes;
   const auto roster = context_.map.roster();
-  return std::ranges::none_of(roster->nodes,
-                              [&](const auto& node) { return node.second.up && node.first < context_.self; });
+  for (const auto& [node, state] : roster->nodes) {
+    if (state.up) nodes.push_back(node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+bool Salvage::is_first_node() const {
+  const std::vector<NodeId> up = nodes_up();
+  return up.empty() || up.front() >= context_.self;
+}
+
+// nullopt if the node can't read it. Throws kRetry if it does not answer.
+std::optional<Bytes> Salvage::read_from(NodeId node, FragmentId id, uint32_t offset, uint32_t length) const {
+  const Range range{.id = id, .offset = offset, .length = length, .purpose = Range::kRepair};
+  const Reply reply =
+      context_.peers.start_call(node, kReadMethod, Bytes(bytes_of(std::span(&range, 1))), kListTimeout).get();
+  if (!reply) throw reply.error();
+  if (reply->ends_with(bytes_of(std::span(&kUnreadable, 1)))) return std::nullopt;
+  return reply->substr(0, length);
+}
+
+// Throws kRetry. The next listing then shows what has become of the holders.
+Bytes Salvage::fetch_label(ObjectId object, const std::map<NodeId, DiskListing::Span>& holders) const {
+  for (const auto& [node, span] : holders) {
+    Bytes label;
+    try {
+      while (label.size() < span.length()) {
+        const auto piece = read_from(node, {object.volume, object.number, 0}, span.offset() + label.size(),
+                                     std::min(kCallBytes, span.length() - label.size()));
+        if (!piece) break;
+        label += *piece;
+      }
+    } catch (const Error& error) {
+      spdlog::debug("node {} does not give a note: {}", node, error.what());
+    }
+    if (label.size() == span.length()) return label;
+  }
+  fail(Fault::kRetry, "a note in volume {:016x} can no longer be read", object.volume);
 }
 
 // `found` has what the heads of its first fragments say. Those of stripes may be heads of the packs within.
@@ -211,83 +230,123 @@ uint32_t Salvage::find_code(uint64_t id, const Findings::Volume& found) const {
   if (const VolumePtr record = context_.map.volume(id); record && !record->code_unknown())
     return record->data_fragments();
   if (found.data_fragments > 1) return found.data_fragments;
-  if (fragments_seen(found) == 1) return found.holdings.size() > 1 ? 1 : found.data_fragments;
+  if (found.fragments_seen() == 1) return found.holdings.size() > 1 ? 1 : found.data_fragments;
 
   const uint32_t object = commonest_object(found);
   std::map<uint32_t, Bytes> starts;
   for (const Findings::Holding& holding : found.holdings) {
     if (!contains(holding.objects, object)) continue;
-    const Range range{
-        .id = {id, object, holding.fragment}, .length = kSampleBytes, .purpose = Range::kRepair};
-    const Reply reply =
-        context_.peers
-            .start_call(holding.node, kReadMethod, Bytes(bytes_of(std::span(&range, 1))), kListTimeout)
-            .get();
-    if (!reply) throw reply.error();
-    if (!reply->ends_with(bytes_of(std::span(&kUnreadable, 1))))
-      starts[holding.fragment] = reply->substr(0, kSampleBytes);
+    if (auto start = read_from(holding.node, {id, object, holding.fragment}, 0, kSampleBytes))
+      starts[holding.fragment] = *std::move(start);
   }
   return infer_data_fragments(starts, context_.options.raw_data_fragments);
 }
 
 Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
-  Calls calls(context_.peers);
-  size_t asked = 0;
-  const auto ask = [&](NodeId node, uint64_t first_volume) {
-    calls.start(node, node, kListMethod, std::to_string(first_volume), kListTimeout);
-    ++asked;
-  };
-  for (const NodeAddress& node : directory_.all()) {
-    const auto member = context_.catalog.view().get<Member>(member_key(node.id));
-    if (!member || !member->removed()) ask(node.id, 0);
-  }
   Findings findings;
-  while (asked > 0) {
+  std::map<ObjectId, std::map<NodeId, DiskListing::Span>> unsent;
+  std::map<NodeId, Lister> listers;
+  const auto hear_of = [&](NodeId node) {
+    const auto member = context_.catalog.view().get<Member>(member_key(node));
+    if (!member || !member->removed()) listers.try_emplace(node);
+  };
+  for (const NodeAddress& node : directory_.all()) hear_of(node.id);
+
+  const auto is_awaited = [&](const Lister& lister) {
+    return lister.is_awaited(context_.options.down_after);
+  };
+  for (Calls calls(context_.peers); std::ranges::any_of(listers | std::views::values, is_awaited);) {
     progress(findings.volumes.size());
-    for (const Calls::Answer& answer : calls.wait(100ms)) {
-      --asked;
+    for (auto& [node, lister] : listers) {
+      if (!lister.next || lister.is_asked || Clock::now() < lister.failed_at + kAskAgainAfter) continue;
+      calls.start(node, node, kListMethod, std::format("{}{}", *lister.next, kReadsLabels), kListTimeout);
+      lister.is_asked = true;
+    }
+    for (const Calls::Answer& answer : calls.wait(kAskAgainAfter)) {
       const auto node = static_cast<NodeId>(answer.tag);
       DiskListing listing;
-      if (!answer.reply || !listing.ParseFromString(*answer.reply)) {
-        findings.absent.push_back(node);
-        continue;
-      }
-      for (const std::string& folder : listing.unread()) findings.unread.emplace(node, folder);
-      if (listing.has_new_disk()) findings.with_new_disks.insert(node);
+      const bool answered = answer.reply && listing.ParseFromString(*answer.reply);
+      listers[node].note(answered ? &listing : nullptr);
+      add_listing(findings, node, listing);
+      std::ranges::for_each(listing.nodes(), hear_of);
       for (const DiskListing::Holding& holding : listing.holdings()) {
-        if (is_empty(holding.objects())) continue;
-        Findings::Volume& volume = findings.volumes[holding.volume()];
-        volume.holdings.push_back({node, holding.fragment(), holding.objects()});
-        volume.data_fragments = std::max(volume.data_fragments, holding.data_fragments());
-        for (const auto& [number, label] : holding.labels()) {
-          if (label.starts_with(kMapMark)) {
-            findings.maps.try_emplace({holding.volume(), number}, label.substr(kMapMark.size()));
-          } else {
-            findings.labels.try_emplace({holding.volume(), number}, label);
-          }
-        }
-      }
-      if (listing.has_next()) {
-        ask(node, listing.next());
-      } else {
-        findings.present.push_back(node);
+        for (const auto& [number, span] : holding.unsent_labels())
+          unsent[{holding.volume(), number}][node] = span;
       }
     }
+  }
+  for (const NodeId node : findings.memo.members()) listers.try_emplace(node);
+  for (const auto& [node, lister] : listers) {
+    if (!lister.next) {
+      findings.present.push_back(node);
+      findings.disks.insert_range(lister.disks);
+    } else if (!findings.memo.removed_members().contains(node)) {
+      findings.absent.push_back(node);
+    }
+  }
+  for (const auto& [object, holders] : unsent) {
+    progress(findings.volumes.size());
+    if (!findings.labels.contains(object) && !findings.maps.contains(object))
+      add_label(findings, object, fetch_label(object, holders));
   }
   for (auto& [id, volume] : findings.volumes) {
     progress(findings.volumes.size());
     volume.data_fragments = find_code(id, volume);
   }
-  std::ranges::sort(findings.present);
-  std::ranges::sort(findings.absent);
   return findings;
+}
+
+void Salvage::seal(const Precondition& precondition) const {
+  std::vector<uint64_t> open;
+  context_.map.volumes()([&](uint64_t id, const VolumePtr& volume) {
+    if (!volume->sealed()) open.push_back(id);
+  });
+  for (const auto some : open | std::views::chunk(kVolumesAtOnce)) {
+    context_.catalog.transact([&](Transaction& transaction) {
+      precondition(transaction);
+      for (const uint64_t id : some) {
+        edit_volume(transaction, id, [](Volume& volume) {
+          volume.set_sealed(true);
+          return true;
+        });
+      }
+    });
+  }
+}
+
+// One that has started since the restore has thereby come back.
+void Salvage::retire(const Findings& findings, const Precondition& precondition) const {
+  for (const auto& [node, removed] : findings.memo.removed_members()) {
+    const std::string key = member_key(node);
+    const auto is_owed = [&](const CatalogView& view) {
+      const Record* saved = view.find(key);
+      return !saved || (!saved->as<Member>()->removed() &&
+                        saved->changed() <= last_restore(view)->restore().revision());
+    };
+    if (std::ranges::contains(findings.present, node) || !is_owed(context_.catalog.view())) continue;
+    context_.catalog.transact([&](Transaction& transaction) {
+      precondition(transaction);
+      if (is_owed(transaction.unguarded())) transaction.put(key, removed);
+    });
+  }
+}
+
+void Salvage::enter_absent(const Findings& findings, const Precondition& precondition) const {
+  for (const NodeId node : findings.absent) {
+    const auto address = directory_.find(node);
+    if (!address) continue;
+    context_.catalog.transact([&](Transaction& transaction) {
+      precondition(transaction);
+      if (!transaction.get<Member>(member_key(node))) transaction.put(member_key(node), member_at(*address));
+    });
+  }
 }
 
 void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
                     const Precondition& precondition) const {
   std::map<uint64_t, std::vector<uint32_t>> numbers;
   for (const ObjectId& object : objects) numbers[object.volume].push_back(object.number);
-  const Findings::Volume nothing;
+  const uint32_t parity = context_.options.raw_parity_fragments;
   for (const auto some : numbers | std::views::chunk(kVolumesAtOnce)) {
     context_.catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
@@ -296,10 +355,10 @@ void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
         const auto record = transaction.get<Volume>(volume_key(id));
         const NumberSet added = set_of(of_volume) - (record ? record->committed() : NumberSet());
         if (is_empty(added)) continue;
-        const Findings::Volume& found = findings.volumes.contains(id) ? findings.volumes.at(id) : nothing;
-        Volume volume =
-            record ? *record : make_volume(findings, found, id, added, context_.options.raw_parity_fragments);
-        add_objects(volume, found, added);
+        Volume volume = record ? *record : make_volume(findings, id, added, parity);
+        if (record) add_objects(volume, findings, id, added);
+        // Its slots were given out for other objects, by a repair or an earlier adoption.
+        if (record && needs_reseating(volume, findings, id)) reseat_volume(volume, findings, id, parity);
         transaction.put(volume_key(id), std::move(volume));
       }
     });
@@ -307,25 +366,14 @@ void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
 }
 
 void Salvage::reseat(const Findings& findings, const Precondition& precondition) const {
-  const auto roster = context_.map.roster();
-  for (const auto& [id, found] : findings.volumes) {
-    const auto gains = [&](const Volume& volume) {
-      if (!volume.sealed()) return false;
-      if (volume.code_unknown()) return true;
-      const auto is_found = [&](uint32_t number) { return findings.has({id, number}); };
-      return std::ranges::any_of(numbers_in(roster->stranded(volume)), is_found);
-    };
-    if (const VolumePtr volume = context_.map.volume(id); !volume || !gains(*volume)) continue;
+  for (const uint64_t id : findings.volumes | std::views::keys) {
+    if (const VolumePtr volume = context_.map.volume(id); !volume || !needs_reseating(*volume, findings, id))
+      continue;
     context_.catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
       edit_volume(transaction, id, [&](Volume& volume) {
-        if (!gains(volume)) return false;
-        const NumberSet live = live_objects(volume);
-        Volume fresh = make_volume(findings, found, id, live, context_.options.raw_parity_fragments, volume);
-        add_objects(fresh, found, live);
-        volume.set_data_fragments(fresh.data_fragments());
-        volume.set_code_unknown(fresh.code_unknown());
-        *volume.mutable_slots() = fresh.slots();
+        if (!needs_reseating(volume, findings, id)) return false;
+        reseat_volume(volume, findings, id, context_.options.raw_parity_fragments);
         return true;
       });
     });

@@ -1,38 +1,9 @@
 #pragma once
 
-#include "volumes/context.h"
-#include "volumes/objects.h"
+#include "repair/findings.h"
+#include "repair/memos.h"
 
 namespace corrow::cluster {
-
-// What the nodes' disks hold. A disk that was not read is not thereby empty.
-struct Findings {
-  struct Holding {
-    NodeId node = 0;
-    uint32_t fragment = 0;
-    NumberSet objects;
-  };
-  struct Volume {
-    uint32_t data_fragments = 0;  // 0 if nothing shows it.
-    std::vector<Holding> holdings;
-  };
-
-  // Enough of its fragments were found.
-  bool has(ObjectId object) const;
-  // The machines with a disk that was not read, or that came empty.
-  std::set<NodeId> lacking() const;
-  // So few are lacking that all that was acknowledged has been found.
-  bool is_complete() const;
-
-  std::vector<NodeId> present;
-  std::vector<NodeId> absent;                       // They did not answer.
-  std::set<std::pair<NodeId, std::string>> unread;  // The folders whose disks are out of service.
-  std::set<NodeId> with_new_disks;
-  std::map<uint64_t, Volume> volumes;
-  std::map<ObjectId, Bytes> labels;
-  std::map<ObjectId, Bytes> maps;         // Each the Stripes of a recoding.
-  std::map<uint64_t, NumberSet> recoded;  // The objects that lie in stripes, by volume.
-};
 
 // Finds the objects that a restored catalog has forgotten, and enters them again. Safe to use from many
 // threads.
@@ -41,17 +12,31 @@ class Salvage {
   // It begins each transaction, and must throw unless no node deletes anything.
   using Precondition = std::function<void(Transaction&)>;
 
-  Salvage(Context context, const Directory& directory) : context_(context), directory_(directory) {}
+  Salvage(Context context, const Directory& directory, const Memos& memos)
+      : context_(context), directory_(directory), memos_(memos) {}
 
   // Starts answering other nodes.
   void serve();
 
+  const Memos& memos() const { return memos_; }
+
+  // In order.
+  std::vector<NodeId> nodes_up() const;
   // No node with a lower id is up.
   bool is_first_node() const;
 
-  // Asks every node that the catalog or the list of nodes names, unless it has been removed. It often calls
-  // `progress` with the number of volumes so far, which may throw to end it.
+  // Seals every volume. Those that a backup has as open may have no holder left to do it.
+  void seal(const Precondition& precondition) const;
+
+  // Asks every node that the catalog, a memo or any node's list names, unless it has been removed. It often
+  // calls `progress` with the number of volumes so far, which may throw to end it.
   Findings survey(const std::function<void(size_t)>& progress) const;
+
+  // Removes again the nodes that were removed after the backup.
+  void retire(const Findings& findings, const Precondition& precondition) const;
+
+  // Makes members of the absent nodes that the backup lacks, so that they can be drained and removed.
+  void enter_absent(const Findings& findings, const Precondition& precondition) const;
 
   // Commits the objects, though their volumes are sealed or unknown. Nodes are noted to lack the fragments
   // that were not found on them, so repair follows.
@@ -62,12 +47,15 @@ class Salvage {
   void reseat(const Findings& findings, const Precondition& precondition) const;
 
  private:
-  DiskListing list_disks(uint64_t first_volume) const;
-  void list_volume(FragmentStore& store, uint64_t volume, DiskListing& listing) const;
+  DiskListing list_disks(std::string_view request) const;
+  void list_volume(FragmentStore& store, uint64_t volume, size_t& room, DiskListing& listing) const;
+  std::optional<Bytes> read_from(NodeId node, FragmentId id, uint32_t offset, uint32_t length) const;
+  Bytes fetch_label(ObjectId object, const std::map<NodeId, DiskListing::Span>& holders) const;
   uint32_t find_code(uint64_t id, const Findings::Volume& found) const;
 
   Context context_;
   const Directory& directory_;
+  const Memos& memos_;
 };
 
 }  // namespace corrow::cluster

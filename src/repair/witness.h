@@ -1,12 +1,26 @@
 #pragma once
 
-#include "volumes/context.h"
+#include "catalog/restore.h"
+#include "repair/inspector.h"
 
 namespace corrow::cluster {
 
 // Keeps this node's disks good witnesses for a recovery. A disk that came empty counts as one once the node
-// has caught up. If a recovery has ended without a disk that is now back, it asks for that to be read, and
-// for the node's files to be reviewed again. Call it regularly, before the sweeper. Throws kRetry.
-void keep_witnesses(Context context);
+// has caught up. If a recovery has ended without a disk that is now in service, it asks for that to be read,
+// and for the node's files to be reviewed again.
+class Witness {
+ public:
+  // Make it before the node's first inventory.
+  Witness(Context context, Inspector& inspector) : context_(context), inspector_(inspector) {}
+
+  // Call it regularly, from one thread, before the sweeper. Throws kRetry.
+  void tick();
+
+ private:
+  Context context_;
+  Inspector& inspector_;
+  // As it stood at the last inventory.
+  std::shared_ptr<const proto::Lineage> lineage_ = last_restore(context_.catalog.view());
+};
 
 }  // namespace corrow::cluster

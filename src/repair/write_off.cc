@@ -64,6 +64,11 @@ void write_off(Context context, const Order& order) { (order.undoes() ? undo : d
 
 bool corrow::has_write_offs(const CatalogView& view) { return view.find(cluster::kLastWriteOff) != nullptr; }
 
+corrow::Kv::Revision corrow::last_write_off(const CatalogView& view) {
+  const Record* mark = view.find(cluster::kLastWriteOff);
+  return mark ? mark->changed() : 0;
+}
+
 bool corrow::is_written_off(const CatalogView& view, ObjectId object) {
   using namespace cluster;
   const auto lost_in = [&](uint64_t id) {

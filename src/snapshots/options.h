@@ -25,6 +25,8 @@ struct DatasetOptions {
   Duration abandon_after = 10min;
   // Roughly the most keys in one commit of a recovery: well within what the catalog takes.
   size_t keys_in_recovery_commit = 512;
+  // How often a memo is kept of a catalog that changes.
+  Duration memo_period = 5s;
   // Whether this node has room for writes that can wait.
   std::function<bool()> has_spare_room = [] { return true; };
   // The time by most of the nodes' clocks. It may be slow, and throw kRetry.

@@ -300,6 +300,7 @@ std::vector<Disks::Report> Disks::report() const {
     reports.back().stored = mount->stored();
     reports.back().is_new = mount->store().is_new();
     reports.back().checked = checked;
+    reports.back().label = mount->label();
     reports.back().volumes = homes[mount.get()];
   }
   return reports;

@@ -33,6 +33,7 @@ class Disks {
     size_t volumes = 0;
     bool is_new = false;
     Clock::time_point checked;
+    uint64_t label = 0;
   };
 
   // Returns once each disk has answered, or a listed one has timed out. Throws kInput if `own` has another

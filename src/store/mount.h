@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/text.h"
 #include "base/types.h"
 #include "store/disk_files.h"
 #include "store/fragment_store.h"
@@ -29,6 +30,8 @@ class Mount {
   FileSystem& files() { return files_; }
   FragmentStore& store() { return store_; }
   const std::string& objects() const { return objects_; }
+  // Tells this disk from others. 0 if it has none.
+  uint64_t label() const { return leading_number<uint64_t>(label_.value_or(""), 16); }
   FileSystem::Place place() const { return place_; }
   // As of the last check.
   FileSystem::Space space() const { return {capacity_, available_}; }

@@ -13,6 +13,7 @@ struct Trailer {
   uint32_t checksum = 0;
   uint32_t magic = 0;
 };
+static_assert(sizeof(Trailer) == kLabelTrailerBytes);
 
 }  // namespace
 

@@ -69,6 +69,8 @@ std::vector<ObjectId> live_objects_in(const CatalogView& view, uint64_t volume);
 // whether any of its volume is: ask the ObjectReader.
 bool has_write_offs(const CatalogView& view);
 bool is_written_off(const CatalogView& view, ObjectId object);
+// The revision at which objects were last declared lost; 0 if none is.
+Kv::Revision last_write_off(const CatalogView& view);
 
 using Holders = absl::InlinedVector<NodeId, 4>;
 

@@ -10,17 +10,16 @@
 namespace corrow::dataset {
 namespace {
 
-// A long backlog goes in several notes. One change is never split.
+// A long backlog goes in several notes, and so do the runs of a large change.
 constexpr size_t kNoteBytes = 4 << 20;
 
-uint64_t noted_revision(const CatalogView& view, const std::string& dataset) {
-  const auto noted = view.get<pb::Noted>(key::noted(dataset));
-  return noted ? noted->revision() : 0;
-}
-
-bool owes_tags(const CatalogView& view, const std::string& dataset) {
-  const auto noted = view.get<pb::Noted>(key::noted(dataset));
-  return !(noted && noted->tags());
+// Nothing counts as noted after a write-off, which may have given up any note.
+pb::Noted noted_of(const CatalogView& view, const std::string& dataset) {
+  const auto saved = view.get<pb::Noted>(key::noted(dataset));
+  if (saved && saved->write_off() == last_write_off(view)) return *saved;
+  pb::Noted nothing;
+  nothing.set_write_off(last_write_off(view));
+  return nothing;
 }
 
 std::string run_note_key(VersionId id, ObjectId note) {
@@ -33,15 +32,18 @@ Bytes serialise(Context& context, pb::Note& note) {
   return note.SerializeAsString();
 }
 
-// Takes a view for each run, so that a large load holds up no one.
-pb::Note describe_changes(Catalog& catalog, const std::string& dataset, uint64_t first) {
+// Takes a view for each run, so that a large load holds up no one. Runs beyond one note's size are kept
+// first, in notes of their own.
+pb::Note describe_changes(Context& context, const std::string& dataset, uint64_t first,
+                          const Persistence& persistence) {
   const auto change_at = [&](uint64_t revision) {
-    return catalog.view().read<pb::Change>(key::change(dataset, revision));
+    return context.catalog.view().read<pb::Change>(key::change(dataset, revision));
   };
   pb::Note note;
   note.set_dataset(dataset);
   uint64_t parent = first > 1 ? change_at(first - 1)->secret() : 0;
   size_t bytes = 0;
+  size_t kept_bytes = 0;
   for (uint64_t revision = first; bytes < kNoteBytes; ++revision) {
     const auto change = change_at(revision);
     if (!change) break;
@@ -50,11 +52,27 @@ pb::Note describe_changes(Catalog& catalog, const std::string& dataset, uint64_t
     step.set_parent(std::exchange(parent, change->secret()));
     *step.mutable_change() = *change;
     for (const pb::Change::Run& run : change->runs()) {
-      if (run.version() != 0)
-        bytes += (*note.add_runs() = describe_run(catalog.view(), {run.write(), run.run()})).ByteSizeLong();
+      if (run.version() == 0) continue;
+      if (bytes - kept_bytes >= kNoteBytes) {
+        pb::Note part;
+        part.set_dataset(dataset);
+        part.mutable_runs()->Swap(note.mutable_runs());
+        keep_note(context, part, persistence);
+        kept_bytes = bytes;
+      }
+      bytes +=
+          (*note.add_runs() = describe_run(context.catalog.view(), {run.write(), run.run()})).ByteSizeLong();
     }
   }
   return note;
+}
+
+void describe_live_run(Context& context, const std::string& dataset, pb::Note& note) {
+  const CatalogView view = context.catalog.view();
+  const auto table = context.tables.latest(view, dataset);
+  if (!table->live) return;
+  note.set_dataset(dataset);
+  *note.add_runs() = describe_run(view, table->live->id);
 }
 
 }  // namespace
@@ -137,42 +155,56 @@ void note_run(Context& context, const std::string& dataset, VersionId id,
 void note_tag(Context& context, const pb::Note::NamedTag& tag) {
   note_changes(context, tag.dataset());
   pb::Note note;
-  {
-    const CatalogView view = context.catalog.view();
-    const auto table = context.tables.latest(view, tag.dataset());
-    if (table->live) note = describe_so_far(view, tag.dataset(), table->live->id);
-  }
+  describe_live_run(context, tag.dataset(), note);
   *note.add_tags() = tag;
   keep_note(context, note);
 }
 
-void keep_note(Context& context, const pb::Note& note) {
+void keep_note(Context& context, const pb::Note& note, const Persistence& persistence) {
   write_and_commit(
-      context, [&] { return std::vector{write_note(context, note)}; }, [](Transaction&) { return true; });
+      context, [&] { return std::vector{write_note(context, note, persistence)}; },
+      [](Transaction&) { return true; });
+}
+
+uint64_t noted_revision(const CatalogView& view, const std::string& dataset) {
+  return noted_of(view, dataset).revision();
 }
 
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision,
                   const Persistence& persistence) {
   if (!revision) revision = latest_revision(context.catalog.view(), dataset);
-  const auto noted = [&] { return noted_revision(context.catalog.view(), dataset); };
-  const auto with_tags = [&] { return revision > 0U && owes_tags(context.catalog.view(), dataset); };
-  if (noted() >= revision && !with_tags()) return;
+  const auto noted = [&] { return noted_of(context.catalog.view(), dataset); };
+  const auto owes = [&](const pb::Noted& from) {
+    return from.revision() < revision || (revision > 0U && !from.tags());
+  };
+  if (!owes(noted())) return;
   std::lock_guard lock(context.noting);
-  for (uint64_t from = noted(); from < revision || with_tags(); from = noted()) {
-    pb::Note note = describe_changes(context.catalog, dataset, from + 1);
-    const bool has_tags = with_tags();
-    if (has_tags) describe_tags(context.catalog.view(), dataset, note);
+  for (pb::Noted from = noted(); owes(from); from = noted()) {
+    pb::Note note = describe_changes(context, dataset, from.revision() + 1, persistence);
+    if (!from.tags()) {
+      describe_tags(context.catalog.view(), dataset, note);
+      describe_live_run(context, dataset, note);
+    }
     // A note that another node has overtaken is committed too, since an uncommitted object costs a volume.
     write_and_commit(
         context, [&] { return std::vector{write_note(context, note, persistence)}; },
         [&](Transaction& transaction) {
-          const auto saved = transaction.get<pb::Noted>(key::noted(dataset));
-          pb::Noted next = saved ? *saved : pb::Noted();
-          next.set_revision(std::max<uint64_t>(next.revision(), from + note.steps_size()));
-          next.set_tags(next.tags() || has_tags);
+          pb::Noted next = noted_of(transaction.unguarded(), dataset);
+          if (next.write_off() != from.write_off() || next.revision() < from.revision()) return true;
+          next.set_revision(std::max<uint64_t>(next.revision(), from.revision() + note.steps_size()));
+          next.set_tags(true);
           transaction.put(key::noted(dataset), std::move(next));
           return true;
         });
+  }
+}
+
+void try_to_note_changes(Context& context, const std::string& dataset) {
+  try {
+    note_changes(context, dataset);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kRetry) throw;
+    spdlog::warn("a change is in the catalog, but has no note on the disks: {}", error.what());
   }
 }
 
@@ -182,20 +214,16 @@ void NoteBacklog::upkeep() {
     const CatalogView view = context_.catalog.view();
     view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto& head) {
       const std::string dataset = key.substr(key::kHeads.size());
-      const std::pair place(dataset, noted_revision(view, dataset));
-      if (place.second < head->revision() || owes_tags(view, dataset))
+      const pb::Noted noted = noted_of(view, dataset);
+      const std::pair place(dataset, noted.revision());
+      if (noted.revision() < head->revision() || !noted.tags())
         behind_[place] = before.contains(place) ? before.at(place) : Clock::now();
     });
   }
   for (auto& [place, since] : behind_) {
     if (Clock::now() - since < context_.patience()) continue;
     since = Clock::now();
-    try {
-      note_changes(context_, place.first);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kRetry) throw;
-      spdlog::warn("a change is in the catalog, but has no note on the disks: {}", error.what());
-    }
+    try_to_note_changes(context_, place.first);
   }
 }
 

@@ -34,15 +34,20 @@ void note_run(
 void note_tag(Context& context, const pb::Note::NamedTag& tag);
 
 // Stores and commits it. Throws kRetry.
-void keep_note(Context& context, const pb::Note& note);
+void keep_note(Context& context, const pb::Note& note, const Persistence& persistence = {});
+
+// The disks have notes of the dataset's changes up to this one.
+uint64_t noted_revision(const CatalogView& view, const std::string& dataset);
 
 // Returns once the disks have notes of the dataset's changes up to `revision`, by default the latest that
 // this node has seen. Cheap if they have. Throws kRetry.
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision = {},
                   const Persistence& persistence = {});
+// The same, but it leaves to the backlog what can't be noted now.
+void try_to_note_changes(Context& context, const std::string& dataset);
 
-// Notes the changes that their own nodes have not: those of older formats, and those that a failure cut
-// short.
+// Notes the changes that their own nodes have not: those of older formats, those that were written off, and
+// those that a failure cut short.
 class NoteBacklog {
  public:
   explicit NoteBacklog(Context& context) : context_(context) {}

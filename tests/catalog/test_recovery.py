@@ -1,5 +1,7 @@
 """The disks supply what a restored catalog lacks."""
 
+import shutil
+
 import numpy as np
 import pytest
 from corrow.text_files import read_toml, write_toml
@@ -53,6 +55,14 @@ def doubts(db):
     return eventually(lambda: db.status()["restore"]["recovery"]["doubts"])
 
 
+def agree_to_doubts(db):
+    """True once the recovery has ended."""
+    restore = db.status()["restore"]
+    if restore["recovery"]:
+        db.action("agree_to_restore", id=restore["id"], doubts=restore["recovery"]["doubts"])
+    return not restore["recovery"]
+
+
 def agree_and_expect(db, expected):
     """Lets the nodes delete what they take to be spare. The answers, by snapshot, must outlast that."""
     db.action("agree_to_restore", **db.status()["restore"])
@@ -83,8 +93,8 @@ def test_a_catalog_whose_disks_are_gone_loses_no_event(make_cluster, nodes, has_
         assert db.snapshot().count() == 15
 
 
-@pytest.mark.parametrize("has_backup", [True, False])
-def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster, has_backup):
+@pytest.mark.parametrize(("has_backup", "late"), [(True, False), (False, False), (True, True)])
+def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster, has_backup, late):
     settings = {"sweep_grace_seconds": 1, "raw_data_fragments": 2, "raw_parity_fragments": 2}
     cluster = make_cluster(5, **settings)
     with cluster.connect() as db:
@@ -96,8 +106,22 @@ def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster
         eventually(lambda: copies.isdisjoint(extents(cluster.folder)))
         assert answers(db, "latest") == expected["latest"]
     lose_the_catalog(cluster)
+    stripes = [path for path in extents(cluster.folder) if volume_of(path) % 2]
+    shelved = [node for node in cluster.nodes if late and any(node.data in path.parents for path in stripes)]
+    for node in shelved[1:]:
+        (node.data / "objects").rename(node.folder / "objects")
+        (node.data / "label").rename(node.folder / "label")
 
     restore(cluster, has_backup)
+    if late:
+        with cluster.connect() as db:
+            eventually(lambda: agree_to_doubts(db))
+        cluster.down()
+        for node in shelved[1:]:
+            shutil.rmtree(node.data / "objects")
+            for name in ("objects", "label"):
+                (node.folder / name).replace(node.data / name)
+        cluster.start()
     with cluster.connect() as db:
         agree_and_expect(db, expected)
         assert not list(db.snapshot().losses())

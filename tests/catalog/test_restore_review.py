@@ -91,16 +91,17 @@ def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, t
 
     cluster = make_cluster(5)
     with cluster.connect() as db:
-        for name in ("stays", "leaves"):
+        for name in ("stays", "leaves", "has_left"):
             db.add_user(name, "admin").write(tmp_path / name)
         probes.command(cluster, "backup", tmp_path / "first")
-        db.remove_user("leaves")
+        db.remove_user("has_left")
 
     restore(cluster, tmp_path / "first")
     for name in ("stays", "leaves"):
         with pytest.raises(corrow.DeniedError, match="restored from a backup"):
             enter(name)
-    assert "leaves" in run(cluster, "catalog", "review")
+    review = run(cluster, "catalog", "review")
+    assert "leaves" in review and "has_left" not in review
     with cluster.connect() as db:
         db.add_user("new").write(tmp_path / "new")
         db.remove_user("leaves")
@@ -108,8 +109,9 @@ def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, t
     first_codes = codes(cluster)
     probes.command(cluster, "agree", first_codes[0])
     enter("stays")
-    with pytest.raises(corrow.DeniedError, match="removed"):
-        enter("leaves")
+    for name in ("leaves", "has_left"):
+        with pytest.raises(corrow.DeniedError, match="removed"):
+            enter(name)
 
     # An agreement is to one restore, even if the next one's backup has it.
     probes.command(cluster, "backup", tmp_path / "second")
@@ -117,6 +119,23 @@ def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, t
     probes.command(cluster, "agree", first_codes[0], status=2)
     with pytest.raises(corrow.DeniedError, match="restored from a backup"):
         enter("stays")
+
+
+def test_no_machine_is_retired_while_a_recovery_waits(make_cluster):
+    cluster = make_cluster(5)
+    cluster.configure(7)
+    cluster.start()
+    cluster.down()
+    for node in cluster.nodes[:5]:
+        (node.data / "etcd/restore.db").write_text("no backup\n")
+    probes.start(cluster, range(6))
+    cluster.wait_ready(cluster.nodes[:6])
+    assert "node 6 does not answer" in run(cluster, "catalog", "review")
+    with cluster.connect(timeout=2) as db:
+        assert eventually(lambda: db.status()["redundancy"])["tolerates"] == 0
+        for action in ("drain", "remove_node", "write_off"):
+            with pytest.raises(corrow.RetryableError, match="recovering"):
+                db.action(action, node=5)
 
 
 def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster, tmp_path):

@@ -118,7 +118,7 @@ def _doubts(review: _Review) -> list[str]:
 
 def _users(review: _Review, users: dict[str, str]) -> list[str]:
     return [
-        "The backup's users are suspended, except admin. Anyone who was removed since is in this list again:",
+        "The backup's users are suspended, except admin. Some of these may have been removed since:",
         text_table(["user", "role"], sorted(users.items())),
         "Remove those with `corrow user remove NAME`. Then let the others in:\n"
         f"    corrow catalog agree {_code(review.users_request())}",

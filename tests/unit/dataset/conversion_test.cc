@@ -1,22 +1,12 @@
 #include "membership/upgrade.h"
+#include "recovering.h"
 #include "snapshots/records.h"
 #include "volumes/volume.h"
-#include "writer.h"
 
 namespace corrow::dataset {
 namespace {
 
 const DatasetOptions kOptions{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 2ms};
-
-void set_level(Site& site, Level level) {
-  site[0].catalog.transact([&](Transaction& transaction) {
-    const std::string key(Kv::kLevelKey);
-    cluster::Levels levels = *transaction.get<cluster::Levels>(key);
-    levels.set_in_force(level);
-    transaction.put(key, std::move(levels));
-  });
-  for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
-}
 
 uint64_t rows_left(Site& site) {
   site[0].catalog.sync();
@@ -62,15 +52,6 @@ struct OldData {
   static constexpr uint64_t kRows = 170 + 60 + 170 + 12 + 12;
   std::map<std::string, Events> snapshots;
 };
-
-void recover(Site& site, const Kv::Listing& backup) {
-  site.restore(backup);
-  site.start();
-  ASSERT_TRUE(eventually([&] {
-    site[0].catalog.sync();
-    return !pending_recovery(site[0].catalog.view());
-  }));
-}
 
 TEST(Conversion, RewritesEveryVersionOnceAfterFinalisingAndReleasesTheOld) {
   Site site(kOptions, 5);

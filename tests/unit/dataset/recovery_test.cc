@@ -1,9 +1,9 @@
 #include <future>
 
+#include "recovering.h"
 #include "recovery/tiling.h"
 #include "snapshots/losses.h"
 #include "volumes/volume.h"
-#include "writer.h"
 
 namespace corrow::dataset {
 namespace {
@@ -14,29 +14,6 @@ using testing::IsEmpty;
 
 const DatasetOptions kOptions{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms};
 
-// The recovery's doubts once it has some, or none once it has ended.
-std::vector<std::string> outcome(Site& site) {
-  Json recovery;
-  EXPECT_TRUE(eventually([&] {
-    site[0].catalog.sync();
-    recovery = site[0].review.status({0})["recovery"];
-    return recovery.is_null() || !recovery["doubts"].empty();
-  }));
-  for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
-  return recovery.is_null() ? std::vector<std::string>() : recovery["doubts"].get<std::vector<std::string>>();
-}
-
-std::vector<std::string> agree(Site& site, const std::vector<std::string>& doubts) {
-  site[0].act("agree_to_restore", {{"id", site[0].review.status({0})["id"]}, {"doubts", doubts}});
-  return outcome(site);
-}
-
-void recover(Site& site, const Kv::Listing& backup) {
-  site.restore(backup);
-  site.start();
-  EXPECT_THAT(outcome(site), IsEmpty());
-}
-
 // Appends events [first, end) of `run`, two in a batch. Every third batch follows one without events.
 void append_pairs(const Writer& writer, const Events& run, size_t first, size_t end) {
   for (size_t row = first; row < end; row += 2) {
@@ -44,27 +21,6 @@ void append_pairs(const Writer& writer, const Events& run, size_t first, size_t 
     writer.append(part(run, row, row + 2), run[row].time + 1);
   }
 }
-
-// All that users can see of some snapshots.
-struct Answers {
-  Answers(Site& site, const std::vector<std::string>& snapshots) : tags(site[1].act("tags")) {
-    for (const std::string& snapshot : snapshots) {
-      events.push_back(site[1].read(snapshot));
-      runs.push_back(
-          {site[1].act("snapshot", {{"snapshot", snapshot}}), site[1].act("runs", {{"snapshot", snapshot}})});
-    }
-  }
-  void expect_in(Site& site, const std::vector<std::string>& snapshots) const {
-    const Answers now(site, snapshots);
-    EXPECT_EQ(now.tags, tags);
-    EXPECT_EQ(now.runs, runs);
-    EXPECT_EQ(now.events, events);
-  }
-
-  Json tags;
-  std::vector<Events> events;
-  std::vector<Json> runs;
-};
 
 // A backup amid a live run and a load, and after it every kind of write.
 struct Story {
@@ -95,24 +51,6 @@ struct Story {
   Kv::Listing backup;
   std::vector<std::string> snapshots{"before", "after", "latest"};
 };
-
-void expect_whole(Site& site) {
-  EXPECT_TRUE(eventually([&] { return site[0].redundancy()["degraded_volumes"] == 0; }))
-      << site[0].redundancy();
-}
-
-// Once the disks that have turned up are read.
-void agree_to_delete(Site& site) {
-  const std::vector nodes(std::from_range,
-                          std::views::iota(NodeId{0}, static_cast<NodeId>(site.disks.size())));
-  const Json request = {{"id", site[0].review.status({0})["id"]}, {"nodes", nodes}};
-  until_answered([&] { return site[0].act("agree_to_restore", request); });
-}
-
-Address last_record(Site& site) {
-  const Timeline::Segment last = site[0].timeline()->segments.back();
-  return read_rows(site[0].reader(), last.stored, last.rows - 1, 1).find("address")->values<Address>()[0];
-}
 
 // As a client's fetch does.
 void fetch(Site& site, const Address& address) {
@@ -209,6 +147,21 @@ TEST_P(RecoveryOnNodes, CommitsThatWereLostWithDeclaredVotersComeBackWithoutARev
   answers.expect_in(site, story.snapshots);
 }
 
+TEST(Recovery, AFetchIsNeverRefusedForGoodAsItEnds) {
+  Site site;
+  site[0].load(make_run(1, 4));
+  const Address record = last_record(site);
+  for (int round = 0; round < 10; ++round) {
+    site.restore({});
+    std::future<Json> fetched;
+    site.start({}, [&] {
+      fetched = std::async(std::launch::async, until_answered, [&] { return fetch(site, record), Json(); });
+    });
+    EXPECT_NO_THROW(fetched.get());
+    EXPECT_THAT(outcome(site), IsEmpty());
+  }
+}
+
 TEST(Recovery, AWriteThatIsUnderWayWhenItBeginsDoesNotCommit) {
   Site site({.upkeep_period = 1h});
   const Writer writer{site, 1};
@@ -233,9 +186,12 @@ TEST(Recovery, ATagOfAnEarlierReleaseGetsANote) {
   EXPECT_EQ(site[1].read("old"), make_run(1, 5));
 }
 
+class LateDisks : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OffOrEmptyMeanwhile, LateDisks, testing::Bool());
+
 // With eight machines away, index and records are out of reach, and no code can be told.
-TEST(Recovery, MachinesThatWereWrittenOffBringTheirDataBack) {
-  Site site(kOptions, 12, 100ms);
+TEST_P(LateDisks, MachinesThatWereWrittenOffBringTheirDataBack) {
+  Site site(kOptions, 12);  // Nothing is swept or recoded while the nodes are chosen.
   const Kv::Listing backup = site.kv.list();
   const Events events = make_run(1, 1000);
   site[0].load(events);
@@ -244,26 +200,32 @@ TEST(Recovery, MachinesThatWereWrittenOffBringTheirDataBack) {
     return std::vector(std::from_range, volume->slots() | std::views::transform(&cluster::Slot::node));
   };
   // The heads of packs and one segment must be away, and the load's note must not.
-  const std::vector<ObjectId> written = site[0].writer.written();
+  std::vector<ObjectId> segments;
   std::vector<NodeId> next_away;
-  for (const ObjectId& object : written) {
-    // On a slow machine a write may have been moved, and its first volume swept away.
-    if (cluster::tier_of(object.volume) == cluster::kRaw &&
-        cluster::find_volume(site[0].catalog.view(), object.volume))
-      next_away.push_back(nodes_of(object.volume).front());
+  const auto timeline = site[0].timeline();
+  for (const Timeline::Segment& segment : timeline->segments) {
+    segments.push_back(object_of(segment.stored));
+    for (const ObjectId& pack : records_by_pack(site[0].reader(), segment.stored) | std::views::keys)
+      next_away.push_back(nodes_of(pack.volume).front());
   }
   next_away.append_range(std::views::iota(NodeId{0}, NodeId{12}));
-  const std::vector<NodeId> with_note = nodes_of(written.back().volume);
+  const std::vector<NodeId> with_note = nodes_of(site[0].writer.written().back().volume);
   const NodeId holder = with_note[with_note.front() == next_away.front() ? 1 : 0];
-  const ObjectId segment = *std::ranges::find_if(written, [&](const ObjectId& object) {
-    return cluster::tier_of(object.volume) == cluster::kIndex &&
-           !std::ranges::contains(nodes_of(object.volume), holder);
+  const auto segment = std::ranges::find_if(segments, [&](const ObjectId& object) {
+    return !std::ranges::contains(nodes_of(object.volume), holder);
   });
-  std::set<NodeId> away(std::from_range, nodes_of(segment.volume));
+  ASSERT_TRUE(segment != segments.end());
+  std::set<NodeId> away(std::from_range, nodes_of(segment->volume));
   for (const NodeId node : next_away) {
     if (node != holder && away.size() < 8) away.insert(node);
   }
   site.restore(backup);
+  site.set_sweep_grace(100ms);
+  std::map<NodeId, MemoryFileSystem::Image> shelf;
+  for (const NodeId node : GetParam() ? std::exchange(away, {}) : std::set<NodeId>()) {
+    shelf[node] = site.disks[node].image();
+    site.disks[node].wipe();
+  }
   site.start(away);
   ASSERT_THAT(agree(site, outcome(site)), IsEmpty());
   EXPECT_THAT([&] { site[0].read(); }, Fails(Fault::kRetry, "out of reach"));
@@ -274,6 +236,7 @@ TEST(Recovery, MachinesThatWereWrittenOffBringTheirDataBack) {
   EXPECT_EQ(site[0].count_keys("unread/"), 1);
 
   site.stop();
+  for (const auto& [node, image] : shelf) site.disks[node].restore(image);
   site.start();
   agree_to_delete(site);
   expect_whole(site);
@@ -345,10 +308,13 @@ TEST_P(RecoveryCommits, MayCrashAfterAny) {
   EXPECT_GT(commits, least_commits);
 }
 
-// A live run with one batch, and a backup from before it.
+// A live run with one batch, and a backup from before it. Until an upgrade is finalised there are no memos,
+// and only the labels tell.
 class LastBatches : public testing::Test {
  protected:
-  LastBatches() {
+  explicit LastBatches(Level level = kLevel5) {
+    set_level(site, level);
+    backup = site.kv.list();
     writer.open();
     writer.append(first, 20);
   }
@@ -360,7 +326,7 @@ class LastBatches : public testing::Test {
   }
 
   Site site;
-  const Kv::Listing backup = site.kv.list();
+  Kv::Listing backup;
   const Writer writer{site, 1};
   const Events first{{10, 1, 0, 1, "a"}};
   const Events one{{25, 1, 1, 1, "b"}};
@@ -474,6 +440,7 @@ TEST_F(LastBatches, NoChangeIsAcknowledgedWithoutItsNote) {
 
 TEST_F(LastBatches, DoubtsAreShownAfterANodeHasBeenWrittenOff) {
   Site wide(kOptions, 5);
+  set_level(wide, kLevel5);
   const Writer own{wide, 1};
   own.open();
   wide[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
@@ -500,6 +467,54 @@ TEST_F(LastBatches, RivalsAreLeftToTheAdministratorAndNeverComeBackLater) {
   recover(site, backup);
   EXPECT_EQ(site[1].read(later), first + third);
   EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
+}
+
+TEST_F(LastBatches, ATryThatHoldsAllOfAnotherComesBack) {
+  const Events longer = one + Events{{35, 1, 2, 1, "d"}};
+  store_only(writer, one, 30);
+  writer.append(longer, 40);
+  const Address record = last_record(site);
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(), first + longer);
+  EXPECT_EQ(last_record(site), record);
+}
+
+TEST_F(LastBatches, ALongerTryWithOtherRowsIsARival) {
+  store_only(writer, other + Events{{35, 1, 2}}, 40);
+  writer.append(one, 30);
+  site.restore(backup);
+  site.start();
+  EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("different batches follow 20")));
+}
+
+TEST_F(LastBatches, TriesWhoseRecordsOnlyHaveEqualChecksumsAreRivals) {
+  const auto with_own_checksum = [](std::string record) {
+    const uint32_t sum = checksum(record);
+    return Events{{25, 1, 1, 1, record.append(reinterpret_cast<const char*>(&sum), sizeof(sum))}};
+  };
+  store_only(writer, with_own_checksum("b"), 30);
+  writer.append(with_own_checksum("c"), 30);
+  site.restore(backup);
+  site.start();
+  EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("different batches follow 20")));
+}
+
+class LastBatchesWithMemos : public LastBatches, public testing::WithParamInterface<size_t> {
+ protected:
+  LastBatchesWithMemos() : LastBatches(kLevel6) {}
+};
+INSTANTIATE_TEST_SUITE_P(ThroughEitherGateway, LastBatchesWithMemos, testing::Values(0, 1));
+
+TEST_P(LastBatchesWithMemos, TheTryThatWasAcknowledgedComesBackWithItsIdAndAddresses) {
+  store_only(writer, other, 30);
+  store_only(writer, one, 30);
+  store_only(writer, one + Events{{35, 1, 2}}, 40);
+  const std::string id = id_of(Writer{site, 1, "writer", GetParam()}.append(one, 30));
+  const Address record = last_record(site);
+  recover(site, backup);
+  EXPECT_EQ(site[1].latest(), id);
+  EXPECT_EQ(site[1].read(), first + one);
+  EXPECT_EQ(last_record(site), record);
 }
 
 TEST_F(LastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {

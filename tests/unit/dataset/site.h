@@ -171,6 +171,7 @@ class Gateway {
             {.cluster_id = "test", .self = {.id = id}, .directory = "objects", .sweep_grace = sweep_grace},
             disk, link, catalog, peers_, directory_, counters) {
     review.add_operations(api_);
+    storage_.add_operations(api_);
     options_.self = id;
   }
   ~Gateway() {
@@ -219,6 +220,7 @@ class Gateway {
   }
 
   ObjectReader& reader() { return storage_.reader(); }
+  const cluster::Salvage& salvage() const { return storage_.salvage(); }
   Json redundancy() const { return storage_.status()["redundancy"]; }
 
   size_t count_keys(std::string_view prefix) {
@@ -304,8 +306,10 @@ class Site {
     std::vector<NodeAddress> nodes;
     for (NodeId id = 0; id < disks.size(); ++id) nodes.push_back({.id = id});
     for (NodeId id = 0; id < disks.size(); ++id) {
-      if (!away.contains(id))
-        gateways_.emplace_back(id, kv, network_, disks[id], nodes, options_, sweep_grace_, lineage_);
+      if (away.contains(id)) continue;
+      const std::vector own(std::from_range,
+                            nodes | std::views::take(listed.contains(id) ? listed[id] : nodes.size()));
+      gateways_.emplace_back(id, kv, network, disks[id], own, options_, sweep_grace_, lineage_);
     }
     for (Gateway& gateway : gateways_) gateway.catalog.sync();
     before_datasets();
@@ -316,6 +320,9 @@ class Site {
     for (Gateway& gateway : gateways_) gateway.datasets.reset();
     gateways_.clear();
   }
+
+  // From the next start.
+  void set_sweep_grace(Duration grace) { sweep_grace_ = grace; }
 
   // Stops the nodes, and replaces the catalog.
   void restore(const Kv::Listing& backup) {
@@ -349,12 +356,13 @@ class Site {
 
   RecordingKv kv;
   std::deque<MemoryFileSystem> disks;
+  LossyNetwork network;
+  std::map<NodeId, size_t> listed;  // By node: how many its list has at its next start, if not all.
 
  private:
   const DatasetOptions options_;
-  const Duration sweep_grace_;
+  Duration sweep_grace_;
   Kv::Lineage lineage_{.id = 1};
-  LossyNetwork network_;
   std::deque<Gateway> gateways_;
 };
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "volumes/context.h"
+
+namespace corrow::cluster {
+
+// Whether it is of a later state of the catalog.
+bool is_later(const Memo& memo, const Memo& than);
+
+// A few nodes each keep the latest memo in a file, for a recovery to find. See docs/formats/notes.md. Safe to
+// use from many threads.
+class Memos {
+ public:
+  Memos(Context context, FileSystem& files);
+
+  // Starts answering other nodes.
+  void serve();
+
+  // This node's own; empty if it has none.
+  Memo kept() const;
+
+  // Names the processes that would now be sent a memo.
+  std::map<NodeId, uint64_t> keepers() const;
+  // Waits until more nodes have synced it than hold a note, but only briefly. False if too few did.
+  bool spread(const Memo& memo) const;
+
+ private:
+  void keep(const Bytes& bytes);
+
+  Context context_;
+  FileSystem& files_;
+  const std::string path_ = context_.options.directory + "/memo";
+  std::timed_mutex writing_;
+  mutable std::mutex mutex_;
+  Memo kept_;
+};
+
+}  // namespace corrow::cluster

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "membership/upgrade.h"
+#include "writer.h"
+
+// What the tests of restores share.
+namespace corrow::dataset {
+
+inline void set_level(Site& site, Level level) {
+  site[0].catalog.transact([&](Transaction& transaction) {
+    const std::string key(Kv::kLevelKey);
+    cluster::Levels levels = *transaction.get<cluster::Levels>(key);
+    levels.set_in_force(level);
+    transaction.put(key, std::move(levels));
+  });
+  for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
+}
+
+// The recovery's doubts once it has some, or none once it has ended.
+inline std::vector<std::string> outcome(Site& site) {
+  Json recovery;
+  EXPECT_TRUE(eventually([&] {
+    site[0].catalog.sync();
+    recovery = site[0].review.status({0})["recovery"];
+    return recovery.is_null() || !recovery["doubts"].empty();
+  }));
+  for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
+  return recovery.is_null() ? std::vector<std::string>() : recovery["doubts"].get<std::vector<std::string>>();
+}
+
+inline std::vector<std::string> agree(Site& site, const std::vector<std::string>& doubts) {
+  site[0].act("agree_to_restore", {{"id", site[0].review.status({0})["id"]}, {"doubts", doubts}});
+  return outcome(site);
+}
+
+inline void recover(Site& site, const Kv::Listing& backup) {
+  site.restore(backup);
+  site.start();
+  EXPECT_THAT(outcome(site), testing::IsEmpty());
+}
+
+// All that users can see of some snapshots.
+struct Answers {
+  Answers(Site& site, const std::vector<std::string>& snapshots) : tags(site[1].act("tags")) {
+    for (const std::string& snapshot : snapshots) {
+      events.push_back(site[1].read(snapshot));
+      runs.push_back(
+          {site[1].act("snapshot", {{"snapshot", snapshot}}), site[1].act("runs", {{"snapshot", snapshot}})});
+    }
+  }
+  void expect_in(Site& site, const std::vector<std::string>& snapshots) const {
+    const Answers now(site, snapshots);
+    EXPECT_EQ(now.tags, tags);
+    EXPECT_EQ(now.runs, runs);
+    EXPECT_EQ(now.events, events);
+  }
+
+  Json tags;
+  std::vector<Events> events;
+  std::vector<Json> runs;
+};
+
+inline void expect_whole(Site& site) {
+  EXPECT_TRUE(eventually([&] { return site[0].redundancy()["degraded_volumes"] == 0; }))
+      << site[0].redundancy();
+}
+
+// Once the disks that have turned up are read.
+inline void agree_to_delete(Site& site) {
+  const std::vector nodes(std::from_range,
+                          std::views::iota(NodeId{0}, static_cast<NodeId>(site.disks.size())));
+  const Json request = {{"id", site[0].review.status({0})["id"]}, {"nodes", nodes}};
+  until_answered([&] { return site[0].act("agree_to_restore", request); });
+}
+
+inline Address last_record(Site& site) {
+  const Timeline::Segment last = site[0].timeline()->segments.back();
+  return read_rows(site[0].reader(), last.stored, last.rows - 1, 1).find("address")->values<Address>()[0];
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,338 @@
+// Restores of a cluster that has changed since its backup, or that does so meanwhile.
+#include "recovering.h"
+#include "repair/salvage.h"
+#include "snapshots/records.h"
+#include "volumes/label.h"
+#include "volumes/volume.h"
+
+namespace corrow::dataset {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const DatasetOptions kOptions{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms};
+
+void agree_to_all_doubts(Site& site) {
+  for (auto doubts = outcome(site); !doubts.empty();) doubts = agree(site, doubts);
+}
+
+cluster::Findings survey(Site& site) {
+  return site[0].salvage().survey([](size_t) {});
+}
+
+uint64_t recoverer(Site& site) { return last_restore(site[1].catalog.view())->restore().recoverer(); }
+
+TEST(Restores, DataIsFoundThoughAllHoldersInTheBackupAreGone) {
+  Site site(kOptions, 8);
+  site.restore({});
+  site.listed = {{0, 3}, {1, 3}, {2, 3}};
+  site.start({3, 4, 5, 6, 7});
+  agree_to_all_doubts(site);
+  const Events events = make_run(1, 120);
+  site[0].load(events);
+  const Kv::Listing backup = site.kv.list();
+  site.stop();
+  site.start();
+  for (const NodeId node : {0, 1, 2}) site[3].act("drain", {{"node", node}});
+  ASSERT_TRUE(eventually([&] {
+    bool held = false;
+    cluster::all_volumes(site[3].catalog.view())([&](uint64_t, const cluster::VolumePtr& volume) {
+      for (const NodeId node : {0, 1, 2}) held |= has_live_objects(*volume) && slot_of(*volume, node);
+    });
+    return !held;
+  }));
+
+  site.restore(backup);
+  site.start({0, 1, 2});
+  agree_to_all_doubts(site);
+  EXPECT_EQ(site[0].read(), events);
+}
+
+// As after a repair that knew only of the backup's objects.
+TEST(Restores, CodedRecordsAreFoundOnNodesThatHaveOtherSlots) {
+  Site site(kOptions, 12);
+  Kv::Listing backup = site.kv.list();
+  const Events events = make_run(1, 40);
+  site[0].load(events);
+  const uint64_t id = site[0].writer.written().front().volume;
+  cluster::Volume volume = *cluster::find_volume(site[0].catalog.view(), id);
+  ASSERT_GT(volume.data_fragments(), 1);
+  volume.clear_committed();
+  std::ranges::rotate(*volume.mutable_slots(), volume.mutable_slots()->begin() + 1);
+  backup.entries.push_back({cluster::volume_key(id), volume.SerializeAsString()});
+
+  recover(site, backup);
+  EXPECT_EQ(site[1].read(), events);
+}
+
+TEST(Restores, ADiskThatIsLostAfterItWasListedIsRefilled) {
+  Site site(kOptions, 3);
+  const Events events = make_run(1, 40);
+  site[0].load(events);
+  const cluster::Findings listed = survey(site);
+  const std::set objects(std::from_range, site[0].writer.written());
+  site.restore({});
+  site.disks[2].wipe();
+  site.start({}, [&] {
+    EXPECT_TRUE(eventually([&] { return site[2].counters.read().contains("scrub_bytes_read"); }));
+    site[0].salvage().adopt(listed, objects, [](Transaction&) {});
+  });
+  ASSERT_THAT(outcome(site), IsEmpty());
+  ASSERT_TRUE(eventually([&] { return site[2].counters["repair_bytes_written"] > 0; }));
+  expect_whole(site);
+
+  site.stop();
+  site.disks[0].wipe();
+  site.disks[1].wipe();
+  site.start();
+  EXPECT_EQ(site[0].read(), events);
+}
+
+class OldLists : public testing::TestWithParam<NodeId> {};
+INSTANTIATE_TEST_SUITE_P(OnOneNodeOrAll, OldLists, testing::Values(1, 3));
+
+TEST_P(OldLists, NodesThatJoinedAfterTheBackupAreAwaited) {
+  Site site(kOptions, 4);
+  if (GetParam() == 1) set_level(site, kLevel5);
+  site[0].load(make_run(1, 20));
+  site.restore({});
+  for (NodeId node = 0; node < GetParam(); ++node) site.listed[node] = 3;
+  site.start({3});
+  EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("node 3 does not answer")));
+}
+
+TEST(Restores, RemovedNodesAreNotAwaited) {
+  Site site(kOptions, 6);
+  const Kv::Listing backup = site.kv.list();
+  site.stop();
+  site.kv.MemoryKv::commit({}, {{cluster::alive_key(5), std::nullopt}});
+  site.start({5});
+  site[0].act("remove_node", {{"node", 5}});
+  site[0].load(make_run(1, 20));
+  for (const Kv::Listing& each : {backup, Kv::Listing(), Kv::Listing()}) {
+    site.restore(each);
+    site.start({5});
+    EXPECT_THAT(outcome(site), IsEmpty());
+    site[0].act("tag", {{"name", "paper"}});
+  }
+}
+
+TEST(Restores, AMachineThatWentWithTheCatalogCanBeRemoved) {
+  Site site(kOptions, 6);
+  site.restore({});
+  site.start({5});
+  agree_to_all_doubts(site);
+  site[0].act("remove_node", {{"node", 5}});
+  EXPECT_TRUE(site[0].catalog.view().get<cluster::Member>(cluster::member_key(5))->removed());
+}
+
+TEST(Restores, ANodeThatCameBackAfterItsRemovalIsAwaited) {
+  Site site(kOptions, 6);
+  site.stop();
+  site.kv.MemoryKv::commit({}, {{cluster::alive_key(5), std::nullopt}});
+  site.start({5});
+  site[0].act("remove_node", {{"node", 5}});
+  const Kv::Listing backup = site.kv.list();
+  site.stop();
+  site.start();
+  site[0].load(make_run(1, 20));
+  site.restore(backup);
+  site.start({5});
+  EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("node 5 does not answer")));
+}
+
+TEST(Restores, LateDisksBringBackTheRowsOfARunThatWasMergedAfterTheBackup) {
+  Site site(kOptions, 8, 500ms);
+  const Writer writer{site, 1};
+  const Events live = make_run(1, 8);
+  writer.open();
+  for (size_t row = 0; row < 6; row += 2) writer.append(part(live, row, row + 2), live[row].time + 1);
+  const std::string id = site[0].latest();
+  const auto small = site[0].timeline();
+  const Kv::Listing backup = site.kv.list();
+  writer.append(part(live, 6, 8), live[6].time + 1);
+  writer.close();
+  ASSERT_TRUE(eventually([&] {
+    const cluster::Findings findings = survey(site);
+    return std::ranges::none_of(small->segments,
+                                [&](const auto& each) { return findings.has(object_of(each.stored)); });
+  }));
+  const uint64_t merged = site[0].timeline()->segments.front().stored.footer.volume;
+  const cluster::VolumePtr volume = cluster::find_volume(site[0].catalog.view(), merged);
+
+  site.restore(backup);
+  site.start({std::from_range, volume->slots() | std::views::transform(&cluster::Slot::node)});
+  agree_to_all_doubts(site);
+  EXPECT_THAT([&] { site[0].read(id); }, Fails(Fault::kRetry, "out of reach"));
+  site.stop();
+  site.start();
+  agree_to_delete(site);
+  std::this_thread::sleep_for(kOptions.upkeep_period);  // For so long a layout may lag.
+  EXPECT_EQ(site[0].read(id), part(live, 0, 6));
+}
+
+TEST(Restores, WritesThatFollowAWriteOffComeBack) {
+  Site site(kOptions, 3);
+  site[0].load(make_run(1, 20));
+  site[0].act("tag", {{"name", "before"}});
+  const Writer writer{site, 9};
+  const Events live = make_run(9, 4);
+  writer.open();
+  writer.append(part(live, 0, 2), live[0].time + 1);
+  site.stop();
+  for (MemoryFileSystem& disk : site.disks) disk.wipe();
+  site.start();
+  site[0].act("write_off");
+
+  writer.append(part(live, 2, 4), live[2].time + 1);
+  site[1].load(make_run(2, 20));
+  const Json runs = site[0].act("runs");
+  const Json tags = site[0].act("tags");
+  site.restore({});
+  site.start();
+  agree_to_all_doubts(site);
+  EXPECT_EQ(site[0].act("runs"), runs);
+  EXPECT_EQ(site[0].act("tags"), tags);
+}
+
+// Three lacking machines make the first recovery give the last batch another appender.
+TEST(Restores, ABackupFromBeforeAnEarlierRestoreKeepsWhatFollowedIt) {
+  Site site(kOptions, 6);
+  set_level(site, kLevel5);
+  site.stop();
+  site.start({3, 4, 5});
+  for (const NodeId node : {3, 4, 5})
+    site.kv.MemoryKv::commit({}, {{cluster::alive_key(node), std::nullopt}});
+  const Writer writer{site, 1};
+  const Events live = make_run(1, 6);
+  writer.open();
+  writer.append(part(live, 0, 2), live[0].time + 1);
+  writer.append(part(live, 2, 4), live[2].time + 1);
+  const Kv::Listing backup = site.kv.list();
+  const auto restore = [&](const Kv::Listing& from) {
+    site.restore(from);
+    site.start({3, 4, 5});
+    EXPECT_THAT(agree(site, outcome(site)), IsEmpty());
+  };
+  restore({});
+  std::vector<std::string> ids{site[0].latest()};
+  restore(backup);
+  ASSERT_EQ(site[0].latest(), ids.front());
+  writer.append(part(live, 4, 6), live[4].time + 1, {{"since", live[2].time + 1}});
+  writer.close();
+  ids.push_back(id_of(site[0].load(make_run(2, 20))));
+  const Answers answers(site, ids);
+  for (int again = 0; again < 2; ++again) {
+    restore(backup);
+    answers.expect_in(site, ids);
+  }
+}
+
+TEST(Restores, WhatHasBeenReadIsNotReadAgainAfterACrash) {
+  constexpr size_t kSegments = 100;
+  Site site(kOptions, 3);
+  const Events events = make_run(1, kSegments * kOptions.segment_rows);
+  site[0].load(events);
+  site.restore({});
+  size_t saved = 0;
+  for (int64_t commits = 1; saved == 0; ++commits) {
+    site.stop();
+    site.kv.commits_left = INT64_MAX;
+    site.start({}, [&] { site.kv.commits_left = commits; });
+    ASSERT_TRUE(eventually([&] { return site.kv.commits_left < 0; }));
+    saved = site[0].count_keys("segment/");
+  }
+  EXPECT_LT(saved, kSegments);
+  site.stop();
+  site.kv.commits_left = INT64_MAX;
+  site.start();
+  ASSERT_THAT(outcome(site), IsEmpty());
+  EXPECT_EQ(site[1].read(), events);
+}
+
+TEST(Restores, ANodeThatRestartsLeavesTheRecoveryToASteadyOne) {
+  Site site(kOptions, 4);
+  site.restore({});
+  site.start({3});
+  const auto doubts = outcome(site);
+  const uint64_t first = recoverer(site);
+  site[0].restart();
+  ASSERT_TRUE(eventually([&] { return recoverer(site) != first && recoverer(site) != 0; }));
+  site[0].datasets.reset();
+  agree_to_all_doubts(site);
+}
+
+TEST(Restores, ANodeThatIsCutOffFromItsPeersLeavesTheRecoveryToThem) {
+  Site site(kOptions, 5);
+  site.restore({});
+  site.network.cap_timeouts(2s);
+  site.network.isolate(0, true);
+  site.start();
+  EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("node 0 does not answer")));
+}
+
+TEST(Restores, ALoadThatOnlyThreeOldDisksHadIsMissed) {
+  Site site(kOptions, 5);
+  site[0].load(make_run(1, 20));
+  const std::vector old(std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image));
+  site[0].load(make_run(2, 20));
+  const auto note = cluster::find_volume(site[0].catalog.view(), site[0].writer.written().back().volume);
+  site.restore({});
+  for (const cluster::Slot& slot : note->slots()) site.disks[slot.node()].restore(old[slot.node()]);
+  site.start();
+  auto doubts = outcome(site);
+  // The disks may have been copied before they had caught up.
+  if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("had changes up to number 2")));
+  EXPECT_THAT(agree(site, doubts), IsEmpty());
+  recover(site, {});
+}
+
+TEST(Restores, TheIdOfAnAppendOutlivesALoadThatWasCutShortBeforeItsNote) {
+  Site site;
+  const Writer writer{site, 9};
+  const Events live = make_run(9, 4);
+  writer.open();
+  writer.append(part(live, 0, 2), live[0].time + 1);
+  site[1].writer.after_next_segment(
+      [&] { site[1].writer.after_next_segment([] { fail(Fault::kRetry, "died"); }); });
+  EXPECT_THROW(site[1].load(make_run(1, 20)), Error);
+  const std::string id = id_of(writer.append(part(live, 2, 4), live[2].time + 1));
+  ASSERT_EQ(site[0].read(id), make_run(1, 20) + live);
+  EXPECT_EQ(site[0].catalog.view().get<pb::Noted>(key::noted("main"))->revision(), 2);
+  recover(site, {});
+  EXPECT_EQ(site[0].read(id), make_run(1, 20) + live);
+}
+
+TEST(Restores, ANoteThatIsTooLargeForAListingIsReadOnceInPieces) {
+  Site site;
+  Bytes label(20 << 20, 'x');
+  label.back() = 'y';
+  Bytes object;
+  cluster::append_label(object, label);
+  const ObjectId id = site[0].writer.write_segment(object, {});
+  EXPECT_TRUE(survey(site).labels.at(id) == label);
+  EXPECT_EQ(site.total("repair_bytes_read"), label.size());
+}
+
+TEST(Restores, TheRunsOfALargeLoadGoInSeveralNotes) {
+  constexpr uint32_t kRuns = 50;
+  Site site;
+  Events events;
+  for (uint32_t run = 1; run <= kRuns; ++run) events.append_range(make_run(run, 1));
+  Batch batch = make_batch(events);
+  for (int column = 0; column < 900; ++column)
+    batch.table.columns.push_back(
+        make_column(std::format("c{:0127}", column), Type::kUInt8, std::vector<uint8_t>(kRuns)));
+  const std::string id = id_of(site[0].send("load", upload_of({batch})));
+  const cluster::Findings findings = survey(site);
+  for (const Bytes& label : findings.labels | std::views::values) EXPECT_LT(label.size(), 5 << 20);
+  recover(site, {});
+  EXPECT_EQ(site[1].latest(), id);
+}
+
+}  // namespace
+}  // namespace corrow::dataset
