@@ -96,7 +96,7 @@ def convert(arguments):
 
 def restore(arguments):
     """Lose all of a local cluster's catalog under load, recover it from the disks, and check the record."""
-    trial = [arguments.folder, arguments.seed, arguments.nodes, arguments.harsh]
+    trial = [arguments.folder, arguments.seed, arguments.nodes, arguments.harsh, arguments.changes]
     return judge(arguments, restores.run(*trial))
 
 
@@ -190,6 +190,7 @@ def parse():
         option("--seed", type=int, default=1)
     option("--nodes", type=int, default=7)
     option("--harsh", action="store_true", help=HARSH)
+    option("--changes", action="store_true", help="ten nodes, which join, fail and retire after each backup")
     command(check)
     usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]
     command(plant)("--bugs", nargs="+", choices=planted.BUGS, default=usual)

@@ -5,13 +5,15 @@ import shutil
 import time
 from random import Random
 
+from corrow.text_files import read_toml, write_toml
+
 from tests.catalog import probes
 from tests.waiting import eventually
 
-from . import checker, large_runs
+from . import checker, large_runs, write_off
 from .faults import power_cut
 from .harsh import HarshWorkload
-from .machines import faulty_cluster
+from .machines import faulty_cluster, wait_for_redundancy
 from .transitions import CLIENTS, PATIENCE, destroy_two
 from .workload import Workload
 
@@ -30,7 +32,7 @@ class Trial:
         self.workload.await_batches(100)  # Long enough for the nodes to delete what they take to be spare.
         destroy_two(self.machines, self.workload, self.rng)
 
-    def round(self, disks, has_backup):
+    def round(self, disks, has_backup, change=lambda: None):
         victims = list(self.machines) if disks == "late" else self.rng.sample(self.machines, 2)
         for victim in victims if disks == "old" else []:
             victim.copy_disk()
@@ -39,6 +41,7 @@ class Trial:
             probes.command(self.machines.cluster, "backup", self.backup)
         else:
             self.backup.write_text("no backup\n")
+        change()
         self.workload.await_batches(100)
         self.lose_the_catalog(disks, victims)
         with self.machines.cluster.connect(timeout=PATIENCE) as db:
@@ -100,11 +103,60 @@ class Trial:
         return not restore
 
 
-def run(folder, seed, nodes=7, harsh=False):
+class ChangingTrial(Trial):
+    """The cluster changes between each backup and the loss of its catalog."""
+
+    def strike(self):
+        for change in [self.grow, *self.rng.sample([self.repair, self.retire, self.lose_and_find], 3)]:
+            print(f"{change.__name__} after the backup", flush=True)
+            self.round(self.rng.choice(["empty", "old"]), True, change)
+        destroy_two(self.machines, self.workload, self.rng)
+
+    def lose_the_catalog(self, disks, victims):
+        super().lose_the_catalog(disks, [victim for victim in victims if victim in self.machines])
+
+    def grow(self):
+        """Some founders' lists never name the new nodes."""
+        self.machines.add_late_ones()
+        for machine in self.rng.sample(self.machines[:FOUNDERS], self.rng.randint(1, FOUNDERS)):
+            path = machine.node.folder / "nodes.toml"
+            listing = read_toml(path)
+            path.unlink()  # It is a hard link.
+            write_toml(path, listing | {"node": listing["node"][:FOUNDERS]})
+
+    def repair(self):
+        victim = self.rng.choice(self.machines)
+        self.workload.note("fault", kind="destroy", node=victim.id)
+        victim.node.wipe()
+        wait_for_redundancy(self.machines.cluster, [each.id for each in self.machines if each is not victim])
+        victim.start()
+        self.machines.recover(PATIENCE)
+
+    def retire(self):
+        cluster, victim = self.machines.cluster, self.machines.pop()
+        self.workload.note("fault", kind="destroy", node=victim.id)
+        write_off.command(cluster, "drain", victim.id, "--wait")
+        victim.node.wipe()
+        with cluster.connect(timeout=PATIENCE) as db:
+            eventually(lambda: db.status()["nodes"][victim.id]["state"] == "down", PATIENCE)
+        write_off.command(cluster, "remove-node", victim.id)
+
+    def lose_and_find(self):
+        site = write_off.LocalSite(self.machines, "index")
+        self.workload.note("fault", kind="power_cut")
+        lost = site.lose_three()
+        with self.workload.record.call("written_off"), site.connect(timeout=PATIENCE) as db:
+            write_off.write_off(site, db, lost)
+            write_off.take_back(site, lost)
+            site.recover(PATIENCE)
+
+
+def run(folder, seed, nodes=7, harsh=False, changes=False):
     settings = {"segment_rows": large_runs.SEGMENT_ROWS}
-    with faulty_cluster(folder / "cluster", nodes, disks=1, **settings) as machines:
+    shape = {"nodes": FOUNDERS + 3, "late": 3} if changes else {"nodes": nodes, "disks": 1}
+    with faulty_cluster(folder / "cluster", **shape, **settings) as machines:
         clients = HarshWorkload if harsh else Workload
         workload = clients(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
-        trial = Trial(machines, workload, Random(seed), folder / "backup.db")
+        trial = (ChangingTrial if changes else Trial)(machines, workload, Random(seed), folder / "backup.db")
         workload.run(trial.strike, None if harsh else CLIENTS)
     return checker.check(folder / "record")

@@ -108,6 +108,13 @@ def write_off(site, db, lost):
     wait_for_redundancy(site, [node for node in site.ids() if node not in lost])
 
 
+def take_back(site, lost):
+    site.find_them()
+    command(site, "write-off", "--undo")
+    for node in lost:
+        command(site, "drain", node, "--undo")
+
+
 def misreported_losses(db):
     """`losses` must name just the runs whose search or fetch fails."""
     snapshot = db.snapshot()
@@ -139,10 +146,7 @@ def run(site, folder, patience):
             with suppress(corrow.ConflictError):
                 workload.fetch(db, workload.search(workload.describe(db), {})["prompt_address"])
             problems.extend(misreported_losses(db))
-            site.find_them()
-            command(site, "write-off", "--undo")
-            for node in lost:
-                command(site, "drain", node, "--undo")
+            take_back(site, lost)
             try:
                 site.recover(patience)
             except NoRecovery as error:
