@@ -29,9 +29,13 @@ struct OldData {
       writer.open();
       for (size_t row = 0; row < 12; row += 4)
         keep(site, id_of(writer.append(part(events, row, row + 4), events[row + 3].time + 1)));
-      if (run == 3) writer.close();
+      if (run == 4) break;
+      writer.close();
+      // A slow read that began before the merge would outlast the short grace of the merged segments.
+      EXPECT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
+      site[1].catalog.sync();
+      std::this_thread::sleep_for(kOptions.upkeep_period);  // For so long a layout may lag.
     }
-    EXPECT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 1; }));
   }
 
   void keep(Site& site, const std::string& id) { snapshots[id] = site[1].read(id); }

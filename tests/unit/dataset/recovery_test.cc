@@ -3,6 +3,7 @@
 #include "recovering.h"
 #include "recovery/tiling.h"
 #include "snapshots/losses.h"
+#include "support/errors.h"
 #include "volumes/volume.h"
 
 namespace corrow::dataset {
@@ -239,6 +240,10 @@ TEST_P(LateDisks, MachinesThatWereWrittenOffBringTheirDataBack) {
   for (const auto& [node, image] : shelf) site.disks[node].restore(image);
   site.start();
   agree_to_delete(site);
+  if (GetParam()) {  // All copies of the recovery's own notes may have gone with the eight empty disks.
+    ASSERT_TRUE(eventually([&] { return !fault_of([&] { site[0].read(); }); }));
+    site[0].act("write_off");
+  }
   expect_whole(site);
   EXPECT_EQ(site[0].count_keys("unread/"), 0);
   ASSERT_TRUE(eventually([&] { return site.total("swept_bytes") > 0; }));
