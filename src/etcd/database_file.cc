@@ -1,7 +1,7 @@
 // The file is one of bbolt: a B+ tree of buckets, each another such tree.
 #include "etcd/database_file.h"
 
-#include <cstring>
+#include <bit>
 #include <functional>
 #include <set>
 #include <stdexcept>
@@ -48,13 +48,17 @@ struct LeafElement {
   uint32_t value_bytes;
 };
 
-constexpr size_t kRevisionBytes = 17;  // The key of a record. That of an erasure has one more.
+constexpr size_t kRevisionBytes = 17;  // A record's key starts with its revision. An erasure's has one more.
+
+void require(bool sound) {
+  if (!sound) throw std::out_of_range("the database is damaged");
+}
 
 template <class T>
 T read(std::string_view bytes) {
-  if (bytes.size() < sizeof(T)) throw std::out_of_range("the file ends");
+  require(bytes.size() >= sizeof(T));
   T value;
-  std::memcpy(&value, bytes.data(), sizeof(T));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(T));
   return value;
 }
 
@@ -79,24 +83,30 @@ class Tree {
  private:
   std::string_view page(uint64_t id) {
     const std::string_view bytes = file_.substr(id * meta_.page_bytes);
-    if (read<Page>(bytes).id != id || !seen_.insert(id).second) throw std::out_of_range("a wrong page");
+    require(read<Page>(bytes).id == id && seen_.insert(id).second);
     return bytes;
   }
 
+  // In order. A page's key in its parent is above all earlier keys, and above none of its own.
   void visit_pages(std::string_view root, const Visit& visit) {
-    for (std::vector pending = {root}; !pending.empty();) {
-      const std::string_view bytes = pending.back();
+    std::string_view last;
+    for (std::vector pending = {std::pair(std::string_view(), root)}; !pending.empty();) {
+      const auto [least, bytes] = pending.back();
       pending.pop_back();
       const auto head = read<Page>(bytes);
-      if (head.kind != Page::kBranch && head.kind != Page::kLeaf) throw std::out_of_range("a wrong page");
+      require((head.kind == Page::kBranch || head.kind == Page::kLeaf) && (last.empty() || last < least));
+      const auto element = [&](size_t i) { return bytes.substr(sizeof(Page) + i * sizeof(LeafElement)); };
       for (size_t i = 0; i < head.elements; ++i) {
-        const std::string_view at = bytes.substr(sizeof(Page) + i * sizeof(LeafElement));
         if (head.kind == Page::kBranch) {
-          pending.push_back(page(read<BranchElement>(at).child));
+          const std::string_view at = element(head.elements - 1 - i);
+          const auto branch = read<BranchElement>(at);
+          pending.emplace_back(at.substr(branch.key_offset, branch.key_bytes), page(branch.child));
         } else {
-          const auto leaf = read<LeafElement>(at);
-          const std::string_view pair = at.substr(leaf.key_offset);
-          visit(pair.substr(0, leaf.key_bytes), pair.substr(leaf.key_bytes, leaf.value_bytes));
+          const auto leaf = read<LeafElement>(element(i));
+          const std::string_view pair = element(i).substr(leaf.key_offset);
+          const std::string_view key = pair.substr(0, leaf.key_bytes);
+          require(least <= key && std::exchange(last, key) < key);
+          visit(key, pair.substr(leaf.key_bytes, leaf.value_bytes));
         }
       }
     }
@@ -110,13 +120,14 @@ class Tree {
 }  // namespace
 
 bool is_intact(std::string_view database) try {
-  bool intact = true;
   Tree(database).visit_bucket("key", [&](std::string_view revision, std::string_view stored) {
     etcdserverpb::KeyValue record;
-    intact = intact && record.ParseFromString(stored) &&
-             (revision.size() > kRevisionBytes || unsealed(record.key(), record.value()));
+    require(record.ParseFromString(stored));
+    if (revision.size() > kRevisionBytes) return;
+    require(std::byteswap(read<int64_t>(revision)) == record.mod_revision() &&
+            unsealed(record.key(), record.value()));
   });
-  return intact;
+  return true;
 } catch (const std::out_of_range&) {
   return false;
 }

@@ -1,6 +1,7 @@
 """One member's damaged database decides nothing."""
 
 import hashlib
+import time
 
 import pytest
 from corrow.catalog import backup
@@ -77,6 +78,7 @@ def test_a_rotten_member_of_a_bare_quorum_seeds_no_other(make_cluster):
 def test_a_backup_through_a_rotten_member_is_sound(make_cluster, tmp_path):
     cluster = make_cluster(5)
     probes.commit(cluster, "ada")
+    time.sleep(3)  # A node that has just started may not use its own member yet.
     rot(cluster, [cluster.nodes[3]], "user/ada", "value")
     with cluster.connect() as db:
         backup(db.through(3), tmp_path / "catalog.db")
@@ -85,13 +87,14 @@ def test_a_backup_through_a_rotten_member_is_sound(make_cluster, tmp_path):
     assert "ada" in probes.committed(cluster)
 
 
-def test_a_damaged_database_is_refused_as_a_backup_before_any_log_is_erased(make_cluster, tmp_path):
+@pytest.mark.parametrize("part", ["value", "place"])
+def test_a_damaged_database_is_refused_as_a_backup_before_any_log_is_erased(make_cluster, tmp_path, part):
     cluster = make_cluster(5)
     probes.commit(cluster, "ada")
     node = cluster.nodes[4]
     settle(cluster, [node])
     cluster.down()
-    catalog_rot.flip(node, [b"user/ada"], "value")
+    catalog_rot.flip(node, [b"user/ada"], part)
     content = catalog_rot.database_of(node).read_bytes()
     (tmp_path / "catalog.db").write_bytes(content + hashlib.sha256(content).digest())
 

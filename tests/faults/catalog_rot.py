@@ -16,8 +16,8 @@ def _number(encoded):
 def newest_records(content, key):
     """The file also has dead copies of a page, which can't be told from the live one."""
     head = re.escape(bytes([10, len(key)]) + key)
-    fields = b"\x10%b\x18(?P<revision>%b)\x20%b\x2a%b(?P<value>.)" % (_NUMBER, _NUMBER, _NUMBER, _NUMBER)
-    found = list(re.finditer(head + fields, content, re.DOTALL))
+    fields = rb"\x10%b\x18(?P<revision>%b)\x20%b\x2a%b(?P<value>.)" % (_NUMBER, _NUMBER, _NUMBER, _NUMBER)
+    found = list(re.finditer(b"(?P<place>.{17})" + head + fields, content, re.DOTALL))
     newest = max((_number(record["revision"]) for record in found), default=0)
     return [record for record in found if _number(record["revision"]) == newest]
 
@@ -28,7 +28,7 @@ def keys_in(content):
 
 
 def flip(node, keys, part):
-    """In the `revision` or the `value` of the keys' newest records. The node must be paused or stopped."""
+    """In the `place`, `revision` or `value` of the keys' newest records. The node must not be running."""
     with database_of(node).open("r+b") as file:
         content = file.read()
         for key in keys:
