@@ -111,6 +111,9 @@ Config read_config(const std::filesystem::path& file) {
   // one.
   const unsigned sharing = std::ranges::count(config.nodes, self->host, &NodeAddress::host);
   config.node.cores = (core_count() + sharing - 1) / sharing;
+  config.node.cache_bytes = config.memory.cache;
+  config.node.datasets.load_bytes = config.memory.loads;
+  config.node.datasets.append_bytes = config.memory.appends;
   config.node.admin_token_sha256 = required<std::string>(own, "admin_token_sha256");
 
   config.etcd.cluster_id = cluster;

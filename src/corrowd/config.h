@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "corrowd/memory_plan.h"
 #include "etcd/etcd.h"
 #include "node/node.h"
 
@@ -9,6 +10,7 @@ namespace corrow {
 
 // A node's configuration file, as in docs/configuration.md.
 struct Config {
+  MemoryPlan memory{usable_memory(), core_count()};
   std::string listen;
   std::string metrics;  // HOST:PORT; empty for none.
   std::vector<NodeAddress> nodes;

@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kLongestWaitInScrape = 100ms;
 constexpr Duration kKeptOutPause = 10s;  // Each try to join reads the whole catalog.
-// On a machine of 4 GiB with a slow disk, that is about as much as is synced before the writers give up.
-constexpr uint64_t kMemoryOverRoomForMethod = 8;
 
 // The leader's node may not yet know that `nodes` have failed.
 void drop_voters(Json& catalog, const std::set<NodeId>& nodes) {
@@ -50,11 +48,12 @@ Daemon::Daemon(Config config)
       credentials_(config_.etcd.tls),
       directory_(config_.nodes),
       transport_(make_tls_transport(config_.etcd.self, config_.listen, directory_, credentials_,
-                                    config_.node.cores, usable_memory() / kMemoryOverRoomForMethod)),
+                                    config_.node.cores, config_.memory.for_method)),
       peers_(config_.etcd.self, *transport_),
       etcd_(config_.etcd, *transport_, directory_),
       server_(std::make_unique<FlightServer>(config_.listen, config_.node.storage.self.client_port,
-                                             credentials_, service())) {
+                                             credentials_, service(),
+                                             PortLimits{config_.memory.arriving, config_.memory.arrived})) {
   serve_release(*transport_);
 }
 

@@ -267,7 +267,7 @@ class FlightServer::Server : public grpc::Service {
 
 FlightServer::FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials,
                            Service service, PortLimits limits)
-    : server_(std::make_unique<Server>(std::move(service), limits.bytes)) {
+    : server_(std::make_unique<Server>(std::move(service), limits.arrived_bytes)) {
   ARROW_WARN_NOT_OK(arrow::SetCpuThreadPoolCapacity(std::min(core_count(), kMostCompressingThreads)),
                     "sizing threads");
   grpc::SslServerCredentialsOptions tls;
@@ -278,7 +278,7 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
           .RegisterService(server_.get())
           .SetMaxReceiveMessageSize(kMaxBatchBytes)
           // Nothing tells a message's size before it is whole. Beyond this, gRPC ends calls, retryably.
-          .SetResourceQuota(grpc::ResourceQuota().Resize(limits.bytes))
+          .SetResourceQuota(grpc::ResourceQuota().Resize(limits.arriving_bytes))
           // It would inflate a message without a limit.
           .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false)
           .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false)

@@ -18,9 +18,8 @@ struct Service {
 };
 
 struct PortLimits {
-  // For messages that are arriving, and as much again for those that have arrived. One of the largest must
-  // fit.
-  size_t bytes = 640 << 20;
+  size_t arriving_bytes = 640 << 20;  // One of the largest messages must fit.
+  size_t arrived_bytes = 256 << 20;   // Unless it is just one message.
   // A client is then told to make its next calls on a new connection, and so under a new TLS key. AES-GCM
   // allows 390 GB under one, and a connection carries about 1 GB/s.
   Duration connection_age = 5min;

@@ -1,0 +1,23 @@
+#include "corrowd/memory_plan.h"
+
+#include <algorithm>
+
+namespace corrow {
+namespace {
+
+constexpr uint64_t kMiB = 1 << 20;
+constexpr uint64_t kForEachLoad = 768 * kMiB;
+
+}  // namespace
+
+MemoryPlan::MemoryPlan(uint64_t memory, unsigned cores)
+    : arriving(std::max(640 * kMiB, memory / 16)),
+      arrived(memory / 16),
+      for_method(std::max(128 * kMiB, memory / 32)),
+      appends(std::clamp(memory / 5, 784 * kMiB, 1024 * kMiB)) {
+  const uint64_t left = memory - std::min(memory, kRestBytes + arriving + arrived + 2 * for_method + appends);
+  loads = std::max(std::min({std::clamp(cores, 2U, 16U) * kForEachLoad, memory / 3, left / 2}), kForEachLoad);
+  cache = std::clamp(left - std::min(left, loads), memory / 8, memory / 3);
+}
+
+}  // namespace corrow
