@@ -21,6 +21,7 @@ constexpr int kShortTimeouts = 5;  // Enough for an election and two paused memb
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTimePerByte = 200ns;
 constexpr Duration kPauseGrowth = 10ms;  // With each round of all voters.
+constexpr Duration kLongestPause = 250ms;
 constexpr Duration kLocalProbation = 2s;
 constexpr Duration kLate = 50ms;
 constexpr int kMostTimesLate = 3;
@@ -42,8 +43,9 @@ std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200 * std::min(crowd, 10));
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);  // Despite its name, the time to connect in.
-  // Without this, gRPC would dial every former voter for ever.
-  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, 1000 * crowd);
+  // Without this, gRPC would dial every former voter for ever. In a crowd it outlasts a round of slow voters,
+  // or each try would begin with a handshake.
+  arguments.SetInt(GRPC_ARG_CLIENT_IDLE_TIMEOUT_MS, 1000 + 10'000 * (crowd - 1));
   // After a partition, a fresh connection is quicker than TCP's next retransmission.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
@@ -95,10 +97,18 @@ Client::Client(const EtcdOptions& options, const Directory& directory)
                                 .pem_cert_chain = read_file(options.tls.certificate, Fault::kInput)})),
       voters_(in_order_of_preference(options.founders, options.self)) {}
 
+Duration Client::patience() const { return std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry); }
+
+Duration Client::pause_after(int tries) const {
+  const auto [rounds, rest] = std::div(tries, static_cast<int>(options_.founders.size()));
+  return rest == 0 ? std::min(kPauseGrowth * rounds * crowd_ * crowd_, kLongestPause * std::min(crowd_, 5))
+                   : Duration();
+}
+
 void Client::call(const Try& attempt, size_t bytes, const Link* except) {
   const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
   auto give_up = Clock::now() + kCallTimeout;
-  Duration patience = std::clamp(4 * usual_latency_.load(), kShortestTry, kLongestTry);
+  Duration patience = this->patience();
   bool full = false;
   for (int tries = 1, timeouts = 0;; ++tries) {
     Link& member = best(except);
@@ -120,10 +130,11 @@ void Client::call(const Try& attempt, size_t bytes, const Link* except) {
         fail(Fault::kRetry, "the catalog has no quorum in reach ({})", error.what());
       }
     }
-    if (Clock::now() - start >= patience && ++timeouts >= kShortTimeouts)
+    if (Clock::now() - start >= patience && ++timeouts >= kShortTimeouts) {
       patience = std::min(2 * patience, kLongestTry);
-    const auto [rounds, rest] = std::div(tries, static_cast<int>(options_.founders.size()));
-    if (rest == 0) std::this_thread::sleep_for(rounds * kPauseGrowth);
+      usual_latency_ = std::max(usual_latency_.load(), patience / 4);
+    }
+    std::this_thread::sleep_for(pause_after(tries));
   }
 }
 
@@ -144,7 +155,7 @@ void Client::call_witnesses(const Try& attempt, const Confirmation& confirm, siz
     call(
         [&](Link& second, Context& context) {
           const auto start = Clock::now();
-          agreed = confirm(second, context, *first);
+          agreed = confirm(second, context);
           if (agreed) return note_delay(second, Clock::now() - start - first_took);
           blame(*first);
           blame(second);
@@ -166,10 +177,10 @@ std::vector<Link*> Client::witnesses() {
 }
 
 void Client::note_delay(Link& second, Duration delay) {
-  if (delay < kLate) {
+  if (delay < std::max(kLate, 2 * usual_latency_.load())) {
     second.times_late = 0;
   } else if (++second.times_late >= kMostTimesLate &&
-             Clock::now() > passed_over_at_.load() + kPassOverPause) {
+             Clock::now() > passed_over_at_.load() + crowd_ * kPassOverPause) {
     second.times_late = 0;
     passed_over_at_ = second.failed_at = Clock::now();
   }

@@ -61,8 +61,8 @@ class Client {
  public:
   // One try on one member. Throws kRetry to move on to the next.
   using Try = std::function<void(Link&, Context&)>;
-  // The same for the second witness. False if its answer contradicts that of `first`.
-  using Confirmation = std::function<bool(Link& second, Context&, Link& first)>;
+  // The same for the second witness. False if its answer contradicts that of the first.
+  using Confirmation = std::function<bool(Link&, Context&)>;
 
   Client(const EtcdOptions& options, const Directory& directory);
 
@@ -90,6 +90,11 @@ class Client {
   [[noreturn]] void outdate(std::string_view why);
   // That etcd's id; 0 until one is identified.
   uint64_t origin() const { return etcd_cluster_; }
+  // How long to wait for one member. It grows while all of them are slow, since each move adds to their load.
+  Duration patience() const;
+  // After so many tries in a row have failed. All nodes lose the catalog together, and their tries must not
+  // keep it from coming back.
+  Duration pause_after(int tries) const;
   Duration election_timeout() const { return options_.election_timeout; }
   void blame(Link& link);
   // The local member works, so calls may return to it.

@@ -10,7 +10,6 @@ namespace {
 constexpr int64_t kFirstPageKeys = 8192;
 constexpr int64_t kMostPageKeys = 65536;
 constexpr int64_t kPageBytes = 32 << 20;
-constexpr Duration kSecondThought = 1s;
 
 api::RequestOp::Put& add_put(api::TxnRequest& request, const std::string& key, const Bytes& value) {
   auto& put = *request.add_success()->mutable_put();
@@ -64,21 +63,16 @@ Kv::Revision EtcdKv::read_revision(Link& member, Context&& context) {
   return note(member, client_.read_current(member, std::move(context)));
 }
 
-// Sound members, asked in turn, never give a lower revision than the one before.
+// Sound members, asked in turn, never give a lower revision than the one before. If the second's is too high,
+// the watch never reaches it, and so moves on to other members.
 Kv::Revision EtcdKv::revision() {
   const Revision followed = followed_;
   Revision revision = 0;
   client_.call_witnesses(
       [&](Link& member, Context& context) { revision = read_revision(member, std::move(context)); },
-      [&](Link& second, Context& context, Link& first) {
+      [&](Link& second, Context& context) {
         const Revision theirs = read_revision(second, std::move(context));
-        if (theirs <= revision) return theirs == revision;
-        try {
-          revision = theirs;
-          return read_revision(first, Context(kSecondThought)) >= theirs;
-        } catch (const Error&) {
-          return false;
-        }
+        return std::exchange(revision, theirs) <= theirs;
       });
   if (revision < followed) client_.outdate("the catalog's revision has gone back");
   latest_ = revision;
@@ -110,7 +104,7 @@ Kv::Listing EtcdKv::list() {
           page_keys =
               std::clamp<int64_t>(kPageBytes * page.size() / response.ByteSizeLong(), 1, kMostPageKeys);
         },
-        [&](Link& second, Context& context, Link&) {
+        [&](Link& second, Context& context) {
           request.set_keys_only(true);  // The values have their checksums.
           api::RangeResponse theirs;
           expect_ok(second.kv.Range(&context, request, &theirs));

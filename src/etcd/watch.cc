@@ -120,6 +120,7 @@ class EtcdKv::Watch {
   void run(const std::stop_token& stop) {
     do {
       const std::vector<Link*> members = client_.witnesses();
+      ++tries_;
       try {
         follow(members, stop);
         for (Link* member : members) client_.blame(*member);
@@ -127,7 +128,7 @@ class EtcdKv::Watch {
         if (applying_ || error.fault() != Fault::kRetry) throw;
         if (!stop.stop_requested() && !moving_) client_.blame(*awaited_);
       }
-    } while (sleep_for(10ms, stop));
+    } while (sleep_for(10ms + client_.pause_after(tries_), stop));
   }
 
  private:
@@ -150,7 +151,9 @@ class EtcdKv::Watch {
       awaited_ = &stream.member();
       stream.open();
     }
-    for (bool first = true; std::optional<Changes> changes = next_agreed(streams); first = false) {
+    for (bool first = true;; first = false) {
+      std::optional<Changes> changes = next_agreed(streams);
+      if (!changes) return;
       const auto denies_last = [&](const Stream& stream) { return last_ && stream.overlap() != *last_; };
       if (first && std::ranges::all_of(streams, denies_last))
         client_.outdate("the members that this node followed had another history than the others");
@@ -159,7 +162,8 @@ class EtcdKv::Watch {
       apply_(applied_ + 1, *std::move(changes));
       kv_.followed_ = ++applied_;
       applying_ = false;
-      lag_allowed_ = kShortestLag;
+      tries_ = 0;
+      lag_allowed_ = std::max(kShortestLag, client_.patience());
     }
   }
 
@@ -227,6 +231,7 @@ class EtcdKv::Watch {
   std::atomic<bool> moving_ = false;  // Calls have gone to other members.
   std::atomic<Duration> lag_allowed_ = kShortestLag;
   size_t probes_ = 0;
+  int tries_ = 0;  // Since the last revision.
 };
 
 void EtcdKv::watch(Revision after, const std::stop_token& stop, const Watch::Apply& apply) {
