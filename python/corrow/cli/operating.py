@@ -65,6 +65,8 @@ def wait(options: Options) -> None:
     """Return once a node is ready and the cluster can lose two machines, so that the next may restart."""
 
     def obstacle(answer: "Json") -> str | None:
+        if answer.get("restore") and answer["restore"]["recovery"]:
+            return "the recovery after a restore to end; see `corrow catalog review`"
         if volumes := answer["redundancy"]["degraded_volumes"]:
             return f"{volumes:,} volumes to be repaired"
         if options.node in answer["catalog"]["learners"]:
