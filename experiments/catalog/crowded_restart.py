@@ -2,8 +2,8 @@
 
     ./dev run python experiments/catalog/crowded_restart.py FOLDER NODES CORE...
 
-The same cluster is first held to those cores without any fault. If it is not well there, the size proves nothing,
-and the exit status is 2. It is 1 if the cluster does not come back. The cores must be otherwise idle.
+The same cluster is first held to those cores without any fault. If it is not well there, the size proves
+nothing, and the exit status is 2. It is 1 if the cluster does not come back. The cores should be idle.
 """
 
 import os
