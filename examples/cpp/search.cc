@@ -24,6 +24,7 @@ arrow::Status search(const std::vector<std::string>& arguments) {
       {"op", "search"}, {"dataset", arguments[1]}, {"search", nlohmann::json::parse(as_json)}};
   if (!request["search"].contains("window"))
     return arrow::Status::Invalid("this example prints pairs: give a window");
+  request["search"]["columns"] = {"prompt_run", "prompt_event", "dt"};
 
   return cluster.retrying([&](flight::FlightClient& client, const flight::FlightCallOptions& options) {
     ARROW_ASSIGN_OR_RAISE(auto stream, client.DoGet(options, flight::Ticket(request.dump())));

@@ -1,6 +1,7 @@
 """How one search's answer differs between two snapshots."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import operator
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -15,6 +16,7 @@ from corrow.fetch import ADDRESS, same_records
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.saved import save_table
+from corrow.wire import Json
 
 
 @dataclass(frozen=True, repr=False)
@@ -26,7 +28,7 @@ class Comparison:
     changed: pa.Table  # As they are in the later snapshot.
     changed_from: pa.Table  # The same pairs, row for row, as they were.
     unchanged: int
-    # With a member in a run that the other snapshot lacks, or past its watermark: neither gained nor lost.
+    # With a member in a run, or a part of the live run, that the other lacks: neither gained nor lost.
     only_later: pa.Table
     only_earlier: pa.Table
     earlier: str  # That snapshot's id.
@@ -59,10 +61,18 @@ class Comparison:
         save_table(path, pa.concat_tables(marked, promote_options="permissive"), self.origin)
 
 
-def compare(
-    db: Connection, earlier: Pairs, later: Pairs, runs: Mapping[str, Iterable[int]], hidden: Sequence[str]
-) -> Comparison:
-    """`runs` are by snapshot id. The `hidden` columns serve only to place the members in time."""
+@dataclass(frozen=True)
+class Side:
+    """One snapshot of the two."""
+
+    pairs: Pairs
+    runs: Sequence[Json]  # As `Snapshot.describe_runs` gives them.
+    stream: Callable[..., Iterable[pa.RecordBatch]]
+
+
+def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str]) -> Comparison:
+    """The `hidden` columns serve only to place the members in time."""
+    earlier, later = old_side.pairs, new_side.pairs
     keys = earlier.origin.columns_for("a comparison", ["run", "event"], earlier.table.column_names)
     if "shifts" in earlier.search:
         if "shift" not in earlier.table.column_names:
@@ -78,8 +88,8 @@ def compare(
     differs = np.zeros(len(both), bool)
     for name in set(before.column_names) & set(after.column_names):
         differs |= ~_same(db, old[name], new[name])
-    gained, only_later = _unmatched(later, both["after"], earlier.origin, runs, hidden)
-    lost, only_earlier = _unmatched(earlier, both["before"], later.origin, runs, hidden)
+    gained, only_later = _unmatched(new_side, both["after"], old_side, hidden)
+    lost, only_earlier = _unmatched(old_side, both["before"], new_side, hidden)
     return Comparison(
         gained=gained,
         lost=lost,
@@ -100,22 +110,31 @@ def _numbered(table: pa.Table, keys: list[str], name: str) -> pa.Table:
 
 
 def _unmatched(
-    result: Pairs,
-    matched: pa.ChunkedArray,
-    other: Origin,
-    runs: Mapping[str, Iterable[int]],
-    hidden: Sequence[str],
+    side: Side, matched: pa.ChunkedArray, other: Side, hidden: Sequence[str]
 ) -> tuple[pa.Table, pa.Table]:
     """The rows that `other` lacks: those whose data its snapshot covers, and the rest."""
-    kept = np.ones(len(result), bool)
+    kept = np.ones(len(side.pairs), bool)
     kept[matched.to_numpy()] = False
-    rows = result.table.filter(kept)
+    rows = side.pairs.table.filter(kept)
     covered = np.ones(len(rows), bool)
-    for member in result.members:
-        covered &= np.isin(rows[f"{member}_run"].to_numpy(), list(runs[other.snapshot]))
-        covered &= rows[f"{member}_time"].to_numpy() < other.watermark
+    for member in side.pairs.members:
+        runs, events, times = (rows[f"{member}_{name}"].to_numpy() for name in ("run", "event", "time"))
+        covered &= np.isin(runs, [run["run"] for run in other.runs])
+        for live in (run for run in other.runs if run["live"]):
+            own = runs == live["run"]
+            if any(run["run"] == live["run"] and run["version"] == live["version"] for run in side.runs):
+                covered[own] &= times[own] < other.pairs.origin.watermark
+            elif own.any():  # A reprocessing may have moved their times.
+                covered[own] &= _are_in(other, live["run"], events[own])
     rows = rows.drop_columns(hidden)
     return rows.filter(covered), rows.filter(~covered)
+
+
+def _are_in(side: Side, run: int, events: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    found = np.zeros(len(events), bool)
+    for batch in side.stream(runs=[run], columns=["prompt_event"]):
+        found |= np.isin(events, batch["prompt_event"].to_numpy())
+    return found
 
 
 def _same(db: Connection, old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray[np.bool_]:
@@ -127,10 +146,16 @@ def _same(db: Connection, old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray
             raise ConflictError(
                 f"{error}; to compare the rest, give `columns` without the addresses"
             ) from None
-    if old.type != new.type:
-        whole = pa.types.is_integer(old.type) and pa.types.is_integer(new.type)
-        old, new = (
-            each.cast(pa.decimal128(20) if whole else pa.float64(), safe=False) for each in (old, new)
-        )
+    if old.type == new.type:
+        return _equal(old, new)
+    # Floats can tell only that two values differ. Python compares an integer with a float exactly.
+    rounded = [each.cast(pa.float64(), safe=False) for each in (old, new)]
+    same = _equal(*rounded)
+    doubtful = np.flatnonzero(same & (np.abs(rounded[0].to_numpy()) >= 2**53))
+    same[doubtful] = [*map(operator.eq, old.take(doubtful).to_pylist(), new.take(doubtful).to_pylist())]
+    return same
+
+
+def _equal(old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray[np.bool_]:
     both_missing = pc.and_(old.is_null(nan_is_null=True), new.is_null(nan_is_null=True))
-    return np.asarray(pc.or_(pc.equal(old, new).fill_null(False), both_missing))
+    return np.array(pc.or_(pc.equal(old, new).fill_null(False), both_missing), bool)

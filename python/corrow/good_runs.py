@@ -7,23 +7,57 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 from numbers import Number
 from operator import itemgetter
+from pathlib import Path
 from typing import Any
 
 from corrow import times
 from corrow.atomic import PathLike
+from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.spans import Span, intersection, united
 from corrow.text_files import parse_json, read_text
-from corrow.wire import Json
+from corrow.wire import Json, encode
 
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
 
 
-class GoodRuns:
+class GoodRunLists:
+    """Applies a search's `good_runs` to one snapshot. That is a list's path or content, or several."""
+
+    def __init__(self, describe_runs: Callable[[], list[Json]]) -> None:
+        self._describe_runs = describe_runs
+        self._last: dict[str, _List] = {}  # By their text, since a sweep names them in every search.
+
+    def restrict(self, search: Json) -> Json:
+        """`search` without its key `good_runs`, and within both the lists and its own scope."""
+        restricted = {key: value for key, value in search.items() if key != "good_runs"}
+        for each in self._lists(search):
+            restricted = _within(restricted, each.runs, each.run_names, each.times)
+        return restricted
+
+    def kept(self, search: Json, restricted: Json) -> Json:
+        """For a result. A list's times hold only for this snapshot, so it keeps the list itself."""
+        timed = [copied(each.content) for each in self._lists(search) if each.times is not None]
+        if not timed:
+            return restricted
+        own = {} if search.get("times") is None else {"times": copied(search["times"])}
+        rest = {key: value for key, value in restricted.items() if key != "times"}
+        return rest | own | {"good_runs": timed[0] if len(timed) == 1 else timed}
+
+    def _lists(self, search: Json) -> Iterable["_List"]:
+        texts = dict(map(_text_and_name, _each_list(search.get("good_runs"))))
+        last = self._last
+        lists = {
+            text: last.get(text) or _List(text, name, self._describe_runs) for text, name in texts.items()
+        }
+        self._last = lists or last
+        return lists.values()
+
+
+class _List:
     """A list, as it applies to one snapshot. It may name every run of ten years, so no step is quadratic."""
 
     def __init__(self, text: str, path: PathLike, describe_runs: Callable[[], list[Json]]) -> None:
-        self.text = text
         if text.lstrip().startswith("<"):
             raise InputError(
                 f"{path} is XML, and a good-run list is text or JSON: write its runs one a line, "
@@ -32,24 +66,22 @@ class GoodRuns:
         content = parse_json(text, path) if text.lstrip().startswith(("{", "[")) else _entries(text, path)
         if not content:
             raise InputError(f"{path} lists no runs")
-        self._runs = _run_spans(content, str(path))
-        self._run_names = _names(self._runs)
-        self._times = None
+        self.content = content
+        self.runs = _run_spans(content, str(path))
+        self.run_names = _names(self.runs)
+        self.times = None
         if isinstance(content, dict) and any(ranges is not None for ranges in content.values()):
-            self._times = _time_spans(content, self._runs, path, describe_runs())
-
-    def restrict(self, search: Json) -> Json:
-        """`search` without its key `good_runs`, and within both this list and its own scope."""
-        search = {key: value for key, value in search.items() if key != "good_runs"}
-        return _within(search, self._runs, self._run_names, self._times)
+            self.times = _time_spans(content, self.runs, path, describe_runs())
 
 
-def narrowed(search: Json, runs: Sequence[str] | None, intervals: Any) -> Json:
-    """`search` within these runs and times, where given, as well as within its own scope."""
+def narrowed(search: Json, runs: Sequence[str] | None, intervals: Any, good_runs: str | None) -> Json:
+    """`search` within these runs, times and list, where given, as well as within its own scope."""
     spans = united(_run_spans(runs or (), "runs"), touching=False)
     within = intervals and times.intervals(intervals, "times")
     if within and any(start > end for start, end in within):
         raise InputError("times: an interval ends before it starts")
+    if good_runs is not None:
+        search = search | {"good_runs": [*_each_list(search.get("good_runs")), Path(good_runs)]}
     return _within(search, spans, _names(spans) if runs else None, within and united(within, touching=True))
 
 
@@ -70,10 +102,18 @@ def _within(
     return search
 
 
-def read_list(path: object) -> str:
-    if not isinstance(path, str | os.PathLike):
+def _each_list(good_runs: Any) -> list[Any]:
+    """Text in a list would more likely be runs than paths."""
+    if good_runs is None or isinstance(good_runs, str):
+        return [] if good_runs is None else [Path(good_runs)]
+    lists = good_runs if isinstance(good_runs, list) else [good_runs]
+    if not lists or not all(isinstance(each, os.PathLike | dict) for each in lists):
         raise InputError("good_runs must be the path of a list; to name the runs themselves, use `runs`")
-    return read_text(path)
+    return lists
+
+
+def _text_and_name(one: PathLike | Json) -> tuple[str, PathLike]:
+    return (encode(one).decode(), "good_runs") if isinstance(one, dict) else (read_text(one), one)
 
 
 def _entries(text: str, path: PathLike) -> list[str]:

@@ -1,7 +1,7 @@
 """Histograms that can be added, subtracted, multiplied and divided, with a weight or without.
 
 The library does that only between two of one storage, and for weighted ones only adds. Between two storages
-it changes nothing, without a word.
+it changes nothing, without a word, and between two without a weight it forgets the variances.
 """
 
 from collections.abc import Callable
@@ -20,17 +20,26 @@ _RULES: dict[str, Callable[[Any, Any, Any, Any], tuple[Any, Any]]] = {
 
 
 class Hist(hist.Hist, family=None):
-    """Where one of two operands has a weight, so has the result, and their variances are carried along."""
+    """The variances of two operands are carried along. Only a sum of plain counts is plain counts again."""
 
 
 def _combined(operation: str, left: Any, right: Any) -> Hist:
     if [axis.edges.tolist() for axis in left.axes] != [axis.edges.tolist() for axis in right.axes]:
         raise ValueError("these histograms have different bins")
-    result = Hist(*left.axes, storage=hist.storage.Weight())
-    view: Any = result.view(flow=True)
     with np.errstate(divide="ignore", invalid="ignore"):
-        view.value, view.variance = _RULES[operation](*_moments(left), *_moments(right))
+        values, variances = _RULES[operation](*_moments(left), *_moments(right))
+    counts = operation == "add" and all(map(_holds_counts, (left, right)))
+    result = Hist(*left.axes, storage=hist.storage.Double() if counts else hist.storage.Weight())
+    view: Any = result.view(flow=True)
+    if counts:
+        view[...] = values
+    else:
+        view.value, view.variance = values, variances
     return result
+
+
+def _holds_counts(histogram: Any) -> bool:
+    return histogram.storage_type is not hist.storage.Weight and histogram.variances() is not None
 
 
 def _moments(histogram: Any) -> tuple[Any, Any]:
@@ -43,10 +52,13 @@ def _operator(form: str, operation: str) -> Callable[[Any, Any], Any]:
     name = f"__{form}{operation}__"
 
     def apply(self: Any, other: Any) -> Any:
-        storage = getattr(other, "storage_type", None)
-        if storage is None or storage is self.storage_type is hist.storage.Double:
+        if not hasattr(other, "storage_type"):
             return getattr(hist.Hist, name, lambda *_: NotImplemented)(self, other)
-        return _combined(operation, other, self) if form == "r" else _combined(operation, self, other)
+        result = _combined(operation, other, self) if form == "r" else _combined(operation, self, other)
+        if form != "i":
+            return result
+        self._hist = result._hist  # In place, which the library allows only within one storage.
+        return self
 
     return apply
 

@@ -7,7 +7,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from corrow.errors import InputError
-from corrow.sources.memory import to_arrow
+from corrow.sources.values import to_arrow
+
+_UNSURE = (
+    "the mask's index shows no sure order of the result's rows. Keep the index that to_pandas() gave; "
+    "or if the mask is in the rows' order, give mask.to_numpy()"
+)
 
 
 def filtered(table: pa.Table, mask: Any) -> pa.Table:
@@ -30,7 +35,7 @@ def filtered(table: pa.Table, mask: Any) -> pa.Table:
         )
     if column.type != pa.bool_():
         raise InputError(f"a mask has a bool for each row, but this holds {column.type}")
-    return table.filter(column.take(_row_order(mask.index, table)) if hasattr(mask, "sort_index") else column)
+    return table.filter(column.take(_row_order(mask, table)) if hasattr(mask, "sort_index") else column)
 
 
 def _evaluated(expression: pc.Expression, table: pa.Table) -> pa.ChunkedArray:
@@ -39,9 +44,11 @@ def _evaluated(expression: pc.Expression, table: pa.Table) -> pa.ChunkedArray:
     return dataset.dataset(table).to_table(columns={"mask": expression})["mask"]
 
 
-def _row_order(index: Any, table: pa.Table) -> Any:
+def _row_order(mask: Any, table: pa.Table) -> Any:
     """Where each row's value is in a pandas mask. One from a sorted data frame shows that by its index."""
-    rows = np.arange(len(table))
+    index, rows = mask.index, np.arange(len(table))
+    if not index.is_unique and mask.groupby(level=[*range(index.nlevels)], dropna=False).nunique().max() > 1:
+        raise InputError(_UNSURE)  # Among rows with one label, any order is possible.
     if all(name in table.column_names for name in index.names):
         if all(
             index.get_level_values(name).to_series().reset_index(drop=True).equals(table[name].to_pandas())
@@ -52,7 +59,4 @@ def _row_order(index: Any, table: pa.Table) -> Any:
         return np.argsort(index.to_numpy())
     elif index.is_monotonic_increasing and not any(index.names):
         return rows
-    raise InputError(
-        "the mask's index shows no sure order of the result's rows. Keep the index that to_pandas() gave; "
-        "or if the mask is in the rows' order, give mask.to_numpy()"
-    )
+    raise InputError(_UNSURE)

@@ -10,6 +10,7 @@ import pyarrow as pa
 from corrow import display, saved
 from corrow.atomic import PathLike
 from corrow.connection import Connection
+from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.extras import require
 from corrow.origin import ORIGIN_KEY, Origin
@@ -33,12 +34,16 @@ class Pairs:
         origin = replace(origin, earlier=None)
         self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
         self.origin = origin
-        self.search = origin.search
         self.members = origin.members
         # Later appends can't change the pairs whose prompt is before it.
         self.final_until = origin.final_until
         self.report = report  # As docs/protocol.md describes it; empty if read from a file.
         self._connect = connect
+
+    @cached_property
+    def search(self) -> Json:
+        """A copy, which may be changed for the next search."""
+        return dict(copied(self.origin.search))
 
     def __len__(self) -> int:
         return int(self.table.num_rows)
@@ -84,13 +89,13 @@ class Pairs:
         """
         from corrow.records import fetch_records
 
-        return fetch_records(self._db, self.origin, self._members(), around)
+        return fetch_records(self._db, self.origin, self._to_fetch(around), around)
 
     def save_records(self, path: PathLike, around: Around | None = None) -> int:
         """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""
         from corrow.records import save_records
 
-        return save_records(self._db, self.origin, self._members(), around, path)
+        return save_records(self._db, self.origin, self._to_fetch(around), around, path)
 
     def save(self, path: PathLike) -> None:
         """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads. A part stays a part."""
@@ -114,11 +119,9 @@ class Pairs:
 
     def to_awkward(self) -> Any:
         awkward = require("awkward", "root")
+        table = self.table if len(self) else saved.no_rows(self.table.schema)  # awkward needs a chunk.
         return awkward.zip(
-            {
-                name: awkward.from_arrow(self.table[name], generate_bitmasks=False)
-                for name in self.table.column_names
-            },
+            {name: awkward.from_arrow(table[name], generate_bitmasks=False) for name in table.column_names},
             depth_limit=1,
         )
 
@@ -137,6 +140,30 @@ class Pairs:
     def _names_its_events(self) -> bool:
         names = self.table.column_names
         return all(f"{member}_{field}" in names for member in self.origin.named for field in ("run", "event"))
+
+    def _to_fetch(self, around: Around | None) -> "Members":
+        """A saved comparison names the later snapshot, but its lost pairs are as the earlier one had them."""
+        from corrow.lookup import Lookup
+        from corrow.members import Members, distinct
+
+        named = self._members()
+        if "change" not in self.table.column_names or -1 not in self.table["change"].unique().to_pylist():
+            return named
+        own = named.own
+        if around is None and "address" in own.column_names:
+            records = own.group_by(["run", "event", "address"]).aggregate([])
+            if len(records) == len(distinct(own)):
+                return named
+        if "time" not in own.column_names:
+            own = own.append_column("time", pa.nulls(len(own), pa.int64()))
+        try:
+            own = Lookup(lambda: self._db, self.origin.snapshot).verified(own)
+        except InputError as error:
+            raise InputError(
+                f"{error}. These are pairs of two snapshots: fetch the rows whose `change` is -1 from the "
+                "earlier one, and the others from the later, by `--snapshot` or Snapshot.fetch"
+            ) from None
+        return Members(own, named.earlier.select(["run", "event"]))
 
     def _members(self) -> "Members":
         from corrow import event_numbers

@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from corrow import memory, parts, tables
 from corrow.connection import Connection
+from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.progress import Progress
 from corrow.wire import Json
@@ -26,7 +27,7 @@ class Query:
     def __init__(
         self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
     ) -> None:
-        self.search = {key: value for key, value in search.items() if value is not None}
+        self.search = {key: copied(value) for key, value in search.items() if value is not None}
         if "sweep" in self.search:
             raise InputError(
                 "this search has `sweep`, so it is many: use `corrow sweep`, or snapshot.sweep()"
@@ -44,7 +45,8 @@ class Query:
             "output": output,
             "compression": _COMPRESSION,
         }
-        self._request |= {"skims": self.search.pop("skims", True), "search": self.search, "options": options}
+        self._request |= {"skims": self.search.pop("skims", True), "search": self.search}
+        self._request["options"] = copied(options)
         if "tables" in self.search:
             self.search["tables"], packed = tables.prepared(self.search["tables"], self._event_columns)
             self._request["search"] = self.search | {"tables": packed}

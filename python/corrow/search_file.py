@@ -1,6 +1,7 @@
 """Searches kept in files."""
 
 import re
+import tomllib
 import unicodedata
 from datetime import datetime
 from pathlib import Path
@@ -44,7 +45,7 @@ def _beside(path: PathLike, table: Any) -> Any:
 
 def _read_toml(path: PathLike) -> dict[str, Any]:
     try:
-        return read_toml(path)
+        content = read_toml(path)
     except InputError as error:
         if not (place := re.search(r"\(at line ([0-9]+),", str(error))):
             raise
@@ -52,6 +53,17 @@ def _read_toml(path: PathLike) -> dict[str, Any]:
         odd = sorted({unicodedata.name(sign, repr(sign)).lower() for sign in line if not sign.isascii()})
         hint = f"\nIt has a {' and a '.join(odd)}: use straight quotes and plain spaces." if odd else ""
         raise InputError(f"{error}:\n    {line}{hint}") from None
+    # TOML keeps six digits of a second, so any further one is moved to the sixth, where it shows.
+    _refuse_fractions(tomllib.loads(re.sub(r"(:[0-9]{2}\.0{5})0+(?=[1-9])", r"\1", read_text(path))), path)
+    return content
+
+
+def _refuse_fractions(value: Any, path: PathLike) -> None:
+    if isinstance(value, datetime) and value.microsecond:
+        shown = value.isoformat(timespec="seconds")
+        raise InputError(f"{path}: put the time near {shown} in quotes, or TOML drops its nanoseconds")
+    for item in value.values() if isinstance(value, dict) else value if isinstance(value, list) else ():
+        _refuse_fractions(item, path)
 
 
 def _check_headings(search: dict[str, Any], path: PathLike) -> None:
@@ -77,8 +89,6 @@ def _read_json(path: PathLike) -> dict[str, Any]:
 def _tidied(value: Any, path: PathLike, *, named: bool = False) -> Any:
     if isinstance(value, list):
         return [_tidied(item, path) for item in value]
-    if isinstance(value, datetime) and value.microsecond:
-        raise InputError(f"{path}: put the time {value.isoformat()} in quotes, or TOML drops its nanoseconds")
     if not isinstance(value, dict):
         return value
     lowered = {

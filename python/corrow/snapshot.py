@@ -3,7 +3,7 @@
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -12,7 +12,7 @@ from corrow import histograms, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.good_runs import GoodRuns, read_list
+from corrow.good_runs import GoodRunLists
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.query import Query
@@ -46,7 +46,7 @@ class Snapshot:
         self.watermark: int = description["watermark"]
         # From a load: the run, version, rows and whether it changed, of each run.
         self.written = list(written)
-        self._good_runs: GoodRuns | None = None
+        self._good_runs = GoodRunLists(partial(_extents, db, self.id))
 
     @staticmethod
     def named(db: Connection, id_or_tag: "str | Snapshot") -> "Snapshot":
@@ -230,7 +230,7 @@ class Snapshot:
 
     def compare(self, later: "Snapshot | str", /, **search: Any) -> "Comparison":
         """The pairs that a search gains, loses and changes from this snapshot to `later`."""
-        from corrow.compare import compare
+        from corrow.compare import Side, compare
 
         hidden = []
         if isinstance(columns := search.get("columns"), list | tuple):
@@ -238,20 +238,17 @@ class Snapshot:
             hidden = [name for name in times if name not in columns]
             search["columns"] = [*columns, *hidden]
         later = Snapshot.named(self.db, later)
-        runs = {self.id: self.runs, later.id: later.runs}
-        return compare(self.db, self.search(**search), later.search(**search), runs, hidden)
+        sides = [Side(each.search(**search), each.describe_runs(), each.stream) for each in (self, later)]
+        return compare(self.db, sides[0], sides[1], hidden)
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
-        return Query(self.db, self.id, self._in_good_runs(search), output, **options)
-
-    def _in_good_runs(self, search: Json) -> Json:
-        return (
-            search if search.get("good_runs") is None else self._list_at(search["good_runs"]).restrict(search)
-        )
+        query = Query(self.db, self.id, self._good_runs.restrict(search), output, **options)
+        query.search = self._good_runs.kept(search, query.search)
+        return query
 
     def _sweep(self, searches: Any, output: str, shared: Json) -> tuple[list[Json], list[Json]]:
         whole = sweeps.listed(searches, shared)
-        return whole, sweeps.reports(whole, output, self._in_good_runs, self._query)
+        return whole, sweeps.reports(whole, output, self._good_runs.restrict, self._query)
 
     def _query_with_options(self, arguments: Json, output: str) -> Query:
         search, options = summaries.split_options(arguments, output)
@@ -273,14 +270,9 @@ class Snapshot:
         steps = ["table", *([f"part {part[0]}/{part[1]}"] if part else [])]
         return Origin(self.db.dataset, self.id, {}, self.watermark, None, steps=steps), members
 
-    def _list_at(self, path: PathLike) -> GoodRuns:
-        """The last one is kept while its file stays the same, since a sweep names it in every search."""
-        text, kept = read_list(path), self._good_runs
-        if kept is None or kept.text != text:
-            kept = self._good_runs = GoodRuns(
-                text, path, lambda: self.db.read("runs", snapshot=self.id, brief=True)["runs"]
-            )
-        return kept
-
     def _origin(self, query: Query) -> Origin:
         return Origin(self.db.dataset, self.id, query.search, self.watermark, query.report.get("final_until"))
+
+
+def _extents(db: Connection, snapshot_id: str) -> list[Json]:
+    return list(db.read("runs", snapshot=snapshot_id, brief=True)["runs"])

@@ -27,6 +27,11 @@ def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
     return {key: value for key, value in arguments.items() if key not in names}, options
 
 
+def options_for(output: str, options: Json) -> Json:
+    """Those of another output's options that this one takes too."""
+    return {key: value for key, value in options.items() if key in _OPTIONS.get(output, ())}
+
+
 def steps(report: Json) -> dict[str, int]:
     return {row["step"]: row["count"] for row in report["cut_flow"]}
 

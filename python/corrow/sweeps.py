@@ -11,6 +11,7 @@ from typing import Any
 import pyarrow as pa
 
 from corrow import summaries
+from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.placeholders import filled
 from corrow.query import Query
@@ -34,7 +35,8 @@ def listed(searches: Any, shared: Json) -> list[Json]:
     for search in searches:
         if not isinstance(search, Mapping):
             raise InputError(f"sweep[{len(whole)}]: a search is a dict of its keys, not {search!r}")
-        whole.append({**shared, **search})
+        # A generator may yield one dict again and again, changed in place.
+        whole.append({**shared, **(search if isinstance(searches, Sequence) else copied(dict(search)))})
     return whole
 
 
@@ -156,7 +158,8 @@ def _ask_for(
     except InputError as error:
         if len(places) == 1 or not str(error).endswith(_TOO_MUCH):
             named = re.sub(r"^sweep\[([0-9]+)\]", lambda at: f"sweep[{places[int(at[1])]}]", str(error))
-            raise InputError(named) from None
+            error.args = (named,)
+            raise
     halves = places[: len(places) // 2], places[len(places) // 2 :]
     first, second = (_ask_for({at: searches[at] for at in half}, restrict, query_for) for half in halves)
     return first | second

@@ -17,10 +17,13 @@ from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
 from corrow.sources.faults import ColumnsError, try_each
 from corrow.sources.source import identifier, refuse_repeats
+from corrow.sources.units import is_of_the_index, known_unit
 from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
 _END = re.compile(r"(\w+)_(low|high|first|last)(?:_(um|mm|cm|m|km|ps|ns|us|ms|s|min|h|d|[kMGT]?eV))?")
+# Without brackets, one letter or `min` is more likely a part of the name.
+_UNIT_IN_HEADING = re.compile(r"(?i)(?:[(\[]([^()\[\]]+)[)\]]|/\s*(\w+)|[_ ](?!min\s*$)([^\W_]{2,3}))\s*$")
 
 
 def read_table(name: str, table: Json, event_columns: Callable[[], Collection[str]]) -> Json:
@@ -33,7 +36,9 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
     spelt = tuple(identifier(str(each)) for each in [name, *by, *([column] if column else [])])
     file = _opened(os.fspath(path), _digest(path), ReadOptions.of((), decimal=decimal).decimal, spelt)
     try:
-        return rest | _content(file, _Layout.of(file, name, by, column, event_columns))
+        layout = _Layout.of(file, name, by, column, event_columns)
+        _check_unit(file.headings()[layout.values], rest.get("unit"))
+        return rest | _content(file, layout)
     except InputError as error:
         cause = str(error).removeprefix(f"{path}: ")
         cause = cause.replace("give --decimal ,", 'give the table `decimal = ","`,')
@@ -46,7 +51,7 @@ class _Chosen(ReadOptions):
 
     wanted: Collection[str] = ()
     spelt: Collection[str] = ()
-    found: list[str] = field(default_factory=list)
+    found: dict[str, str] = field(default_factory=dict)  # Each column's heading.
 
     def inputs(self) -> set[str]:
         """At first those that headings match in any case; and then those whose text is dates."""
@@ -55,8 +60,9 @@ class _Chosen(ReadOptions):
     def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
         # Those that pandas writes for its index are no data.
         names = [name for name in names if not name.startswith("__index_level_")]
-        self.found[:] = map(identifier, names)
-        refuse_repeats(self.found)
+        self.found.clear()
+        self.found.update({identifier(name): (groups or {}).get(name, [name])[-1] for name in names})
+        refuse_repeats([*map(identifier, names)])
         if not self.wanted:
             raise InputError("only the headings are wanted")
         return [name for name in names if identifier(name) in self.wanted]
@@ -79,9 +85,9 @@ def _opened(path: str, _content: bytes, decimal: str | None, spelt: tuple[str, .
 class _File:
     def __init__(self, path: str, decimal: str | None, spelt: Sequence[str]) -> None:
         self._path, self._decimal, self._spelt = path, decimal, spelt
-        self.names, self.read = cache(self._names), cache(self._read)
+        self.headings, self.read = cache(self._headings), cache(self._read)
 
-    def _names(self) -> list[str]:
+    def _headings(self) -> dict[str, str]:
         options = _Chosen([], "raw", None, (), self._decimal, spelt=self._spelt)
         try:
             open_events(self._path, options)
@@ -132,7 +138,7 @@ class _Layout:
         event_columns: Callable[[], Collection[str]],
     ) -> "_Layout":
         """A column that says what a row is for always counts, or one run's values would serve all."""
-        names = file.names()
+        names = list(file.headings())
         ends = {(end[1], end[2]): each for each in names if (end := _END.fullmatch(each))}
         bins, ranges = (
             {
@@ -202,6 +208,19 @@ def _content(file: _File, layout: _Layout) -> Json:
     return content
 
 
+def _check_unit(heading: str, given: Any) -> None:
+    """It is not applied unasked, since the search may be converting the values already."""
+    found = _UNIT_IN_HEADING.search(heading)
+    unit = known_unit(found[found.lastindex or 0].strip()) if found else None
+    if unit and given is None and not is_of_the_index(unit):
+        raise InputError(
+            f'its values are headed `{heading}`: give the table `unit = "{unit}"`, '
+            "or if the search converts them, take the unit out of the heading"
+        )
+    if unit and given is not None and known_unit(str(given).strip()) not in (unit, None):
+        raise InputError(f"its values are headed `{heading}`, but the table's `unit` is {given!r}")
+
+
 def _unit(heading: str) -> str | None:
     end = _END.fullmatch(heading)
     return end[3] if end else None
@@ -211,9 +230,9 @@ def _numbers(column: pa.ChunkedArray, *, complete: bool, whole: bool) -> list[An
     """Dates and times become nanoseconds since 1970."""
     if pa.types.is_timestamp(column.type):
         column = column.cast(pa.timestamp("ns", "UTC")).cast(pa.int64())
-    if pa.types.is_decimal(column.type) or column.type == pa.bool_():
-        column = column.cast(pa.float64())
-    values = list(column.to_pylist())
+    values = list((column.cast(pa.float64()) if column.type == pa.bool_() else column).to_pylist())
+    if pa.types.is_decimal(column.type):  # Arrow's own cast does not round to the nearest.
+        values = [None if value is None else float(value) for value in values]
     for row, value in enumerate(values if complete else ()):
         if value is None or math.isnan(value):
             raise InputError(f"it has no value in row {row}, counting from 0")

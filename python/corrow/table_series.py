@@ -14,7 +14,7 @@ _LABEL_ROUNDING = 0.01  # pandas.cut rounds the ends that it shows, and moves th
 def from_series(table: Json) -> Json:
     """The same table with plain `values`, and with the `edges` of any intervals in the index."""
     series = table["values"].stack() if hasattr(table["values"], "columns") else table["values"]
-    index, values = series.index, series.astype(float).tolist()
+    index, values = series.index, _exactly(series).tolist()
     levels = [index.get_level_values(level).tolist() for level in range(index.nlevels)]
     if not values:
         raise InputError("the Series is empty")
@@ -25,7 +25,7 @@ def from_series(table: Json) -> Json:
                 "the Series' index is out of order, so it is unclear what each value is for. "
                 "Give its sort_index(); or if the values are in order, its to_numpy()"
             )
-        return table | {"values": table["values"].to_numpy(float)}
+        return table | {"values": _exactly(table["values"]).to_numpy()}
     keys: dict[str, Ends] = {}
     bins: dict[str, Ends] = {}
     for name, level in _in_order_of_by(table.get("by"), list(index.names)).items():
@@ -39,6 +39,14 @@ def from_series(table: Json) -> Json:
     if "edges" in table:
         _check_edges(table["edges"], made.pop("edges"))
     return table | made
+
+
+def _exactly(values: Any) -> Any:
+    """A Series or DataFrame of floats; or of Python's integers, which a float might round, and NaN."""
+    kinds = values.dtypes if hasattr(values, "columns") else [values.dtype]
+    if all(each.kind in "iu" for each in kinds):
+        return values.astype(object).where(values.notna(), math.nan)
+    return values.astype(float)
 
 
 def _in_order_of_by(by: Any, names: list[Any]) -> dict[str, int]:

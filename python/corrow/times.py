@@ -14,16 +14,16 @@ from corrow.errors import InputError
 
 SECOND = 10**9
 Around = str | int | timedelta | Sequence[str | int | timedelta]  # What `reach` reads.
-_UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND}
-_UNITS |= {"min": 60 * SECOND, "h": 3600 * SECOND, "d": 86_400 * SECOND}
+UNITS = {"ns": 1, "us": 10**3, "µs": 10**3, "ms": 10**6, "s": SECOND}
+UNITS |= {"min": 60 * SECOND, "h": 3600 * SECOND, "d": 86_400 * SECOND}
 # A timedelta64 without a unit counts nanoseconds, as an integer does.
 _NUMPY_UNITS: dict[str, int | Fraction] = {
     "generic": 1,
-    "m": _UNITS["min"],
-    "D": _UNITS["d"],
-    "W": 7 * _UNITS["d"],
+    "m": UNITS["min"],
+    "D": UNITS["d"],
+    "W": 7 * UNITS["d"],
 }
-_NUMPY_UNITS |= _UNITS | {"ps": Fraction(1, 10**3), "fs": Fraction(1, 10**6), "as": Fraction(1, 10**9)}
+_NUMPY_UNITS |= UNITS | {"ps": Fraction(1, 10**3), "fs": Fraction(1, 10**6), "as": Fraction(1, 10**9)}
 _DURATION = re.compile(r"\s*([-+]?[0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)\s*(\S*)\s*")
 
 
@@ -106,12 +106,12 @@ def _signed_duration(value: Any, what: str) -> int:
     elif isinstance(value, Integral):
         nanos = Fraction(int(value))
     elif (match := _DURATION.fullmatch(str(value).replace("\N{GREEK SMALL LETTER MU}", "u"))) and (
-        match[2] in _UNITS or match[0] == "0"
+        match[2] in UNITS or match[0] == "0"
     ):
-        nanos = Fraction(match[1]) * _UNITS.get(match[2], 0)
+        nanos = Fraction(match[1]) * UNITS.get(match[2], 0)
     else:
         raise InputError(
-            f'{what} needs a number and a unit ({", ".join(_UNITS)}), as in "1 ms"; not {value!r}'
+            f'{what} needs a number and a unit ({", ".join(UNITS)}), as in "1 ms"; not {value!r}'
         )
     if nanos.denominator != 1:
         raise InputError(f"{what} must be a whole number of nanoseconds: {value!r}")

@@ -85,6 +85,9 @@ Bytes narrowed(const std::vector<Wide>& values, Type type, const Span& span, uin
   return std::move(column.data);
 }
 
+// An integer column could hold it, but a float has no room for its last digits.
+bool is_beyond_floats(double value) { return 0x1p53 <= std::abs(value) && std::abs(value) < 0x1p64; }
+
 }  // namespace
 
 Derivation::Derivation(const std::vector<std::string>& steps) {
@@ -140,20 +143,29 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
   std::optional<Type> fixed = fixed_type(step.name, natural);
   const bool copies = root.op == Op::kInput && (!fixed || fixed == table.columns[0].field.type);
   Column column{{"", copies ? table.columns[0].field.type : fixed.value_or(natural)}};
-  const bool keeps_digits = step.leads_to_time && column.field.type == Type::kFloat64;
+  const bool reads_digits = std::ranges::any_of(table.columns, [&](const Column& input) {
+    return !step.numbers_rows() && unrounded.contains(input.field.name);
+  });
+  const bool keeps_digits = (step.leads_to_time || reads_digits) && column.field.type == Type::kFloat64;
   if (copies && !keeps_digits) {
     unrounded.erase(step.name);
     return std::move(table.columns[0]);
   }
 
-  const UnroundedColumns none;
   Unrounded digits;
   column.data.reserve(table.rows * width(column.field.type));
   for (size_t first = 0; first < table.rows; first += kRowsAtOnce) {
     const Table part = table.slice(first, std::min(kRowsAtOnce, table.rows - first));
-    const ExactRows rows{part, rows_seen_ + first, step.leads_to_time ? unrounded : none, first};
-    column.data += step.compute(rows, column.field.type);
+    const ExactRows rows{part, rows_seen_ + first, unrounded, first};
     if (keeps_digits) append_unrounded(step.value, rows, digits);
+    if (!keeps_digits || !reads_digits) {
+      column.data += step.compute(rows, column.field.type);
+      continue;
+    }
+    step.refuse_rounding(rows, digits, first);
+    column.data.resize(digits.values.size() * sizeof(double));
+    for (size_t row = first; row < digits.values.size(); ++row)
+      column.values<double>()[row] = static_cast<double>(digits.values[row]);
   }
   if (keeps_digits)
     unrounded[step.name] = std::move(digits);
@@ -162,10 +174,29 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
   return column;
 }
 
+void Derivation::Step::refuse_rounding(const ExactRows& rows, const Unrounded& digits, size_t first) const {
+  if (leads_to_time || value.root().op == Op::kInput) return;
+  for (size_t row = 0; row < rows.table.rows; ++row) {
+    const Quad exact = digits.values[first + row];
+    const auto real = static_cast<double>(exact);
+    const bool from_floats = digits.steps[first + row] != 0;
+    if (from_floats || !is_beyond_floats(real) || std::abs(static_cast<double>(exact - real)) < 0.5) continue;
+    value.root().span.refuse(std::format(
+        "this is {} in row {}, which a float would round to {:.0f}. Subtract an offset or use a larger unit. "
+        "For an integer column, write it in whole numbers and units, as in `sec * 1 s + ticks * 16 ns`.",
+        static_cast<Wide>(exact + (exact < 0 ? -0.5 : 0.5)), rows.first_row + row, real));
+  }
+}
+
 Bytes Derivation::Step::compute(const ExactRows& rows, Type type) {
   if (type == Type::kBool) return evaluate_plainly(value, rows.table).data;
   if (type == Type::kFloat64) {
     std::vector<double> reals = evaluate_reals(value, rows);
+    if (std::ranges::any_of(reals, is_beyond_floats)) {
+      Unrounded digits;
+      append_unrounded(value, rows, digits);
+      refuse_rounding(rows, digits, 0);
+    }
     return {reinterpret_cast<const char*>(reals.data()), reals.size() * sizeof(double)};
   }
   Integers integers = evaluate_integers(value, rows);

@@ -14,7 +14,8 @@ namespace corrow::expr {
 // exactly `event = row`.
 //
 // Integers and decimal constants are exact fractions throughout, so `time = ticks * 2.5 ns` loses nothing.
-// `time` sees decimal columns, and the results of earlier steps, before they are rounded to float64.
+// A step sees decimal columns, and what was made from them or leads to `time`, before they are rounded to
+// float64. An exact result that float64 would move by a half or more is refused, unless it leads to `time`.
 // A time that falls between nanoseconds is rounded down, or if it came from those or a float, to the nearest.
 // `time` comes out as int64, `run` as uint32, `event` as uint64, energy and position as floats, a plain copy
 // of a column in its own type, and anything else as bool, int64, uint64 (if made of uint64s) or float64.
@@ -47,6 +48,8 @@ class Derivation {
 
     bool numbers_rows() const { return name == "event" && value.text() == "row"; }
     Bytes compute(const ExactRows& rows, Type type);
+    // `digits` hold these rows from `first` on.
+    void refuse_rounding(const ExactRows& rows, const Unrounded& digits, size_t first) const;
   };
   Column compute(Step& step, const Table& batch, UnroundedColumns& unrounded);
 

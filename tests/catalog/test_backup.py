@@ -12,7 +12,14 @@ from tests.waiting import eventually
 
 
 def events(run):
-    return pa.table({"run": [run], "event": [1], "time": [run * 1000], "raw": [b"record of %d" % run]})
+    return pa.table(
+        {
+            "run": [run],
+            "event": [1],
+            "time": pa.array([run * 1000], "timestamp[ns]"),
+            "raw": [b"record of %d" % run],
+        }
+    )
 
 
 def test_a_lost_catalog_is_never_founded_again_but_can_be_restored(make_cluster, tmp_path):

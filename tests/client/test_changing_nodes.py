@@ -25,7 +25,9 @@ def events(run, first, count):
     """Event N is at 10 N ns, so each makes one pair, with the next."""
     numbers = np.arange(first, first + count)
     raw = [b"record %d" % number for number in numbers]
-    return pa.table({"run": np.full(count, run), "event": numbers, "time": numbers * 10, "raw": raw})
+    return pa.table(
+        {"run": np.full(count, run), "event": numbers, "time": (numbers * 10).astype("M8[ns]"), "raw": raw}
+    )
 
 
 def check_latest(db):

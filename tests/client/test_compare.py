@@ -1,8 +1,11 @@
 """Which snapshots a comparison takes, and what it makes of data that only one of them has."""
 
+import corrow
+import numpy as np
 import pyarrow.parquet as pq
+import pytest
 
-from tests.client.samples import SEARCH, SEARCH_TOML, events, pairs_of, with_column
+from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, pairs_of, record, with_column
 
 
 def test_a_saved_result_is_compared_from_its_own_snapshot(db, cli, tmp_path):
@@ -44,3 +47,43 @@ def test_new_runs_and_appends_are_neither_gained_nor_lost(db, tmp_path):
     assert old.id in repr(forward) and new.id in repr(forward)
     forward.save(tmp_path / "changes.parquet")
     assert pq.read_table(tmp_path / "changes.parquet").column_names == [*ids, "change"]
+
+
+def corrected(table, shift, gain):
+    moved = with_column(table, "time", table["time"].to_numpy() + shift)
+    return with_column(moved, "energy", table["energy"].to_numpy() * gain)
+
+
+def test_a_corrected_clock_makes_no_data_new(db):
+    old = db.load(corrected(events(), 0, 0.5))
+    found = old.compare(db.reprocess(corrected(events(), 55 * MS, 1)), **SEARCH)
+    assert (len(found.gained), len(found.only_later)) == (10, 0)
+
+
+@pytest.mark.parametrize("shift", [-35 * MS, 35 * MS])
+def test_a_live_run_is_compared_by_its_events_once_their_times_are_corrected(db, shift):
+    dim = corrected(events(), 0, 0.5)
+    with db.open_run(1) as run:
+        old = run.append(dim[:15], until=T0 + 50 * MS)
+        run.append(dim[15:], until=T0 + 100 * MS)
+    found = old.compare(db.reprocess(corrected(events(), shift, 1)), **SEARCH)
+    assert (found.gained["prompt_event"].to_pylist(), len(found.only_later)) == ([0, 3, 6, 9, 12], 5)
+
+
+def test_integers_that_were_rounded_to_floats_have_changed(db):
+    clock = 2**60 + 128 * np.arange(30)
+    old = db.load(events().append_column("clock", [clock]))
+    found = old.compare(db.reprocess(events().append_column("clock", [clock.astype(float)])))
+    assert (found.changed["prompt_event"].to_pylist(), found.unchanged) == ([*range(1, 30, 2)], 15)
+
+
+@pytest.mark.parametrize("around", [None, "1 us"])
+def test_a_saved_comparison_fetches_its_lost_pairs_or_says_why_not(db, tmp_path, around):
+    def fetched(shift):
+        old.compare(db.reprocess(corrected(events(), shift, 0.5)), **SEARCH).save(tmp_path / "a.parquet")
+        batches = corrow.read_result(tmp_path / "a.parquet", db).fetch(around)
+        return [raw for batch in batches for raw in batch["raw"].to_pylist()]
+
+    old = db.load(events())
+    lost = [record(1, event) for event in range(30) if event % 3 < 2]
+    assert fetched(2 * MS) == fetched(10 * MS) == lost

@@ -23,7 +23,7 @@ def test_the_writer_resumes_a_run_and_the_search_finds_its_pairs(db, cluster, da
         "raw": [b"saved", b"before the crash"],
     }
     db.open_run(7).append(first_second, until=T0 + 10**9)
-    (tmp_path / "search.toml").write_text(SEARCH_TOML)
+    (tmp_path / "search.toml").write_text(SEARCH_TOML + 'columns = ["dt"]\n')
     with socket.socket() as dead_node:
         dead_node.bind(("127.0.0.1", 0))
         config = Config.read(cluster.config)

@@ -46,3 +46,14 @@ def test_variances_are_carried_along(snapshot):
     assert (off / on).variances()[:2].tolist() == (2 / 16 / COUNTS[:2]).tolist()
     with pytest.raises(ValueError, match="different bins"):
         on - snapshot.histogram(AXIS | {"range": [0, 3]}, weight="1")
+
+
+def test_plain_counts_keep_their_variances(snapshot):
+    one, other = snapshot.histogram(AXIS), snapshot.histogram(AXIS)
+    assert (one + other).sum() == 12
+    assert (one + other).variances().tolist() == (one - other).variances().tolist() == (2 * COUNTS).tolist()
+    assert (one * other).variances().tolist() == (2 * COUNTS**3).tolist()
+    assert (one / other).variances()[:2].tolist() == (2 / COUNTS[:2]).tolist()
+    for each in [one]:
+        each -= other
+    assert (one.values().tolist(), one.variances().tolist()) == ([0] * 3, (2 * COUNTS).tolist())

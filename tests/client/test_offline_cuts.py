@@ -133,7 +133,7 @@ def test_every_kind_of_mask_keeps_the_same_rows(db, stored, capfd):
         frame.sort_values("dt")["dt"] > 10,
         result.to_awkward()["dt"] > 10,
         pc.greater(result.table["dt"], 10),
-        frame.set_index("prompt_event")["dt"] > 10,
+        frame.set_index(NUMBERS)["dt"] > 10,
         pc.field("dt") > 10,
     ]:
         reference.assert_same(result.filter(mask).table, result.table.filter(keep))
@@ -152,6 +152,7 @@ def test_every_kind_of_mask_keeps_the_same_rows(db, stored, capfd):
         (frame["dt"].astype("Int64").where(keep) > 10, "is null in"),
         (pc.if_else(pc.field("dt") > 10, True, pa.scalar(None, pa.bool_())), "is null in"),
         (frame.set_index("prompt_event").sort_values("dt")["dt"] > 10, "no sure order"),
+        (frame.set_index("prompt_run").sort_values(["prompt_run", "dt"])["dt"] > 10, "no sure order"),
     ]:
         with pytest.raises(corrow.InputError, match=cause):
             result.filter(mask)

@@ -32,13 +32,15 @@ def test_a_users_role_holds_and_removal_is_at_once(db, cli, cluster, dataset, tm
     assert [name, "read"] in [line.split() for line in cli("user", "list").stdout.splitlines()]
     cli("user", "add", "other", "-o", "ana.toml", status=2)
     with corrow.connect(tmp_path / "ana.toml", dataset) as analyst:
-        assert analyst.snapshot().count(**SEARCH) == 10
+        earlier = analyst.snapshot()
+        assert earlier.count(**SEARCH) == 10
         for call in (lambda: analyst.load(events(2)), lambda: analyst.add_user("eve", "admin")):
             with pytest.raises(corrow.DeniedError):
                 call()
         cli("user", "remove", name)
-        with pytest.raises(corrow.DeniedError):
-            analyst.snapshot()
+        for call in (analyst.snapshot, lambda: earlier.sweep([{}, SEARCH])):
+            with pytest.raises(corrow.DeniedError):
+                call()
     logs = done.stdout + done.stderr + "".join(node.log.read_text() for node in cluster.nodes)
     assert not any(Config.read(path).token in logs for path in (tmp_path / "ana.toml", cluster.config))
 

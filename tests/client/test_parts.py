@@ -18,7 +18,7 @@ def events():
     gaps = np.repeat([600, 1, 5000, 600], [150_000, 1500, 100_000, 50_000])
     numbers = np.arange(len(gaps))
     runs = 1 + np.searchsorted([70_000, 150_700], numbers)
-    return pa.table({"run": runs, "event": numbers, "time": np.cumsum(gaps)})
+    return pa.table({"run": runs, "event": numbers, "time": np.cumsum(gaps).astype("M8[ns]")})
 
 
 @pytest.fixture(autouse=True)

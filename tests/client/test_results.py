@@ -287,7 +287,7 @@ def test_display_and_plot(snapshot, tmp_path):
 def test_a_few_muons_do_not_squeeze_the_spectrum_into_one_bin(db, tmp_path):
     energy = np.r_[np.linspace(1, 2, 200), 4.95, 7000, 9000, np.nan]
     rows = np.arange(len(energy))
-    result = db.load({"time": rows, "event": rows, "energy": energy}, set="run = 1").search()
+    result = db.load({"time": T0 + rows, "event": rows, "energy": energy}, set="run = 1").search()
     (axes,) = result.plot(tmp_path / "a.png").axes
     assert 4.95 < axes.get_xlim()[1] < 6
     assert axes.get_title(loc="right") == "2 above 38.3 MeV and 1 NaN not shown"

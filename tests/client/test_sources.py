@@ -267,11 +267,11 @@ def test_a_first_column_without_a_heading_loads_unless_it_holds_row_numbers(tmp_
     assert read(tmp_path / "a.csv", skip="column_*").to_pydict() == others
 
 
-def test_only_what_makes_the_time_is_read_as_decimals(tmp_path):
-    (tmp_path / "a.csv").write_text("t,drift,shift,q\n1.5,1e-300,0.25,0.5\n")
+def test_only_what_a_step_reads_is_read_as_decimals(tmp_path):
+    (tmp_path / "a.csv").write_text("t,drift,shift,q,w\n1.5,1e-300,0.25,0.5,0.5\n2,0,0,nan,1\n")
     found = read(tmp_path / "a.csv", ["t = t + shift + drift", "time = t * 1 s", "energy = q * 1 keV"])
-    assert [*map(pa.types.is_decimal, found.schema.types)] == [True, False, True, False]
-    assert found.to_pydict() == {"t": [1.5], "drift": [1e-300], "shift": [0.25], "q": [0.5]}
+    assert [*map(pa.types.is_decimal, found.schema.types)] == [True, False, True, True, False]
+    assert found.to_pylist()[0] == {"t": 1.5, "drift": 1e-300, "shift": 0.25, "q": 0.5, "w": 0.5}
 
 
 @pytest.mark.parametrize("ending", ["\n", "\r\n", "\r"])

@@ -14,7 +14,7 @@ def test_a_replaced_process_that_wakes_up_exits_for_good(make_cluster):
     old = cluster.nodes[4]
     with cluster.connect() as db, db.through(0) as steady:
         for run in range(10):
-            steady.load({"time": [run], "run": [run], "event": [0]})
+            steady.load({"time": [run], "run": [run], "event": [0]}, set="time = time * 1 ns")
         old.pause()
         folder = cluster.folder / "successor"
         shutil.copytree(old.folder, folder, ignore=shutil.ignore_patterns("data", "log", "pid"))

@@ -4,6 +4,7 @@ import resource
 from contextlib import suppress
 
 import corrow
+import numpy as np
 import pytest
 from corrow.cli.status_report import report
 
@@ -13,7 +14,7 @@ from .machines import faulty_cluster
 
 
 def run_of(number):
-    return {"time": [number], "run": [number], "event": [0], "raw": [b"record"]}
+    return {"time": [np.datetime64(number, "ns")], "run": [number], "event": [0], "raw": [b"record"]}
 
 
 def states(db):

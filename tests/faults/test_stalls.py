@@ -25,7 +25,10 @@ def machines(tmp_path_factory):
     with faulty_cluster(tmp_path_factory.mktemp("stalls") / "cluster", 7, **settings) as machines:
         events = np.arange(RUNS * ROWS)
         with machines.cluster.connect() as db:
-            db.load(pa.table({"run": 1 + events // ROWS, "event": events, "time": 1000 * events}))
+            db.load(
+                pa.table({"run": 1 + events // ROWS, "event": events, "time": 1000 * events}),
+                set="time = time * 1 ns",
+            )
         yield machines
 
 

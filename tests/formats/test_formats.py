@@ -199,7 +199,7 @@ def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
         unfinished = stored.cluster.connect("unfinished")
         with pytest.raises(corrow.InputError):
             unfinished.snapshot()
-        assert unfinished.load({"time": [1], "run": [1], "event": [1]}).count() == 1
+        assert unfinished.load({"time": [1], "run": [1], "event": [1]}, set="time = time * 1 ns").count() == 1
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)

@@ -70,7 +70,7 @@ def test_other_types_are_taken_where_the_values_fit(db):
             "mask": pa.array([2**64 - 1, 0], pa.uint64()),
         }
     )
-    found = db.load(events).search(prompt="isnan(energy) and x == 1.5 m").table
+    found = db.load(events, set="time = time * 1 ns").search(prompt="isnan(energy) and x == 1.5 m").table
     assert found.select(["prompt_time", "prompt_mask"]).to_pylist() == [
         {"prompt_time": 7, "prompt_mask": 2**64 - 1}
     ]
@@ -180,9 +180,9 @@ def test_nanoseconds_that_count_from_zero_are_not_taken_for_unix_times(cluster, 
     first, doubtful = run_at(1, 0, 1000), run_at(2, 1_500_000_000, 1000)
     meant = {"set": "time = time * 1 ns"}
     writes = [
-        lambda db: db.load([first, doubtful]),
-        lambda db: db.load(first) and db.load(doubtful),
-        lambda db: db.load(doubtful, live=[[0, 2 * SECOND]]),
+        lambda db: db.load([first, doubtful], **meant),
+        lambda db: db.load(first, **meant) and db.load(doubtful),
+        lambda db: db.load(doubtful, live=[[0, 2 * SECOND]], **meant),
         lambda db: db.load(doubtful, **meant) and db.load(doubtful),
         lambda db: db.open_run(2).append(doubtful, until=1_500_010_000, **meant),
         lambda db: db.open_run(2).append(doubtful, until=1_500_010_000, since=0),
@@ -193,7 +193,7 @@ def test_nanoseconds_that_count_from_zero_are_not_taken_for_unix_times(cluster, 
             assert found["prompt_time"].equals(doubtful["time"])
     for start, step in [(10**9, 1000), (10**12, 1000), (1200 * SECOND, SECOND)]:
         with cluster.connect(f"{dataset}-{start}") as db:
-            assert db.load(run_at(1, start, step)).watermark == start + 9 * step + 1
+            assert db.load(run_at(1, start, step), **meant).watermark == start + 9 * step + 1
 
 
 def test_events_that_are_numbered_by_row_do_not_take_the_records_of_others(db):

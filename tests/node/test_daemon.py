@@ -137,7 +137,7 @@ def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster, serve_me
     scrape = serve_metrics(cluster)
     with cluster.connect() as db:
         for run in range(1, 12):
-            db.load(pa.table({"time": [run], "run": [run], "event": [0]}))
+            db.load(pa.table({"time": [run], "run": [run], "event": [0]}), set="time = time * 1 ns")
         status = probes.status_with_leader(db)
     # The node without a vote, so that the catalog's own count does not hide the data's.
     (spare,) = set(range(8)) - set(status["catalog"]["voters"])
@@ -184,7 +184,9 @@ def test_metrics_have_types_and_idle_connections_do_not_hold_them_up(make_cluste
 def test_metrics_show_counters_and_redundancy_and_no_credential(make_cluster, serve_metrics):
     cluster = make_cluster()
     scrape = serve_metrics(cluster)
-    cluster.connect().load(pa.table({"time": [1, 2], "run": [1, 1], "event": [0, 1]}))
+    cluster.connect().load(
+        pa.table({"time": [1, 2], "run": [1, 1], "event": [0, 1]}), set="time = time * 1 ns"
+    )
 
     # While the catalog waits for a busy disk, and just after, the metrics rightly promise less.
     text = eventually(lambda: "corrow_redundancy_tolerates 2" in (shown := scrape()) and shown)

@@ -45,7 +45,12 @@ def test_any_node_goes_on_from_any_cursor(cluster, db):
     size = 150_000
     table = pa.table({"time": np.arange(size) // 3, "run": np.ones(size, int), "event": np.arange(size)})
     spec = {"prompt": "event < 4", "window": ["0 ns", "1 s"]}
-    request = {"op": "search", "dataset": db.dataset, "snapshot": db.load(table).id, "search": spec}
+    request = {
+        "op": "search",
+        "dataset": db.dataset,
+        "snapshot": db.load(table, set="time = time * 1 ns").id,
+        "search": spec,
+    }
     expected, config = reference.search(table, spec), Config.read(cluster.config)
 
     batches, done = [], False

@@ -4,6 +4,7 @@ import math
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pytest
 from corrow import InputError
 
@@ -44,6 +45,8 @@ def test_large_integers_stay_exact(snapshot, tmp_path):
         {"by": "run", "values": {1: start}},
         {"by": "run", "runs": [1], "values": np.array([start])},
         {"by": "module", "edges": [0, 2], "values": [start]},
+        {"by": "run", "values": pd.Series({1: start})},
+        {"by": "run", "runs": [1], "values": pd.Series([start])},
         {"file": tmp_path / "k.csv"},
     ]:
         assert values_of(snapshot, "time - k", **table, unit="ns") == (TIMES - start).tolist()

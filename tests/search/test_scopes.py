@@ -1,11 +1,9 @@
 """Scopes of thousands of intervals give the right events, and read each block about once."""
 
-import json
-
 import numpy as np
 import pyarrow as pa
 from corrow import times
-from corrow.good_runs import GoodRuns
+from corrow.good_runs import GoodRunLists
 
 from tests.counters import total
 
@@ -47,9 +45,7 @@ def test_a_list_of_ten_years_of_runs():
     own = [[EPOCH + start, EPOCH + start + 995] for start in range(0, len(good), 1000)]
     good.reshape(-1, 1000)[:, 995:] = False
 
-    search = GoodRuns(json.dumps(listed), "list", lambda: runs).restrict(
-        {"times": own, "runs": [0, 1, "2-4"]}
-    )
+    search = GoodRunLists(lambda: runs).restrict({"times": own, "runs": [0, 1, "2-4"], "good_runs": listed})
     assert sorted(search["runs"]) == [0, 1, 3, 4]
     changes = np.flatnonzero(np.diff(good, prepend=False, append=False)) + EPOCH
     assert np.array_equal(search["times"], changes.reshape(-1, 2))

@@ -74,7 +74,7 @@ def test_any_node_goes_on_from_any_cursor(cluster, db, reach, spec):
     size = 300_000
     table = pa.table({"time": np.arange(size) // 3, "run": np.ones(size, int), "event": np.arange(size)})
     spec = spec | {"near": {"n": {"window": [f"prompt - {reach}", f"prompt + {reach}"], "pick": "all"}}}
-    snapshot = db.load(table)
+    snapshot = db.load(table, set="time = time * 1 ns")
     request = {"op": "search", "dataset": db.dataset, "snapshot": snapshot.id, "search": spec}
     expected, config = reference.search(table, spec), Config.read(cluster.config)
 
@@ -98,7 +98,7 @@ def test_a_burst_meets_max_rows(db):
     """It has about 10**13 rows."""
     table = pa.table({"time": 10 * np.arange(300_000), "run": [1] * 300_000, "event": np.arange(300_000)})
     near = {"n": {"window": ["prompt - 1 s", "prompt + 1 s"], "pick": "all"}}
-    snapshot = db.load(table)
+    snapshot = db.load(table, set="time = time * 1 ns")
     with pytest.raises(InputError, match="more than max_rows"):
         snapshot.search(window=[0, 1000], near=near, max_rows=2_000_000)
     assert snapshot.count(prompt="event < 5") == 5

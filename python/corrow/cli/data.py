@@ -129,7 +129,7 @@ def runs(options: Options) -> None:
     rows = [
         [
             *(run[key] for key in ("run", "version", "rows")),
-            *(times.iso(run[key]) for key in ("start", "end")),
+            *("" if run[key] is None else times.iso(run[key]) for key in ("start", "end")),
             sum(end - start for start, end in run["recorded"]) / times.SECOND,
             "live" if run["live"] else "",
         ]

@@ -3,6 +3,7 @@
 import argparse
 import re
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -88,8 +89,7 @@ def search(options: Options) -> None:
         _refuse_to_overwrite(options.file, options.output)
     if not options.output:
         _import_arrow(options)
-    arguments, own_snapshot = _read_search(options)
-    arguments |= given
+    arguments, own_snapshot = _read_search(options, summary, given)
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
     if options.output:
         rows = snapshot.save(options.output, summary or "rows", **arguments)
@@ -111,12 +111,13 @@ def sweep(options: Options) -> None:
         _import_arrow(options)
     from corrow.display import summary_cells, text_table
 
-    arguments, own_snapshot = _read_search(options)
-    arguments |= given
+    arguments, own_snapshot = _read_search(options, summary, given)
     if options.vary:
-        own = arguments.get("sweep")
+        own = arguments.get("sweep") or {}
+        if not isinstance(own, dict):
+            raise InputError(f"{options.file} lists its searches under [[sweep]], which --vary would replace")
         varied = {name: _values(text) for name, text in options.vary}
-        arguments["sweep"] = (own if isinstance(own, dict) else {}) | varied
+        arguments["sweep"] = own | varied
     if not arguments.get("sweep"):
         raise InputError(f"{options.file} has no [sweep]: add one, or give --vary")
     snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
@@ -287,39 +288,57 @@ def _read_options(options: Options) -> tuple[str | None, dict[str, Any]]:
             raise InputError("--by goes only with --rates")
         given["by"] = options.by
     if options.histogram:
-        given |= {"axes": [_axis(*words) for words in options.histogram], "weight": options.weight}
+        given["axes"] = [_axis(*words) for words in options.histogram]
+    if options.weight is not None:
+        given["weight"] = options.weight
     return next(
         (kind for kind in ("cut_flow", "live_time", "rates", "histogram") if getattr(options, kind)), None
     ), given
 
 
-def _read_search(options: Options) -> tuple[dict[str, Any], str | None]:
+def _read_search(
+    options: Options, summary: str | None = None, for_summary: Mapping[str, Any] = {}
+) -> tuple[dict[str, Any], str | None]:
     """The search's arguments, and a saved result's snapshot. Its dataset becomes the default."""
-    from corrow.good_runs import narrowed
     from corrow.saved import is_saved_result, read_origin
     from corrow.search_file import read_search
+    from corrow.summaries import options_for
 
-    given = {
-        key: value
-        for key in ("columns", "good_runs", "max_rows", "skims")
-        if (value := getattr(options, key)) is not None
-    }
-    if options.shifts:
-        first, step, count = options.shifts
-        given["shifts"] = {"from": first, "step": step, "count": int(count) if count.isdecimal() else count}
     if not is_saved_result(options.file):
-        return narrowed(
-            _redefined(read_search(options.file), options), options.runs, options.times
-        ) | given, None
+        return _with_options(read_search(options.file), options, for_summary), None
     origin = read_origin(options.file)
     options.dataset = options.dataset or origin.dataset
     if origin.steps and origin.steps[0] == "table":
         raise InputError(f"{options.file} was fetched from a table, and names no search")
     if origin.steps:
         print(f"this is the search as it was before {' and '.join(origin.steps)}", file=sys.stderr)
-    if getattr(options, origin.output, False):
-        given = (origin.options or {}) | given
-    return narrowed(_redefined(origin.search, options), options.runs, options.times) | given, origin.snapshot
+    saved = origin.search | options_for(summary or "rows", origin.options or {})
+    return _with_options(saved, options, for_summary), origin.snapshot
+
+
+def _with_options(search: dict[str, Any], options: Options, more: Mapping[str, Any]) -> dict[str, Any]:
+    """They hold for each search of a sweep too, whose own keys replace those that all share."""
+    from corrow.good_runs import narrowed
+
+    keys = ("columns", "max_rows", "skims")
+    given = {key: value for key in keys if (value := getattr(options, key)) is not None} | dict(more)
+    if options.shifts:
+        first, step, count = options.shifts
+        given["shifts"] = {"from": first, "step": step, "count": int(count) if count.isdecimal() else count}
+
+    def changed(keys: dict[str, Any]) -> dict[str, Any]:
+        return narrowed(_redefined(keys, options), options.runs, options.times, options.good_runs) | given
+
+    def own_keys(own: Any) -> Any:
+        return (
+            {key: value for key, value in changed(own).items() if key in own}
+            if isinstance(own, dict)
+            else own
+        )
+
+    if isinstance(search.get("sweep"), list):
+        search = search | {"sweep": [*map(own_keys, search["sweep"])]}
+    return changed(search)
 
 
 def _redefined(search: dict[str, Any], options: Options) -> dict[str, Any]:
@@ -377,7 +396,8 @@ def _refuse_a_search(path: str) -> None:
 
 
 def _refuse_to_overwrite(source: str, output: str) -> None:
-    if Path(source).resolve() == Path(output).resolve():
+    file = source if Path(source).exists() else source.rpartition(":")[0]  # As in FILE:TREE.
+    if Path(file).resolve() == Path(output).resolve():
         raise InputError(f"the output would replace {source}: give it another name")
 
 

@@ -12,7 +12,8 @@ from corrow.atomic import PathLike, replacing
 from corrow.errors import Error, InputError
 from corrow.origin import Origin
 
-# Each module has `write(draft, path, tables, origin)`, `read_origin(path)` and `read_table(path)`.
+# Each module has `write(draft, tables, origin)`, `read_origin(path)` and `read_table(path)`.
+# CSV, being two files, has `save(path, tables, origin)` for `write`.
 # `write` gets at least one table, and calls `origin` for the last time when it has read them all.
 # All but CSV have `read_draft(draft, addresses)`, which yields an unfinished file's records, unchecked.
 _MODULES = {".parquet": "parquet", ".arrow": "arrow", ".root": "root", ".csv": "csv"}
@@ -34,8 +35,11 @@ def save_table(path: PathLike, table: pa.Table, origin: Origin) -> None:
 def save_result(path: PathLike, batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]) -> None:
     """`batches` has at least one, perhaps without rows."""
     module = _module(path)
+    if _is_csv(path):
+        module.save(Path(path), _groups(batches), lambda: origin().to_json())
+        return
     with replacing(path) as draft:
-        module.write(draft, Path(path), _groups(batches), lambda: origin().to_json())
+        module.write(draft, _groups(batches), lambda: origin().to_json())
 
 
 def save_records_file(
@@ -52,7 +56,7 @@ def save_records_file(
     module = _module(path)
     with replacing(path) as draft, Leftover(Path(path), draft) as leftover:
         salvaged = leftover.records(module.read_draft, addresses)
-        module.write(draft, Path(path), _groups(batches(salvaged)), lambda: origin().to_json())
+        module.write(draft, _groups(batches(salvaged)), lambda: origin().to_json())
         with draft.open("rb") as file:
             os.fsync(file.fileno())  # It can take minutes, and here an interruption keeps the draft.
 

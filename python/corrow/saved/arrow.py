@@ -12,7 +12,7 @@ _MAGIC = b"ARROW1"
 _MAGIC_BYTES = 8  # What follows them is a stream, which needs no footer.
 
 
-def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+def write(draft: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
     first = next(tables)
     with pa.ipc.new_file(str(draft), first.schema.with_metadata({ORIGIN_KEY: origin()})) as writer:
         for table in chain([first], tables):

@@ -1,6 +1,7 @@
 """Plain CSV, with addresses in hexadecimal. The origin goes beside it, in NAME.csv.json."""
 
 import json
+import os
 from collections.abc import Callable, Iterator
 from itertools import chain
 from pathlib import Path
@@ -9,13 +10,22 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 
-from corrow.atomic import write_text
+from corrow.atomic import replacing
 from corrow.fetch import ADDRESS
 
 _DIGITS = 2 * ADDRESS.byte_width
 
 
-def write(draft: Path, path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+def save(path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+    """An interruption may leave rows without a description, but never beside that of others."""
+    with replacing(_companion(path)) as description, replacing(path) as draft:
+        types = _write_rows(draft, tables)
+        description.write_text(json.dumps(json.loads(origin()) | {"columns": types}, indent=2) + "\n")
+        _companion(path).unlink(missing_ok=True)
+
+
+def _write_rows(draft: Path, tables: Iterator[pa.Table]) -> dict[str, str]:
+    """Gives the columns' types."""
     first = next(tables)
     quoting = "needed" if pa.string() in first.schema.types else "none"  # Addresses need no quotes.
     with draft.open("wb") as file:
@@ -26,8 +36,9 @@ def write(draft: Path, path: Path, tables: Iterator[pa.Table], origin: Callable[
             pyarrow.csv.write_csv(
                 pa.table(list(map(_printable, table.columns)), table.column_names), file, options
             )
-    types = {field.name: "address" if field.type == ADDRESS else str(field.type) for field in first.schema}
-    write_text(_companion(path), json.dumps(json.loads(origin()) | {"columns": types}, indent=2) + "\n")
+        file.flush()
+        os.fsync(file.fileno())  # It can take minutes, and here an interruption keeps the earlier result.
+    return {field.name: "address" if field.type == ADDRESS else str(field.type) for field in first.schema}
 
 
 def read_origin(path: Path) -> bytes | None:

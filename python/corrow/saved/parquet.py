@@ -16,7 +16,7 @@ from corrow.saved.parquet_pages import sound_bytes
 _LONGEST_GAP_BYTES = 64 << 20  # Between two records: the other columns of a row group.
 
 
-def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+def write(draft: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
     first = next(tables)
     names = first.column_names
     # Measurements, addresses and records hardly repeat: encoding them would cost time and save nothing.

@@ -5,9 +5,10 @@ string `corrow_types` keeps its type. A null address is zeros, and a null record
 """
 
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import Any
 
 import numpy as np
@@ -22,29 +23,50 @@ from corrow.sources.root import open_root
 _TYPES_KEY = "corrow_types"
 
 
-def write(draft: Path, _path: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
-    uproot = require("uproot", "root")
+def write(draft: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
     first = next(tables)
-    has_records = "raw" in first.column_names
+    if "raw" in first.column_names:
+        _write_tree(draft, chain([first], tables), first.schema, [], origin)
+        return
+    # A branch's type is fixed at its start, and any later row may have a null. So the rows wait in a file.
+    nears = _near_columns(Origin.from_json(origin()))
+    integers = [field.name for field in first.schema if _lacks_nan(field.type)]
+    with_nulls, too_long = {*nears}, set[str]()
+    with TemporaryFile(dir=draft.parent) as waiting:
+        with pa.ipc.new_stream(waiting, first.schema) as writer:
+            for table in chain([first], tables):
+                with_nulls |= {name for name in integers if table[name].null_count}
+                too_long |= {name for name in integers if _as_doubles(table[name]) is None}
+                writer.write_table(table.combine_chunks())
+        waiting.seek(0)
+        doubles = [name for name in integers if name in with_nulls - too_long]
+        _write_tree(draft, pa.ipc.open_stream(waiting), first.schema, doubles, origin)
+
+
+def _write_tree(
+    draft: Path, parts: Iterable[Any], schema: pa.Schema, doubles: list[str], origin: Callable[[], str]
+) -> None:
+    uproot = require("uproot", "root")
+    has_records = "raw" in schema.names
     said = Origin.from_json(origin())
-    output, doubles = said.output, _for_doubles(first, said)
+    output = said.output
     with (
         draft.open("r+b") as sink,
         uproot.recreate(sink, compression=None if has_records else uproot.ZLIB(1)) as file,
     ):
-        types = {field.name: _branch_type(field.type) for field in first.schema}
+        types = {field.name: _branch_type(field.type) for field in schema}
         types |= dict.fromkeys(doubles, np.dtype(np.float64))
         tree = file.mktree("records" if has_records else "pairs" if output == "rows" else output, types)
-        for table in chain([first], tables):
+        for part in parts:
             # uproot copies a basket several times, which is slow once malloc takes fresh pages for each.
-            for batch in (table if has_records else table.combine_chunks()).to_batches():
+            for batch in pa.table(part).to_batches():
                 if batch.num_rows:
                     tree.extend(
                         {name: _branch(name, batch[name], name in doubles) for name in batch.schema.names}
                     )
         file[ORIGIN_KEY] = origin()
-        if doubles:
-            file[_TYPES_KEY] = json.dumps({name: str(first[name].type) for name in doubles})
+        if doubles or _near_columns(said):
+            file[_TYPES_KEY] = json.dumps({name: str(schema.field(name).type) for name in doubles})
 
 
 def read_draft(draft: Path, _addresses: pa.Array) -> Iterator[pa.Array]:
@@ -69,11 +91,12 @@ def read_table(path: Path) -> pa.Table:
             raise InputError(f"{path} holds fetched records, not pairs: give the file that the search saved")
         branches = file["pairs"].arrays(library="np")
         nears = _near_columns(Origin.from_json(str(file[ORIGIN_KEY])))
-        types = json.loads(str(file[_TYPES_KEY])) if _TYPES_KEY in file else {}
+        is_old = _TYPES_KEY not in file
+        types = {} if is_old else json.loads(str(file[_TYPES_KEY]))
     for name, kind in types.items():
         branches[name] = pa.array(branches[name], from_pandas=True).cast(pa.type_for_alias(kind))
     for name in branches.keys() & nears.keys() - types.keys():
-        branches[name] = _with_nulls(branches[name], branches.get(f"{nears[name]}_count"))
+        branches[name] = _with_nulls(branches[name], branches.get(f"{nears[name]}_count"), is_old)
     return pa.table(
         {
             name: _addresses(values) if getattr(values, "ndim", 1) == 2 else values
@@ -88,18 +111,6 @@ def _near_columns(origin: Origin) -> dict[str, str]:
         name: near for name, near in (origin.search.get("near") or {}).items() if name not in origin.named
     }
     return {f"{name}_{key}": name for name, near in nears.items() for key in near.get("columns") or ()}
-
-
-def _for_doubles(first: pa.Table, origin: Origin) -> list[str]:
-    """The columns of integers or bools that may have a null, as far as a double can hold them."""
-    nears = _near_columns(origin)
-    return [
-        name
-        for name, column in zip(first.column_names, first.columns, strict=True)
-        if _lacks_nan(column.type)
-        and (name in nears or column.null_count)
-        and _as_doubles(column) is not None
-    ]
 
 
 def _lacks_nan(kind: pa.DataType) -> bool:
@@ -144,11 +155,11 @@ def _branch(name: str, column: pa.Array, as_double: bool) -> Any:
     return numbers.to_numpy(zero_copy_only=False)
 
 
-def _with_nulls(near: Any, count: Any) -> Any:
+def _with_nulls(near: Any, count: Any, is_old: bool) -> Any:
     """Until 0.4.0, a null integer was written as the largest of its type."""
     if count is not None:
         return np.ma.array(near, mask=count == 0)
-    return np.ma.masked_equal(near, np.iinfo(near.dtype).max) if near.dtype.kind in "iu" else near
+    return np.ma.masked_equal(near, np.iinfo(near.dtype).max) if is_old and near.dtype.kind in "iu" else near
 
 
 def _addresses(rows: Any) -> pa.Array:

@@ -4,6 +4,7 @@ import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import Any
@@ -39,7 +40,9 @@ _MOST_ROWS = 1 << 20  # Converted at once.
 
 def rereadable(events: Any) -> list[Any]:
     """The paths and tables in `events`, so that they can be opened more than once."""
-    items = list(events) if isinstance(events, list | tuple | Iterator) else [events]
+    if isinstance(events, Iterator):  # It may fill one buffer again for each table.
+        events = [*map(memory.detached, events)]
+    items = events if isinstance(events, list | tuple) else [events]
     with _reading("the stream"):
         return [memory.drained(item) for item in items]
 
@@ -88,8 +91,30 @@ def _open(item: Any, options: ReadOptions) -> list[Source]:
     if part and module not in ("root", "hdf5"):
         raise InputError(f"{path} has no parts, so leave out ':{part}'")
     with _reading(str(path)):
+        opened = _version(path)
         sources = import_module(f"corrow.sources.{module}").open_file(path, part, options)
-    return [replace(source, may_count_ticks=module != "arrow") for source in sources]
+    return [replace(source, batches=partial(_while_unchanged, source, path, opened)) for source in sources]
+
+
+def _version(path: Path) -> tuple[int, ...]:
+    status = path.stat()
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def _while_unchanged(source: Source, path: Path, opened: tuple[int, ...]) -> Iterator[pa.RecordBatch]:
+    """A reader opens its file again for each try, and applies the first opening's header and row count."""
+
+    def check() -> None:
+        if _version(path) != opened:
+            raise InputError("it changed during the load: load it again, once its writer has finished")
+
+    check()
+    try:
+        yield from source.batches()
+    except Exception:
+        check()
+        raise
+    check()
 
 
 def _module_of(suffix: str) -> str | None:
@@ -122,7 +147,7 @@ def _prepared(source: Source, index: int, options: ReadOptions) -> Source:
         )
         schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
     is_dated = "time" in schema.names and pa.types.is_timestamp(schema.field("time").type)
-    return Source(source.name, schema, source.rows, batches, {}, source.may_count_ticks and not is_dated)
+    return Source(source.name, schema, source.rows, batches, {}, not is_dated, source.remark)
 
 
 def _pieces(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:

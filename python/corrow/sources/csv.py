@@ -5,6 +5,7 @@ column takes the first of _TYPES that holds all its values, and cells that Arrow
 or rounded, are read as text. Every block is held to the same rules as the first.
 """
 
+import os
 import re
 from collections.abc import Iterator
 from contextlib import suppress
@@ -23,11 +24,12 @@ from corrow.errors import InputError
 from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
-from corrow.sources.source import ReadOptions, Source, WidenedError
+from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
+from corrow.sources.units import known_unit, unconverted
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
-# A float would lose the nanoseconds of decimal seconds.
-_TIME_TYPES = (pa.int64(), pa.uint64(), pa.decimal256(76, 38), pa.float64(), pa.bool_())
+# For what a step reads. A float would lose the nanoseconds of decimal seconds.
+_EXACT_TYPES = (pa.int64(), pa.uint64(), pa.decimal256(76, 38), pa.float64(), pa.bool_())
 _FLOATS = ("energy", "x", "y", "z")
 _HEAD_BYTES = 1 << 16
 _FIRST_CELLS = 16
@@ -48,7 +50,11 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     layout = find_layout(
         [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in lines], options.inputs()
     )
-    names = options.choose(name for name in layout.names if name and name not in layout.blank)
+    spellings = {name: [heading.strip()] for name, heading in zip(layout.names, layout.headings, strict=True)}
+    names = options.choose((name for name in layout.names if name and name not in layout.blank), spellings)
+    stated = {name: unit for name, unit in zip(layout.names, layout.units, strict=False) if known_unit(unit)}
+    if causes := unconverted({name: stated[name] for name in names if name in stated}, options.assignments()):
+        raise refusal(causes)
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
     layout = replace(layout, blank=blank)
     body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout)
@@ -88,7 +94,16 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
         at_once = min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE)
         return workers.in_order(tasks, at_once, at_first=at_once)
 
-    return [Source(str(path), schema, None, batches)]
+    return [Source(str(path), schema, None, batches, remark=_remark(path))]
+
+
+def _remark(path: Path) -> str:
+    """Many finished files end so too, and nothing tells them apart. A compressed one has a checksum."""
+    with path.open("rb") as file:
+        file.seek(-1, os.SEEK_END)
+        if path.suffix.lower() in COMPRESSIONS or file.read() not in b"0123456789.":
+            return ""
+    return "its last number has no line end after it, and may have been cut short"
 
 
 def _split(block: pa.Buffer, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
@@ -209,7 +224,7 @@ class _Cells:
     def __init__(self, file: str, options: ReadOptions, decimal: str) -> None:
         self._file = file
         self._widened = options.widened
-        self._time_inputs = options.time_inputs()
+        self._exact_inputs = options.exact_inputs()
         self.decimal = decimal
 
     def first_type(self, name: str, texts: pa.Array) -> pa.DataType:
@@ -252,7 +267,7 @@ class _Cells:
         return numbers
 
     def _types(self, name: str) -> tuple[pa.DataType, ...]:
-        return _TIME_TYPES if name in self._time_inputs else _TYPES
+        return _EXACT_TYPES if name in self._exact_inputs else _TYPES
 
     def _wider(self, field: pa.Field, texts: pa.Array) -> pa.DataType:
         kinds = self._types(field.name)
@@ -283,7 +298,8 @@ class _Cells:
             bare = pc.replace_substring(
                 pc.utf8_ltrim(pc.utf8_trim_whitespace(texts), "+"), "\N{MINUS SIGN}", "-"
             )
+        missing = pc.match_substring_regex(bare, "(?i)^(-?nan)?$" if pa.types.is_decimal(kind) else "^$")
         try:
-            return pc.if_else(pc.equal(bare, ""), None, bare).cast(kind)
+            return pc.if_else(missing, None, bare).cast(kind)
         except pa.ArrowInvalid:
             return None

@@ -5,22 +5,28 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
 from corrow.sources.source import identifier
+from corrow.sources.units import known_unit
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
+
+_NUMBER = re.compile(r"\s*[-+]?([0-9]+[.,]?[0-9]*|[.,][0-9]+)([eE][-+]?[0-9]+)?\s*")
 
 
 @dataclass(frozen=True)
 class Layout:
     separator: str
-    names: list[str]  # A column without a heading is `column_N`, or "" if it is pandas' index.
+    headings: list[str]  # As the file spells them.
     lines_before_data: int
+    commented: bool = False  # The header starts with #, as NumPy writes it.
+    names: Sequence[str] = ()  # A column without a heading is `column_N`, or "" if it is pandas' index.
     blank: Sequence[str] = ()  # Those without a heading that start with no values either.
+    units: Sequence[str] = ()  # The cells of a comment or title that gives some of the columns' units.
     aligned: bool = False  # Any number of spaces lies between cells, and may lie before the first.
 
 
@@ -36,28 +42,116 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
             "found no header: a row with a name for every column must stand above the numbers, "
             f"both separated by commas, semicolons, tabs, bars or spaces{_widths(lines)}"
         )
+    layouts = [each for each in layouts if not any(_takes_a_row_of(other, each, lines) for other in layouts)]
     layout = layouts[0]
-    if layout.separator == " ":
-        layout = max(layouts, key=lambda candidate: (_known(candidate.names), _words(candidate.names)))
+    if layout.separator.isspace() and not layout.aligned and layouts[-1].aligned:
+        layout = _single_or_aligned(layout, layouts[-1], lines)
     _refuse_table_above(layout, lines)
-    return _with_unheaded(replace(layout, names=_names(layout.names, inputs)), lines)
+    commented = lines[layout.lines_before_data - 1].startswith("#")
+    names, units = _names(layout.headings, inputs), _row_of_units(layout, lines)
+    return _with_unheaded(replace(layout, names=names, commented=commented, units=units), lines)
+
+
+def _row_of_units(layout: Layout, lines: list[str]) -> list[str]:
+    """Among the titles, or the comments right below the header."""
+    below = takewhile(
+        lambda line: line.startswith("#") or not line.strip(), lines[layout.lines_before_data :]
+    )
+    for line in [*below, *lines[: layout.lines_before_data - 1]]:
+        if any(map(known_unit, row := _units_in(line, layout))) and len(row) == len(layout.headings):
+            return row
+    return []
+
+
+def _units_in(line: str, layout: Layout) -> list[str]:
+    return [cell.strip(" ()[]") for cell in _cells([line.lstrip("# ")], layout)[0]]
+
+
+def may_head_another_table(comment: str, layout: Layout) -> bool:
+    """NumPy writes each header as a comment, also when it appends to a file."""
+    [row] = _cells([comment.lstrip("# ")], layout)
+    own, other = (
+        [identifier(cell).lower() for cell in each if cell.strip("# ")] for each in (layout.headings, row)
+    )
+    is_new = own != other and _units_in(comment, layout) != layout.units
+    return len(own) == len(other) and is_new and (layout.commented or not set(own).isdisjoint(other))
 
 
 def _rows(lines: list[str], separator: str) -> list[list[str]]:
     return [next(csv.reader([line], delimiter=separator), []) for line in lines]
 
 
+def _cells(lines: list[str], layout: Layout) -> list[list[str]]:
+    return _rows([*map(_squeezed, lines)] if layout.aligned else lines, layout.separator)
+
+
+def _takes_a_row_of(layout: Layout, rival: Layout, lines: list[str]) -> bool:
+    """Whether the rival's header is a row of this table, whose text happens to hold the rival's separator."""
+    [row] = _cells([lines[rival.lines_before_data - 1]], layout)
+    return (
+        layout.lines_before_data < rival.lines_before_data
+        and len(row) == len(layout.headings)
+        and any(map(_NUMBER.fullmatch, row))
+    )
+
+
+def _single_or_aligned(single: Layout, aligned: Layout, lines: list[str]) -> Layout:
+    """Two spaces or tabs in a row may enclose an empty cell, or be padding. Both fit most of these rows."""
+
+    def body(layout: Layout) -> list[list[str]]:
+        rest = lines[layout.lines_before_data :]
+        return _cells([line for line in rest if line.strip() and not line.startswith("#")], layout)
+
+    def merit(layout: Layout) -> tuple[int, int, int]:
+        misfits = sum(len(row) != len(layout.headings) for row in body(layout))
+        return -misfits, _known(layout.headings), _words([*filter("#".__ne__, layout.headings)])
+
+    if single.separator == " " and merit(single) != merit(aligned):
+        return max(single, aligned, key=merit)
+    named = [index for index, heading in enumerate(single.headings) if heading.strip() not in ("", "#")]
+    rows = [row for row in body(single) if len(row) == len(single.headings)]
+    if merit(single) != merit(aligned):
+        return single
+    if single.headings[0] == "#":
+        return aligned
+    if not any(_is_shifted(row, named) for row in rows):
+        return single
+    has_row_labels = not single.headings[0] and any(row[0] for row in rows)
+    if single.separator == " " and not has_row_labels:
+        return aligned
+    raise InputError(
+        "its values stand under other headings if repeated spaces or tabs enclose empty cells "
+        "than if they are padding: separate the cells by commas"
+    )
+
+
+def _is_shifted(row: list[str], named: list[int]) -> bool:
+    """It has as many values as there are headings, but not under them."""
+    filled = [index for index, cell in enumerate(row) if cell.strip()]
+    return len(filled) == len(named) and filled != named
+
+
 def _refuse_table_above(layout: Layout, lines: list[str]) -> None:
-    """Files with different columns that were joined. The first one's rows must not pass for titles."""
+    """Files that were joined. The first one's rows must not pass for titles, whatever separates its cells."""
     titles = lines[: layout.lines_before_data - 1]
-    rows = _rows([*map(_squeezed, titles)] if layout.aligned else titles, layout.separator)
-    for above, row in pairwise(filter(any, rows)):
-        shared = set(filter(None, above)) & set(layout.names)
-        if 2 * len(shared) > len(above) == len(row) and _is_data(row):
-            raise InputError(
-                f"it has two tables, with the columns {', '.join(above)} and {', '.join(layout.names)}: "
-                "save each in a file of its own"
-            )
+    own = {identifier(heading).lower() for heading in layout.headings} - {""}
+    for rows in [*(_rows(titles, each) for each in _SEPARATORS), _rows([*map(_squeezed, titles)], " ")]:
+        heading: list[str] = []
+        for title, row in zip(titles, rows, strict=True):
+            if 2 * len(own & {identifier(cell).lower() for cell in row}) > len(row) > 1:
+                heading = row
+            elif not _is_data(row):
+                continue
+            elif len(row) == len(heading):
+                raise InputError(
+                    f"it has two tables, with the columns {', '.join(heading)} and "
+                    f"{', '.join(layout.headings)}: save each in a file of its own"
+                )
+            elif not _words(row) and sum(bool(_NUMBER.fullmatch(cell)) for cell in row) > 1:
+                raise InputError(
+                    f"it has the row of numbers {title[:200]!r} above its header. If it has two tables, "
+                    "save each in a file of its own; if that is a title, start it with #"
+                )
 
 
 def _widths(lines: list[str]) -> str:
@@ -72,7 +166,7 @@ def _widths(lines: list[str]) -> str:
 
 
 def _with_unheaded(layout: Layout, lines: list[str]) -> Layout:
-    rows = _rows(lines[layout.lines_before_data :], layout.separator)
+    rows = _cells(lines[layout.lines_before_data :], layout)
     names, blank = list(layout.names), []
     for index in (index for index, name in enumerate(layout.names) if not name):
         cells = [row[index].strip() for row in rows if len(row) == len(names)]

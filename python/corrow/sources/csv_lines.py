@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from corrow.errors import InputError
-from corrow.sources.csv_layout import Layout
+from corrow.sources.csv_layout import Layout, may_head_another_table
 from corrow.sources.source import COMPRESSIONS
 
 MISSING = ["", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None"]
@@ -142,10 +142,15 @@ class Lines:
         cells = comment.split(self._separator)
         width = len(self._layout.names)
         as_wide = len(cells) == width or (len(cells) > width and b'"' in comment)
-        if as_wide and any(re.match(rb'[#"\s]*[-+]?[.,]?[0-9][-+.,:0-9eE"\s]*$', cell) for cell in cells):
+        if as_wide and any(re.match(rb'[#"\s]*[-+]?[.,]?[0-9]', cell) for cell in cells):
             raise InputError(
                 f"the line {_shown(comment)} may be a comment, or a row whose first cell starts with #: "
                 "delete the line, or its #"
+            )
+        if may_head_another_table(comment.decode(errors="replace"), self._layout):
+            raise InputError(
+                f"the line {_shown(comment)} may be a comment, or the header or units of the rows below it: "
+                "delete the line, or save each table in a file of its own"
             )
 
 

@@ -11,14 +11,10 @@ from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group
-from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
+from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
+from corrow.sources.units import unconverted
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
-_UNITS = {  # Those of the index, as a file may spell them.
-    "time": ("ns", "nanosecond", "nanoseconds"),
-    "energy": ("mev",),
-    **dict.fromkeys("xyz", ("mm", "millimeter", "millimeters", "millimetre", "millimetres")),
-}
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
 Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 
@@ -57,9 +53,9 @@ def _walk(group: Node, path: str, above: list[object]) -> Iterator[tuple[str, No
     """Everything below `group`. A link back to a group that it lies in leads to nothing new."""
     above = [*above, group.identity]
     names = group.names()
-    if hdf5_pandas.is_frame(group):  # The rest is pandas' bookkeeping.
-        names = ["table"] if hdf5_pandas.holds_table(group) else []
     children = try_each(names, group.child)[0]
+    if hdf5_pandas.is_frame(group):
+        names = [name for name in names if not hdf5_pandas.is_bookkeeping(group, name, children.get(name))]
     for name in names:
         child = children.get(name)
         if child is None or child.identity not in above:
@@ -112,6 +108,8 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
     def batches() -> Iterator[pa.RecordBatch]:
         with open_root_group(path) as reopened:
             columns = layout(reopened, where, options)
+            if columns.rows != rows:
+                raise InputError("a file that it links to changed during the load: load it again")
             for start in range(0, rows, step):
                 read, arrays = columns.reader(start, min(start + step, rows)), {}
                 for name in columns.names:
@@ -149,8 +147,10 @@ class _Group:
             for name, node in _walk(group, "", [])
             if node is None or node.rows is not None or hdf5_pandas.is_frame(node)
         }
-        self._derived = options.outputs()
+        steps = options.assignments()
+        self._fill_is_meant = {options.raw, *(name for name, value in steps if value == name)}
         self.names = options.choose(contents, {name: _above(name) for name in contents})
+        self._unconverted = self._faults_of_units(steps)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
         lengths = Counter(node.rows for name, node in opened.items() if name.count("/") == depth)
@@ -168,15 +168,18 @@ class _Group:
             raise InputError("it is a table from pandas, which must be loaded by its own name")
         if node.rows != self.rows:
             raise InputError(f"it has {node.rows:,} rows, and the others {self.rows:,}")
-        if packing := [name for name in ("scale_factor", "add_offset") if node.attribute(name) is not None]:
+        if packing := [name for name in ("scale_factor", "add_offset") if node.of_values(name) is not None]:
             raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
-        if name in _UNITS and name not in self._derived:
-            _refuse_other_unit(name, str(node.attribute("units") or node.attribute("unit") or "").strip())
-        return node.read(start, stop)
+        if cause := self._unconverted.get(identifier(name)):
+            raise InputError(cause)
+        return node.read(start, stop, may_hold_fill=identifier(name) in self._fill_is_meant)
 
+    def _faults_of_units(self, steps: list[tuple[str, str]]) -> dict[str, str]:
+        def stated(name: str) -> str:
+            node = self._dataset(name)
+            return str(node.of_values("units") or node.of_values("unit") or "").strip()
 
-def _refuse_other_unit(name: str, stated: str) -> None:
-    if stated and stated.lower() not in _UNITS[name]:
-        raise InputError(
-            f"the file gives its unit as {stated!r}: convert it, as in --set '{name} = {name} * 1 {stated}'"
+        units, causes = (
+            {identifier(name): each[name] for name in each} for each in try_each(self.names, stated)
         )
+        return causes | unconverted({name: unit for name, unit in units.items() if unit}, steps)

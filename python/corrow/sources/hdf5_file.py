@@ -13,7 +13,7 @@ from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import try_each
 from corrow.sources.hdf5_holes import require_written
-from corrow.sources.memory import from_numpy
+from corrow.sources.values import from_numpy
 
 h5py = require("h5py", "hdf5")
 require("hdf5plugin", "hdf5")  # Importing it adds zstd, Blosc, LZ4 and other filters.
@@ -41,7 +41,6 @@ class Node:
         self.members = list(_members(self._type))  # Of a table's rows.
         self.is_ragged = kind is not None and bool(kind.detect_class(h5t.VLEN))
         self.identity = (Path(node.file.filename).resolve(), h5py.h5o.get_info(node.id).addr)
-        self._from_pytables = self.attribute("CLASS") is not None
         self._sources: list[Any] | None = None  # Of a view, kept open from its first read.
 
     def names(self) -> list[str]:
@@ -64,15 +63,56 @@ class Node:
         value = self._node.attrs.get(name)
         return value.decode(errors="replace") if isinstance(value, bytes) else value
 
-    def read(self, start: int, stop: int) -> pa.Array:
+    def of_values(self, name: str) -> Any:
+        """An attribute that says what the values mean. A view that has none goes by its sources'."""
+        if (own := self.attribute(name)) is not None:
+            return own
+        said = [(source, Node(source).attribute(name)) for source in self._opened_sources()]
+        first, *others = [value for source, value in said if value is not None or not source.is_virtual] or [
+            None
+        ]
+        if any(repr(other) != repr(first) for other in others):
+            raise InputError(f"it is a view of arrays that differ in their {name}: load each by itself")
+        return first
+
+    def read(self, start: int, stop: int, may_hold_fill: bool) -> pa.Array:
         """An array's rows."""
         atom = self.attribute("PSEUDOATOM")
         if atom in ("object", "vlunicode"):
             raise InputError(f"it holds {'pickled Python objects' if atom == 'object' else 'text'}")
         values = self._read(*_layout(self._type), start, stop)
-        if (fill := self.attribute("_FillValue")) is not None and values.dtype.kind in "iuf":
-            values = np.ma.masked_equal(values, np.ravel(fill)[0])  # So netCDF marks a missing value.
+        if values.dtype.kind in "iuf":
+            missing = np.isin(values, self._missing_values(values.dtype))
+            if not may_hold_fill:
+                self._refuse_fill(values, missing, start)
+            values = np.ma.array(values, mask=missing) if missing.any() else values
         return self._to_arrow(values, self._type)
+
+    def _missing_values(self, dtype: np.dtype[Any]) -> NDArray[Any]:
+        """As netCDF marks them. The attribute may have another type, and so another rounding."""
+        marks = [self.of_values(name) for name in ("_FillValue", "missing_value")]
+        given = [mark for each in marks if each is not None for mark in np.ravel(each)]
+        if dtype.kind == "f":
+            with np.errstate(over="ignore"):
+                return np.array([*map(float, given), *(float(str(mark)) for mark in given)]).astype(dtype)
+        limits = np.iinfo(dtype)
+        whole = [int(mark) for mark in given if float(mark).is_integer()]
+        return np.array([mark for mark in whole if limits.min <= mark <= limits.max], dtype)
+
+    def _refuse_fill(self, values: NDArray[Any], missing: NDArray[np.bool_], start: int) -> None:
+        """Only whole chunks are known to be unwritten. The default fill, 0, can't be told from data."""
+        for fill in {each.fillvalue for each in (self._node, *self._opened_sources())} - {0}:
+            if len(rows := np.flatnonzero(((values == fill) & ~missing).all(tuple(range(1, values.ndim))))):
+                raise InputError(
+                    f"row {start + rows[0]:,} has the array's fill value, {fill}, as if unwritten. "
+                    "If that marks a missing value, name it in the attribute _FillValue; "
+                    "if it is a value like any other, give --set 'NAME = NAME'"
+                )
+
+    def _opened_sources(self) -> list[Any]:
+        if self._sources is None:
+            self._sources = require_written(self._node)
+        return self._sources
 
     def read_table(self, names: list[str], start: int, stop: int) -> Callable[[str], pa.Array]:
         """Gives the rows of each of these members, or raises for one whose type can't be read."""
@@ -88,8 +128,7 @@ class Node:
         return column
 
     def _read(self, dtype: np.dtype[Any], memory_type: Any, start: int, stop: int) -> NDArray[Any]:
-        if self._sources is None:
-            self._sources = require_written(self._node)
+        self._opened_sources()
         shape = (stop - start, *self._node.shape[1:])
         rows = np.zeros(shape, dtype)
         if rows.size:
@@ -115,7 +154,9 @@ class Node:
             )
         if isinstance(kind, h5t.TypeStringID) and kind.is_variable_str():
             return pa.array(values, pa.binary())
-        if isinstance(kind, h5t.TypeBitfieldID) and self._from_pytables:
+        if kind in (h5t.STD_B8LE, h5t.STD_B8BE) and "PYTABLES_FORMAT_VERSION" in self._node.file.attrs:
+            if (values > 1).any():
+                raise InputError("it has the type of PyTables' bools, but holds other bits: save it as uint8")
             return from_numpy(values != 0)
         if kind == h5t.UNIX_D64LE:  # PyTables packs seconds and microseconds into it.
             return from_numpy((values >> 32) + values.astype("<i4") * 1e-6)

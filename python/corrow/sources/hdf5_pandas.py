@@ -19,6 +19,13 @@ def holds_table(frame: Node) -> bool:
     return str(frame.attribute("pandas_type")).endswith("_table")
 
 
+def is_bookkeeping(frame: Node, name: str, child: Node | None) -> bool:
+    """Any other child is the frame's table, or was saved under a key such as `day1/late`."""
+    if child is not None and child.is_group:
+        return name == "meta" and not is_frame(child)
+    return not holds_table(frame)
+
+
 def decoded(frame: Node, table: Node, name: str, stored: pa.Array) -> pa.Array:
     """The values of one column of `table`, the child of `frame`."""
     if re.fullmatch(r"values_block_[0-9]+", name):

@@ -1,17 +1,18 @@
 """Tables that are already in Python: Arrow, pandas, awkward, NumPy, Polars, or a dict of columns."""
 
-import math
 from collections.abc import Mapping
+from copy import deepcopy
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import try_each
 from corrow.sources.source import ReadOptions, Source
+from corrow.sources.values import library_of, to_arrow
 
 
 def open_table(events: Any, options: ReadOptions) -> Source:
@@ -21,9 +22,9 @@ def open_table(events: Any, options: ReadOptions) -> Source:
     else:
         named = _columns(events)
         columns = dict(named)
-        arrays, unreadable = try_each(
-            options.choose(name for name, _ in named), lambda name: to_arrow(columns[name])
-        )
+        chosen = options.choose(name for name, _ in named)
+        _refuse_other_labels({name: columns[name] for name in chosen})
+        arrays, unreadable = try_each(chosen, lambda name: to_arrow(columns[name]))
         table = pa.table(arrays)
     return Source(
         f"the {type(events).__name__}",
@@ -37,32 +38,44 @@ def open_table(events: Any, options: ReadOptions) -> Source:
 def drained(events: Any) -> Any:
     """The same events in a form that can be read twice, which an Arrow stream can't be."""
     is_stream = hasattr(events, "__arrow_c_stream__") and not hasattr(events, "shape")
-    return pa.table(events) if is_stream else events
+    if not is_stream:
+        return events
+    reader = pa.RecordBatchReader.from_stream(events)
+    return pa.Table.from_batches(map(detached, reader), reader.schema)
 
 
-def from_numpy(values: NDArray[Any]) -> pa.Array:
-    if values.ndim > 1:
-        return pa.FixedSizeListArray.from_arrays(from_numpy(values.reshape(-1)), math.prod(values.shape[1:]))
-    if names := values.dtype.names:
-        return pa.StructArray.from_arrays([from_numpy(values[name]) for name in names], names)
-    mask = np.ascontiguousarray(np.ma.getmask(values)) if np.ma.is_masked(values) else None
-    native = np.ascontiguousarray(values, None if values.dtype.isnative else values.dtype.newbyteorder("="))
-    if values.dtype.kind in "SV":  # Left to itself, Arrow ends each at its first zero.
-        return pa.array(native.view(f"S{values.itemsize}"), pa.binary(values.itemsize), mask)
-    return pa.array(native, mask=mask)
-
-
-def from_awkward(array: Any) -> pa.Array:
-    return require("awkward", "root").to_arrow(array, extensionarray=False)
-
-
-def _library(value: Any) -> str:
-    return str(type(value).__module__.partition(".")[0])
+def detached(value: Any) -> Any:
+    """A table, column or cell that shares no memory with this one. `deepcopy` copies all behind a slice."""
+    if isinstance(value, pa.Table | pa.RecordBatch):
+        return type(value).from_arrays([*map(detached, value.columns)], schema=value.schema)
+    if isinstance(value, pa.ChunkedArray):
+        return pa.chunked_array([*map(detached, value.chunks)], value.type)
+    if isinstance(value, pa.Array):
+        return pa.concat_arrays([value])
+    if isinstance(value, Mapping):
+        return {key: detached(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [*map(detached, value)]
+    if isinstance(value, bytearray | memoryview):
+        return bytes(value)
+    library = library_of(value)
+    if library == "polars" and hasattr(value, "to_arrow"):
+        return detached(value.to_arrow())
+    if library == "awkward":
+        return deepcopy(require("awkward", "root").to_packed(value))
+    if library == "pandas" and hasattr(value, "columns"):
+        return detached(dict(_pandas_columns(value))) if value.columns.is_unique else value.copy()
+    if library not in ("numpy", "pandas") or not getattr(value, "ndim", 0):
+        return value
+    if value.dtype != object:
+        return value.copy(deep=True) if library == "pandas" else value.copy()
+    cells = np.frompyfunc(detached, 1, 1)(np.asarray(value))
+    return type(value)(cells, index=value.index) if hasattr(value, "index") else cells
 
 
 def _columns(events: Any) -> list[tuple[str, Any]]:
     """Not yet converted, so that one which is skipped can't fail the load."""
-    library = _library(events)
+    library = library_of(events)
     if isinstance(events, Mapping):
         return [(str(name), values) for name, values in events.items()]
     if library == "pandas" and hasattr(events, "columns"):
@@ -90,18 +103,17 @@ def _pandas_columns(frame: Any) -> list[tuple[str, Any]]:
     return columns
 
 
-def to_arrow(values: Any) -> pa.Array | pa.ChunkedArray:
-    if isinstance(values, pa.Array | pa.ChunkedArray):
-        return values
-    if isinstance(values, np.ndarray) and values.ndim:
-        return from_numpy(values)
-    library = _library(values)
-    if library == "awkward":
-        return from_awkward(values)
-    if library == "polars":
-        if values.dtype.is_object():  # Polars would give their addresses.
-            raise InputError("it holds Python objects")
-        return pa.chunked_array(values)
-    if isinstance(values, str | bytes) or np.isscalar(values):
-        raise InputError("it is one value, and a column has one for each event")
-    return pa.array(values)
+def _refuse_other_labels(columns: Mapping[str, Any]) -> None:
+    """Columns load by position, so those whose rows have labels must have the same, in the same order."""
+    labelled: dict[str, Any] = {
+        name: list(values) if isinstance(values, Mapping) else values.index
+        for name, values in columns.items()
+        if isinstance(values, Mapping) or (library_of(values) == "pandas" and hasattr(values, "index"))
+    }
+    for (name, labels), (other, others) in pairwise(labelled.items()):
+        both_pandas = hasattr(labels, "equals") and hasattr(others, "equals")
+        if not (labels.equals(others) if both_pandas else list(labels) == list(others)):
+            raise InputError(
+                f"the rows of {name!r} and {other!r} have different indexes. To line them up by index, "
+                "load pandas.DataFrame(columns); to go by position, give each Series' to_numpy()"
+            )

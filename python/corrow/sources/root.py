@@ -13,10 +13,13 @@ import pyarrow as pa
 from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import reading_column, reading_together, try_each
-from corrow.sources.memory import from_awkward
+from corrow.sources.joined import refuse_joined_root
+from corrow.sources.rntuple_pages import refuse_late_array, verify_pages
 from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
+from corrow.sources.values import from_awkward
 
 _CLASSES = ["TTree", "TNtuple", "TNtupleD", "ROOT::RNTuple"]
+_FRIENDS = "friend_trees"  # They count as one column, which can only be skipped.
 _THREADS = 4  # Reading is mostly decompressing, which needs no lock of Python's.
 _MOST_BYTES_AHEAD = 256 << 20
 
@@ -28,15 +31,19 @@ def open_root(path: Path) -> Any:
 
 def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
     with open_root(path) as file:
+        refuse_joined_root(path, file.file.fEND)
         found = file.keys(filter_classname=_CLASSES, cycle=False)
         trees = {name: file[name] for name in choose_parts(found, part, "TTree or RNTuple")}
         return [
-            (_ntuple if hasattr(tree, "cluster_summaries") else _tree)(path, name, tree, options)
+            _ntuple(path, name, tree, options)
+            if hasattr(tree, "cluster_summaries")
+            else _tree(path, name, file, options)
             for name, tree in trees.items()
         ]
 
 
-def _tree(path: Path, tree_name: str, tree: Any, options: ReadOptions) -> Source:
+def _tree(path: Path, tree_name: str, opened: Any, options: ReadOptions) -> Source:
+    tree = opened[tree_name]
     rows = int(tree.num_entries)  # Geant4 writes its counts as floats.
     branches = _chosen_branches(tree, options)
 
@@ -46,6 +53,8 @@ def _tree(path: Path, tree_name: str, tree: Any, options: ReadOptions) -> Source
         return from_awkward(branches[name].array(entry_stop=min(rows, 1)))
 
     samples, unreadable = try_each(branches, sample)
+    if _has_friends(opened, tree_name) and options.wants(_FRIENDS):
+        unreadable[_FRIENDS] = "the tree has friends, whose branches are not read: join the trees first"
     step = 2 * rows_per_batch(sum(int(branch.uncompressed_bytes) for branch in branches.values()), rows)
 
     def batches() -> Iterator[pa.RecordBatch]:
@@ -56,6 +65,12 @@ def _tree(path: Path, tree_name: str, tree: Any, options: ReadOptions) -> Source
                 yield from pa.table(list(threads.map(next, columns)), list(chosen)).to_batches()
 
     return Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable)
+
+
+def _has_friends(file: Any, tree_name: str) -> bool:
+    """uproot skips the end of a tree, which may hold any class. A class is named where it is first stored."""
+    chunk, _ = file.key(tree_name).get_uncompressed_chunk_cursor()
+    return b"\xff\xff\xff\xffTFriendElement\0" in chunk.raw_data.tobytes()
 
 
 def _chosen_branches(tree: Any, options: ReadOptions) -> dict[str, Any]:
@@ -106,7 +121,12 @@ def _steps(name: str, branch: Any, step: int) -> Iterator[pa.Array]:
 def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions) -> Source:
     names = options.choose(ntuple.keys(recursive=False))
     rows = ntuple.num_entries
-    samples, unreadable = try_each(names, lambda name: _fields(ntuple, [name], 0, min(rows, 1))[name])
+
+    def sample(name: str) -> pa.ChunkedArray:
+        refuse_late_array(ntuple, name)
+        return _fields(ntuple, [name], 0, min(rows, 1))[name]
+
+    samples, unreadable = try_each(names, sample)
     schema = schema_of(samples)
 
     def batches() -> Iterator[pa.RecordBatch]:
@@ -128,7 +148,10 @@ def _fields(ntuple: Any, names: list[str], start: int, stop: int) -> pa.Table:
 def _clusters(path: Path, name: str, schema: pa.Schema) -> Iterator[pa.Table]:
     """A cluster is decompressed whole, so it is read whole. Small ones go side by side, a reader for each."""
 
-    def read(reader: Any, start: int, stop: int) -> pa.Table:
+    def read(reader: Any, index: int, start: int, stop: int) -> pa.Table:
+        for field in schema.names:
+            with reading_column(field):
+                verify_pages(reader, field, index)
         with reading_together(schema.names, lambda name: _fields(reader, [name], start, stop)):
             return _fields(reader, schema.names, start, stop)
 
@@ -143,7 +166,7 @@ def _clusters(path: Path, name: str, schema: pa.Schema) -> Iterator[pa.Table]:
         reading: deque[Future[pa.Table]] = deque()
         for index, cluster in enumerate(clusters):
             start, stop = cluster.num_first_entry, cluster.num_first_entry + cluster.num_entries
-            reading.append(threads.submit(read, readers[index % len(readers)], start, stop))
+            reading.append(threads.submit(read, readers[index % len(readers)], index, start, stop))
             if len(reading) == len(readers):
                 yield reading.popleft().result()
         while reading:

@@ -1,5 +1,6 @@
 """What a reader is given, and what it gives back."""
 
+import glob
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -24,7 +25,8 @@ class Source:
     unreadable: Mapping[str, str] = field(
         default_factory=dict
     )  # Chosen columns that `schema` lacks, and why.
-    may_count_ticks: bool = False  # Its format is one that instruments write, and `time` is a bare number.
+    may_count_ticks: bool = False  # `time` is a bare number.
+    remark: str = ""  # For whoever loads it.
 
 
 class WidenedError(Error):
@@ -39,6 +41,9 @@ class ReadOptions:
     skip: Sequence[str]
     decimal: str | None
     widened: dict[tuple[str, str], pa.DataType] = field(default_factory=dict)  # By file and column.
+    exact: set[str] = field(
+        default_factory=set
+    )  # Names that a file has, like `q[1]`, and so are no patterns.
 
     @staticmethod
     def of(
@@ -68,32 +73,40 @@ class ReadOptions:
         """The names that the steps make."""
         return set(map(_target, self.steps))
 
-    def time_inputs(self) -> set[str]:
-        """The file's columns that `time` is made from, in one step or several."""
-        needed = {"time"}
-        for step in reversed(self.steps):
-            if _target(step) in needed:
-                needed = needed - {_target(step)} | _names_read(step)
-        return needed
+    def assignments(self) -> list[tuple[str, str]]:
+        """Each step's name and value."""
+        return [(_target(step), _value(step).strip()) for step in self.steps]
+
+    def exact_inputs(self) -> set[str]:
+        """The columns whose digits a float must not round: `time`, and those that the steps read."""
+        return {"time", *(name for step in self.steps for name in _names_read(step))}
 
     def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
         """Those of a file's columns that are to be read. Each also answers to the names of its `groups`."""
         spellings = [(name, (name, *(groups or {}).get(name, ()))) for name in names]
+        self.exact.update(name for _, each in spellings for name in each if "[" in name)
         for pattern in self.columns or ():
-            if not any(_answers(each, [pattern]) for _, each in spellings):
+            if not any(_answers(each, self._patterns([pattern])) for _, each in spellings):
                 raise InputError(f"it has no column {pattern!r}, only {', '.join(dict(spellings))}")
+        wanted, skipped = self._patterns(self.columns or ()), self._patterns(self.skip)
         chosen = [
             name
             for name, each in spellings
-            if (not self.columns or _answers(each, self.columns)) and not _answers(each, self.skip)
+            if (not wanted or _answers(each, wanted)) and not _answers(each, skipped)
         ]
         if spellings and not chosen:
             raise InputError("all its columns are left out")
         refuse_repeats(chosen)
         return chosen
 
+    def wants(self, name: str) -> bool:
+        return (not self.columns or _matches(name, self.columns)) and not self.skips(name)
+
     def skips(self, name: str) -> bool:
-        return _matches(name, self.skip)
+        return _matches(name, self._patterns(self.skip))
+
+    def _patterns(self, given: Sequence[str]) -> list[str]:
+        return [glob.escape(each) if each in self.exact else each for each in given]
 
 
 def identifier(name: str) -> str:

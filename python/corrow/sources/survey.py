@@ -1,5 +1,6 @@
 """Finds all the columns that keep a load from going through, so that one `--skip` is enough."""
 
+import warnings
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -35,7 +36,11 @@ def open_loadable(events: list[Any], options: ReadOptions) -> list[Source]:
             rows += len(batch)
             yield batch
 
-    return [replace(source, batches=partial(batches, source)) for source in open_events(events, options)]
+    sources = open_events(events, options)
+    for source in sources:
+        if source.remark:
+            warnings.warn(f"{source.name}: {source.remark}", stacklevel=4)
+    return [replace(source, batches=partial(batches, source)) for source in sources]
 
 
 def with_other_columns(first: ColumnsError, events: list[Any], options: ReadOptions) -> InputError:

@@ -79,6 +79,29 @@ TEST(Derivation, ATimeSeesDecimalsAndEarlierStepsUnrounded) {
   }
 }
 
+TEST(Derivation, EveryStepSeesDecimalsUnrounded) {
+  const std::vector<Quad> start = {1'700'000'000 + Quad{100} / 1'000'000'000, NAN},
+                          stop = {1'700'000'000 + Quad{150} / 1'000'000'000, 1};
+  for (const std::vector<std::string>& steps : std::vector<std::vector<std::string>>{
+           {"width = (stop - start) * 1 s"},
+           {"end = stop + 18", "copy = end", "width = (copy - start - 18) * 1 s"}}) {
+    Table table = table_of({column_of<double>("start", Type::kFloat64, {1.7e9, NAN}),
+                            column_of<double>("stop", Type::kFloat64, {1.7e9 + 0x1p-22, 1})});
+    Derivation(steps).apply(table, {{"start", start}, {"stop", stop}});
+    EXPECT_NEAR(table.find("width")->values<double>()[0], 50, 1e-12) << steps[0];
+    EXPECT_TRUE(std::isnan(table.find("width")->values<double>()[1])) << steps[0];
+  }
+}
+
+TEST(Derivation, AWholeResultIsNotRoundedIntoAFloat) {
+  for (const char* step : {"trigger = sec * 1e9 + nsec", "trigger = 1400000000 s + nsec / 62.5 MHz"})
+    EXPECT_THAT(refused(step), HasSubstr("which a float would round")) << step;
+  EXPECT_THAT(derived<int64_t>("trigger = sec * 1 s + nsec * 1 ns", Type::kInt64),
+              ElementsAre(1400000000'123456781, 1400000002'000000003));
+  for (const char* step : {"rough = t * 1 s", "huge = nsec * 1e20", "small = nsec / 3"})
+    derived<double>(step, Type::kFloat64);
+}
+
 TEST(Derivation, AFloatsPrecisionIsStatedThroughEarlierSteps) {
   Table table = kFile;
   Derivation derivation({"since = t - 1700000000", "time = since * 1 s"});

@@ -1,0 +1,126 @@
+"""Units that a file states, and whether a load's steps convert them to those of the index."""
+
+import ast
+import re
+from collections.abc import Mapping, Sequence
+from fractions import Fraction
+
+from corrow.times import UNITS as _TIMES
+
+# Each unit's kind, and its size in the index's own unit.
+_UNITS: dict[str, tuple[str, Fraction]] = {name: ("time", Fraction(size)) for name, size in _TIMES.items()}
+_UNITS["ps"] = ("time", Fraction(1, 1000))
+for _kind, _powers in {
+    "length": {"um": -3, "mm": 0, "cm": 1, "m": 3, "km": 6},
+    "energy": {"meV": -9, "eV": -6, "keV": -3, "MeV": 0, "GeV": 3, "TeV": 6},
+}.items():
+    _UNITS |= {name: (_kind, Fraction(10) ** power) for name, power in _powers.items()}
+_WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "kilo": "k", "[µμ]": "u"}
+_WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours?$": "h", "days?$": "d"}
+_KINDS = {"time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
+_QUANTITY = re.compile(r"(?<![\w.])(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+ *([^\W\d]\w*)")
+_UNIT = "__unit__"
+# The file's columns that enter a value without a unit, each with its factor if that is fixed.
+Bare = set[tuple[str, Fraction | None]]
+
+
+def known_unit(stated: str) -> str | None:
+    """As an expression spells it. Only the case of `meV` matters."""
+    if stated in _UNITS:
+        return stated
+    short = stated.lower()
+    for word, sign in _WORDS.items():
+        short = re.sub(word, sign, short)
+    return next((name for name in _UNITS if name.lower() == short and name != "meV"), None)
+
+
+def is_of_the_index(unit: str) -> bool:
+    return _UNITS[unit][1] == 1
+
+
+def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> dict[str, str]:
+    """For each column whose stated unit would pass for ns, MeV or mm, the cause.
+
+    `steps` are names and values.
+
+    A step converts a column if it multiplies it by a quantity with a unit, or by exactly the unit's size.
+    Any factor converts what is no unit of that kind, such as `ADC`.
+    """
+    made: dict[str, Bare] = {name: {(name, Fraction(1))} for name in stated}
+    for name, value in steps:
+        made[name] = _bare_in(value, made)
+    causes = {}
+    for target, kind in _KINDS.items():
+        for name, factor in made.get(target, ()):
+            unit = known_unit(stated[name])
+            if unit and _UNITS[unit][0] == kind:
+                size = _UNITS[unit][1]
+                if size == 1 or factor in (size, -size):
+                    continue
+                way = "1e-3 eV" if unit == "meV" else f"1 {unit}"
+            elif factor == 1:
+                way = {"time": "4 ns", "energy": "0.5 keV", "length": "2 cm"}[kind]
+            else:
+                continue
+            causes[name] = (
+                f"the file gives its unit as {stated[name]!r}: multiply it by that, "
+                f"as in --set '{target} = {name} * {way}'"
+            )
+    return causes
+
+
+def _bare_in(value: str, made: Mapping[str, Bare]) -> Bare:
+    """With its quantities replaced, an expression is Python's. The cluster refuses one that is not."""
+
+    def replaced(found: re.Match[str]) -> str:
+        return _UNIT if found[1] in _UNITS or found[1].endswith("Hz") else found[0]
+
+    try:
+        tree = ast.parse(f"({_QUANTITY.sub(replaced, value).replace('`', ' ')})", mode="eval").body
+    except SyntaxError:
+        return {(name, None) for word in re.findall(r"\w+", value) for name, _ in made.get(word, ())}
+    return _bare(tree, made)
+
+
+def _bare(node: ast.AST, made: Mapping[str, Bare]) -> Bare:
+    match node:
+        case ast.Name(name):
+            return made.get(name, set())
+        case ast.Compare():
+            return set()
+        case ast.BinOp(left, ast.Add() | ast.Sub(), right):
+            return _bare(left, made) | _bare(right, made)
+        case ast.UnaryOp(_, operand):
+            return _bare(operand, made)
+        case ast.BinOp(left, ast.Mult(), right):
+            return _scaled(left, right, 1, made) | _scaled(right, left, 1, made)
+        case ast.BinOp(left, ast.Div() | ast.FloorDiv(), right):
+            return _scaled(left, right, -1, made)
+    return {(name, None) for child in ast.iter_child_nodes(node) for name, _ in _bare(child, made)}
+
+
+def _scaled(node: ast.AST, by: ast.AST, power: int, made: Mapping[str, Bare]) -> Bare:
+    if _has_unit(by):
+        return set()
+    number = _number(by)
+    return {
+        (name, factor * number**power if factor and number else None) for name, factor in _bare(node, made)
+    }
+
+
+def _has_unit(node: ast.AST) -> bool:
+    """A call, such as `exp(z / 1 m)`, gives a bare number."""
+    if isinstance(node, ast.Call):
+        return False
+    return getattr(node, "id", "") == _UNIT or any(map(_has_unit, ast.iter_child_nodes(node)))
+
+
+def _number(node: ast.AST) -> Fraction | None:
+    match node:
+        case ast.Constant(int() | float() as value):
+            return Fraction(str(value + 0))
+        case ast.UnaryOp(ast.USub(), operand) if number := _number(operand):
+            return -number
+        case ast.BinOp(ast.Constant(10), ast.Pow(), right) if (power := _number(right)) in range(-64, 64):
+            return Fraction(10) ** int(power or 0)
+    return None

@@ -1,0 +1,108 @@
+"""What an HDF5 file says of its numbers is honoured, or the column is refused. No cluster is needed."""
+
+import corrow
+import h5py
+import numpy as np
+import pandas as pd
+import pytest
+
+from tests.client.test_sources import read, refused_columns
+
+
+def write(folder, name, values, file_name="a.h5", **attributes):
+    with h5py.File(folder / file_name, "w") as file:
+        file.create_dataset(name, data=values).attrs.update(attributes)
+    return folder / file_name
+
+
+@pytest.mark.parametrize("attribute", ["_FillValue", "missing_value"])
+@pytest.mark.parametrize(
+    ("kind", "mark"), [("f4", 1e20), ("f4", -999.9), ("f8", np.float32(-999.9)), ("i2", -9.0)]
+)
+def test_a_fill_value_of_another_type_is_missing(tmp_path, attribute, kind, mark):
+    values = np.array([1, float(str(mark)), 3]).astype(kind)
+    assert read(write(tmp_path, "q", values, **{attribute: mark}))["q"].to_pylist() == [1, None, 3]
+
+
+@pytest.mark.parametrize(
+    ("name", "unit", "steps"),
+    [
+        ("energy", "keV", ["energy = energy * 1.02"]),
+        ("energy", "meV", []),
+        ("energy", "ADC", ["energy = energy - 3"]),
+        ("z", "centimetres", ["z = z - 10 cm"]),
+        ("edep", "keV", ["e = `edep` * gain", "energy = e"]),
+        ("edep", "keV", ["energy = edep * exp(z / 1 m)"]),
+        ("r", "m", ["x = r * cos(phi)"]),
+        ("t", "s", ["time = 1767225600 s + t"]),
+    ],
+)
+def test_a_step_that_converts_nothing_leaves_the_unit_refused(tmp_path, name, unit, steps):
+    with pytest.raises(corrow.InputError, match=f"its unit as '{unit}'"):
+        read(write(tmp_path, name, [1.0], units=unit), steps)
+
+
+@pytest.mark.parametrize(
+    ("name", "unit", "steps"),
+    [
+        ("energy", "MEV", ["energy = energy * 1.02"]),
+        ("energy", "keV", ["energy = energy * 1.02 * 1 keV"]),
+        ("energy", "keV", ["energy = energy / 1000"]),
+        ("energy", "ADC", ["energy = (energy - 3) * 0.005"]),
+        ("energy", "keV", ["energy = 1"]),
+        ("z", "cm", ["z = -(z - 10) * 1cm"]),
+        ("edep", "keV", ["e = edep * gain", "energy = e * 1 keV"]),
+        ("depth", "cm", ["energy = q * exp(depth / 300)", "height = depth"]),
+        ("t", "seconds", ["time = t * 10**9"]),
+        ("t", "ticks", ["time = 1767225600 s + t / 62.5 MHz"]),
+    ],
+)
+def test_a_step_that_converts_is_taken(tmp_path, name, unit, steps):
+    assert read(write(tmp_path, name, [1.0], units=unit), steps)[name].to_pylist() == [1]
+
+
+def view_of(folder, *attributes):
+    layout = h5py.VirtualLayout((2 * len(attributes),), "f4")
+    for index, own in enumerate(attributes):
+        write(folder, "energy", np.float32([1, -9]), f"{index}.h5", **own)
+        layout[2 * index : 2 * index + 2] = h5py.VirtualSource(f"{index}.h5", "energy", (2,))
+    with h5py.File(folder / "view.h5", "w") as file:
+        file.create_virtual_dataset("energy", layout)
+    return folder / "view.h5"
+
+
+def test_a_view_means_what_its_sources_do(tmp_path):
+    assert read(view_of(tmp_path, {"_FillValue": -9}))["energy"].to_pylist() == [1, None]
+    for attributes in [[{"scale_factor": 0.01}], [{"units": "keV"}], [{"units": "MeV"}, {"units": "keV"}]]:
+        assert refused_columns(view_of(tmp_path, *attributes)) == ["energy"]
+
+
+@pytest.mark.parametrize("chunks", [(4,), None])
+def test_values_that_were_never_written_are_refused(tmp_path, chunks):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file.create_dataset("q", (8,), "f4", chunks=chunks, fillvalue=-999)[:6] = 5
+    assert refused_columns(path) == ["q"]
+    assert read(path, "q = q")["q"].to_pylist() == [5] * 6 + [-999] * 2
+    with h5py.File(path, "a") as file:
+        file["q"].attrs["_FillValue"] = -999
+    assert read(path)["q"].to_pylist() == [5] * 6 + [None] * 2
+
+
+@pytest.mark.parametrize(("bits", "kind"), [(8, h5py.h5t.STD_B8LE), (32, h5py.h5t.STD_B32LE)])
+def test_a_mask_in_a_table_from_c_keeps_its_bits(tmp_path, bits, kind):
+    masks = np.array([0, 2, 2**bits - 1], f"<u{bits // 8}")
+    row = h5py.h5t.create(h5py.h5t.COMPOUND, masks.itemsize)
+    row.insert(b"mask", 0, kind)
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        table = h5py.h5d.create(file.id, b"events", row, h5py.h5s.create_simple((3,)))
+        table.write(h5py.h5s.ALL, h5py.h5s.ALL, masks, row)
+        file["events"].attrs["CLASS"] = np.bytes_("TABLE")
+    assert read(path)["mask"].to_pylist() == masks.tolist()
+
+
+def test_a_frame_inside_a_frame_is_a_table_too(tmp_path):
+    for run, key in enumerate(["day", "day/late"]):
+        frame = pd.DataFrame({"run": [run], "kind": pd.Categorical([7])})
+        frame.to_hdf(tmp_path / "a.h5", key=key, format="table", data_columns=True)
+    assert sorted(read(f"{tmp_path / 'a.h5'}:*")["run"].to_pylist()) == [0, 1]
+    assert read(f"{tmp_path / 'a.h5'}:day")["run"].to_pylist() == [0]
