@@ -68,7 +68,7 @@ class _List:
             raise InputError(f"{path} lists no runs")
         self.content = content
         self.runs = _run_spans(content, str(path))
-        self.run_names = _names(self.runs)
+        self.run_names = _names(self.runs, content)
         self.times = None
         if isinstance(content, dict) and any(ranges is not None for ranges in content.values()):
             self.times = _time_spans(content, self.runs, path, describe_runs())
@@ -82,7 +82,9 @@ def narrowed(search: Json, runs: Sequence[str] | None, intervals: Any, good_runs
         raise InputError("times: an interval ends before it starts")
     if good_runs is not None:
         search = search | {"good_runs": [*_each_list(search.get("good_runs")), Path(good_runs)]}
-    return _within(search, spans, _names(spans) if runs else None, within and united(within, touching=True))
+    return _within(
+        search, spans, _names(spans, runs) if runs else None, within and united(within, touching=True)
+    )
 
 
 def _within(
@@ -90,9 +92,11 @@ def _within(
 ) -> Json:
     search = dict(search)
     if run_names is not None and (own := search.get("runs")) is not None:
-        own = _run_spans([own] if isinstance(own, str | Number) else own, "runs")
+        own = [own] if isinstance(own, str | Number) else list(own)
         # Runs that only touch stay apart, since a single run must exist.
-        search["runs"] = _names(intersection(runs, united(own, touching=False)))
+        search["runs"] = _names(
+            intersection(runs, united(_run_spans(own, "runs"), touching=False)), own, run_names
+        )
     elif run_names is not None:
         search["runs"] = list(run_names)
     if spans is not None and search.get("times") is not None:
@@ -159,8 +163,10 @@ def _run_spans(entries: Iterable[Any], where: str) -> list[Span]:
     return spans
 
 
-def _names(runs: list[Span]) -> list[int | str]:
-    return [start if end == start + 1 else f"{start}-{end - 1}" for start, end in runs]
+def _names(runs: list[Span], *entries: Iterable[Any]) -> list[int | str]:
+    """A single number must exist and a range need not, so only a run that `entries` name singly is one."""
+    singles = {int(entry) for each in entries for entry in each if "-" not in str(entry)}
+    return [start if end == start + 1 and start in singles else f"{start}-{end - 1}" for start, end in runs]
 
 
 def _time_spans(ranges_by_run: Json, keys: list[Span], path: PathLike, runs: list[Json]) -> list[Span]:

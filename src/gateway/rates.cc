@@ -18,14 +18,14 @@ std::pair<int64_t, int64_t> key_of(const Json& row) {
   return {row["start"], row["end"]};
 }
 
-void add_rate(Json& row, const Json& live_time, double variance_per_count) {
+void add_rate(Json& row, const Json& live_time, double variance) {
   row["live"] = live_time["live"];
   const double seconds = live_time["live"].get<double>() / 1e9, count = row["count"];
   row["rate"] = row["error"] = nullptr;
   if (seconds == 0) return;
   const double of_live = live_time["error"].get<double>() / 1e9 / seconds;
   row["rate"] = count / seconds;
-  row["error"] = std::hypot(std::sqrt(count * variance_per_count), count * of_live) / seconds;
+  row["error"] = std::hypot(std::sqrt(variance), count * of_live) / seconds;
 }
 
 class Rates : public Download {
@@ -83,7 +83,7 @@ class Rates : public Download {
     } else {
       counted_ = std::move(report);
       stage_ = Stage::kValues;
-      if (!by_ || prompts() == SpecEntry(request_, "")["search"].json()) begin_live_times();
+      if (!by_) begin_live_times();
     }
     if (stage_ == Stage::kLiveTimes && values_done_ == counted_["counts"].size()) stage_ = Stage::kDone;
   }
@@ -103,7 +103,7 @@ class Rates : public Download {
     return left.first(std::min(values_at_once_, left.size()));
   }
 
-  // The search for every event that passes the prompt's cut, whether or not it is in a pair.
+  // The search for single events, whether or not they are in a pair.
   Json prompts() const {
     Json search = request_.value("search", Json());
     if (search.is_object())
@@ -117,6 +117,7 @@ class Rates : public Download {
     Json request = request_;
     request["search"] = prompts();
     request["options"].erase("dt");
+    request[kEveryValueKey] = true;
     return request;
   }
 
@@ -141,9 +142,10 @@ class Rates : public Download {
     const SpecEntry prompt = SpecEntry(request_, "")["search"]["prompt"];
     std::string cut = prompt.given() ? prompt.expression().text : "";
     if (std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })) cut = "true";
+    const std::string by = expr::is_free_name(*by_) ? *by_ : std::format("`{}`", *by_);
     for (const Json& counts : values_in_hand())
       request["sweep"].push_back(
-          {{"prompt", std::format("({}) and `{}` == {}", cut, *by_, counts["value"].dump())}});
+          {{"prompt", std::format("({}) and {} == {}", cut, by, counts["value"].dump())}});
     return request;
   }
 
@@ -165,10 +167,12 @@ class Rates : public Download {
         live[key_of(row)] = &row;
       for (size_t index = 0; const Json& keys : counted_["rows"]) {
         Json& row = rates_[index * values + values_done_] = keys;
-        row["count"] = counts["counts"][index++];
+        row["count"] = counts["counts"][index];
+        const double squares = counts[counts.contains("squares") ? "squares" : "counts"][index++];
         if (by_) row[*by_] = counts["value"];
-        const auto found = live.find(key_of(row));
-        add_rate(row, found == live.end() ? none : *found->second, counted_["variance_per_count"]);
+        const auto found = live.find(key_of(keys));
+        add_rate(row, found == live.end() ? none : *found->second,
+                 squares * counted_["variance_per_count"].get<double>());
       }
       ++values_done_;
     }

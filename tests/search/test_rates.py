@@ -19,6 +19,8 @@ from .random_events import EPOCH, MS, SECOND
 from .random_searches import Searches
 from .test_live_time import draw_exact, load_with_gaps
 
+EVERY = {"prompt": "true"}
+
 
 def values_of(table, spec, intervals, by):
     keys = spec.keys() & {"prompt", "classes", "define", "tables", "runs", "times"}
@@ -28,7 +30,7 @@ def values_of(table, spec, intervals, by):
     return sorted(set(events[f"prompt_{by}"].to_numpy()[inside]))
 
 
-def expected_rows(table, spec, recorded, dt, intervals, by):
+def expected_rows(table, spec, recorded, dt, intervals, by, values):
     prompts = reference.search(table, spec)
     runs, probes, live = zip(*probes_by_run(table, spec, recorded, dt), strict=True)
     time = prompts["prompt_time"].to_numpy()
@@ -49,7 +51,6 @@ def expected_rows(table, spec, recorded, dt, intervals, by):
             for start, end in intervals
         ]
     column = prompts[f"prompt_{by}"].to_numpy() if by else np.zeros(len(time))
-    values = values_of(table, spec, intervals, by) if by else [0]
     return [
         keys
         | ({by: value} if by else {})
@@ -82,7 +83,12 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
             intervals = searches.pick(None, np.sort(EPOCH + rng.integers(-20, 900, (6, 2))).tolist())
             rows = snapshot.rates(**spec, dt=dt, per=intervals or "run", by=by).to_pylist()
             rates = [(row.pop("rate"), row.pop("error")) for row in rows]
-            assert rows == expected_rows(sample.table, spec, recorded, dt, intervals, by), json.dumps(spec)
+            values = sorted({row[by] for row in rows}) if by else [0]
+            if by:  # All in scope, less those that a test of just `module`, `run` or `time` shuts out.
+                least, most = (set(values_of(sample.table, spec | cut, intervals, by)) for cut in ({}, EVERY))
+                assert least <= set(values) <= most, json.dumps(spec)
+            expected = expected_rows(sample.table, spec, recorded, dt, intervals, by, values)
+            assert rows == expected, json.dumps(spec)
             for row, found in zip(rows, rates, strict=True):
                 per_second = SECOND / row["live"] if row["live"] else math.nan
                 wanted = (
@@ -135,7 +141,8 @@ def test_each_module_has_its_own_live_time(modules, tmp_path):
     by_time = modules.rates(**search, by="module", per="50 s")
     assert sum(by_time["count"].to_pylist()) == sum(rates["count"])
     assert sum(by_time["live"].to_pylist()) == sum(rates["live"])
-    assert len(modules.rates(prompt="psd > 5", by="module")) == 0
+    assert modules.rates(prompt="psd > 5", by="module")["rate"].to_pylist() == [0] * 4
+    assert len(modules.rates(prompt="module > 5", by="module")) == 0
 
 
 def test_a_module_without_pairs_has_a_rate_of_zero(modules):

@@ -246,6 +246,7 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         search("k == 2", tables={"k": by_run}),
         search(delayed="not isnan(energy * k)", tables={"k": by_run}),
         search("energy * k > 1", tables={"k": by_time}),
+        search("k > 1", tables={"k": by_time}),
         search(
             tables={"k": by_run},
             vetoes=[{"events": "energy * k > 90", "around": "either", "window": [-30, 0]}],
@@ -260,7 +261,7 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         (search("not many", classes={"many": AFTER | {"at_least": 2}}), "`at_least` of `many`"),
         (search(where="mu_total < 100", near=total), "by `mu`"),
         (search(where="not mu_gap <= 30 ns", near=total), "by `mu`"),
-        (search("k > 1", tables={"k": by_time}), "no plain limit on `time`"),
+        (search("k > time % 2", tables={"k": by_time}), "no plain limit on `time`"),
         (search(where="delayed.energy * delayed.k > 1", tables={"k": by_time}, shifts=[90]), "with `shifts`"),
     ]:
         with pytest.raises(InputError, match=cause):

@@ -357,21 +357,23 @@ def _named(text: str) -> tuple[str, str]:
     return match[1], match[2]
 
 
-def _values(text: str) -> Any:
-    def read(word: str) -> Any:
-        if re.fullmatch(r"[-+]?[0-9]+", word):
-            return int(word)
-        return float(word) if re.fullmatch(r"[-+]?([0-9]+\.?|[0-9]*\.[0-9]+)(e[-+]?[0-9]+)?", word) else word
+def _number(word: str) -> Any:
+    """Or the text, if it is none."""
+    if re.fullmatch(r"[-+]?[0-9]+", word):
+        return int(word)
+    return float(word) if re.fullmatch(r"[-+]?([0-9]+\.?|[0-9]*\.[0-9]+)(e[-+]?[0-9]+)?", word) else word
 
+
+def _values(text: str) -> Any:
     if text.count(":") == 2 and "," not in text:
         return dict(
-            zip(("from", "step", "count"), (read(word.strip()) for word in text.split(":")), strict=True)
+            zip(("from", "step", "count"), (_number(word.strip()) for word in text.split(":")), strict=True)
         )
-    return [read(word) for word in comma_list(text)]
+    return [_number(word) for word in comma_list(text)]
 
 
 def _axis(of: str, bins: str, *limits: str) -> dict[str, Any]:
-    return {"of": of, "bins": int(bins) if bins.isdecimal() else bins, "range": limits}
+    return {"of": of, "bins": int(bins) if bins.isdecimal() else bins, "range": [*map(_number, limits)]}
 
 
 def _part(text: str) -> tuple[int, int]:

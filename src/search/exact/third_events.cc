@@ -153,10 +153,22 @@ void ThirdEvents::deliver(const Tuples& pairs, const Indices& anchors, Table nea
   found.keep(found.pairs.select(plan_.near_where.value()));
   page.count(kWhereStepKey, found.pairs.size());
   if (found.pairs.size() == 0) return;
-  const Tuples rows = plan_.request.output == SearchOutput::kCutFlow ? apply_vetoes(std::move(found), page)
-                                                                     : std::move(found.pairs);
+  Tuples rows = plan_.request.output == SearchOutput::kCutFlow ? apply_vetoes(std::move(found), page)
+                                                               : std::move(found.pairs);
   page.count(kCountKey, rows.size());
+  if (plan_.request.output == SearchOutput::kRates) number_rows(rows);
   output_.add(rows, page);
+}
+
+void ThirdEvents::number_rows(Tuples& rows) {
+  const std::span<const Nanos> shifts =
+      rows.has(Subject::kDelayed) ? rows[Subject::kDelayed].moves() : std::span<const Nanos>();
+  const std::span<int64_t> numbers = rows.near.columns[near_.first_column].values<int64_t>();
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const std::pair<Cursor, Nanos> pair{cursor_of(rows, row), shifts.empty() ? 0 : shifts[row]};
+    if (std::exchange(numbered_, pair) != pair) rows_of_pair_ = 0;
+    numbers[row] = ++rows_of_pair_;
+  }
 }
 
 bool ThirdEvents::stops(const Page& page) {

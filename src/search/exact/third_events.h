@@ -34,6 +34,8 @@ class ThirdEvents {
   Table near_columns_of(const Tuples& anchors, const Events& events, const Matches& matches,
                         const Table& of_pairs) const;
   void deliver(const Tuples& pairs, const Indices& anchors, Table near, Page& page);
+  // For the error of a rate, puts each row's number among its pair's, from 1, in place of the near's count.
+  void number_rows(Tuples& rows);
   // Whether the page ends at `next_`.
   bool stops(const Page& page);
 
@@ -47,6 +49,8 @@ class ThirdEvents {
   Slice pairs_;
   Position next_;
   bool stopped_ = false;
+  std::pair<Cursor, Nanos> numbered_;  // The last row's pair and shift.
+  int64_t rows_of_pair_ = 0;
 };
 
 }  // namespace corrow

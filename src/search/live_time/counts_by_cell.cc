@@ -16,6 +16,8 @@ constexpr size_t kMostValues = 1000;
 // A key of the tally holds a value, less the least, above a cell's index.
 constexpr int kCellBits = 24;
 constexpr int64_t kValueLimit = int64_t{1} << 36;
+// Added to that for the sum of the squares of the pairs' numbers of rows, given a near that picks all.
+constexpr uint64_t kSquares = uint64_t{1} << 62;
 
 // A count's variance over its mean. Where the windows of m shifts overlap, a pair counts m times and adds m^2
 // to the variance. Accidental pairs lie evenly, so it is the integral of m^2 over that of m.
@@ -38,6 +40,13 @@ class CountsByCell : public Output {
   explicit CountsByCell(const Plan& plan)
       : search_(plan.request.search), by_(plan.request.by), cells_(plan, {kAllTime}) {
     check(cells_.indices() >> kCellBits == 0, "a cell's index fits its key");
+    if (search_.every_third) {
+      if (plan.request.level < kLevel6)
+        fail(
+            Fault::kInput,
+            R"(rates: until the upgrade is finalised, pick = "all" has no right error. Use its count and live time.)");
+      ordinals_ = plan.near[*search_.every_third].first_column;
+    }
     if (!by_) return;
     value_ = plan.compile(*by_);
     if (value_->type() == Type::kFloat64)
@@ -47,7 +56,8 @@ class CountsByCell : public Output {
   }
 
   size_t bins() const override {
-    return (by_ ? most_values() : 1) * (cells_.all().size() + Tally::kGroupKeys) + cells_.rows();
+    return (by_ ? most_values() : 1) * (ordinals_ ? 2 : 1) * (cells_.all().size() + Tally::kGroupKeys) +
+           cells_.rows();
   }
 
   void add(const Tuples& pairs, Page& page) const override {
@@ -69,6 +79,9 @@ class CountsByCell : public Output {
           by_->root().span.refuse(std::format("its value {} is beyond the limit of 36 bits.", value));
         counts[key_of(static_cast<int64_t>(value), cell.front())] += count;
       }
+      for (size_t row = first; ordinals_ && row < end; ++row)
+        counts[kSquares + key_of(value_ ? static_cast<int64_t>(values[row]) : 0, cell.front())] +=
+            2 * pairs.near.columns[*ordinals_].values<int64_t>()[row] - 1;
     }
     if (value_) note_values(seen);
     page.tally.append_range(counts);
@@ -85,19 +98,24 @@ class CountsByCell : public Output {
     for (size_t row = 0; row < cells_.rows(); ++row) rows.push_back(cells_.keys_of(row));
     Json& all = report["counts"] = Json::array();
     for (int64_t value : values) {
-      std::vector<int64_t> before{0};
-      for (const LiveCells::Cell& cell : cells_.all())
-        before.push_back(before.back() + total.at(key_of(value, cell)));
-      std::vector<int64_t> counts;
-      for (size_t row = 0; row < cells_.rows(); ++row) {
-        const auto [first, end] = cells_.cells_of(row);
-        counts.push_back(before[end] - before[first]);
-      }
-      all.push_back({{"value", value}, {"counts", counts}});
+      all.push_back({{"value", value}, {"counts", by_row(total, value, 0)}});
+      if (ordinals_) all.back()["squares"] = by_row(total, value, kSquares);
     }
   }
 
  private:
+  std::vector<int64_t> by_row(const Tally& total, int64_t value, uint64_t first_key) const {
+    std::vector<int64_t> before{0};
+    for (const LiveCells::Cell& cell : cells_.all())
+      before.push_back(before.back() + total.at(first_key + key_of(value, cell)));
+    std::vector<int64_t> counts;
+    for (size_t row = 0; row < cells_.rows(); ++row) {
+      const auto [first, end] = cells_.cells_of(row);
+      counts.push_back(before[end] - before[first]);
+    }
+    return counts;
+  }
+
   static uint64_t key_of(int64_t value, const LiveCells::Cell& cell) {
     return kFirstOutputKey + (static_cast<uint64_t>(value + kValueLimit) << kCellBits) + cell.index;
   }
@@ -106,7 +124,7 @@ class CountsByCell : public Output {
     if (!by_) return {0};
     std::set<int64_t> values;
     for (const auto& [key, count] : total)
-      if (key >= kFirstOutputKey)
+      if (key >= kFirstOutputKey && key < kSquares)
         values.insert(static_cast<int64_t>((key - kFirstOutputKey) >> kCellBits) - kValueLimit);
     return values;
   }
@@ -136,6 +154,7 @@ class CountsByCell : public Output {
   const std::optional<expr::Expression>& by_;
   const LiveCells cells_;
   std::optional<expr::Program> value_;
+  std::optional<size_t> ordinals_;  // The near column that numbers each pair's rows: see third_events.h.
   mutable std::mutex mutex_;
   mutable std::set<double> seen_;
 };

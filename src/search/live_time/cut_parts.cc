@@ -19,6 +19,14 @@ void add_clauses(const Expression& cut, bool outcome, std::vector<Expression>& c
     add_clauses(Expression(operand), outcome != (op == Op::kNot), clauses);
 }
 
+bool is_separation(const Node& node) {
+  if (node.op == Op::kInput) return node.input.source == Source::kDistance;
+  if (node.op != Op::kSubtract) return false;
+  const Node &left = *node.operands[0], &right = *node.operands[1];
+  return left.op == Op::kInput && right.op == Op::kInput && is_position(left.input) &&
+         is_position(right.input) && left.input.name == right.input.name;
+}
+
 }  // namespace
 
 bool is_position(const Input& input) {
@@ -56,6 +64,16 @@ bool depends_on_when(const Expression& test) {
   std::vector<Input> inputs = test.inputs();
   std::erase_if(inputs, std::not_fn(is_run_or_time));
   return std::ranges::contains(inputs, "run", &Input::name) || inputs.size() == 1;
+}
+
+bool reads_place(const Expression& part) {
+  return std::ranges::any_of(at_one_point(part).inputs(), is_position);
+}
+
+Expression at_one_point(const Expression& whole) {
+  return with_parts_replaced(whole, [](const Expression& part) {
+    return is_separation(part.root()) ? std::optional(Expression::of(expr::Number::of(0.0))) : std::nullopt;
+  });
 }
 
 Expression with_parts_replaced(const Expression& whole,

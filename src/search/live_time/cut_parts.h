@@ -19,6 +19,11 @@ std::vector<expr::Expression> tests_in(const expr::Expression& cut);
 // Whether it depends on the run or the time at which a pair lies. How far apart its members are is neither.
 bool depends_on_when(const expr::Expression& test);
 
+// Whether it reads where a member lies. Where one lies from the other, as `distance` says, is no place.
+bool reads_place(const expr::Expression& part);
+// The same expression for a pair whose members lie at one point.
+expr::Expression at_one_point(const expr::Expression& whole);
+
 // The same expression with what `replace` gives for each outermost part for which it gives anything.
 expr::Expression with_parts_replaced(
     const expr::Expression& whole,

@@ -10,7 +10,7 @@ namespace {
 
 using expr::Wide;
 
-constexpr uint64_t kFewestProbes = 64;  // For a run, however short.
+constexpr uint64_t kFewestProbes = 64;  // For a cell, however short.
 
 Wide steps_before(Nanos time, Nanos step) { return time / step - (time % step < 0); }
 
@@ -29,12 +29,22 @@ LiveCells::LiveCells(const Plan& plan, const TimeSet& allowed)
   if (plan.request.per) {
     choose_intervals(*plan.request.per);
     cut_at_intervals();
-    fewest = std::clamp<uint64_t>(probes.count / std::max<size_t>(cells_.size(), 1), 1, fewest);
+    if (plan.request.level < kLevel6)
+      fewest = std::clamp<uint64_t>(probes.count / std::max<size_t>(cells_.size(), 1), 1, fewest);
   }
   for (Cell& cell : cells_) scope_time_ += cell.total = total_time(cell.times);
   scope_time_ = probes.scope_time.value_or(scope_time_);
   for (Cell& cell : cells_)
     cell.probes = std::max(fewest, static_cast<uint64_t>(Wide{cell.total} * probes.count / scope_time_));
+}
+
+void LiveCells::require_enough_probes() const {
+  if (std::ranges::any_of(cells_, [](const Cell& cell) { return cell.probes < kFewestProbes; }))
+    fail(Fault::kInput,
+         "live time: until the upgrade is finalised, these intervals get too few probes. Make `per` longer, "
+         "or "
+         "give the option `probes` as {}.",
+         cells_.size() * kFewestProbes);
 }
 
 void LiveCells::choose_intervals(const PerSpec& per) {
@@ -83,6 +93,10 @@ std::span<const LiveCells::Cell> LiveCells::within(Interval times) const {
 Json LiveCells::keys_of(size_t row) const {
   if (!plan_.request.per) return {{"run", cells_[row].run}};
   return {{"start", intervals_[row].start}, {"end", intervals_[row].end}};
+}
+
+Wide LiveCells::length_of(size_t row) const {
+  return plan_.request.per ? Wide{intervals_[row].end} - intervals_[row].start : cells_[row].total;
 }
 
 std::pair<size_t, size_t> LiveCells::cells_of(size_t row) const {

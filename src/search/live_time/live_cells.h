@@ -34,10 +34,14 @@ class LiveCells {
   size_t indices() const { return indices_; }
   // Of the whole scope, among which the probes are shared out.
   uint64_t scope_time() const { return scope_time_; }
+  // Throws kInput if some have fewer than a figure needs, as they may below kLevel6.
+  void require_enough_probes() const;
 
   size_t rows() const { return plan_.request.per ? intervals_.size() : cells_.size(); }
   // A row's `run`, or its `start` and `end`.
   Json keys_of(size_t row) const;
+  // Of its interval, or else of its run's time in scope.
+  expr::Wide length_of(size_t row) const;
   // Those that it adds up: the first, and the one after the last, among all().
   std::pair<size_t, size_t> cells_of(size_t row) const;
   // The answer, given each cell's figures.

@@ -7,10 +7,12 @@
 // that a count would cover something else, the live time is refused.
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <ranges>
 
 #include "search/exact/event_checks.h"
 #include "search/exact/prompt_rows.h"
+#include "search/live_time/cut_parts.h"
 #include "search/live_time/dead_time.h"
 #include "search/live_time/exposure.h"
 #include "search/live_time/live_cells.h"
@@ -39,13 +41,19 @@ constexpr size_t kProbesAtOnce = 1 << 15;
 // What is tallied for each cell.
 enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 
-// Where the keys of the trial with the greatest `dt` start, and those of the RunCheck.
+// Where the keys of the trial with the greatest `dt` start, those of the RunCheck, and those of the trials
+// between.
 constexpr uint64_t kFirstFarKey = 2 * kFirstOutputKey;
 constexpr uint64_t kFirstRunCheckKey = 3 * kFirstOutputKey;
+constexpr uint64_t kFirstInnerKey = 4 * kFirstOutputKey;
 
 // By this share the live times of the least and the greatest `dt` may differ. Pairs that are spread evenly
 // between them then have their rate within half of it.
 constexpr double kMostDtDifference = 0.02;
+constexpr double kByChance = 5;  // Standard errors, by which one row of many may differ.
+// Where `dt` is tried between its ends. A pulser's period may divide the window, but not these shares of it
+// too.
+constexpr std::array kInnerDts = {2 - std::numbers::phi, std::numbers::sqrt2 / 2};
 
 // The live time for probes of one `dt`.
 struct Trial {
@@ -108,7 +116,7 @@ class LiveTime : public Output {
   LiveTime(const Plan& plan, std::span<const SearchSpec> variants)
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
-        cells_(plan, probe_times(plan, Subject::kPrompt)),
+        cells_(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low)),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     if (plan.search().events)
@@ -143,10 +151,10 @@ class LiveTime : public Output {
       trial.at_delayed = dead_time_.ask(plan, exact[Subject::kDelayed], trial.dt);
     }
     std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
+    if (!probed_.empty() && !plan.request.probes.scope_time) cells_.require_enough_probes();
     if (!needs_position) return;
     volume_.emplace(volume_cut(plan.request));
-    place_check_.emplace(plan, *volume_, kFirstOutputKey + cells_.indices() * kSums);
-    sample_end_ = plan.request.probes.sample_end.value_or(end_of_sample());
+    place_check_.emplace(plan, *volume_, cells_, kFirstOutputKey + cells_.indices() * kSums);
   }
 
   size_t bins() const override { return cells_.all().size() * kSums * trials_.size() + cells_.rows(); }
@@ -169,7 +177,8 @@ class LiveTime : public Output {
   }
 
   void complete_narrowed(Json& request) const override {
-    request["options"] = {{kScopeTimeKey, cells_.scope_time()}, {kSampleEndKey, sample_end_}};
+    request["options"] = {{kScopeTimeKey, cells_.scope_time()}};
+    if (place_check_) place_check_->complete_narrowed(request["options"]);
   }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
@@ -189,7 +198,9 @@ class LiveTime : public Output {
     run_check_->conclude(total);
     if (place_check_) place_check_->conclude(total);
     const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
-    if (trials_.size() > 1) require_alike(figures, figures_of(trials_.back(), total));
+    require_cuts_to_ignore_dt();
+    for (const Trial& trial : trials_ | std::views::drop(1))
+      require_alike(figures, trial, figures_of(trial, total));
     report["live_time"] = cells_.report(figures);
   }
 
@@ -211,11 +222,28 @@ class LiveTime : public Output {
       allowed = common_times(allowed, in_scope);
       unrecorded_ = common_times(unrecorded_, in_scope);
     }
-    const TimeSet passing = probe_times(plan_, Subject::kDelayed);
     const auto [least, greatest] = plan_.request.probes.dt;
-    trials_.push_back({least, kFirstOutputKey, common_times(moved(allowed, -least), passing)});
-    if (greatest > least)
-      trials_.push_back({greatest, kFirstFarKey, common_times(moved(allowed, -greatest), passing)});
+    const TimeSet passing = probe_times(plan_, Subject::kDelayed, least);
+    auto add = [&](Nanos dt, uint64_t key) {
+      trials_.push_back({dt, key, common_times(moved(allowed, -dt), passing)});
+    };
+    add(least, kFirstOutputKey);
+    if (greatest == least) return;
+    add(greatest, kFirstFarKey);
+    const bool vetoes_follow_dt = std::ranges::any_of(
+        plan_.vetoes, [](const VetoPlan& veto) { return !std::ranges::all_of(veto.looks, ignores_dt); });
+    if (!vetoes_follow_dt || plan_.request.level < kLevel6) return;
+    for (uint64_t key = kFirstInnerKey; const Nanos dt : inner_dts())
+      add(dt, std::exchange(key, key + kFirstOutputKey));
+  }
+
+  std::vector<Nanos> inner_dts() const {
+    const auto [least, greatest] = plan_.request.probes.dt;
+    std::vector<Nanos> dts;
+    dts.reserve(kInnerDts.size());
+    for (double share : kInnerDts)
+      dts.push_back(least + static_cast<Nanos>(share * static_cast<double>(greatest - least)));
+    return dts;
   }
 
   void plan_checks() {
@@ -231,6 +259,11 @@ class LiveTime : public Output {
     std::optional<BothPlaces> unvetoed;  // If no node had anything to measure.
     if (!needs_events() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, trial.delayed_times);
     const Trial& probed = is_probed(trial) ? trial : trials_.front();
+    int64_t all_tried = 0, all_vetoed = 0;
+    for (const Cell& cell : cells_.all()) {
+      all_tried += total.at(probed.key(cell, kProbesTried));
+      all_vetoed += total.at(probed.key(cell, kProbesVetoed));
+    }
     std::vector<LiveCells::Figures> figures;
     for (const Cell& cell : cells_.all()) {
       Nanos live = unvetoed ? unvetoed->total(cell.times) : total.at(trial.key(cell, kExactlyLive));
@@ -241,6 +274,8 @@ class LiveTime : public Output {
         // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
         double chance = static_cast<double>(vetoed + 1) / static_cast<double>(tried + 2);
         error = static_cast<double>(live) * std::sqrt(chance * (1 - chance) / static_cast<double>(tried + 1));
+        // A cell whose probes all fell in its exactly dead time pays what the others do.
+        if (tried == 0) std::tie(tried, vetoed) = std::pair(all_tried, all_vetoed);
         if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
       }
       figures.push_back({recorded_in(cell), live, static_cast<long double>(error) * error});
@@ -255,42 +290,75 @@ class LiveTime : public Output {
                : std::ranges::any_of(probed_, [](const PlacedLook& each) { return !ignores_dt(*each.look); });
   }
 
-  void require_alike(std::span<const LiveCells::Figures> near,
+  // In all, and in each row. A row that holds only a sliver of its interval is judged by the whole of that.
+  void require_alike(std::span<const LiveCells::Figures> near, const Trial& trial,
                      std::span<const LiveCells::Figures> far) const {
-    long double least = 0, greatest = 0;
-    for (const auto& [one, other] : std::views::zip(near, far)) {
-      least += static_cast<long double>(one.live);
-      greatest += static_cast<long double>(other.live);
+    struct Sums {
+      long double near = 0, far = 0, variance = 0;
+    };
+    std::vector<Sums> before(1);
+    for (const auto& [one, other] : std::views::zip(near, far))
+      before.push_back({before.back().near + static_cast<long double>(one.live),
+                        before.back().far + static_cast<long double>(other.live),
+                        before.back().variance + one.variance + other.variance});
+    const Sums& all = before.back();
+    refuse_difference(all.near, trial.dt, all.far, kMostDtDifference * std::max(all.near, all.far));
+    for (size_t row = 0; row < cells_.rows(); ++row) {
+      const auto [first, end] = cells_.cells_of(row);
+      refuse_difference(before[end].near - before[first].near, trial.dt, before[end].far - before[first].far,
+                        kMostDtDifference * static_cast<long double>(cells_.length_of(row) * shift_count()) +
+                            kByChance * std::sqrt(std::abs(before[end].variance - before[first].variance)));
     }
-    if (std::abs(least - greatest) <= kMostDtDifference * std::max(least, greatest)) return;
+  }
+
+  // The cells and trials follow the cuts on run and time as they are for the least `dt`.
+  void require_cuts_to_ignore_dt() const {
+    const auto [least, greatest] = plan_.request.probes.dt;
+    if (least == greatest ||
+        std::ranges::none_of(plan_.search().pair_cut().inputs(), [](const expr::Input& input) {
+          return input.subject == Subject::kDelayed && is_run_or_time(input);
+        }))
+      return;
+    std::vector<TimeSet> runs;
+    for (const Timeline::Run& run : plan_.timeline->runs)
+      runs.push_back(common_times(run.recorded, plan_.scope.times_in(run)));
+    auto open_times = [&](Nanos dt) {
+      const TimeSet passing = probe_times(plan_, Subject::kPrompt, dt);
+      const BothPlaces places(shifts_, probe_times(plan_, Subject::kDelayed, dt));
+      std::vector<long double> open;
+      open.reserve(runs.size());
+      for (const TimeSet& times : runs) open.push_back(places.total(common_times(times, passing)));
+      return open;
+    };
+    const std::vector<long double> near = open_times(least);
+    std::vector<Nanos> others = inner_dts();
+    others.insert(others.begin(), greatest);
+    for (const Nanos dt : others) {
+      const std::vector<long double> far = open_times(dt);
+      const long double one = std::ranges::fold_left(near, 0.0L, std::plus()),
+                        other = std::ranges::fold_left(far, 0.0L, std::plus());
+      refuse_difference(one, dt, other, kMostDtDifference * std::max(one, other));
+      for (size_t run = 0; run < runs.size(); ++run)
+        refuse_difference(
+            near[run], dt, far[run],
+            kMostDtDifference * static_cast<long double>(total_time(runs[run]) * shift_count()));
+    }
+  }
+
+  void refuse_difference(long double near, Nanos dt, long double far, long double allowed) const {
+    if (std::abs(near - far) <= allowed) return;
     fail(Fault::kInput,
          "live time: it is {:.4g} s for a pair whose `dt` is {} ns, but {:.4g} s if that is {} ns, so the "
          "rate "
          "depends on how the pairs' `dt` is spread. Give their mean as the option `dt` (--dt): the capture "
          "time "
          "for true pairs, and the middle of the window for accidentals.",
-         least / 1e9, trials_.front().dt, greatest / 1e9, trials_.back().dt);
+         near / 1e9, trials_.front().dt, far / 1e9, dt);
   }
 
-  Wide recorded_in(const Cell& cell) const {
-    return Wide{cell.total} * (shifts_ ? std::ssize(shifts_->all()) : 1);
-  }
+  Wide shift_count() const { return shifts_ ? std::ssize(shifts_->all()) : 1; }
 
-  // Before it the scope holds about as many events as a PlaceCheck wants, or all that it has.
-  Nanos end_of_sample() const {
-    double wanted = PlaceCheck::kSampleEvents;
-    auto run = plan_.timeline->runs.begin();
-    for (const Cell& cell : cells_.all()) {
-      while (run->number != cell.run) ++run;
-      const double rate = static_cast<double>(run->rows) / static_cast<double>(total_time(run->recorded));
-      for (const auto& [start, end] : cell.times) {
-        const double events = rate * static_cast<double>(end - start);
-        if (events > wanted) return start + static_cast<Nanos>(wanted / rate);
-        wanted -= events;
-      }
-    }
-    return kAllTime.end;
-  }
+  Wide recorded_in(const Cell& cell) const { return cell.total * shift_count(); }
 
   Interval owned_by(const Timeline::Segment& segment) const {
     const auto& segments = plan_.timeline->segments;
@@ -327,8 +395,7 @@ class LiveTime : public Output {
     check_events_around(times, reader);
     refuse_unrecorded_delayed(reader, times, unrecorded_);
     if (!plan_.request.probes.max_silence) refuse_silences(reader, rows, owned, cells);
-    const Interval sample{kAllTime.start, sample_end_};
-    if (place_check_) place_check_->count(common_times({&sample, 1}, times), reader, page);
+    if (place_check_) place_check_->count(times, reader, page);
     if (!needs_events()) return;
     const TimeSet reached = reached_from(times);
     std::vector<Interval> all = times;
@@ -348,6 +415,10 @@ class LiveTime : public Output {
                                     dead[trial.at_delayed]));
 
     std::vector<Placed> placed;
+    auto try_placed = [&] {
+      for (auto batch : placed | std::views::chunk(kProbesAtOnce)) count_vetoed(trial, batch, reader, page);
+      placed.clear();
+    };
     for (const Cell& cell : cells) {
       const TimeSet own = live_in(common_times(cell.times, heard), dead[trial.at_prompt]);
       page.count(trial.key(cell, kExactlyLive), places.total(own));
@@ -360,8 +431,9 @@ class LiveTime : public Output {
           placed.push_back(probe);
       }
       page.count(trial.key(cell, kProbesTried), static_cast<int64_t>(placed.size() - before));
+      if (placed.size() >= kProbesAtOnce) try_placed();
     }
-    for (auto batch : placed | std::views::chunk(kProbesAtOnce)) count_vetoed(trial, batch, reader, page);
+    try_placed();
   }
 
   // Holds those times under every shift.
@@ -448,14 +520,13 @@ class LiveTime : public Output {
   const LiveCells cells_;
   const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
-  std::vector<Trial> trials_;  // For the least `dt`, and for the greatest if that is another.
+  std::vector<Trial> trials_;  // For the least `dt`, and for any others.
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
   std::optional<RunCheck> run_check_;
   DeadTime dead_time_;
   std::vector<PlacedLook> probed_;
   std::optional<ProbeVolume> volume_;
   std::optional<PlaceCheck> place_check_;
-  Nanos sample_end_ = 0;
 };
 
 }  // namespace

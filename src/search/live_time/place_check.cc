@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "search/exact/scan.h"
 #include "search/live_time/cut_parts.h"
@@ -13,6 +14,11 @@ using expr::Expression;
 using expr::Input;
 using expr::Subject;
 
+constexpr double kSampleEvents = 1 << 17;
+constexpr double kMostLaterSamples = 7;
+// A cut stands for another place if this many times fewer of the volume's events pass it than of those
+// beside.
+constexpr double kFewerInside = 10;
 // A cell is shut out if none of its events passes where this many should: a chance of 2e-9.
 constexpr double kMissing = 20;
 constexpr size_t kMostSuspects = 64;
@@ -45,13 +51,52 @@ Expression on_own_columns(const Expression& cut) {
   });
 }
 
+// Stretches of about kSampleEvents: one from the scope's start, and from kLevel6 on more, up to its end.
+std::vector<Interval> samples_of(const Plan& plan, const LiveCells& cells) {
+  const ProbeSpec& probes = plan.request.probes;
+  std::vector<Interval> samples{{kAllTime.start, probes.sample_end.value_or(kAllTime.end)}};
+  samples.append_range(probes.later_samples);
+  if (probes.sample_end) return samples;
+  auto rate_in = [&](const LiveCells::Cell& cell) {
+    const Timeline::Run& run = plan.timeline->runs[cell.run_index];
+    return static_cast<double>(run.rows) / static_cast<double>(total_time(run.recorded));
+  };
+  std::vector<double> rates;
+  double all = 0;
+  for (const LiveCells::Cell* before = nullptr; const LiveCells::Cell& cell : cells.all()) {
+    rates.push_back(before && before->run == cell.run ? rates.back() : rate_in(cell));
+    all += rates.back() * static_cast<double>(cell.total);
+    before = &cell;
+  }
+  auto time_after = [&](double wanted) {
+    for (const auto& [cell, rate] : std::views::zip(cells.all(), rates)) {
+      for (const auto& [start, end] : cell.times) {
+        const double events = rate * static_cast<double>(end - start);
+        if (events > wanted) return start + static_cast<Nanos>(wanted / rate);
+        wanted -= events;
+      }
+    }
+    return kAllTime.end;
+  };
+  samples[0].end = time_after(kSampleEvents);
+  if (plan.request.level < kLevel6) return samples;
+  const auto later = static_cast<int>(std::min(std::ceil(all / kSampleEvents) - 1, kMostLaterSamples));
+  for (int index = 1; index <= later; ++index) {
+    const double end = kSampleEvents + (all - kSampleEvents) * index / later;
+    samples.push_back({std::max(samples.back().end, time_after(end - kSampleEvents)), time_after(end)});
+  }
+  return samples;
+}
+
 }  // namespace
 
-PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, uint64_t first_key)
+PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, const LiveCells& cells,
+                       uint64_t first_key)
     : volume_(volume),
       volume_is_given_(!plan.request.probes.volume.passes_everything()),
       extents_(volume),
-      first_key_(first_key) {
+      first_key_(first_key),
+      samples_(samples_of(plan, cells)) {
   const Expression inside = volume_cut(plan.request);
   for (const Expression& part : plan.search().pair_cut().conjuncts()) {
     if (part.uses(Subject::kPrompt) && part.uses(Subject::kDelayed)) continue;
@@ -60,7 +105,9 @@ PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, uint64_t fir
                                .with_subject(Subject::kDelayed, Subject::kEvent);
     std::vector<Input> columns = cut.inputs();
     std::erase_if(columns, std::not_fn(is_users_column));
-    if (columns.empty()) continue;
+    const bool sees_more = plan.request.level >= kLevel6;
+    const bool mixes_place = sees_more && reads_place(cut) && !std::ranges::all_of(cut.inputs(), is_position);
+    if (columns.empty() && !mixes_place) continue;
     if (suspects_.size() == kMostSuspects)
       part.root().span.refuse(
           std::format("live time: this is over the limit of {} cuts on your own columns. Leave the "
@@ -72,14 +119,35 @@ PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, uint64_t fir
       if (std::ranges::any_of(veto.events.inputs(),
                               [&](const Input& input) { return std::ranges::contains(columns, input); }))
         sampled.push_back(on_own_columns(veto.events).negated());
-    suspects_.push_back({part.root().span, plan.compile(Expression::all_of(sampled)), plan.compile(cut)});
+    suspects_.push_back({.written = part.root().span,
+                         .sampled = plan.compile(Expression::all_of(sampled)),
+                         .cut = plan.compile(cut),
+                         .may_be_rare = columns.empty()});
+    if (!sees_more || !volume_is_given_) continue;
+    sampled[0] = Expression::all_of({volume_of_cuts(plan.request), plan.request.probes.volume.negated()});
+    suspects_.back().beside = plan.compile(Expression::all_of(sampled));
   }
   suspects_.push_back({std::nullopt, plan.compile(inside), plan.compile({})});
   for (const char* axis : {"x", "y", "z"})
     axes_.push_back(plan.compile(expr::parse_value({"live time", axis}, {})));
 }
 
+void PlaceCheck::complete_narrowed(Json& options) const {
+  options[kSampleEndKey] = samples_.front().end;
+  for (const auto& [start, end] : samples_ | std::views::drop(1))
+    options[kLaterSamplesKey].push_back({start, end});
+}
+
 void PlaceCheck::count(const TimeSet& times, Reader& reader, Page& page) const {
+  for (const auto& [index, sample] : std::views::enumerate(samples_))
+    if (sample.start < sample.end) count(keys_of(index), common_times({&sample, 1}, times), reader, page);
+}
+
+void PlaceCheck::conclude(const Tally& total) const {
+  for (size_t index = 0; index < samples_.size(); ++index) conclude(keys_of(index), total);
+}
+
+void PlaceCheck::count(const Keys& keys, const TimeSet& times, Reader& reader, Page& page) const {
   if (times.empty()) return;
   for (Scan scan(reader, reader.plan().sample_role, times); !scan.done();) {
     Reader::Scope scope(reader);
@@ -95,52 +163,68 @@ void PlaceCheck::count(const TimeSet& times, Reader& reader, Page& page) const {
     for (size_t index = 0; index < suspects_.size(); ++index) {
       const Suspect& suspect = suspects_[index];
       suspect.cut.test(events.bind(suspect.cut), passed);
-      std::array<int64_t, 2 * ProbeVolume::kCells> counts{};
+      std::array<int64_t, 2 * (kBeside + 1)> counts{};
       Indices passing;
       for (uint32_t i : events.select(suspect.sampled)) {
         if (!holds(times, time[i])) continue;
         ++counts[2 * volume_.cell_of({positions[0][i], positions[1][i], positions[2][i]}) + passed[i]];
         if (passed[i]) passing.push_back(i);
       }
+      for (uint32_t i : suspect.beside ? events.select(*suspect.beside) : Indices())
+        counts[2 * kBeside + passed[i]] += holds(times, time[i]);
       for (size_t i = 0; i < counts.size(); ++i)
-        if (counts[i] > 0) page.count(key(index, i / 2, i % 2), counts[i]);
-      extents_.count(positions, passing, extent_key(index), page);
+        if (counts[i] > 0) page.count(keys.of(index, i / 2, i % 2), counts[i]);
+      extents_.count(positions, passing, keys.extent(index), page);
     }
   }
 }
 
-int64_t PlaceCheck::refuse_shut_cells(size_t suspect, const Tally& total) const {
-  int64_t passing = 0, beside_them = 0, most_in_a_shut_cell = 0;
+int64_t PlaceCheck::refuse_shut_cells(const Keys& keys, size_t suspect, const Tally& total) const {
+  int64_t passing = 0, beside_them = 0, most_in_a_shut_cell = 0, inside = 0;
   for (size_t cell = 0; cell < ProbeVolume::kCells; ++cell) {
-    const int64_t passed = total.at(key(suspect, cell, true)), failed = total.at(key(suspect, cell, false));
+    const int64_t passed = total.at(keys.of(suspect, cell, true)),
+                  failed = total.at(keys.of(suspect, cell, false));
     passing += passed;
+    inside += passed + failed;
     if (passed > 0)
       beside_them += failed;
     else
       most_in_a_shut_cell = std::max(most_in_a_shut_cell, failed);
   }
+  const auto passed_beside = static_cast<double>(total.at(keys.of(suspect, kBeside, true)));
+  const double expected =
+      static_cast<double>(inside) * passed_beside /
+      (passed_beside + static_cast<double>(total.at(keys.of(suspect, kBeside, false))) + 1);
+  if (std::min(passed_beside, expected) >= kMissing && kFewerInside * static_cast<double>(passing) < expected)
+    suspects_[suspect]
+        .written.value_or(expr::Span())
+        .refuse(
+            "live time: a veto depends on where a pair lies, and the events that pass this cut lie outside "
+            "the "
+            "option `volume`. Ask for each place apart, with its own `volume`.");
   const double share = static_cast<double>(passing) / static_cast<double>(passing + beside_them + 1);
   if (share * static_cast<double>(most_in_a_shut_cell) >= kMissing) refuse_place(suspects_[suspect].written);
   if (!suspects_[suspect].written && static_cast<double>(passing) >= kMissing * ProbeVolume::kCells &&
-      extents_.share_in([&](size_t cell) { return total.at(key(suspect, cell, true)) == 0; }) >
+      extents_.share_in([&](size_t cell) { return total.at(keys.of(suspect, cell, true)) == 0; }) >
           kLargestEmptyShare &&
-      !extents_.is_one_point(total, extent_key(suspect)))
+      !extents_.is_one_point(total, keys.extent(suspect)))
     refuse_place(std::nullopt);
   return passing;
 }
 
-void PlaceCheck::conclude(const Tally& total) const {
+void PlaceCheck::conclude(const Keys& keys, const Tally& total) const {
   std::vector<int64_t> passing;
   for (size_t index = 0; index < suspects_.size(); ++index)
-    passing.push_back(refuse_shut_cells(index, total));
-  if (extents_.is_one_point(total, extent_key(suspects_.size() - 1))) return;
+    passing.push_back(refuse_shut_cells(keys, index, total));
+  if (extents_.is_one_point(total, keys.extent(suspects_.size() - 1))) return;
   // All the events first, since no cut is to blame where there is none.
   for (size_t index = suspects_.size(); index-- > 0;) {
     if (passing[index] == 0) continue;
-    const double beyond = extents_.share_beyond(total, extent_key(index));
+    const double beyond = extents_.share_beyond(total, keys.extent(index));
     const double missing = -std::log(1 - std::min(beyond, 0.99)) * static_cast<double>(passing[index]);
     if (beyond > kNegligibleShare && missing >= kMissingBeyond) refuse_place(suspects_[index].written);
-    if (beyond > kLargestUnseenShare && !volume_is_given_)
+    if (beyond > kLargestUnseenShare && !volume_is_given_ && keys.first == first_key_ &&
+        !suspects_[index].may_be_rare)
       suspects_[index]
           .written.value_or(expr::Span())
           .refuse(std::format(

@@ -3,6 +3,7 @@
 #include "search/live_time/probe_times.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -37,8 +38,8 @@ bool is_monotonic(const Node& node) {
 
 class Stretches {
  public:
-  Stretches(const Plan& plan, const Expression& cut)
-      : dt_(plan.request.probes.dt.low), cut_(cut.relaxed(std::bind_front(&Stretches::keep, this))) {
+  Stretches(const Plan& plan, const Expression& cut, Nanos dt)
+      : dt_(dt), cut_(cut.relaxed(std::bind_front(&Stretches::keep, this))) {
     if (!reads(cut_, "run")) return;
     for (const Timeline::Run& run : plan.timeline->runs) {
       if (run.recorded.empty()) continue;
@@ -81,8 +82,28 @@ class Stretches {
           "live time: event numbers cover no known time. Select with `runs` or `times`, or if this only "
           "thins "
           "the events, leave it out here and count it as an efficiency.");
-    if (reads(test, "time")) add_changes(test.root());
+    if (!add_edges(test.root())) add_changes(test.root());
     return true;
+  }
+
+  // Notes the edges of its tables by time. False if it reads the time in any other way.
+  bool add_edges(const Node& node) {
+    auto is_time = [](const Node& each) { return each.op == Op::kInput && each.input.name == "time"; };
+    for (size_t index = 0; index < node.operands.size(); ++index) {
+      const Node& operand = *node.operands[index];
+      if (node.op != Op::kLookup || index < node.table->keys.size() || !is_time(operand)) {
+        if (!add_edges(operand)) return false;
+        continue;
+      }
+      const expr::Edges& edges = node.table->axes[index - node.table->keys.size()];
+      for (size_t edge = 0; edge <= edges.bins(); ++edge) {
+        const Nanos time = edges.whole.empty()
+                               ? static_cast<Nanos>(std::clamp(std::ceil(edges.real[edge]), -0x1p62, 0x1p62))
+                               : edges.whole[edge];
+        starts_.insert(starts_.end(), {time, shifted(time, -dt_)});
+      }
+    }
+    return !is_time(node);
   }
 
   void add_changes(const Node& test) {
@@ -147,28 +168,27 @@ class Stretches {
   const Expression cut_;                          // Last, since making it fills `starts_`.
 };
 
-TimeSet times_passing(const Plan& plan, const Expression& written) {
+TimeSet times_passing(const Plan& plan, const Expression& written, Nanos dt) {
   const Expression cut = with_fixed_columns(written, plan.search());
   TimeSet delayed = runs_shut_out(plan, cut, Subject::kDelayed);
-  const Nanos dt = plan.request.probes.dt.low;
   for (Interval& each : delayed) each = {shifted(each.start, -dt), shifted(each.end, -dt)};
   return times_without(
-      times_without(Stretches(plan, cut).passing(), runs_shut_out(plan, cut, Subject::kPrompt)), delayed);
+      times_without(Stretches(plan, cut, dt).passing(), runs_shut_out(plan, cut, Subject::kPrompt)), delayed);
 }
 
 }  // namespace
 
-TimeSet probe_times(const Plan& plan, Subject place) {
+TimeSet probe_times(const Plan& plan, Subject place, Nanos dt) {
   const SearchSpec& search = plan.search();
   if (!search.shifts)
-    return place == Subject::kPrompt ? times_passing(plan, search.pair_cut()) : TimeSet{kAllTime};
+    return place == Subject::kPrompt ? times_passing(plan, search.pair_cut(), dt) : TimeSet{kAllTime};
   if (place == Subject::kDelayed)
-    return times_passing(plan, search.delayed.with_subject(Subject::kEvent, place));
+    return times_passing(plan, search.delayed.with_subject(Subject::kEvent, place), dt);
   if (std::ranges::contains(search.where.inputs(), Input::column("run", Subject::kDelayed)))
     fail(Fault::kInput,
          "live time: with `shifts`, `where` can't use `delayed.run`. Put the cut on `run` in `delayed`.");
   return times_passing(
-      plan, Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where}));
+      plan, Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where}), dt);
 }
 
 }  // namespace corrow

@@ -26,6 +26,41 @@ bool is_about_position(const Expression& cut) {
   });
 }
 
+bool is_edge_of_a_table(const Expression& test) {
+  return test.root().implicit &&
+         (test.root().op == expr::Op::kLess || test.root().op == expr::Op::kLessEqual);
+}
+
+// Whether the place only corrects what the test is about: an energy, or another column by a table.
+bool is_efficiency(const Expression& test, Level level) {
+  if (is_about_position(test)) return false;
+  if (level < kLevel6 && std::ranges::any_of(tables_that_shut(test), reads_place)) return false;
+  const expr::Node& node = test.root().op == expr::Op::kBracketed ? *test.root().operands[0] : test.root();
+  if (std::ranges::any_of(node.operands,
+                          [](const expr::NodePtr& side) { return side->kind == expr::kEnergy; }))
+    return true;
+  return !reads_place(with_parts_replaced(test, [](const Expression& part) {
+    return part.root().op == expr::Op::kLookup ? std::optional(Expression::of(expr::Number::of(1.0)))
+                                               : std::nullopt;
+  }));
+}
+
+// Vetoes around both members cost such pairs two places, and a probe only one. Shifts part those in time.
+void refuse_members_apart(const Expression& clause, const SearchSpec& search) {
+  auto is_watched = [&](expr::Subject member) {
+    return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
+      return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
+        return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
+      });
+    });
+  };
+  if (!search.shifts && is_watched(expr::Subject::kPrompt) && is_watched(expr::Subject::kDelayed) &&
+      expr::can_pass(clause) && !expr::can_pass(at_one_point(clause)))
+    tests_in(clause).front().root().span.refuse(
+        "live time: this keeps the members apart, and vetoes look around both, but a probe has both at one "
+        "point. Veto around one member only, or take accidentals from `shifts`.");
+}
+
 // A limit beyond which no point passes, along `axis` in `direction` (1 or -1), found by bisection.
 double edge(const Expression& cut, const std::string& axis, double direction) {
   auto passes_beyond = [&](double limit) {
@@ -61,15 +96,15 @@ uint64_t seeded_random(uint64_t seed, uint64_t index) {
   return bits ^ (bits >> 31);
 }
 
-Expression volume_cut(const SearchRequest& request) {
+Expression volume_of_cuts(const SearchRequest& request) {
   using enum expr::Subject;
-  if (!is_about_position(request.probes.volume))
-    fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
   auto is_of_one = [](const Expression& test) { return test.uses(kPrompt) != test.uses(kDelayed); };
-  auto places = [&](const Expression& test) { return is_of_one(test) && is_about_position(test); };
+  auto places = [&](const Expression& test) {
+    return is_about_position(test) && reads_place(test) && (is_of_one(test) || request.level >= kLevel6);
+  };
   const Expression cut = request.search.pair_cut();
   for (const Expression& clause : clauses_of(cut)) {
-    const std::vector<Expression> tests = tests_in(clause);
+    std::vector<Expression> tests = tests_in(clause);
     const bool changes = std::ranges::any_of(tests, depends_on_when);
     for (const Expression& test : tests)
       if ((is_of_one(test) && is_about_place_and_time(test)) ||
@@ -77,10 +112,24 @@ Expression volume_cut(const SearchRequest& request) {
         test.root().span.refuse(
             "live time: a veto depends on where a pair lies, and the place that this cut allows changes with "
             "the run or the time. Ask apart for the runs of each volume, with that volume alone as the cut.");
+    refuse_members_apart(clause, request.search);
+    if (!request.probes.volume.passes_everything()) continue;
+    std::erase_if(tests, is_edge_of_a_table);
+    const bool is_place_alone = std::ranges::all_of(tests, is_about_position);
+    for (const Expression& test : tests)
+      if (reads_place(test) && !(is_place_alone && places(test)) && !is_efficiency(test, request.level))
+        test.root().span.refuse(
+            "live time: a veto depends on where a pair lies, and the place that this cut allows is not one "
+            "that probes can follow. Cut on each member's position alone, or say where the pairs lie by the "
+            "option `volume`.");
   }
-  const Expression of_members = cut.relaxed(places);
-  return Expression::all_of(
-      {request.probes.volume, of_members.with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
+  return at_one_point(cut.relaxed(places)).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent);
+}
+
+Expression volume_cut(const SearchRequest& request) {
+  if (!is_about_position(request.probes.volume))
+    fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
+  return Expression::all_of({request.probes.volume, volume_of_cuts(request)});
 }
 
 ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
@@ -92,7 +141,8 @@ ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPo
   for (uint64_t i = 0; i < kTrialPoints; ++i) trials.push_back(in_box(seeded_random(0, i)));
   if (std::cmp_less(std::ranges::count(inside(trials), 1), kFewestInside))
     fail(Fault::kInput,
-         "live time: the cuts on position leave next to no volume for probe pairs. Widen them.");
+         "live time: the cuts on position leave next to no volume for probe pairs, whose members lie at "
+         "one point. Widen them.");
 }
 
 std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seeds) const {

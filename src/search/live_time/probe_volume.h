@@ -8,8 +8,10 @@ namespace corrow {
 // Number `index` of the random sequence that `seed` names. Any node can compute any of them.
 uint64_t seeded_random(uint64_t seed, uint64_t index);
 
-// Where a search's probe pairs lie, as a cut on one event: the points that the option `volume` allows, and at
-// which both members could pass the search's cuts.
+// As a cut on one event, the points at which both members of a probe could pass the search's cuts. Throws
+// kInput for a cut that probes can't follow, unless the option `volume` says where it lets pairs lie.
+expr::Expression volume_of_cuts(const SearchRequest& request);
+// Where the probes lie: in that, and in the option `volume`.
 expr::Expression volume_cut(const SearchRequest& request);
 
 class ProbeVolume {

@@ -29,10 +29,22 @@ class RunCheck {
     return first_key_ + (run * 2 + (member == expr::Subject::kDelayed)) * kSums + sum;
   }
 
+  // The passes in a run's first sample of events, the next as long, and each further one of twice the length.
+  // A sum from the first on depends on how the rows are split only if it is large enough to judge by.
+  uint64_t stretch_key(size_t run, expr::Subject member, size_t stretch) const;
+  // At most that of the run's events which pass.
+  double share_in(size_t run, expr::Subject member, const Tally& total) const;
+
+  struct Sample {
+    Nanos start = 0;
+    Nanos end = kAllTime.start;
+    double length = 0;  // That it would have if the run had no gap.
+  };
+
   const Plan& plan_;
   uint64_t first_key_;
   std::map<expr::Subject, expr::Program> cuts_;
-  std::map<size_t, Nanos> sample_ends_;  // By index of the run.
+  std::map<size_t, Sample> samples_;  // By index of the run.
 };
 
 }  // namespace corrow

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "search/live_time/cut_parts.h"
+#include "search/live_time/table_cuts.h"
 
 namespace corrow {
 namespace {
@@ -79,11 +80,11 @@ bool may_choose_a_part(const Expression& test, const Schema& schema) {
 }
 
 // As where a limit of 9999 shuts a module out.
-bool has_a_vast_value(const expr::Lookup& table) {
+bool has_a_vast_value(std::span<const double> values) {
   constexpr double kVast = 100;  // Times the median.
   std::vector<double> sizes;
-  for (double value : table.values)
-    if (!std::isnan(value) && value != 0) sizes.push_back(std::abs(value));
+  for (double value : values)
+    if (value != 0) sizes.push_back(std::abs(value));
   if (sizes.empty()) return false;
   const auto median = sizes.begin() + (std::ssize(sizes) - 1) / 2;
   std::ranges::nth_element(sizes, median);
@@ -91,26 +92,35 @@ bool has_a_vast_value(const expr::Lookup& table) {
 }
 
 // Whether some cell of a table by time, or by run and a column of the user's, decides the test by itself.
-bool has_a_switch(const Expression& test) {
+// The times at which a table by time alone shuts the test are left out of the live time, and so are no
+// switch.
+bool has_a_switch(const Expression& test, Level level) {
   if (std::ranges::all_of(test.inputs(), is_run_or_time)) return false;
-  std::vector<std::shared_ptr<const expr::Lookup>> tables;
+  std::vector<std::vector<double>> tables;  // The values of each.
+  const std::vector<Expression> shutting =
+      level >= kLevel6 ? tables_that_shut(test) : std::vector<Expression>();
   const Expression rest = with_parts_replaced(test, [&](const Expression& part) -> std::optional<Expression> {
     if (part.root().op != Op::kLookup || !depends_on_when(part)) return std::nullopt;
     const std::vector<Input> by = part.inputs();
     if (!std::ranges::any_of(by, is_users_column) && !std::ranges::contains(by, "time", &Input::name))
       return std::nullopt;
-    tables.push_back(part.root().table);
+    const bool is_left_out = std::ranges::all_of(by, is_run_or_time) &&
+                             std::ranges::contains(shutting, part.root().table,
+                                                   [](const Expression& each) { return each.root().table; });
+    std::erase_if(tables.emplace_back(part.root().table->values),
+                  [&](double value) { return std::isnan(value) || (is_left_out && value == 0); });
     return expression_of(stand_in(tables.size() - 1));
   });
   for (size_t index = 0; index < tables.size(); ++index) {
-    const expr::Lookup& table = *tables[index];
+    const std::vector<double>& values = tables[index];
+    if (values.empty()) continue;
     auto verdict = [&](double value) {
       const expr::Assumptions assumed{{stand_in(index), exactly(value)}};
       return std::pair(expr::can_pass(rest, assumed), expr::can_fail(rest, assumed));
     };
-    const auto least = verdict(table.range.low);
-    if (least != verdict(table.range.high) || has_a_vast_value(table) ||
-        (std::ranges::contains(table.values, 0.0) && least != verdict(0)))
+    const auto least = verdict(std::ranges::min(values));
+    if (least != verdict(std::ranges::max(values)) || has_a_vast_value(values) ||
+        (std::ranges::contains(values, 0.0) && least != verdict(0)))
       return true;
   }
   return false;
@@ -139,7 +149,7 @@ void refuse_changing_parts(const Plan& plan, const Expression& cut, std::span<co
     const std::vector<Expression> tests = tests_in(clause);
     if (std::ranges::none_of(tests, depends_on_when)) continue;
     const auto choice = std::ranges::find_if(tests, [&](const Expression& test) {
-      return may_choose_a_part(test, plan.schema()) || has_a_switch(test);
+      return may_choose_a_part(test, plan.schema()) || has_a_switch(test, plan.request.level);
     });
     if (choice == tests.end()) continue;
     const ByRun by_prompt(clause, Subject::kPrompt, runs),

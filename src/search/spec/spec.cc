@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "expr/suggest.h"
+#include "search/live_time/cut_parts.h"
 #include "search/live_time/probe_dt.h"
 #include "search/live_time/table_cuts.h"
 #include "search/live_time/vetoes.h"
@@ -81,7 +82,7 @@ Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const 
   return {dt, dt};
 }
 
-expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request) {
+expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request, const expr::Scope& scope) {
   if (!entry.json().is_string() || entry.text().empty() || entry.text().contains('`'))
     entry.refuse_sort(R"(the name of one integer column, such as "module")");
   const std::string name = entry.text();
@@ -90,12 +91,22 @@ expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request) {
     entry.refuse("to part the rates by run or time, use `per`.");
   if (std::ranges::contains(kTaken, name))
     entry.refuse(std::format("the rates have a column {} of their own.", quote(name)));
-  return expr::parse_value({entry.place(), std::format("`{}`", name)}, {})
+  return expr::parse_value({entry.place(), expr::is_free_name(name) ? name : std::format("`{}`", name)},
+                           scope)
       .with_subject(Subject::kEvent, Subject::kPrompt);
 }
 
+expr::Expression tests_of_values(const expr::Expression& prompt, const expr::Expression& by) {
+  const std::vector<expr::Input> own = by.with_subject(Subject::kPrompt, Subject::kEvent).inputs();
+  return prompt.relaxed([&](const expr::Expression& test) {
+    return std::ranges::all_of(test.inputs(), [&](const expr::Input& input) {
+      return std::ranges::contains(own, input) || is_run_or_time(input);
+    });
+  });
+}
+
 // Rewrites a search as it was read into the one that is planned.
-void complete(SearchSpec& search, SearchOutput output) {
+void complete(SearchSpec& search, const SearchRequest& request) {
   if (search.every_third) {  // A pair without a third event has no row.
     const std::string count = search.near[*search.every_third].look.name + "_count";
     const expr::Scope scope{.context = Context::kPair, .near_outputs = {{count, expr::kPlain}}};
@@ -103,8 +114,8 @@ void complete(SearchSpec& search, SearchOutput output) {
   }
   name_steps_apart(search);
   if (search.shifts) search.vetoes = in_both_places(search.vetoes);
-  if (output != SearchOutput::kLiveTime) return;
-  spell_out_tables(search);
+  if (request.output != SearchOutput::kLiveTime) return;
+  spell_out_tables(search, request.level);
   spell_out_vetoes(search);
 }
 
@@ -184,6 +195,8 @@ class SearchReader {
     probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
     if (SpecEntry end = options[kSampleEndKey]; end.json().is_number_integer())
       probes.sample_end = end.json().get<Nanos>();
+    for (const SpecEntry& sample : options[kLaterSamplesKey].items(kMaxProbes))
+      probes.later_samples.push_back({sample.json().at(0), sample.json().at(1)});
     probes.dt = read_probe_dt(options, spec_, request);
     if (const SpecEntry longest = options["max_silence"]; longest.given()) {
       probes.max_silence = longest.offset();
@@ -194,6 +207,7 @@ class SearchReader {
 
   // Without its scope, and not yet completed.
   const SearchSpec& spec() const { return spec_; }
+  expr::Scope event_scope() { return scope(Context::kEvent); }
   size_t terms() const { return names_.terms(); }
 
  private:
@@ -380,11 +394,13 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   }
   if (const SpecEntry by = options["by"]; by.given()) {
     if (!gives_rates) by.refuse("this goes only with rates.");
-    request.by = read_by(by, request);
+    request.by = read_by(by, request, reader.event_scope());
   }
   request.search = reader.spec();
   read_scope(search, request.search);
-  complete(request.search, request.output);
+  if (request.by && entry[kEveryValueKey].given() && request.level >= kLevel6)
+    request.search.prompt = tests_of_values(request.search.prompt, *request.by);
+  complete(request.search, request);
   return request;
 }
 
@@ -425,7 +441,7 @@ Variant VariantReader::vary(const std::function<const Json&(const std::string& k
   Variant variant{state_->reader.varied(state_->search, value_of)};
   variant.dt = read_probe_dt(state_->options, variant.search, first_);
   variant.terms = state_->reader.terms();
-  complete(variant.search, first_.output);
+  complete(variant.search, first_);
   return variant;
 }
 

@@ -167,7 +167,8 @@ struct ProbeSpec {
   std::optional<Nanos> max_silence;    // No longer stretch without events is live.
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
-  std::optional<Nanos> sample_end;     // Likewise, where the whole scope's sample of events ends.
+  std::optional<Nanos> sample_end;     // Likewise, where the whole scope's first sample of events ends.
+  std::vector<Interval> later_samples;  // And its others.
 };
 
 // The intervals for which live time is wanted, in place of runs.
@@ -195,7 +196,7 @@ struct SearchRequest {
   std::optional<expr::Expression> weight;  // Likewise. It sees what an axis sees.
   ProbeSpec probes;
   std::optional<PerSpec> per;
-  std::optional<expr::Expression> by;  // Of rates: a column of kPrompt.
+  std::optional<expr::Expression> by;  // Of rates: a column or quantity of kPrompt.
   bool stands_for_several = false;     // Its pairs are those of a sweep's searches, and perhaps more.
   std::optional<Needs> needs;          // If so, those of its searches together.
   Level level = this_release().level;  // Query::level, by which all nodes must plan.
@@ -205,9 +206,13 @@ struct SearchRequest {
 inline constexpr const char* kVariantsKey = "variants";
 // The key that holds SearchRequest::level. Each node sets it.
 inline constexpr const char* kLevelKey = "level";
-// The options, of a narrowed request only, that hold ProbeSpec::scope_time and ProbeSpec::sample_end.
+// The options, of a narrowed request only, that hold those fields of ProbeSpec.
 inline constexpr const char* kScopeTimeKey = "scope_time";
 inline constexpr const char* kSampleEndKey = "sample_end";
+inline constexpr const char* kLaterSamplesKey = "later_samples";
+// The key by which rates ask for all values of `by` that the prompt's cut leaves open, whatever else it
+// tests.
+inline constexpr const char* kEveryValueKey = "every_value";
 
 // Throws kInput with the place, the cause and the fix. Columns are checked later, against each run in
 // reach, by making an expr::Program.

@@ -1,0 +1,107 @@
+"""Under a veto by distance, a rate is the true one whatever form its cuts on place have, or it is refused."""
+
+import numpy as np
+import pytest
+from corrow import InputError
+
+from .random_events import EPOCH, MS, SECOND, US
+
+SECONDS, PAIRS, MUONS = 600, 200_000, 3000
+NEAR = {"events": "kind == 2", "window": ["prompt - 1 s", "prompt"], "where": "distance(prompt) < 3 m"}
+SINGLES = "kind == 0 and r < 5 m"
+PAIRED = {"prompt": SINGLES, "delayed": "kind == 1", "window": [0, 100 * US]}
+MIDPOINT = " + ".join(f"(prompt.{axis} + delayed.{axis})**2" for axis in "xyz")
+
+
+def drawn():
+    """Pairs fill a sphere evenly. The muons keep to its top, so every part of it has another live time."""
+    rng = np.random.default_rng(2)
+    way = rng.normal(size=(3, PAIRS))
+    place = way * 5000 * rng.random(PAIRS) ** (1 / 3) / np.linalg.norm(way, axis=0)
+    muons = rng.uniform([[-1000], [-1000], [500]], [[1000], [1000], [2500]], (3, MUONS))
+    first = rng.integers(SECONDS * SECOND - MS, size=PAIRS)
+    time = np.r_[first, first + rng.integers(US, 100 * US, PAIRS), rng.integers(SECONDS * SECOND, size=MUONS)]
+    events = dict(zip("xyz", np.hstack([place, place, muons]), strict=True))
+    events |= {"time": EPOCH + time, "run": 1 + time // (100 * SECOND), "event": np.arange(len(time))}
+    events |= {"kind": np.repeat([0, 1, 2], [PAIRS, PAIRS, MUONS]), "energy": rng.uniform(1, 8, len(time))}
+    late = np.where(time > 300 * SECOND, events["z"] < 0, rng.random(len(time)) < 0.5)
+    return events | {"half": (events["z"] > 0).astype(int), "late": late}
+
+
+@pytest.fixture(scope="module")
+def snapshot(cluster):
+    return cluster.connect("live-time-places").load(drawn(), live=[[EPOCH, EPOCH + SECONDS * SECOND]])
+
+
+def assert_true_rate(snapshot, search, **options):
+    rates = snapshot.rates(**search, vetoes=[NEAR], **options).to_pydict()
+    truth = snapshot.count(**search) / SECONDS
+    assert sum(rates["count"]) / sum(rates["live"]) * SECOND == pytest.approx(truth, rel=0.04)
+
+
+def gain(upper):
+    return {"gain": {"by": "z", "edges": ["-5 m", "0 m", "5 m"], "values": [1, upper]}}
+
+
+@pytest.mark.parametrize(
+    "cut",
+    [
+        "max(prompt.r, delayed.r) < 3.5 m",
+        f"sqrt({MIDPOINT}) / 2 < 3.5 m",
+        "prompt.z + delayed.z < 0 m or prompt.r < 1 m",
+        "distance < 1 m and abs(prompt.z - delayed.z) < 1 m",
+        "distance + dt * (1 m / 600 us) < 0.8 m",
+    ],
+)
+def test_a_cut_on_both_members_places_the_probes(snapshot, cut):
+    assert_true_rate(snapshot, PAIRED | {"where": f"distance < 1 mm and ({cut})"})
+
+
+@pytest.mark.parametrize("cut", ["r < 3.5 m + 1 cm * energy / 1 MeV", "r < 3.5 m or energy > 7.99"])
+def test_a_place_that_depends_on_more_needs_a_volume(snapshot, cut):
+    search = {"prompt": f"{SINGLES} and ({cut})"}
+    with pytest.raises(InputError, match="not one that probes can follow"):
+        snapshot.rates(**search, vetoes=[NEAR])
+    assert_true_rate(snapshot, search, volume="r < 3.55 m")
+
+
+@pytest.mark.parametrize("upper", [0, float("nan"), 1.01])
+@pytest.mark.parametrize("cut", ["energy * gain > 0.5", "(energy * gain)**1.02 > 1 MeV**1.02"])
+def test_a_table_that_shuts_a_place_narrows_the_volume(snapshot, upper, cut):
+    assert_true_rate(snapshot, {"prompt": f"{SINGLES} and {cut}", "tables": gain(upper)})
+
+
+def test_a_correction_of_the_energy_is_an_efficiency_unless_the_events_say_otherwise(snapshot):
+    assert_true_rate(snapshot, {"prompt": f"{SINGLES} and energy * (1 + r / 500 m) > 2"})
+    with pytest.raises(InputError, match="stands for a place"):
+        snapshot.live_time(prompt=f"{SINGLES} and energy * gain > 1", tables=gain(0.01), vetoes=[NEAR])
+
+
+def test_members_far_apart_have_no_probe(snapshot):
+    either = NEAR | {"around": "either", "window": ["-1 s", "0 s"], "where": "distance(member) < 3 m"}
+    with pytest.raises(InputError, match="keeps the members apart"):
+        snapshot.live_time(**PAIRED, where="distance > 3 m", vetoes=[either])
+    assert len(snapshot.live_time(**PAIRED, where="distance > 3 m", vetoes=[NEAR])) == 6
+
+
+def test_a_volume_must_hold_the_events_that_pass(snapshot):
+    with pytest.raises(InputError, match=r"(?s)for half == 1.*outside the option `volume`"):
+        snapshot.rates(prompt=SINGLES, vetoes=[NEAR], by="half", volume="z < 0 m")
+    assert_true_rate(snapshot, {"prompt": f"{SINGLES} and half == 0"}, volume="z < 0 m")
+
+
+@pytest.mark.parametrize("runs", [None, [*range(1, 7)] * 20], ids=["whole", "narrowed"])
+def test_a_cut_that_comes_to_stand_for_a_place_is_noticed(snapshot, runs):
+    times = runs and [[EPOCH + k * 5 * SECOND, EPOCH + (k + 1) * 5 * SECOND - 1] for k in range(len(runs))]
+    with pytest.raises(InputError, match="stands for a place"):
+        snapshot.live_time(prompt=f"{SINGLES} and late", vetoes=[NEAR], times=times)
+    assert len(snapshot.live_time(prompt=f"{SINGLES} and late", vetoes=[NEAR], runs=[1, 2, 3])) == 3
+
+
+def test_many_intervals_add_up_to_the_whole(snapshot):
+    everywhere = {"events": "kind == 2", "window": ["-50 ms", "0 s"]}
+    search = {"prompt": SINGLES, "vetoes": [everywhere, NEAR]}
+    whole = snapshot.live_time(**search)["live"].to_numpy().sum()
+    rates = snapshot.rates(**search, per="200 ms", probes=3000).to_pydict()
+    assert sum(rates["live"]) == pytest.approx(whole, rel=0.015)
+    assert np.mean((np.array(rates["count"]) > 0) & (np.array(rates["live"]) == 0)) < 0.01

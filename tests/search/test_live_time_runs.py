@@ -1,0 +1,133 @@
+"""Live time follows what tables and cuts say of runs and times, for every `dt`, or it is refused."""
+
+import numpy as np
+import pytest
+from corrow import InputError
+
+from .random_events import EPOCH, SECOND
+
+RUN, EVENTS = 100 * SECOND, 600_000
+EDGES = [EPOCH + run * RUN for run in range(5)]
+
+
+@pytest.fixture(scope="module")
+def snapshot(cluster):
+    """Four runs. Module 1 is off in run 2, `psd` is NaN in run 3, and a pulser fires each second."""
+    rng = np.random.default_rng(3)
+    time = np.r_[np.arange(400) * SECOND, rng.integers(4 * RUN, size=EVENTS - 400)]
+    events = {"time": EPOCH + time, "run": time // RUN + 1, "event": np.arange(EVENTS)}
+    events |= {"energy": rng.exponential(0.6, EVENTS), "z": rng.uniform(-5000, 5000, EVENTS)}
+    events |= {"module": rng.integers(0, 4, EVENTS), "pulser": events["event"] < 400}
+    events["psd"] = np.where(events["run"] == 3, np.nan, rng.random(EVENTS))
+    kept = events["pulser"] | (events["run"] != 2) | (events["module"] != 1)
+    events["module"][:400] = 0
+    table = {name: column[kept] for name, column in events.items()}
+    return cluster.connect("live-time-runs").load(table, live=[[EDGES[0], EDGES[-1]]])
+
+
+def live_seconds(snapshot, **search):
+    return sum(snapshot.live_time(**search)["live"].to_pylist()) / SECOND
+
+
+@pytest.mark.parametrize(("cut", "run"), [("module == 1 and energy * scale > 3", 2), ("psd > 0.998", 3)])
+def test_a_barren_run_is_noticed_however_rare_the_selection(snapshot, cut, run):
+    search = {"prompt": cut, "tables": {"scale": {"by": "run", "values": {"1-2": 1.01, "3-4": 0.99}}}}
+    with pytest.raises(InputError, match=f"no event of run {run} "):
+        snapshot.live_time(**search)
+    assert live_seconds(snapshot, **search, runs=sorted({1, 2, 3, 4} - {run})) == 300
+
+
+@pytest.mark.parametrize("bad", [0, float("nan")])
+@pytest.mark.parametrize("cut", ["energy * gain > 4", "sqrt(energy * gain / 1 MeV)**2.04 > 4"])
+@pytest.mark.parametrize("by", [{"by": "run", "runs": [1, 2, 3, 4]}, {"by": "time", "edges": EDGES}])
+def test_a_table_leaves_out_its_bad_runs_or_times(snapshot, bad, cut, by):
+    assert live_seconds(snapshot, prompt=cut, tables={"gain": by | {"values": [1, 1.1, 1, bad]}}) == 300
+
+
+def test_zeros_by_run_and_place_are_refused_if_they_move(snapshot):
+    def with_cells(last):
+        table = {"by": ["run", "z"], "edges": ["-5 m", "0 m", "5 m"], "values": {"1-3": [1, 0], 4: last}}
+        return live_seconds(snapshot, prompt="energy * gain > 4", tables={"gain": table})
+
+    assert with_cells([1.1, 0]) == 400
+    with pytest.raises(InputError, match="has 0 at some places at some times"):
+        with_cells([0, 0])
+
+
+GOOD = {"tables": {"good": {"by": "run", "values": {1: 1, 2: 0, 3: 1, 4: 0}}}}
+
+
+@pytest.mark.parametrize(
+    ("search", "seconds"),
+    [
+        ({"where": "prompt.run == delayed.run"}, 4 * 96),
+        ({"where": "prompt.run != delayed.run"}, 3 * 4),
+        (GOOD | {"prompt": "good == 1", "delayed": "good == 1"}, 2 * 96),
+    ],
+)
+def test_a_cut_on_the_delayed_events_run_makes_it_depend_on_dt(snapshot, search, seconds):
+    with pytest.raises(InputError, match="--dt"):
+        snapshot.live_time(**search, window=["0 s", "7 s"])
+    assert live_seconds(snapshot, **search, window=["0 s", "7 s"], dt="4 s") == seconds
+    assert (
+        live_seconds(snapshot, **search | {"where": "prompt.run == delayed.run"}, window=[0, "1 ms"]) >= 200
+    )
+
+
+def test_a_window_of_whole_periods_does_not_hide_its_dependence_on_dt(snapshot):
+    veto = {"events": "pulser", "around": "either", "window": ["-100 ms", "0 s"]}
+    with pytest.raises(InputError, match="--dt"):
+        snapshot.live_time(window=["2 s", "4 s"], vetoes=[veto], runs=[1, 2])
+
+
+def test_one_rows_dependence_on_dt_does_not_hide_in_the_sum(snapshot):
+    with pytest.raises(InputError, match="--dt"):
+        snapshot.live_time(window=["0 s", "5 s"])
+
+
+def test_rates_go_by_run_and_interval(snapshot):
+    rows = snapshot.rates(prompt="energy > 3", by="run", per=[EDGES[0:3:2], EDGES[2::2]]).to_pylist()
+    assert [(row["run"], row["live"]) for row in rows if row["count"]] == [(run, RUN) for run in (1, 2, 3, 4)]
+
+
+def test_rates_go_by_a_quantity_and_have_every_value_that_the_cut_allows(snapshot):
+    search = {"define": {"hall": "module // 2"}, "runs": [1]}
+    rates = snapshot.rates(**search, prompt="energy > 99", by="hall").to_pydict()
+    assert (rates["hall"], rates["count"], rates["live"]) == ([0, 1], [0, 0], [RUN, RUN])
+    assert snapshot.rates(**search, prompt="energy > 99 and hall > 0", by="module")["module"].to_pylist() == [
+        2,
+        3,
+    ]
+
+
+def test_the_error_allows_for_the_rows_that_one_pair_has(snapshot):
+    near = {
+        "third": {"window": ["prompt - 20 ms", "prompt"], "pick": "all", "columns": {"gap": "dt(prompt)"}}
+    }
+    for where in ["true", "third_gap < 10 ms"]:
+        with pytest.warns(UserWarning, match="efficiency"):
+            rates = snapshot.rates(prompt="energy > 4", near=near, where=where, runs=[3, 4], per="1 s")
+        inner = rates.slice(1, len(rates) - 2)
+        error = np.mean(np.square(inner["error"])) ** 0.5
+        assert np.std(inner["rate"]) == pytest.approx(error, rel=0.2)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing says that `module` is a part of the detector")
+def test_a_module_that_is_off_is_noticed_in_a_search_of_all(snapshot):
+    with pytest.raises(InputError):
+        snapshot.rates(prompt="energy > 1")
+
+
+def test_two_ranges_of_runs_skip_the_one_that_they_share(snapshot, cli, tmp_path):
+    (tmp_path / "good.txt").write_text("1-2\n5-9\n")
+    assert snapshot.count(runs="1-5", good_runs=tmp_path / "good.txt") == snapshot.count(runs=[1, 2])
+    with pytest.raises(InputError, match="run 5"):
+        snapshot.count(runs=[1, 5], good_runs=tmp_path / "good.txt")
+
+
+def test_the_command_takes_bare_limits_of_a_histogram(snapshot, cli, tmp_path):
+    (tmp_path / "a.toml").write_text("runs = [1]")
+    options = ["--dataset", snapshot.db.dataset, "--histogram", "prompt.time", 1, EDGES[0], EDGES[1]]
+    assert cli("search", "a.toml", *options).stdout.splitlines()[2].split()[-1] == str(
+        snapshot.count(runs=[1])
+    )
