@@ -261,7 +261,7 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         (search("not many", classes={"many": AFTER | {"at_least": 2}}), "`at_least` of `many`"),
         (search(where="mu_total < 100", near=total), "by `mu`"),
         (search(where="not mu_gap <= 30 ns", near=total), "by `mu`"),
-        (search("k > time % 2", tables={"k": by_time}), "no plain limit on `time`"),
+        (search("k * 1 ns > time % 2 ns", tables={"k": by_time}), "no plain limit on `time`"),
         (search(where="delayed.energy * delayed.k > 1", tables={"k": by_time}, shifts=[90]), "with `shifts`"),
     ]:
         with pytest.raises(InputError, match=cause):
