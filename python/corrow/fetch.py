@@ -183,7 +183,7 @@ def _fetch_chunk(
             return partial(_download, request, wanted.split(sum(batch.num_rows for batch in batches))[1])
 
         stream = db.gateways.stream(
-            resume, patience, _has_rows, gateway(), queue_moved=lambda: patience.last_answer
+            resume, patience, _has_rows, gateway(), moved=lambda: patience.last_answer
         )
         with closing(stream):
             for batch in stream:

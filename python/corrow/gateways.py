@@ -157,14 +157,14 @@ class Gateways:
         ask: Callable[[Call], T],
         patience: Patience,
         first: Node | None = None,
-        queue_moved: Callable[[], float] = lambda: 0,
+        moved: Callable[[], float] = lambda: 0,
     ) -> T:
-        """If it waits behind other requests, `queue_moved` says when one of those last succeeded."""
+        """`moved` says when it last got on without a message, as when a request ahead of it succeeded."""
 
         def work(call: Call) -> Generator[T, None, None]:
             yield ask(call)
 
-        race = _Race(self, lambda: work, patience, first, queue_moved)
+        race = _Race(self, lambda: work, patience, first, moved)
         with closing(race.messages(_always, _always)) as answers:
             return next(answers)
 
@@ -175,15 +175,15 @@ class Gateways:
         is_progress: Callable[[T], bool] = _always,
         first: Node | None = None,
         shows_work: Callable[[T], bool] = _always,
-        queue_moved: Callable[[], float] = lambda: 0,
+        moved: Callable[[], float] = lambda: 0,
     ) -> Generator[T, None, None]:
         """Yields a request's messages, moving from node to node. Closing it cancels the request.
 
         `resume` is called for each try, and must give work that starts after the last message yielded.
         A message `is_progress` if no other try would have to earn it again. Others may still show work,
-        which keeps the request from timing out. `queue_moved` is as for `once`.
+        which keeps the request from timing out. `moved` is as for `once`.
         """
-        return _Race(self, resume, patience, first, queue_moved).messages(is_progress, shows_work)
+        return _Race(self, resume, patience, first, moved).messages(is_progress, shows_work)
 
     def pick(self, busy: list[Node], lane: int = 0) -> Node | None:
         """Goes beyond the usual nodes only in place of those that are busy or avoided."""
@@ -249,9 +249,9 @@ class _Race(Generic[T]):
         resume: Callable[[], Work[T]],
         patience: Patience,
         first: Node | None,
-        queue_moved: Callable[[], float] = lambda: 0,
+        moved: Callable[[], float] = lambda: 0,
     ) -> None:
-        self._queue_moved = queue_moved
+        self._moved = moved
         self._gateways = gateways
         self._resume = resume
         self._patience = patience
@@ -262,9 +262,7 @@ class _Race(Generic[T]):
         self._silence = 0.0  # Allowed between messages, if more than usual.
         self._untrusted: set[Node] = set()
         self._ping_seconds = PING_SECONDS
-        self._lost_work: list[
-            float
-        ] = []  # The seconds of it in each try that failed since the last progress.
+        self._lost_work: list[float] = []  # Seconds, of each try that failed since the last progress.
         self._next_try = self._last_message = self._last_work = self._last_progress = time.monotonic()
 
     def messages(
@@ -301,7 +299,7 @@ class _Race(Generic[T]):
         """The next post from a try that still counts. Starts another try whenever one is due."""
 
         def deadline() -> float:
-            return max(self._last_work, self._queue_moved()) + self._gateways.timeout
+            return max(self._last_work, self._moved()) + self._gateways.timeout
 
         while True:
             now = time.monotonic()
@@ -372,7 +370,7 @@ class _Race(Generic[T]):
         # Work that went down with a node was no wait. But a request that always fails late must end too.
         excused = sum(nlargest(_IMMEDIATE_RETRIES, self._lost_work))
         now = time.monotonic()
-        if now - max(self._last_progress + excused, self._queue_moved()) >= self._gateways.timeout:
+        if now - max(self._last_progress + excused, self._moved()) >= self._gateways.timeout:
             raise self._give_up()
         excess = min(len(self._failures) - _IMMEDIATE_RETRIES, 6)
         pause = 0.005 * 2**excess if excess > 0 else 0

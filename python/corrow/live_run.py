@@ -134,17 +134,26 @@ class LiveRun:
 
     def _send(self, batch: _Batch, after: int | None, lane: int) -> Snapshot:
         command = encode(batch.request if after is None else batch.request | {"after": after})
+        furthest, moved = 0, 0.0  # The most pieces that a try has sent, and when.
 
         def send(call: Call) -> Json:
+            nonlocal furthest, moved
             if after is not None and after >= self._failed_until:
                 raise Error(f"an earlier batch of run {self.run} failed: {self._failure}")
             fitted = (fit(piece, batch.schema) for piece in batch.pieces)
-            return deque(call.upload(command, batch.schema, fitted), maxlen=1)[0] or {}
+            answer: Json = {}
+            for sent, message in enumerate(call.upload(command, batch.schema, fitted), 1):
+                if sent > furthest:
+                    furthest, moved = sent, time.monotonic()
+                answer = message or answer
+            return answer
 
         # The cluster acknowledges rows that it already has, so a silent node can be raced by a second.
         gateways = self._db.gateways
         patience = gateways.patience("append", least=1.0)
-        answer = gateways.once(send, patience, gateways.responsive(lane), lambda: self._last_saved)
+        answer = gateways.once(
+            send, patience, gateways.responsive(lane), lambda: max(self._last_saved, moved)
+        )
         until = batch.request["until"]
         with self._lock:
             self._last_saved = time.monotonic()

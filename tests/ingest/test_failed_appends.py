@@ -1,11 +1,13 @@
 """What a writer may do with its batch, and with its future, once a call has failed or is slow."""
 
 import threading
+import time
 from unittest import mock
 
 import corrow
 import pyarrow as pa
 import pytest
+from corrow.gateways import Patience
 from corrow.wire import Call, encode
 
 from tests.ingest.events import assert_holds, make_run, time_at
@@ -103,3 +105,20 @@ def test_a_refused_trim_leaves_the_run_live(db):
         db.trim(1, start)
     assert_holds(run.append(EVENTS[20:], until=UNTIL), EVENTS)
     assert_holds(db.trim(1, start + 1), EVENTS[:1])
+
+
+def test_an_append_may_take_longer_than_the_timeout_while_its_pieces_go_out(db, monkeypatch):
+    db = db.through(0)
+    run, clock, passed = db.open_run(1), time.monotonic, []
+
+    def upload(call, *arguments):
+        for message in UPLOAD(call, *arguments):
+            yield message
+            if len(passed) < 4:
+                passed.append(20)
+                time.sleep(0.1)  # The caller wakes up, and looks at the clock.
+
+    monkeypatch.setattr(db.gateways, "patience", lambda *_, **__: Patience(0.01))
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + sum(passed))
+    monkeypatch.setattr(Call, "upload", upload)
+    assert_holds(run.append([EVENTS[first : first + 10] for first in range(0, 40, 10)], until=UNTIL), EVENTS)
