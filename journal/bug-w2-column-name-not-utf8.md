@@ -6,6 +6,8 @@ The client tester appended, through plain Flight, a batch with a column `dt_µs`
 
 **Fix.** Such a name is refused. The field is now `bytes`, which is the same on the wire, so a wedged cluster opens. Its name is read as Latin-1, both from the catalog and from segments, so the run can be searched, closed, trimmed and reprocessed.
 
+A cluster that the real 0.5.0 had wedged was opened, restored from an earlier backup, and mended in this way.
+
 **Cost.** Nodes of 0.5.0 stay wedged until they are upgraded.
 
 **Test.** `tests/ingest/test_column_names.py`; `Appends.ARunThatWasSavedWithANameInLatin1CanBeReadAndClosed`.
