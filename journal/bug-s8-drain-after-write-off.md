@@ -6,6 +6,8 @@
 
 **Fix.** A holder that is up and has such fragments counts as holding the volume. If it or its disk is leaving, an heir copies them directly, even when too few nodes are up to rebuild anything. A holder that is down still doesn't count, so that dead machines can be removed.
 
+Kin: a disk with such fragments stayed `retiring` for good, even once they had moved, since a write-off deletes nothing. They now stay on it, and it leaves the status.
+
 **Cost.** None. A spare copy on a node that holds no slot is not moved: undo the write-off before retiring a machine that has turned up.
 
-**Tests.** `WriteOff.WhatIsLeftMovesAwayFromANodeThatIsRetired`.
+**Tests.** `WriteOff.WhatIsLeftMovesAwayFromANodeThatIsRetired` and `SeveralDisks.OneWithWhatIsLeftOfAWriteOffCanBeRetired`.

@@ -161,6 +161,23 @@ bool Sweeper::has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& obj
   });
 }
 
+// The volume lacks only what is written off, and holders that are up have all of that which is here.
+bool Sweeper::has_nothing_to_add(uint64_t id, const VolumePtr& volume) const {
+  const auto roster = context_.map.roster();
+  if (!roster->is_whole(*without_written_off(volume))) return false;
+  for (const Disks::Store& store : context_.store.copies_of(id)) {
+    for (const auto& [fragment, extent] : store->extents(id)) {
+      NumberSet only_here = objects_in(extent) & live_objects(*volume);
+      for (const auto& [index, slot] : std::views::enumerate(volume->slots())) {
+        if (fragment_in_slot(*volume, index) == fragment && (*roster)[slot.node()].up)
+          only_here = only_here & slot.missing();
+      }
+      if (!is_empty(only_here)) return false;
+    }
+  }
+  return true;
+}
+
 // Spare fragments stay for as long as the holders lack any.
 void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
   if (!memory.foreign_since) {
@@ -170,6 +187,8 @@ void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
     context_.catalog.sync();
     const VolumePtr volume = context_.map.volume(id);
     if (part_of(volume.get(), context_.self) || (volume && !context_.map.roster()->is_whole(*volume))) {
+      if (!part_of(volume.get(), context_.self) && has_nothing_to_add(id, volume))
+        context_.store.dispense_with(id);
       memory.foreign_since.reset();
       return;
     }

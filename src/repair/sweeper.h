@@ -44,6 +44,7 @@ class Sweeper {
   void visit(uint64_t id, Memory& memory);
   void offer_stranded(uint64_t id, const Volume& volume, Memory& memory);
   bool has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const;
+  bool has_nothing_to_add(uint64_t id, const VolumePtr& volume) const;
   Tally tally_foreign(uint64_t id);
   void publish_tally();
   void sweep_foreign(uint64_t id, Memory& memory);

@@ -134,7 +134,7 @@ void Disks::adopt(const std::shared_ptr<Mount>& mount) {
 size_t Disks::volumes_of(const std::shared_ptr<Mount>& mount) const {
   return std::ranges::count_if(copies_, [&](const auto& copies) {
     return std::ranges::contains(copies.second, mount) &&
-           !undeletable_.contains({copies.first, store_of(mount)});
+           !dispensable_.contains({copies.first, store_of(mount)});
   });
 }
 
@@ -242,7 +242,7 @@ void Disks::put_first(uint64_t volume, const std::shared_ptr<Mount>& mount) {
   Mounts& copies = copies_[volume];
   std::erase(copies, mount);
   copies.insert(copies.begin(), mount);
-  undeletable_.erase({volume, store_of(mount)});
+  dispensable_.erase({volume, store_of(mount)});
 }
 
 void Disks::require_room(uint64_t volume, uint64_t bytes) {
@@ -342,7 +342,7 @@ std::vector<uint64_t> Disks::lost() const {
 void Disks::forget(uint64_t volume) {
   std::lock_guard lock(mutex_);
   for (const auto& mount : copies_[volume] | std::views::filter(&Mount::ended))
-    undeletable_.erase({volume, store_of(mount)});
+    dispensable_.erase({volume, store_of(mount)});
   std::erase_if(copies_[volume], [](const auto& mount) { return mount->ended(); });
   if (copies_[volume].empty()) copies_.erase(volume);
 }
@@ -379,19 +379,30 @@ void Disks::make_home(uint64_t volume, const Store& store) {
   }
 }
 
+void Disks::dispense_with(uint64_t volume) {
+  std::lock_guard lock(mutex_);
+  const auto found = copies_.find(volume);
+  if (found == copies_.end()) return;
+  for (const Entry& entry : entries_) {
+    const Bay::Condition condition = condition_of(entry);
+    if (condition.state == DiskState::kRetiring && std::ranges::contains(found->second, condition.mount))
+      dispensable_.emplace(volume, store_of(condition.mount));
+  }
+}
+
 void Disks::remove_copy(uint64_t volume, const Store& store) {
   try {
     store->remove_volume(volume);
   } catch (const Error&) {
     std::lock_guard lock(mutex_);
     if (const auto found = copies_.find(volume); found != copies_.end()) {
-      undeletable_.emplace(volume, store);
+      dispensable_.emplace(volume, store);
       std::ranges::stable_partition(found->second, [&](const auto& at) { return store_of(at) != store; });
     }
     throw;
   }
   std::lock_guard lock(mutex_);
-  undeletable_.erase({volume, store});
+  dispensable_.erase({volume, store});
   std::erase_if(copies_[volume], [&](const auto& mount) { return store_of(mount) == store; });
   if (copies_[volume].empty()) copies_.erase(volume);
 }

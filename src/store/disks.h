@@ -109,6 +109,8 @@ class Disks {
 
   // The volumes that are on several disks in service, as when an old one is back. The home comes first.
   std::map<uint64_t, std::vector<Store>> doubled() const;
+  // The volume's files on retiring disks stay there, and no longer keep those in service.
+  void dispense_with(uint64_t volume);
   void make_home(uint64_t volume, const Store& store);
   // If it throws, those files no longer keep their disk from retiring, nor stand before other copies.
   void remove_copy(uint64_t volume, const Store& store);
@@ -145,7 +147,8 @@ class Disks {
   mutable std::mutex mutex_;
   std::map<uint64_t, Mounts> copies_;  // By volume: its home, then any other disk that has files of it.
   Mounts mounts_;                      // Each has been welcomed. Some may have ended.
-  std::set<std::pair<uint64_t, Store>> undeletable_;  // Copies of volumes that are of no use.
+  std::set<std::pair<uint64_t, Store>>
+      dispensable_;  // Copies of volumes that stay, but may leave with their disk.
   std::list<Entry> entries_;
 };
 

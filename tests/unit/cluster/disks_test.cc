@@ -373,6 +373,35 @@ TEST_F(SeveralDisks, OneThatIsReadOnlyCanBeRetiredAndStopsNoSweep) {
   EXPECT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 2; }));
 }
 
+// Its files are never swept, since the volume is never whole again.
+TEST_F(SeveralDisks, OneWithWhatIsLeftOfAWriteOffCanBeRetired) {
+  cluster_.options.raw_data_fragments = cluster_.options.raw_parity_fragments = 2;
+  cluster_.options.sweep_grace = 1s;
+  start(9);
+  const auto is_on_first = [&] {
+    return std::ranges::contains(cluster_.nodes_of(cluster_.saved[0].address.volume), 0);
+  };
+  for (;; restart(1)) {
+    cluster_.saved = cluster_.write_pack(1, 14, 9000);
+    if (is_on_first() && cluster_.commit(cluster_.saved[0].object()) == Commit::kDone) break;
+  }
+  std::vector<NodeId> failed = cluster_.nodes_of(cluster_.saved[0].address.volume);
+  std::erase(failed, 0);
+  cluster_.crash_together(failed);
+  for (const NodeId node : failed) {
+    ASSERT_TRUE(eventually([&] { return cluster_.is_down(node); }));
+    act(cluster_, "drain", {{"node", node}});
+  }
+  act(cluster_, "write_off", Json::object());
+
+  list({"data"});
+  ASSERT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 1; }));
+  cluster_.start(failed[0]);
+  act(cluster_, "write_off", {{"undo", true}});
+  EXPECT_TRUE(eventually([&] { return cluster_.healed(); }));
+  EXPECT_TRUE(cluster_.read_back(0));
+}
+
 // A node that gives a slot away keeps its files for a while, and may inherit another slot of that volume.
 TEST(Disks, ThatAreRetiredOnAllNodesAtOnceGetNothingBack) {
   TestCluster cluster(0);
