@@ -10,4 +10,4 @@ Checking the holders in `commit_object` was considered and dropped. It would add
 
 **Cost.** A write whose holder goes down or is drained before a volume's first commit is written again. Nothing on the path of a commit changed.
 
-**Tests.** `Races.AWriterThatPausedWhile...` (two tests), and the simulation's `KeepsThePromisesWhileHoldersLeaveDuringAPause`.
+**Tests.** `Races.AWriterThatPausedWhile...` (two tests), and the simulation's `KeepsThePromisesWhileHoldersLeaveDuringAPause`. That first passed without the fix too, since the simulation's short grace let the sweep seal the volume. With a long one, some of its seeds lose data without the fix.

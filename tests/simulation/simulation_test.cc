@@ -257,6 +257,51 @@ TEST_P(Simulation, KeepsThePromisesWhileSharesRot) {
   });
 }
 
+// A writer is paused before a commit, while the holders of what it wrote are destroyed one by one, each once
+// the status says that two machines can fail.
+TEST_P(Simulation, KeepsThePromisesWhileHoldersLeaveDuringAPause) {
+  const auto restart = [this] {
+    for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);
+    for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
+  };
+  const auto is_safe_without = [this](const std::vector<NodeId>& gone) {
+    std::shared_ptr<Life> witness;
+    for (NodeId id = 0; id < Machines::kCount; ++id) {
+      if (std::ranges::contains(gone, id)) continue;
+      machines_.start(id);
+      if (!(witness = machines_.life(id))) return false;
+    }
+    if (fault_of([&] { witness->node->catch_up(machines_.catalog().revision()); })) return false;
+    const Json redundancy = witness->node->redundancy({std::from_range, gone});
+    return redundancy["degraded_volumes"] == 0 && redundancy["tolerates"] >= 2;
+  };
+  machines_.set_coded(false);
+  machines_.set_sweep_grace(1h);  // The sweep would seal the volume first.
+  restart();
+  HeldCommit& held = machines_.held_commit();
+  keep_the_promises([&, faults = 0, turn = static_cast<int>(random_() % kFaults)]() mutable {
+    if (faults++ != turn) return std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 150));
+    restart();  // So that the writers open new volumes.
+    held.arm(random_() % 2 ? cluster::kRaw : cluster::kIndex);
+    EXPECT_TRUE(eventually([&] { return !held.holders().empty(); }));
+    std::vector<NodeId> gone;
+    // A machine ends only once its paused call has returned.
+    std::vector<std::shared_ptr<Life>> ended;
+    for (const NodeId holder : held.holders()) {
+      EXPECT_TRUE(eventually([&] { return is_safe_without(gone); }));
+      ended.push_back(machines_.life(holder));
+      machines_.cut_power(holder);
+      machines_.disk(gone.emplace_back(holder)) = nullptr;
+    }
+    EXPECT_TRUE(eventually([&] { return is_safe_without(gone); }));
+    held.release();
+    const uint32_t version = saved_version_;
+    const Nanos until = saved_until_;
+    EXPECT_TRUE(eventually([&] { return saved_version_ > version && saved_until_ > until; }));
+    EXPECT_TRUE(eventually([&] { return is_safe_without(gone); }));
+  });
+}
+
 class SimulationOnSeveralDisks : public Simulation {
  protected:
   SimulationOnSeveralDisks() : Simulation(true) {}
