@@ -28,7 +28,7 @@ void visit_packs(Context& context, VersionId id, const std::function<void(const 
   for (const uint64_t volume : volumes) {
     const std::vector<ObjectId> packs = live_objects_in(context.catalog.view(), volume);
     for (const ObjectId& pack : packs) {
-      if (is_written_off(context.catalog.view(), pack)) continue;
+      if (context.reader.is_written_off(pack)) continue;
       const auto contents = cluster::read_pack_contents(context.reader, {pack.volume, pack.number});
       pb::PackLabel label;
       check(label.ParseFromString(contents.label), "a label with a sound checksum can be parsed");

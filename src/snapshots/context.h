@@ -25,7 +25,7 @@ struct Context {
   // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step
   // in at once.
   Duration patience() const {
-    return options.abandon_after + options.abandon_after * (options.self % 1000) / 1000;
+    return options.abandon_after + options.abandon_after / 1000 * (options.self % 1000);
   }
 };
 
