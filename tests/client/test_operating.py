@@ -238,12 +238,12 @@ def test_init_sets_metrics_and_replaces_the_administrators_token(tmp_path):
     def of_nodes(key):
         return [read_toml(path)[key] for path in sorted(folder.glob("node-*/node.toml"))]
 
-    hosts.write_text("a\na:7404\nb\nc\nd\n")
+    hosts.write_text("a\na:7404\na:7408\na:7412\na:7416\n")
     assert run(["init", str(folder), str(hosts), "--metrics-port", "9400"]) == 0
     old = Config.read(folder).token
     hosts.write_text("192.0.2.7\n")
     assert run(["init", str(folder), str(hosts), "--new-admin-token"]) == 0
-    assert of_nodes("metrics") == ["0.0.0.0:9400", "0.0.0.0:9401", *["0.0.0.0:9400"] * 3, "192.0.2.7:9400"]
+    assert of_nodes("metrics") == [*(f"0.0.0.0:{9400 + node}" for node in range(5)), "192.0.2.7:9400"]
     assert (new := Config.read(folder).token) != old
     assert set(of_nodes("admin_token_sha256")) == {hashlib.sha256(new.encode()).hexdigest()}
 

@@ -43,6 +43,7 @@ class ClusterFolder:
         everyone = old + [host for host in hosts if host.address not in addresses]
         check_size(len(everyone))
         _check_ports(everyone)
+        _check_machines(everyone, everyone[len(old) :])
         if not old:
             self._found()
         first_directory: dict[str, Any] = {"founders": _founders(everyone), "node": []}
@@ -166,6 +167,17 @@ def _check_ports(hosts: Sequence[Host]) -> None:
     for first, second in itertools.pairwise(sorted(hosts, key=lambda host: (host.name, host.port))):
         if first.name == second.name and second.port - first.port < len(PORTS):
             raise InputError(f"{first.address} and {second.address} overlap: a node takes {len(PORTS)} ports")
+
+
+def _check_machines(hosts: Sequence[Host], added: Sequence[Host]) -> None:
+    """Only a trial, which lies on one host, may have several nodes there."""
+    nodes = Counter(host.name for host in hosts)
+    for host in added:
+        if len(nodes) > 1 and nodes[host.name] > 1:
+            raise InputError(
+                f"{host.name} would have {nodes[host.name]} nodes, which would fail together: list each "
+                "machine once, and give it all its disks with disks="
+            )
 
 
 def _founders(hosts: Sequence[Host]) -> list[int]:
