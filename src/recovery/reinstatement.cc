@@ -312,7 +312,8 @@ void Reinstatement::put_runs(const std::string& dataset, std::span<const RunStat
     std::vector<Swap> swaps = plan_swaps(saved, run.segments, context_.options.keys_in_recovery_commit, full);
     for (Swap& swap : swaps) {
       rows += swap.rows_in;
-      parts.push_back({&run, std::move(swap), &swap == &swaps.back()});
+      const bool is_last = &swap == &swaps.back();
+      parts.push_back({&run, std::move(swap), is_last});
       if (rows < parallel_reads() * full && parts.size() < kSwapsAtOnce) continue;
       put_parts(dataset, std::exchange(parts, {}));
       rows = 0;

@@ -81,11 +81,11 @@ struct Lister {
   Clock::time_point failed_at = Clock::time_point::min();
 };
 
-void add_label(Findings& findings, ObjectId object, Bytes label) {
+void add_label(Findings& findings, ObjectId object, const Bytes& label) {
   if (label.starts_with(kMapMark)) {
     findings.maps.try_emplace(object, label.substr(kMapMark.size()));
   } else {
-    findings.labels.try_emplace(object, std::move(label));
+    findings.labels.try_emplace(object, label);
   }
 }
 

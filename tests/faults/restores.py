@@ -13,7 +13,7 @@ from tests.waiting import eventually
 from . import checker, large_runs, write_off
 from .faults import power_cut
 from .harsh import HarshWorkload
-from .machines import faulty_cluster, wait_for_redundancy
+from .machines import faulty_cluster
 from .transitions import CLIENTS, PATIENCE, destroy_two
 from .workload import Workload
 
@@ -124,11 +124,22 @@ class ChangingTrial(Trial):
             path.unlink()  # It is a hard link.
             write_toml(path, listing | {"node": listing["node"][:FOUNDERS]})
 
+    def await_repair(self, victim):
+        """Its seat in the catalog may stay empty, since the leader's list may lack the spare nodes."""
+
+        def is_repaired():
+            status = db.status(counters=False)
+            down = [node["id"] for node in status["nodes"] if node["state"] == "down"]
+            return victim.id in down and not status["redundancy"]["degraded_volumes"]
+
+        with self.machines.cluster.connect(timeout=PATIENCE) as db:
+            eventually(is_repaired, PATIENCE)
+
     def repair(self):
         victim = self.rng.choice(self.machines)
         self.workload.note("fault", kind="destroy", node=victim.id)
         victim.node.wipe()
-        wait_for_redundancy(self.machines.cluster, [each.id for each in self.machines if each is not victim])
+        self.await_repair(victim)
         victim.start()
         self.machines.recover(PATIENCE)
 
@@ -137,8 +148,7 @@ class ChangingTrial(Trial):
         self.workload.note("fault", kind="destroy", node=victim.id)
         write_off.command(cluster, "drain", victim.id, "--wait")
         victim.node.wipe()
-        with cluster.connect(timeout=PATIENCE) as db:
-            eventually(lambda: db.status()["nodes"][victim.id]["state"] == "down", PATIENCE)
+        self.await_repair(victim)
         write_off.command(cluster, "remove-node", victim.id)
 
     def lose_and_find(self):
