@@ -28,3 +28,5 @@ The run with two witnesses also showed that a third read, meant to settle a doub
 **Not shown:** that every cluster which runs on its cores also restarts on them. The experiment needs an idle core, so it is not among the tests.
 
 **Cost.** From 20 nodes on, a call may wait up to 1.25 s longer after an election.
+
+**Test.** `KvTest.ANodeOfALargeClusterTriesAFailingCatalogOnlyAFewTimes`.

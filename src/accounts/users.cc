@@ -87,7 +87,7 @@ Users::Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, T
     refresh();
     return Bytes();
   });
-  refresher_ = run_periodically("users", trust / 10, [this](const std::stop_token&) { refresh(); });
+  refresher_ = run_periodically("users", trust / 4, [this](const std::stop_token&) { refresh(); });
 }
 
 void Users::refresh() {
@@ -144,7 +144,9 @@ void Users::remove(const std::string& name, std::string account) {
     transaction.erase("token/" + user->token_sha256());
     transaction.put(removal_key(*user), proto::User());
   });
-  broadcast(transport_, directory_, kRefresh, {});
+  const auto distrusted_at = Clock::now() + trust_;
+  if (broadcast(transport_, directory_, kRefresh, {}).size() < directory_.all().size())
+    std::this_thread::sleep_until(distrusted_at);
 }
 
 Json Users::list() {

@@ -21,7 +21,8 @@ void remove_again(Transaction& transaction, const std::string& removal);
 // Accounts. The catalog holds only a hash of each token. Close `transport` before destroying it.
 class Users {
  public:
-  // Cut off from the catalog, a node hears of no removal. It goes by its old copy for at most `trust`.
+  // Cut off from the catalog, a node hears of no removal. It goes by its old copy for at most `trust`, and a
+  // removal that some node has not confirmed takes that long.
   Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, Transport& transport,
         const Directory& directory);
 
@@ -42,7 +43,7 @@ class Users {
   Catalog& catalog_;
   Transport& transport_;
   const Directory& directory_;
-  std::atomic<Clock::time_point> refreshed_at_ = Clock::now();
+  std::atomic<Clock::time_point> refreshed_at_{};
   std::jthread refresher_;
 };
 

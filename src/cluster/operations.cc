@@ -1,6 +1,7 @@
 #include "cluster/operations.h"
 
 #include "base/text.h"
+#include "catalog/node_keys.h"
 #include "repair/write_off.h"
 
 namespace corrow::cluster {
@@ -93,6 +94,7 @@ void require_enough_without(Transaction& transaction, NodeId node) {
 void drain(Transaction& transaction, NodeId node, bool draining) {
   Member member = member_of(transaction, node);
   if (member.draining() == draining) return;
+  if (member.removed() && reinstate_key(transaction, node)) return;
   if (member.removed()) fail(Fault::kConflict, "node {} was removed; start it to bring it back", node);
   if (draining) require_enough_without(transaction, node);
   member.set_draining(draining);
@@ -109,7 +111,11 @@ void remove_node(Transaction& transaction, NodeId node) {
   if (state_of(transaction, node).up)
     fail(Fault::kConflict,
          "node {} still counts as up; stop it, and wait until `corrow status` shows it down", node);
-  if (!member.draining()) require_enough_without(transaction, node);
+  if (member.draining()) {
+    revoke_key(transaction, node);  // It is retired. One that only died may be mended, and come back.
+  } else {
+    require_enough_without(transaction, node);
+  }
   member.set_draining(true);
   member.set_removed(true);
   transaction.put(member_key(node), std::move(member));

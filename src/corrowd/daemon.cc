@@ -12,6 +12,7 @@ namespace corrow {
 namespace {
 
 constexpr Duration kLongestWaitInScrape = 100ms;
+constexpr Duration kPingTimeout = 100ms;
 constexpr Duration kKeptOutPause = 10s;  // Each try to join reads the whole catalog.
 
 // The leader's node may not yet know that `nodes` have failed.
@@ -46,9 +47,11 @@ void count_as_lost(Json& status, const Node& node, const std::set<NodeId>& silen
 Daemon::Daemon(Config config)
     : config_(std::move(config)),
       credentials_(config_.etcd.tls),
+      revoked_(config_.etcd.revoked, credentials_),
       directory_(config_.nodes),
       transport_(make_tls_transport(config_.etcd.self, config_.listen, directory_, credentials_,
-                                    config_.node.cores, config_.memory.for_method)),
+                                    config_.node.cores, config_.memory.for_method,
+                                    [this](const X509& caller) { return revoked_.has(serial_of(caller)); })),
       peers_(config_.etcd.self, *transport_),
       etcd_(config_.etcd, *transport_, directory_),
       server_(std::make_unique<FlightServer>(config_.listen, config_.node.storage.self.client_port,
@@ -71,7 +74,12 @@ void Daemon::join(std::function<void()> replaced) {
   if (kept_out_ && Clock::now() < next_try_) throw KeptOut(*kept_out_);
   NodeOptions options = config_.node;
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
-  options.lineage = etcd_.lineage();
+  try {
+    options.lineage = etcd_.lineage();
+  } catch (const Error&) {
+    require_admitted();
+    throw;
+  }
   options.storage.replaced = std::move(replaced);
   try {
     node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
@@ -83,11 +91,24 @@ void Daemon::join(std::function<void()> replaced) {
     throw;
   }
   kept_out_.reset();
+  keys_.emplace(node_->catalog(), config_.etcd.self, own_serial(credentials_),
+                std::bind_front(&RevocationList::set, &revoked_));
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
     metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status_for_metrics(); });
   }
   server_->offer(service());
+}
+
+// Nothing but a failed handshake tells a node that it has been retired.
+void Daemon::require_admitted() {
+  for (const NodeId founder : config_.etcd.founders) {
+    const Reply reply = transport_->start_call(founder, kReleaseMethod, {}, kPingTimeout).get();
+    if (reply || !std::string_view(reply.error().what()).contains("certificate revoked")) continue;
+    fail(Fault::kRetry,
+         "this node has been retired, so its key is refused; `corrow drain {} --undo` lets it back in",
+         config_.etcd.self);
+  }
 }
 
 Service Daemon::service() {

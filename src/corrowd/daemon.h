@@ -1,7 +1,9 @@
 #pragma once
 
+#include "catalog/node_keys.h"
 #include "corrowd/config.h"
 #include "corrowd/recent.h"
+#include "corrowd/revocation_list.h"
 #include "gateway/roll_call.h"
 #include "net/flight_server.h"
 #include "store/local_file_system.h"
@@ -28,12 +30,14 @@ class Daemon {
     std::set<NodeId> silent;
   };
 
+  void require_admitted();
   Service service();
   Json status(Node* node, bool activity);
   Json status_for_metrics();
 
   const Config config_;
   const Credentials credentials_;
+  RevocationList revoked_;
   LocalFileSystem files_;
   Counters counters_;
   Directory directory_;
@@ -43,6 +47,7 @@ class Daemon {
   std::optional<std::string> kept_out_;  // Why, while this release can't join.
   Clock::time_point next_try_;
   std::unique_ptr<Node> node_;
+  std::optional<NodeKeys> keys_;
   std::unique_ptr<RollCall> roll_call_;
   Recent<Survey> survey_;
   std::shared_ptr<void> metrics_;

@@ -62,6 +62,9 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
     command.push_back(std::format("{}cert-file={}", side, options.tls.certificate));
     command.push_back(std::format("{}key-file={}", side, options.tls.key));
   }
+  if (!options.revoked.empty())
+    command.append_range(
+        std::array{"--client-crl-file=" + options.revoked, "--peer-crl-file=" + options.revoked});
   command.append_range(identity_flags(options, directory, data, order));
   return command;
 }

@@ -17,7 +17,8 @@ struct EtcdOptions {
   std::string directory;         // For this node's member, if it runs one; made if absent.
   std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.
   TlsFiles tls;
-  std::string listen;  // The IP address that the member binds; if empty, the node's host.
+  std::string revoked;  // A file that lists the certificates which the member refuses, if there is one.
+  std::string listen;   // The IP address that the member binds; if empty, the node's host.
   // Called once, on any thread, if commits that this node may have seen are no longer the catalog's. From
   // then on every call fails, and the node must start afresh.
   std::function<void()> outdated = [] {};

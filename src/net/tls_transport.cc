@@ -17,12 +17,17 @@ using asio::ip::tcp;
 constexpr unsigned kMostLoops = 8;
 constexpr Duration kAcceptPause = 100ms;
 
-asio::ssl::context mutual_tls(const Credentials& pem) try {
+asio::ssl::context mutual_tls(const Credentials& pem, IsRevoked is_revoked) try {
   asio::ssl::context tls(asio::ssl::context::tlsv13);
   tls.add_certificate_authority(asio::buffer(pem.authority));
   tls.use_certificate_chain(asio::buffer(pem.certificate));
   tls.use_private_key(asio::buffer(pem.key), asio::ssl::context::pem);
   tls.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  tls.set_verify_callback([is_revoked = std::move(is_revoked)](bool valid, asio::ssl::verify_context& chain) {
+    if (!valid || !is_revoked(*X509_STORE_CTX_get_current_cert(chain.native_handle()))) return valid;
+    X509_STORE_CTX_set_error(chain.native_handle(), X509_V_ERR_CERT_REVOKED);
+    return false;
+  });
   SSL_CTX_set_ciphersuites(tls.native_handle(), "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(tls.native_handle(), 0);
   return tls;
@@ -40,10 +45,10 @@ struct Loop {
 class TlsTransport : public Transport {
  public:
   TlsTransport(NodeId self, const std::string& listen, const Directory& directory, const Credentials& pem,
-               unsigned cores, size_t bytes_for_method)
+               unsigned cores, size_t bytes_for_method, IsRevoked is_revoked)
       : self_(self),
         directory_(directory),
-        tls_(mutual_tls(pem)),
+        tls_(mutual_tls(pem, std::move(is_revoked))),
         loops_(std::min(cores, kMostLoops)),
         acceptor_(loops_.front().context),
         accept_pause_(loops_.front().context),
@@ -155,8 +160,9 @@ class TlsTransport : public Transport {
 
 std::unique_ptr<Transport> make_tls_transport(NodeId self, const std::string& listen,
                                               const Directory& directory, const Credentials& credentials,
-                                              unsigned cores, size_t bytes_for_method) {
-  return std::make_unique<TlsTransport>(self, listen, directory, credentials, cores, bytes_for_method);
+                                              unsigned cores, size_t bytes_for_method, IsRevoked is_revoked) {
+  return std::make_unique<TlsTransport>(self, listen, directory, credentials, cores, bytes_for_method,
+                                        std::move(is_revoked));
 }
 
 }  // namespace corrow

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <memory>
 
 #include "base/directory.h"
@@ -8,11 +10,14 @@
 
 namespace corrow {
 
+using IsRevoked = std::function<bool(const X509&)>;
+
 // Calls between nodes, over one lasting TLS connection to each. Both ends show a certificate from the
 // cluster's authority, so neither a client nor another cluster's node gets through. Listens on `listen` at
-// the peer port of `self`. `bytes_for_method` is as in CallService.
-std::unique_ptr<Transport> make_tls_transport(NodeId self, const std::string& listen,
-                                              const Directory& directory, const Credentials& credentials,
-                                              unsigned cores, size_t bytes_for_method);
+// the peer port of `self`. `bytes_for_method` is as in CallService. A caller whose certificate
+// `is_revoked` can't connect.
+std::unique_ptr<Transport> make_tls_transport(
+    NodeId self, const std::string& listen, const Directory& directory, const Credentials& credentials,
+    unsigned cores, size_t bytes_for_method, IsRevoked is_revoked = [](const X509&) { return false; });
 
 }  // namespace corrow

@@ -3,7 +3,7 @@
 namespace corrow {
 namespace {
 
-constexpr Duration kTrustInOldAccounts = 5min;
+constexpr Duration kTrustInOldAccounts = 10s;
 constexpr Duration kLongestCatchUp = 1s;
 
 DatasetOptions wired(DatasetOptions options, const Storage& storage, std::function<Nanos()> clock) {

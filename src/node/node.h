@@ -43,6 +43,7 @@ class Node {
   // That key of the status, if the nodes `silent` are lost.
   Json redundancy(const std::set<NodeId>& silent) const { return storage_status(silent)["redundancy"]; }
   Json disks() const { return storage_.disks(); }
+  Catalog& catalog() { return catalog_; }
 
  private:
   Json storage_status(const std::set<NodeId>& silent) const;

@@ -72,5 +72,15 @@ TEST_F(Accounts, ANodeThatIsCutOffServesThroughAShortOutageButNotARemovedUserFor
   EXPECT_EQ(second.refusal(), Fault::kDenied);
 }
 
+TEST_F(Accounts, ARemovalReturnsOnlyOnceANodeThatIsCutOffRefusesTheUser) {
+  first.directory.add({.id = 0});
+  first.directory.add({.id = 1});
+  EXPECT_EQ(first.act("add_user", kAda), std::nullopt);
+  EXPECT_EQ(second.refusal(), std::nullopt);
+  second.kv.cut(true);
+  EXPECT_EQ(first.act("remove_user", kAda), std::nullopt);
+  EXPECT_EQ(second.refusal(), Fault::kRetry);
+}
+
 }  // namespace
 }  // namespace corrow

@@ -148,6 +148,15 @@ TEST_F(KvTest, AnotherClustersMemberAndDiskAreRefused) {
   EXPECT_TRUE(kv.list().entries.empty());
 }
 
+TEST_F(KvTest, ANodeOfALargeClusterTriesAFailingCatalogOnlyAFewTimes) {
+  Directory crowd(members.directory.all());
+  for (NodeId node = 2; node < 100; ++node) crowd.add({.id = node});
+  int tries = 0;
+  const auto failing = [&](Link&, Context&) { fail(Fault::kRetry, "try {}", ++tries); };
+  EXPECT_EQ(fault_of([&] { Client(members.options, crowd).call(failing); }), Fault::kRetry);
+  EXPECT_LE(tries, 8);
+}
+
 TEST(Members, WatchAndCommitsOutliveEveryFounder) {
   TestMembers members(3, 6);
   ASSERT_TRUE(members.settles_on(5, {0, 1, 2}));

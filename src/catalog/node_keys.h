@@ -1,0 +1,30 @@
+#pragma once
+
+#include <thread>
+
+#include "catalog/catalog.h"
+
+// Which nodes' certificates no longer count. Each is known by its serial number, in hexadecimal.
+namespace corrow {
+
+// Records this node's serial number, and tells `revoked` of all revoked ones every second.
+class NodeKeys {
+ public:
+  NodeKeys(Catalog& catalog, NodeId self, std::string serial,
+           std::function<void(const std::set<std::string>&)> revoked);
+
+ private:
+  void enrol();
+
+  Catalog& catalog_;
+  const NodeId self_;
+  const std::string serial_;
+  std::jthread thread_;
+};
+
+// Does nothing for a node that has never recorded its number.
+void revoke_key(Transaction& transaction, NodeId node);
+// False if it was never revoked.
+bool reinstate_key(Transaction& transaction, NodeId node);
+
+}  // namespace corrow
