@@ -6,6 +6,7 @@
 #include "corrowd/kept_out.h"
 #include "corrowd/metrics.h"
 #include "etcd/quorum.h"
+#include "membership/machines.h"
 #include "net/tls_transport.h"
 
 namespace corrow {
@@ -22,10 +23,11 @@ void drop_voters(Json& catalog, const std::set<NodeId>& nodes) {
 }
 
 // Sets how many more machines may fail. The data is only as available as the catalog that says where it is.
-void add_tolerance(Json& status) {
+void add_tolerance(Json& status, const Directory& directory) {
   Json& catalog = status["catalog"];
-  const auto needed = static_cast<int64_t>(etcd::quorum(catalog["voters"].size()));
-  const int64_t spare = std::max<int64_t>(std::ssize(catalog["following"]) - needed, 0);
+  const cluster::Machines machines(directory.all());
+  const int64_t spare =
+      std::max(machines.to_spare(catalog["following"], etcd::quorum(catalog["voters"].size())), 0);
   catalog["tolerates"] = catalog["quorum"] ? Json(spare) : Json();
   if (!status.contains("redundancy")) return;
   Json& tolerates = status["redundancy"]["tolerates"];
@@ -157,7 +159,7 @@ Json Daemon::status(Node* node, bool activity) {
     drop_voters(status["catalog"], etcd_.without_member(status["catalog"]["following"]));
   }
   if (releases) releases->add_to(status);
-  add_tolerance(status);
+  add_tolerance(status, directory_);
   return status;
 }
 
@@ -179,7 +181,7 @@ Json Daemon::status_for_metrics() {
   status["catalog"] = survey.catalog;
   status["own_disks"] = node_->disks();
   count_as_lost(status, *node_, silent);
-  add_tolerance(status);
+  add_tolerance(status, directory_);
   return status;
 }
 

@@ -295,6 +295,10 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
     if (!seat.learner() && seat.node() != kUnknownNode) voters.push_back(seat.node());
   }
   std::lock_guard lock(mutex_);
+  // The directory may be out of date, say from a restored catalog, and only the catalog can mend it.
+  if (std::ranges::contains(seats, kUnknownNode, &Seat::node))
+    voters = std::views::join(std::array{voters, voters_}) | std::ranges::to<std::set>() |
+             std::ranges::to<std::vector>();
   if (!voters.empty()) voters_ = in_order_of_preference(std::move(voters), options_.self);
   return seats;
 }

@@ -1,6 +1,8 @@
 // The file is one of bbolt: a B+ tree of buckets, each another such tree.
 #include "etcd/database_file.h"
 
+#include <openssl/sha.h>
+
 #include <bit>
 #include <functional>
 #include <set>
@@ -119,7 +121,12 @@ class Tree {
 
 }  // namespace
 
-bool is_intact(std::string_view database) try {
+bool is_intact(std::string_view backup) try {
+  std::array<char, SHA256_DIGEST_LENGTH> digest{};
+  const std::string_view database = backup.substr(0, backup.size() - digest.size());
+  SHA256(reinterpret_cast<const unsigned char*>(database.data()), database.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  require(backup.substr(database.size()) == std::string_view(digest));
   Tree(database).visit_bucket("key", [&](std::string_view revision, std::string_view stored) {
     etcdserverpb::KeyValue record;
     require(record.ParseFromString(stored));

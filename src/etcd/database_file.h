@@ -4,7 +4,7 @@
 
 namespace corrow::etcd {
 
-// Whether every record in a member's database, or a backup, is in its place and has the right checksum.
-bool is_intact(std::string_view database);
+// Whether a backup ends in its SHA-256, and every record in it is in its place and has the right checksum.
+bool is_intact(std::string_view backup);
 
 }  // namespace corrow::etcd

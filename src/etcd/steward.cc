@@ -195,20 +195,23 @@ void Steward::refresh_eligible() {
   std::erase_if(eligible_, [this](const NodeAddress& node) { return !directory_.find(node.id); });
 }
 
-// A few nodes without a seat: those that failed longest ago, then those in the racks with the fewest seats.
+// A few nodes without a seat: those that failed longest ago, then those on the machines and in the racks with
+// the fewest seats.
 std::vector<NodeId> Steward::candidates(const std::vector<Seat>& seats) {
   refresh_eligible();
+  std::map<std::string, int> seats_on_host;
   std::map<std::string, int> seats_in_rack;
   std::vector<NodeAddress> free;
   for (const NodeAddress& node : eligible_) {
     if (std::ranges::contains(seats, node.id, &Seat::node)) {
+      ++seats_on_host[node.host];
       ++seats_in_rack[node.rack];
     } else if (Clock::now() > shunned_until_[node.id]) {
       free.push_back(node);
     }
   }
   std::ranges::sort(free, {}, [&](const NodeAddress& node) {
-    return std::tuple(failed_at_[node.id], seats_in_rack[node.rack], node.id);
+    return std::tuple(failed_at_[node.id], seats_on_host[node.host], seats_in_rack[node.rack], node.id);
   });
   return free | std::views::take(kCandidatesPerStep) | std::views::transform(&NodeAddress::id) |
          std::ranges::to<std::vector>();

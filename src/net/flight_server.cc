@@ -28,6 +28,15 @@ void expect_ok(const arrow::Status& status) {
   if (!status.ok()) fail(Fault::kInternal, "{}", status.ToString());
 }
 
+bool is_denied(const Service& service, const std::string& token) {
+  try {
+    service.authenticate(token);
+    return false;
+  } catch (const Error& error) {
+    return error.fault() == Fault::kDenied;
+  }
+}
+
 // One call's claim on the service.
 class Session {
  public:
@@ -41,6 +50,10 @@ class Session {
   const Caller& caller() const { return caller_; }
   void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
   void renew() const { service_->authenticate(token_); }
+  // A write asks this before it commits, which may be long after its last message.
+  void count_removal_as_gone() {
+    caller_.gone = [this, hung_up = caller_.gone] { return hung_up() || is_denied(*service_, token_); };
+  }
 
   template <class Signature, class... Arguments>
   auto run(const Api::Operations<Signature>& operations, std::string_view name,
@@ -54,7 +67,12 @@ class Session {
       fail(Fault::kDenied, "'{}' needs the role {}, and user '{}' has the role {}", name,
            role_name(found->second.needs), caller_.user, role_name(caller_.role));
     }
-    return found->second.run(caller_, arguments...);
+    try {
+      return found->second.run(caller_, arguments...);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kRetry && caller_.gone()) renew();
+      throw;
+    }
   }
 
  private:
@@ -185,7 +203,7 @@ class FlightServer::Server : public grpc::Service {
   Server(corrow::Service first, size_t bytes)
       : service(std::make_shared<const corrow::Service>(std::move(first))),
         memory_(bytes),
-        watched_(std::bind_front(&Server::is_denied, this)) {
+        watched_([this](const std::string& token) { return is_denied(*service.load(), token); }) {
     route("/arrow.flight.protocol.FlightService/DoAction", &Server::act);
     route("/arrow.flight.protocol.FlightService/DoPut", &Server::upload);
     route("/arrow.flight.protocol.FlightService/DoGet", &Server::download);
@@ -216,17 +234,9 @@ class FlightServer::Server : public grpc::Service {
         new grpc::internal::BidiStreamingHandler<Server, grpc::ByteBuffer, grpc::ByteBuffer>(handle, this)));
   }
 
-  bool is_denied(const std::string& token) const {
-    try {
-      service.load()->authenticate(token);
-      return false;
-    } catch (const Error& error) {
-      return error.fault() == Fault::kDenied;
-    }
-  }
-
   void act(FlightCall& call, Session& session) {
     PortMemory::Share memory(memory_);
+    session.count_removal_as_gone();
     flight::Action action;
     call.read_request(action, memory);
     call.write(
@@ -235,6 +245,7 @@ class FlightServer::Server : public grpc::Service {
 
   void upload(FlightCall& call, Session& session) {
     const auto watch = watched_.watch(session.token(), [&call] { call.cancel(); });
+    session.count_removal_as_gone();
     BatchReader reader(call, memory_);
     const Json& request = reader.request();
     SignsOfLife signs(call);

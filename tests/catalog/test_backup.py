@@ -126,6 +126,16 @@ def test_backups_on_old_disks_do_not_undo_what_followed_the_restore(make_cluster
     eventually(lambda: not backups_left(cluster))
 
 
+def test_a_node_refuses_a_backup_that_is_cut_short(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    probes.command(cluster, "backup", tmp_path / "catalog.db")
+    node = cluster.nodes[0]
+    node.stop()
+    (node.data / "etcd/restore.db").write_bytes((tmp_path / "catalog.db").read_bytes()[:-1])
+    with pytest.raises(corrow.InputError, match="is damaged"):
+        cluster.start()
+
+
 def test_a_node_refuses_another_clusters_backup(make_cluster):
     cluster, other = make_cluster(5), make_cluster(5)
     probes.commit(cluster, "kept")

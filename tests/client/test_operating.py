@@ -8,12 +8,14 @@ import subprocess
 import sys
 import tomllib
 from contextlib import ExitStack
+from unittest.mock import Mock
 
 import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.cli import run
+from corrow.cli.waiting import await_status
 from corrow.config import Config
 from corrow.local import LocalCluster, LocalNode, ports
 from corrow.text_files import read_toml
@@ -230,6 +232,28 @@ def test_a_wrong_setting_is_refused_and_changes_nothing(tmp_path, monkeypatch, c
 
 def test_a_user_who_is_added_through_one_node_gets_them_all(db, cluster, dataset):
     assert db.through(2).add_user(f"bo-{dataset}").nodes == Config.read(cluster.config).nodes
+
+
+def test_init_spreads_votes_over_machines_and_takes_up_new_racks(tmp_path):
+    hosts, folder = tmp_path / "hosts", tmp_path / "cluster"
+    hosts.write_text("".join(f"{name}:{port} old\n" for name in "abcdef" for port in (7400, 7404)))
+    assert run(["init", str(folder), str(hosts)]) == 0
+    hosts.write_text("a:7400 new\nb:7400\n")
+    assert run(["init", str(folder), str(hosts)]) == 0
+    directory = read_toml(folder / "node-3/nodes.toml")
+    assert directory["founders"] == [0, 2, 4, 6, 8, 10]
+    assert [node["rack"] for node in directory["node"]] == ["new"] + ["old"] * 11
+
+
+def test_certificates_are_valid_whatever_a_clock_says(cluster):
+    for name in "node.pem", "authority.pem":
+        certificate = x509.load_pem_x509_certificate((cluster.nodes[0].folder / name).read_bytes())
+        assert certificate.not_valid_before_utc.year < 1970 < 2261 < certificate.not_valid_after_utc.year
+
+
+def test_wait_has_no_time_limit_of_its_own():
+    answers = [corrow.RetryableError("no node answers"), {"catalog": {"quorum": True}, "ready": True}]
+    assert await_status(Mock(status=Mock(side_effect=answers)), lambda _: None, None) == answers[1]
 
 
 def test_init_sets_metrics_and_replaces_the_administrators_token(tmp_path):

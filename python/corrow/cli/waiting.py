@@ -28,7 +28,13 @@ def await_status(
     unchecked = "the nodes to check their disks" if counters else None
     while True:
         asked_at = time.monotonic()
-        answer = db.status(counters=counters)
+        try:
+            answer = db.status(counters=counters)
+        except RetryableError as error:
+            if timeout is not None:
+                raise
+            print(f"Waiting for an answer: {error}.", file=sys.stderr)
+            continue
         before, awaited = awaited, _stale(answer) or obstacle(answer) or unchecked
         if awaited is None:
             return answer

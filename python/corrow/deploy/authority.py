@@ -2,15 +2,16 @@
 
 import ipaddress
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import datetime
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-_LIFETIME = timedelta(days=30 * 365)  # That of the observatory.
-_CLOCK_SKEW = timedelta(days=2)
+# Valid at all times, so that no wrong clock refuses a certificate.
+_FIRST_DAY = datetime(1960, 1, 1)
+_LAST_DAY = datetime(9999, 12, 31)
 
 
 @dataclass(frozen=True)
@@ -56,13 +57,12 @@ def _host_name(host: str) -> x509.GeneralName:
 
 
 def _draft(subject: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
     return x509.CertificateBuilder(
         subject_name=subject,
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
-        not_valid_before=(now - _CLOCK_SKEW).replace(tzinfo=None),
-        not_valid_after=(now + _LIFETIME).replace(tzinfo=None),
+        not_valid_before=_FIRST_DAY,
+        not_valid_after=_LAST_DAY,
     )
 
 

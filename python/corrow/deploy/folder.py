@@ -37,7 +37,10 @@ class ClusterFolder:
         return [Host(node["host"], node["client_port"], node["rack"]) for node in nodes]
 
     def add(self, hosts: Sequence[Host]) -> range:
-        """Makes the cluster, or adds to it those of `hosts` that it lacks. Returns the new nodes' ids."""
+        """Makes the cluster, or adds to it those of `hosts` that it lacks. Returns the new nodes' ids.
+
+        A node takes up a new rack when it next starts.
+        """
         old = self.hosts()
         addresses = {host.address for host in old}
         everyone = old + [host for host in hosts if host.address not in addresses]
@@ -50,6 +53,9 @@ class ClusterFolder:
         directory = read_toml(self._directory) if old else first_directory
         secrets = read_toml(self._secrets)
         model = read_toml(self.node_folder(0) / "node.toml") if old else {"settings": {}}
+        racks = {host.address: host.rack for host in hosts if host.rack}
+        for node, host in zip(directory["node"], old, strict=True):
+            node["rack"] = racks.get(host.address, host.rack)
         added = range(len(old), len(everyone))
         for node_id in added:
             host = everyone[node_id]
@@ -181,10 +187,11 @@ def _check_machines(hosts: Sequence[Host], added: Sequence[Host]) -> None:
 
 
 def _founders(hosts: Sequence[Host]) -> list[int]:
-    """The first node of each rack, then the second of each, and so on."""
+    """The first node of each rack, then the second of each, and so on. One a machine, if that gives five."""
+    firsts = {host.name: node_id for node_id, host in reversed(list(enumerate(hosts)))}
     racks: dict[str, list[int]] = {}
-    for node_id, host in enumerate(hosts):
-        racks.setdefault(host.rack, []).append(node_id)
+    for node_id in sorted(firsts.values()) if len(firsts) >= MIN_NODES else range(len(hosts)):
+        racks.setdefault(hosts[node_id].rack, []).append(node_id)
     spread = [
         node_id for row in itertools.zip_longest(*racks.values()) for node_id in row if node_id is not None
     ]

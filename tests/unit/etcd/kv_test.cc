@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/plain.h"
+#include "etcd/etcd_kv.h"
 #include "etcd/seal.h"
 #include "support/errors.h"
 #include "test_members.h"
@@ -168,6 +169,18 @@ TEST(Members, WatchAndCommitsOutliveEveryFounder) {
     ASSERT_TRUE(members.settles_on(5, {node + 1, node + 2, node + 3}));
   }
   EXPECT_THAT(follower.once_it_has(3), ElementsAre("0=gone", "1=gone", "2=gone"));
+}
+
+TEST(Members, StayInUseWhileTheDirectoryHasOldAddressesForThem) {
+  TestMembers members(3, 3);
+  ASSERT_TRUE(members.settles_on(0, {0, 1, 2}));
+  Directory stale(members.directory.all());
+  Client client(members.options, stale);
+  EtcdKv kv(client);
+  ASSERT_TRUE(eventually([&] { return !fault_of([&] { kv.revision(); }); }));
+  for (const NodeId node : {1, 2}) stale.add({.id = node, .host = "127.0.0.1"});
+  ASSERT_TRUE(eventually([&] { return !fault_of([&] { client.read_seats(client.link(0), 1s); }); }));
+  EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.revision(); }); }));
 }
 
 TEST(Members, AFullCatalogTakesCommitsAgainOnceItHasRoom) {

@@ -15,6 +15,19 @@ namespace {
 
 namespace flight = arrow::flight;
 
+std::unique_ptr<flight::FlightClient> connect(uint16_t port, const Credentials& credentials) {
+  return flight::FlightClient::Connect(*flight::Location::ForGrpcTls("127.0.0.1", port),
+                                       {.tls_root_certs = credentials.authority})
+      .ValueOrDie();
+}
+
+arrow::Status act(flight::FlightClient& client, const std::string& action) {
+  flight::FlightCallOptions options;
+  options.headers = {{"authorization", "Bearer token"}};
+  const auto results = client.DoAction(options, {action, nullptr});
+  return results.ok() ? (*results)->Drain() : results.status();
+}
+
 // A load's writes each ask on a thread of their own, while its batches go on arriving.
 TEST(FlightServer, ManyThreadsMayAskWhetherTheClientHasGone) {
   constexpr int kBatches = 2000;
@@ -53,6 +66,25 @@ TEST(FlightServer, ManyThreadsMayAskWhetherTheClientHasGone) {
   EXPECT_EQ(answer ? answer->ToString() : "", std::to_string(kBatches));
 }
 
+TEST(FlightServer, AWriteWhoseUserIsRemovedLearnsOfItAtOnce) {
+  std::atomic<bool> removed = false;
+  Service service{.complete = true};
+  service.authenticate = [&](std::string_view) {
+    if (removed) fail(Fault::kDenied, "removed");
+    return Caller{"ada", Role::kWrite};
+  };
+  service.api.actions["trim"] = {Role::kWrite, [&](const Caller& caller, const Json&) {
+                                   removed = true;
+                                   if (caller.gone()) fail(Fault::kRetry, "cancelled");
+                                   return Json::object();
+                                 }};
+  Loopback loopback;
+  const Credentials credentials(loopback.tls);
+  const uint16_t port = loopback.claim_port();
+  const FlightServer server("127.0.0.1", port, credentials, std::move(service));
+  EXPECT_TRUE(act(*connect(port, credentials), "trim").message().contains("removed"));
+}
+
 // A connection has one TLS key for as long as it lives.
 TEST(FlightServer, AClientMustReconnectNowAndThenButItsCallsGoOn) {
   Service service{.complete = true};
@@ -71,13 +103,8 @@ TEST(FlightServer, AClientMustReconnectNowAndThenButItsCallsGoOn) {
   ASSERT_TRUE(eventually([&] { return channel->GetState(true) == GRPC_CHANNEL_READY; }));
   EXPECT_TRUE(eventually([&] { return channel->GetState(false) != GRPC_CHANNEL_READY; }));
 
-  const auto client = flight::FlightClient::Connect(*flight::Location::ForGrpcTls("127.0.0.1", port),
-                                                    {.tls_root_certs = credentials.authority})
-                          .ValueOrDie();
-  flight::FlightCallOptions options;
-  options.headers = {{"authorization", "Bearer token"}};
-  for (int call = 0; call < 2; ++call)
-    EXPECT_EQ(client->DoAction(options, {"wait", nullptr}).ValueOrDie()->Drain().ToString(), "OK");
+  const auto client = connect(port, credentials);
+  for (int call = 0; call < 2; ++call) EXPECT_EQ(act(*client, "wait").ToString(), "OK");
 }
 
 }  // namespace
