@@ -269,7 +269,8 @@ TEST_P(Simulation, KeepsThePromisesWhileHoldersLeaveDuringAPause) {
     for (NodeId id = 0; id < Machines::kCount; ++id) {
       if (std::ranges::contains(gone, id)) continue;
       machines_.start(id);
-      if (!(witness = machines_.life(id))) return false;
+      witness = machines_.life(id);
+      if (!witness) return false;
     }
     if (fault_of([&] { witness->node->catch_up(machines_.catalog().revision()); })) return false;
     const Json redundancy = witness->node->redundancy({std::from_range, gone});
