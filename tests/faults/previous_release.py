@@ -16,6 +16,7 @@ LAST_WITH_OLD_SEGMENTS = "70d5247"  # Release 0.4.0.
 WORKLOAD = f"""
 import pathlib, sys, warnings
 import corrow
+import pandas  # Arrow would import it for the first batch, and that would count as a stall.
 from tests.faults import checker
 from tests.faults.workload import Workload
 

@@ -7,6 +7,7 @@ from random import Random
 
 import corrow
 import numpy as np
+import pandas  # noqa: F401  Arrow would import it for the first batch, and that would count as a stall.
 import pytest
 from corrow import catalog
 from corrow.cli import run as command
