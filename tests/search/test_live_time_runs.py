@@ -100,6 +100,16 @@ def test_rates_go_by_a_quantity_and_have_every_value_that_the_cut_allows(snapsho
     ]
 
 
+def test_a_table_of_whole_numbers_may_be_a_key(snapshot):
+    tables = {
+        "hall": {"by": "module", "values": {"0-1": 0, "2-3": 1}},
+        "gain": {"by": "hall", "values": {0: 1, 1: 0}},
+    }
+    counts = [snapshot.count(prompt=cut, runs=[1]) for cut in ("module < 2", "module >= 2")]
+    assert snapshot.count(prompt="gain == 1", tables=tables, runs=[1]) == counts[0]
+    assert snapshot.rates(tables=tables, by="hall", runs=[1])["count"].to_pylist() == counts
+
+
 def test_the_error_allows_for_the_rows_that_one_pair_has(snapshot):
     near = {
         "third": {"window": ["prompt - 20 ms", "prompt"], "pick": "all", "columns": {"gap": "dt(prompt)"}}

@@ -271,6 +271,28 @@ std::vector<SpecEntry> table_axes(const SpecEntry& table) {
   return by.items(kMaxAxes);
 }
 
+expr::Expression as_key(const expr::Expression& value, ReadTables& read) {
+  const expr::Node& node = value.root();
+  auto is_key = [](double each) {
+    return std::isnan(each) || (each == std::trunc(each) && std::abs(each) < 0x1p53);
+  };
+  if (node.op != expr::Op::kLookup || !node.table->whole.empty() ||
+      !std::ranges::all_of(node.table->values, is_key))
+    return value;
+  std::shared_ptr<const expr::Lookup>& integers =
+      read[{nullptr, std::format("{}", static_cast<const void*>(node.table.get()))}];
+  if (!integers) {
+    const expr::Lookup& table = *node.table;
+    expr::Cells cells{table.values};
+    for (double each : table.values) cells.whole.push_back(std::isnan(each) ? 0 : static_cast<int64_t>(each));
+    integers =
+        std::make_shared<expr::Lookup>(table.name, table.keys, table.axes, std::move(cells), table.listed);
+  }
+  expr::Node key = node;
+  key.table = integers;
+  return expr::Expression(std::make_shared<expr::Node>(std::move(key)));
+}
+
 expr::Expression read_table(const std::string& name, const SpecEntry& table, const expr::Scope& scope,
                             ReadTables& read, SearchSpec& search) {
   std::vector<expr::Expression> place;
@@ -281,6 +303,7 @@ expr::Expression read_table(const std::string& name, const SpecEntry& table, con
   }
   std::shared_ptr<const expr::Lookup>& lookup = read[{&table.json(), units}];
   if (!lookup) lookup = std::make_shared<expr::Lookup>(read_lookup(name, table, place, scope.level));
+  for (expr::Expression& key : place | std::views::take(lookup->keys.size())) key = as_key(key, read);
   for (const auto& [list, of, edges] : std::views::zip(
            lists_of_edges(table, place.size()), place | std::views::drop(lookup->keys.size()), lookup->axes))
     if (auto doubt = bare_edges(list, of, edges)) search.bare_edges.push_back(*std::move(doubt));

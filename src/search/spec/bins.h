@@ -26,4 +26,7 @@ using ReadTables = std::map<std::pair<const Json*, std::string>, std::shared_ptr
 expr::Expression read_table(const std::string& name, const SpecEntry& table, const expr::Scope& scope,
                             ReadTables& read, SearchSpec& search);
 
+// A table's values are floats. Where one is a key and they are all whole, this gives them as integers.
+expr::Expression as_key(const expr::Expression& value, ReadTables& read);
+
 }  // namespace corrow

@@ -91,8 +91,10 @@ expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request, c
     entry.refuse("to part the rates by run or time, use `per`.");
   if (std::ranges::contains(kTaken, name))
     entry.refuse(std::format("the rates have a column {} of their own.", quote(name)));
-  return expr::parse_value({entry.place(), expr::is_free_name(name) ? name : std::format("`{}`", name)},
-                           scope)
+  ReadTables tables;
+  return as_key(expr::parse_value(
+                    {entry.place(), expr::is_free_name(name) ? name : std::format("`{}`", name)}, scope),
+                tables)
       .with_subject(Subject::kEvent, Subject::kPrompt);
 }
 
