@@ -8,8 +8,8 @@
 **Cause.** A look-up by time was no plain limit; `by` was read without the search's names; tables were always floats; limits went
 as text; a range of one run became a single run.
 
-**Fix.** A table's edges are moments at which the outcome may change. `by` uses the search's names. Tables of integers came with
-the fix for inexact tables. Bare limits go as numbers. A run is single only if it was written so.
+**Fix.** A table's edges are moments at which the outcome may change. `by` uses the search's names. A table of whole numbers gives integers
+where it is a key. Bare limits go as numbers. A run is single only if it was written so.
 
 **Cost.** None.
 

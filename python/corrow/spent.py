@@ -1,7 +1,7 @@
 """Iterators and Arrow streams give their events once. A repeated write must not take what is left for all."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -17,7 +17,8 @@ _spent_lately: deque[Any] = deque(maxlen=256)  # Those that take no weak referen
 def read_once(events: Any) -> list[Any]:
     """As `rereadable`, but it refuses what an earlier call has read, whatever became of that call."""
     given = list(events) if isinstance(events, list | tuple) else [events]
-    iterators = [item for item in given if isinstance(item, Iterator | pa.RecordBatchReader)]
+    columns = [column for item in given if isinstance(item, Mapping) for column in item.values()]
+    iterators = [item for item in (*given, *columns) if isinstance(item, Iterator | pa.RecordBatchReader)]
     for item in iterators:
         if _is_spent(item):
             raise _refusal(item)

@@ -22,8 +22,8 @@ from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
 _END = re.compile(r"(\w+)_(low|high|first|last)(?:_(um|mm|cm|m|km|ps|ns|us|ms|s|min|h|d|[kMGT]?eV))?")
-# Without brackets, one letter or `min` is more likely a part of the name.
-_UNIT_IN_HEADING = re.compile(r"(?i)(?:[(\[]([^()\[\]]+)[)\]]|/\s*(\w+)|[_ ](?!min\s*$)([^\W_]{2,3}))\s*$")
+# Without brackets, others are more likely a part of the name, as in `e_min` or `counts/s`.
+_UNIT_IN_HEADING = re.compile(r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ]([kMGT]?eV|[umck]m|[pnum]s))\s*$")
 
 
 def read_table(name: str, table: Json, event_columns: Callable[[], Collection[str]]) -> Json:
@@ -211,7 +211,7 @@ def _content(file: _File, layout: _Layout) -> Json:
 def _check_unit(heading: str, given: Any) -> None:
     """It is not applied unasked, since the search may be converting the values already."""
     found = _UNIT_IN_HEADING.search(heading)
-    unit = known_unit(found[found.lastindex or 0].strip()) if found else None
+    unit = (found[2] or known_unit(found[1].strip())) if found else None
     if unit and given is None and not is_of_the_index(unit):
         raise InputError(
             f'its values are headed `{heading}`: give the table `unit = "{unit}"`, '

@@ -162,7 +162,9 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
       column.data += step.compute(rows, column.field.type);
       continue;
     }
-    step.refuse_rounding(rows, digits, first);
+    // A decimal that is only scaled, as in `1.2345678901234567 * 1e18`, is a measurement and no count.
+    if (root.kind == kTime || root.op == Op::kAdd || root.op == Op::kSubtract)
+      step.refuse_rounding(rows, digits, first);
     column.data.resize(digits.values.size() * sizeof(double));
     for (size_t row = first; row < digits.values.size(); ++row)
       column.values<double>()[row] = static_cast<double>(digits.values[row]);

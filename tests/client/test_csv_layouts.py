@@ -6,6 +6,7 @@ import corrow
 import numpy as np
 import pandas as pd
 import pytest
+from corrow.sources import ReadOptions, common_schema, fit, open_events
 
 from tests.client.test_sources import read
 
@@ -124,3 +125,20 @@ def test_units_beside_the_header_must_be_converted(path, form):
         read(path)
     assert len(read(path, "energy = energy * 1 keV")) == 3
     assert read(write(path, form.format("t,channel,energy", "ns,-,MeV"), "{},{},{}")).to_pydict() == COLUMNS
+
+
+@pytest.mark.parametrize(
+    ("header", "end"),
+    [("# t channel energy\n# written by DAQ", ""), ("# exposure in s\nt channel energy", "# end of t\n")],
+)
+def test_prose_is_neither_a_header_nor_units(path, header, end):
+    path.write_text(write(path, header, "{} {} {}").read_text() + end)
+    assert read(path).to_pydict() == COLUMNS
+
+
+def test_what_a_step_reads_keeps_its_value_beside_floats(tmp_path):
+    for name, cells in {"a": "0.5", "b": "inf", "c": "-0.000"}.items():
+        (tmp_path / f"{name}.csv").write_text(f"t,q\n1,{cells}\n")
+    sources = open_events(sorted(tmp_path.iterdir()), ReadOptions.of("energy = q * 1 keV"))
+    fitted = [fit(batch, common_schema(sources)) for source in sources for batch in source.batches()]
+    assert [repr(value) for batch in fitted for value in batch["q"].to_pylist()] == ["0.5", "inf", "-0.0"]

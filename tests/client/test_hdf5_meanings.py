@@ -53,6 +53,8 @@ def test_a_step_that_converts_nothing_leaves_the_unit_refused(tmp_path, name, un
         ("z", "cm", ["z = -(z - 10) * 1cm"]),
         ("edep", "keV", ["e = edep * gain", "energy = e * 1 keV"]),
         ("depth", "cm", ["energy = q * exp(depth / 300)", "height = depth"]),
+        ("r", "cm", ["x = r * 10 * cos(phi)"]),
+        ("e", "keV", ["energy = e * 1.02 / 1000"]),
         ("t", "seconds", ["time = t * 10**9"]),
         ("t", "ticks", ["time = 1767225600 s + t / 62.5 MHz"]),
     ],
@@ -106,3 +108,9 @@ def test_a_frame_inside_a_frame_is_a_table_too(tmp_path):
         frame.to_hdf(tmp_path / "a.h5", key=key, format="table", data_columns=True)
     assert sorted(read(f"{tmp_path / 'a.h5'}:*")["run"].to_pylist()) == [0, 1]
     assert read(f"{tmp_path / 'a.h5'}:day")["run"].to_pylist() == [0]
+
+
+def test_attributes_and_types_that_mark_nothing_refuse_nothing(tmp_path):
+    with h5py.File(write(tmp_path, "q", [1.5], missing_value="none"), "a") as file:
+        file.create_dataset("dir", (1,), ("f4", (2,)))[0] = [3, 4]
+    assert read(tmp_path / "a.h5").to_pydict() == {"dir_0": [3], "dir_1": [4], "q": [1.5]}

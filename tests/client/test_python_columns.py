@@ -1,5 +1,6 @@
 """A column from Python keeps each of its values exactly, or is refused by name. No cluster is needed."""
 
+import array
 import datetime
 import random
 from decimal import Decimal
@@ -20,9 +21,9 @@ PULSES = [np.array([100, 2047, -5], np.int16), np.array([7, 8], np.int16)]
 
 
 def objects(values):
-    array = np.empty(len(values), object)
-    array[:] = values
-    return array
+    cells = np.empty(len(values), object)
+    cells[:] = values
+    return cells
 
 
 def loaded(values):
@@ -143,6 +144,7 @@ def test_columns_must_agree_on_the_order_of_their_rows(form):
         pa.table,
         pl.DataFrame,
         lambda columns: pd.DataFrame(columns, copy=False),
+        lambda columns: pa.table(columns).to_pandas(types_mapper=pd.ArrowDtype),
         lambda columns: ak.zip(columns, depth_limit=1),
     ],
 )
@@ -158,3 +160,31 @@ def test_a_generator_may_fill_one_buffer_again(form):
     assert read(stream)["a"].to_pylist() == [0, 0, 1, 1, 2, 2]
     records = read(refilled(lambda columns: pd.DataFrame({"raw": [columns["a"]]})))["raw"].to_pylist()
     assert records == [np.full(2, number).tobytes() for number in range(3)]
+
+
+def test_a_table_from_a_generator_is_read_as_any_other():
+    waveforms = pl.DataFrame({"raw": pl.Series(PULSES, dtype=pl.Object)})
+    assert refused_columns(iter([waveforms])) == ["raw"]
+    masked = np.ma.array([1, -999], object, mask=[False, True])
+    assert read(iter([{"a": masked}]))["a"].to_pylist() == [1, None]
+    frame = pd.DataFrame(
+        {"a": pd.array([1, None], "Int64"), "b": pd.Categorical([3, 4])}, pd.Index([7, 8], name="c")
+    )
+    assert read(iter([frame])) == read(frame)
+
+
+def test_a_generator_may_fill_an_array_of_the_standard_library_again():
+    def refilled():
+        buffer = array.array("q", [0])
+        for buffer[0] in range(3):
+            yield {"a": buffer}
+
+    assert read(refilled())["a"].to_pylist() == [0, 1, 2]
+
+
+def test_lazy_columns_are_not_taken_for_an_empty_batch_the_second_time(db):
+    batch = {"time": iter([T0]), "event": iter([0])}
+    with db.open_run(1) as run:
+        run.append(batch, until=T0 + 1)
+        with pytest.raises(corrow.InputError):
+            run.append(batch, until=T0 + 2)

@@ -68,7 +68,10 @@ def common_schema(sources: Sequence[Source]) -> pa.Schema:
 def fit(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
     def cast(field: pa.Field) -> pa.Array:
         with reading_column(field.name):
-            return batch[field.name].cast(field.type)
+            column = batch[field.name]
+            # Arrow's cast of decimals does not round to the nearest float, but its parser does.
+            by_text = pa.types.is_decimal(column.type) and pa.types.is_floating(field.type)
+            return (column.cast(pa.string()) if by_text else column).cast(field.type)
 
     with _reading("the files, whose columns differ in type"):
         return batch if batch.schema == schema else pa.record_batch([*map(cast, schema)], schema=schema)

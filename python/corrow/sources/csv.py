@@ -224,7 +224,7 @@ class _Cells:
     def __init__(self, file: str, options: ReadOptions, decimal: str) -> None:
         self._file = file
         self._widened = options.widened
-        self._exact_inputs = options.exact_inputs()
+        self._exact_inputs, self._time_inputs = options.exact_inputs(), options.time_inputs()
         self.decimal = decimal
 
     def first_type(self, name: str, texts: pa.Array) -> pa.DataType:
@@ -236,7 +236,7 @@ class _Cells:
         if _is_hexadecimal(texts):
             return pa.uint64()
         if kind := self._type_for(_whole(name, texts), self._types(name)):
-            return kind
+            return pa.float64() if self._loses_a_sign(name, texts, kind) else kind
         numeric = pc.sum(pc.match_substring_regex(texts, _LIKE_A_NUMBER)).as_py()
         return pa.float64() if 2 * numeric >= len(texts) - texts.null_count else pa.string()
 
@@ -256,6 +256,9 @@ class _Cells:
         """None if they need a wider type, which is then noted."""
         if field.type == texts.type:
             return texts
+        if self._loses_a_sign(field.name, texts, field.type):
+            self._widened[self._file, field.name] = pa.float64()
+            return None
         numbers = self._cast(texts, field.type)
         if (
             numbers is None
@@ -265,6 +268,12 @@ class _Cells:
         elif field.type == pa.float64() and _is_huge(numbers):
             _refuse_rounding(texts, numbers)
         return numbers
+
+    def _loses_a_sign(self, name: str, texts: pa.Array, kind: pa.DataType) -> bool:
+        """A decimal has no -0, which `atan2` tells from 0."""
+        if name in self._time_inputs or not pa.types.is_decimal(kind) or not _may_hold(texts, b"-"):
+            return False
+        return bool(pc.any(pc.match_substring_regex(texts, r"^\s*-[0.,]+([eE][-+]?[0-9]+)?\s*$")).as_py())
 
     def _types(self, name: str) -> tuple[pa.DataType, ...]:
         return _EXACT_TYPES if name in self._exact_inputs else _TYPES

@@ -26,6 +26,7 @@ class Layout:
     commented: bool = False  # The header starts with #, as NumPy writes it.
     names: Sequence[str] = ()  # A column without a heading is `column_N`, or "" if it is pandas' index.
     blank: Sequence[str] = ()  # Those without a heading that start with no values either.
+    remarks: Sequence[str] = ()  # The comments between the header and the first row.
     units: Sequence[str] = ()  # The cells of a comment or title that gives some of the columns' units.
     aligned: bool = False  # Any number of spaces lies between cells, and may lie before the first.
 
@@ -48,23 +49,20 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
         layout = _single_or_aligned(layout, layouts[-1], lines)
     _refuse_table_above(layout, lines)
     commented = lines[layout.lines_before_data - 1].startswith("#")
+    below = lines[layout.lines_before_data :]
+    layout = replace(layout, remarks=[*takewhile(lambda line: line[:1] in ("#", ""), below)])
     names, units = _names(layout.headings, inputs), _row_of_units(layout, lines)
     return _with_unheaded(replace(layout, names=names, commented=commented, units=units), lines)
 
 
 def _row_of_units(layout: Layout, lines: list[str]) -> list[str]:
-    """Among the titles, or the comments right below the header."""
-    below = takewhile(
-        lambda line: line.startswith("#") or not line.strip(), lines[layout.lines_before_data :]
-    )
-    for line in [*below, *lines[: layout.lines_before_data - 1]]:
-        if any(map(known_unit, row := _units_in(line, layout))) and len(row) == len(layout.headings):
+    """Among the titles, or the comments right below the header. Most of its cells are units, or no words."""
+    for line in [*layout.remarks, *lines[: layout.lines_before_data - 1]]:
+        row = [cell.strip(" ()[]") for cell in _cells([line.lstrip("# ")], layout)[0]]
+        others = [cell for cell in row if re.search(r"\w", cell) and not known_unit(cell)]
+        if len(row) == len(layout.headings) and any(map(known_unit, row)) and 2 * len(others) <= len(row):
             return row
     return []
-
-
-def _units_in(line: str, layout: Layout) -> list[str]:
-    return [cell.strip(" ()[]") for cell in _cells([line.lstrip("# ")], layout)[0]]
 
 
 def may_head_another_table(comment: str, layout: Layout) -> bool:
@@ -73,8 +71,9 @@ def may_head_another_table(comment: str, layout: Layout) -> bool:
     own, other = (
         [identifier(cell).lower() for cell in each if cell.strip("# ")] for each in (layout.headings, row)
     )
-    is_new = own != other and _units_in(comment, layout) != layout.units
-    return len(own) == len(other) and is_new and (layout.commented or not set(own).isdisjoint(other))
+    if len(own) != len(other) or own == other:
+        return False
+    return 2 * len({*own} & {*other}) >= len(own) or (layout.commented and comment not in layout.remarks)
 
 
 def _rows(lines: list[str], separator: str) -> list[list[str]]:

@@ -1,5 +1,6 @@
 """The groups and datasets of an HDF5 file, through h5py, with the types that PyTables adds to HDF5's."""
 
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -83,7 +84,7 @@ class Node:
         values = self._read(*_layout(self._type), start, stop)
         if values.dtype.kind in "iuf":
             missing = np.isin(values, self._missing_values(values.dtype))
-            if not may_hold_fill:
+            if not may_hold_fill and isinstance(self._type, h5t.TypeIntegerID | h5t.TypeFloatID):
                 self._refuse_fill(values, missing, start)
             values = np.ma.array(values, mask=missing) if missing.any() else values
         return self._to_arrow(values, self._type)
@@ -92,6 +93,7 @@ class Node:
         """As netCDF marks them. The attribute may have another type, and so another rounding."""
         marks = [self.of_values(name) for name in ("_FillValue", "missing_value")]
         given = [mark for each in marks if each is not None for mark in np.ravel(each)]
+        given = [mark for mark in given if re.match(r"[-+]?(\.?[0-9]|inf$|nan$)", str(mark))]
         if dtype.kind == "f":
             with np.errstate(over="ignore"):
                 return np.array([*map(float, given), *(float(str(mark)) for mark in given)]).astype(dtype)

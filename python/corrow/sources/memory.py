@@ -1,7 +1,7 @@
 """Tables that are already in Python: Arrow, pandas, awkward, NumPy, Polars, or a dict of columns."""
 
-from collections.abc import Mapping
-from copy import deepcopy
+from collections.abc import Iterator, Mapping
+from copy import copy, deepcopy
 from itertools import pairwise
 from typing import Any
 
@@ -37,6 +37,8 @@ def open_table(events: Any, options: ReadOptions) -> Source:
 
 def drained(events: Any) -> Any:
     """The same events in a form that can be read twice, which an Arrow stream can't be."""
+    if isinstance(events, Mapping):
+        return {name: list(each) if isinstance(each, Iterator) else each for name, each in events.items()}
     is_stream = hasattr(events, "__arrow_c_stream__") and not hasattr(events, "shape")
     if not is_stream:
         return events
@@ -59,18 +61,28 @@ def detached(value: Any) -> Any:
     if isinstance(value, bytearray | memoryview):
         return bytes(value)
     library = library_of(value)
-    if library == "polars" and hasattr(value, "to_arrow"):
-        return detached(value.to_arrow())
     if library == "awkward":
         return deepcopy(require("awkward", "root").to_packed(value))
-    if library == "pandas" and hasattr(value, "columns"):
-        return detached(dict(_pandas_columns(value))) if value.columns.is_unique else value.copy()
-    if library not in ("numpy", "pandas") or not getattr(value, "ndim", 0):
-        return value
-    if value.dtype != object:
-        return value.copy(deep=True) if library == "pandas" else value.copy()
-    cells = np.frompyfunc(detached, 1, 1)(np.asarray(value))
-    return type(value)(cells, index=value.index) if hasattr(value, "index") else cells
+    if library in ("pandas", "polars") and hasattr(value, "columns"):
+        columns = _columns(value)
+        return detached(dict(columns)) if len(dict(columns)) == len(columns) else value
+    if library == "polars" and hasattr(value, "dtype"):
+        return value if value.dtype.is_object() else detached(to_arrow(value))
+    if library == "pandas" and hasattr(value, "array"):
+        return _detached_series(value)
+    own = copy(value) if hasattr(value, "__copy__") else value
+    if isinstance(own, np.ndarray) and own.dtype == object and own.ndim:
+        cells = np.ma.getdata(own)
+        cells[...] = np.frompyfunc(detached, 1, 1)(cells)
+    return own
+
+
+def _detached_series(values: Any) -> Any:
+    """pandas' own copy shares Arrow's memory, and the objects in its cells."""
+    if values.dtype != object and not hasattr(values.dtype, "pyarrow_dtype"):
+        return values.copy(deep=True)
+    own = detached(values.to_numpy() if values.dtype == object else pa.array(values))
+    return require("pandas", "pandas").Series(own, getattr(values, "index", None), values.dtype)
 
 
 def _columns(events: Any) -> list[tuple[str, Any]]:

@@ -77,6 +77,14 @@ class ReadOptions:
         """Each step's name and value."""
         return [(_target(step), _value(step).strip()) for step in self.steps]
 
+    def time_inputs(self) -> set[str]:
+        """The file's columns that `time` is made from, in one step or several."""
+        needed = {"time"}
+        for step in reversed(self.steps):
+            if _target(step) in needed:
+                needed = needed - {_target(step)} | _names_read(step)
+        return needed
+
     def exact_inputs(self) -> set[str]:
         """The columns whose digits a float must not round: `time`, and those that the steps read."""
         return {"time", *(name for step in self.steps for name in _names_read(step))}

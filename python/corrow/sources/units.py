@@ -20,8 +20,8 @@ _WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours
 _KINDS = {"time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
 _QUANTITY = re.compile(r"(?<![\w.])(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+ *([^\W\d]\w*)")
 _UNIT = "__unit__"
-# The file's columns that enter a value without a unit, each with its factor if that is fixed.
-Bare = set[tuple[str, Fraction | None]]
+# Columns that enter a value unconverted, with their own unit's size and their factor, if known.
+Bare = set[tuple[str, Fraction | None, Fraction | None]]
 
 
 def known_unit(stated: str) -> str | None:
@@ -46,16 +46,15 @@ def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> 
     A step converts a column if it multiplies it by a quantity with a unit, or by exactly the unit's size.
     Any factor converts what is no unit of that kind, such as `ADC`.
     """
-    made: dict[str, Bare] = {name: {(name, Fraction(1))} for name in stated}
+    made: dict[str, Bare] = {name: {(name, _size_of(unit), Fraction(1))} for name, unit in stated.items()}
     for name, value in steps:
         made[name] = _bare_in(value, made)
     causes = {}
     for target, kind in _KINDS.items():
-        for name, factor in made.get(target, ()):
+        for name, size, factor in made.get(target, ()):
             unit = known_unit(stated[name])
             if unit and _UNITS[unit][0] == kind:
-                size = _UNITS[unit][1]
-                if size == 1 or factor in (size, -size):
+                if size == 1:
                     continue
                 way = "1e-3 eV" if unit == "meV" else f"1 {unit}"
             elif factor == 1:
@@ -69,6 +68,10 @@ def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> 
     return causes
 
 
+def _size_of(stated: str) -> Fraction | None:
+    return _UNITS[unit][1] if (unit := known_unit(stated)) else None
+
+
 def _bare_in(value: str, made: Mapping[str, Bare]) -> Bare:
     """With its quantities replaced, an expression is Python's. The cluster refuses one that is not."""
 
@@ -78,7 +81,7 @@ def _bare_in(value: str, made: Mapping[str, Bare]) -> Bare:
     try:
         tree = ast.parse(f"({_QUANTITY.sub(replaced, value).replace('`', ' ')})", mode="eval").body
     except SyntaxError:
-        return {(name, None) for word in re.findall(r"\w+", value) for name, _ in made.get(word, ())}
+        return {(*each[:2], None) for word in re.findall(r"\w+", value) for each in made.get(word, ())}
     return _bare(tree, made)
 
 
@@ -96,16 +99,15 @@ def _bare(node: ast.AST, made: Mapping[str, Bare]) -> Bare:
             return _scaled(left, right, 1, made) | _scaled(right, left, 1, made)
         case ast.BinOp(left, ast.Div() | ast.FloorDiv(), right):
             return _scaled(left, right, -1, made)
-    return {(name, None) for child in ast.iter_child_nodes(node) for name, _ in _bare(child, made)}
+    return {(*each[:2], None) for child in ast.iter_child_nodes(node) for each in _bare(child, made)}
 
 
 def _scaled(node: ast.AST, by: ast.AST, power: int, made: Mapping[str, Bare]) -> Bare:
     if _has_unit(by):
         return set()
-    number = _number(by)
-    return {
-        (name, factor * number**power if factor and number else None) for name, factor in _bare(node, made)
-    }
+    step = abs(number**power) if (number := _number(by)) else None
+    scaled = {(name, size, factor and step and factor * step) for name, size, factor in _bare(node, made)}
+    return {(name, size, factor) for name, size, factor in scaled if not size or size not in (step, factor)}
 
 
 def _has_unit(node: ast.AST) -> bool:

@@ -93,6 +93,12 @@ TEST(Derivation, EveryStepSeesDecimalsUnrounded) {
   }
 }
 
+TEST(Derivation, ADecimalThatIsOnlyScaledMayBeRounded) {
+  Table table = table_of({column_of<double>("w", Type::kFloat64, {1.0 / 3})});
+  Derivation({"protons = w * 1e18"}).apply(table, {{"w", {Quad{1} / 3}}});
+  EXPECT_DOUBLE_EQ(table.find("protons")->values<double>()[0], 1e18 / 3);
+}
+
 TEST(Derivation, AWholeResultIsNotRoundedIntoAFloat) {
   for (const char* step : {"trigger = sec * 1e9 + nsec", "trigger = 1400000000 s + nsec / 62.5 MHz"})
     EXPECT_THAT(refused(step), HasSubstr("which a float would round")) << step;
