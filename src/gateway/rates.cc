@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "search/search.h"
-#include "search/spec/entry.h"
+#include "search/spec/names.h"
 
 namespace corrow {
 namespace {
@@ -62,14 +62,16 @@ class Rates : public Download {
 
   // The live times of all values may be too much for one sweep.
   Batch next_of_search() {
-    for (;; search_.reset(), values_at_once_ /= 2) {
+    for (;; search_.reset()) {
       try {
         if (!search_) search_ = start_(stage_ == Stage::kValues ? values_request() : live_time_request());
         return search_->next().value();
       } catch (const Error& error) {
         if (!by_ || stage_ != Stage::kLiveTimes) throw;
-        if (values_at_once_ == 1 || !std::string_view(error.what()).ends_with(kSplitTheSweep))
-          refuse_naming_the_value(error);
+        if (values_at_once_ > 1 && std::string_view(error.what()).ends_with(kSplitTheSweep))
+          values_at_once_ /= 2;
+        else
+          excuse_or_refuse(error);
       }
     }
   }
@@ -142,19 +144,28 @@ class Rates : public Download {
     const SpecEntry prompt = SpecEntry(request_, "")["search"]["prompt"];
     std::string cut = prompt.given() ? prompt.expression().text : "";
     if (std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })) cut = "true";
-    const std::string by = expr::is_free_name(*by_) ? *by_ : std::format("`{}`", *by_);
-    for (const Json& counts : values_in_hand())
-      request["sweep"].push_back(
-          {{"prompt", std::format("({}) and {} == {}", cut, by, counts["value"].dump())}});
+    const std::string by = as_written_in(SpecEntry(request_, "")["search"], *by_);
+    for (const Json& counts : values_in_hand()) {
+      Json& own = request["sweep"].emplace_back();
+      own["prompt"] = std::format("({}) and {} == {}", cut, by, counts["value"].dump());
+      if (counts.contains("excused")) own["runs"] = Json::array();
+    }
     return request;
   }
 
-  [[noreturn]] void refuse_naming_the_value(const Error& error) const {
+  // A value without any pair, such as that of a few broken events, does not spoil the rates of the others.
+  void excuse_or_refuse(const Error& error) {
     static const std::regex kPlace(R"(^sweep\[(\d+)\])");
     std::cmatch place;
     if (!std::regex_search(error.what(), place, kPlace)) throw error;
-    fail(error.fault(), "for {} == {}{}", *by_,
-         counted_["counts"].at(values_done_ + std::stoul(place[1]))["value"].dump(), place.suffix().str());
+    Json& counts = counted_["counts"].at(values_done_ + std::stoul(place[1]));
+    const std::string cause =
+        std::format("for {} == {}{}", *by_, counts["value"].dump(), place.suffix().str());
+    if (error.fault() != Fault::kInput || counts.contains("excused") ||
+        std::ranges::any_of(counts["counts"], [](const Json& count) { return count != 0; }))
+      fail(error.fault(), "{}", cause);
+    counts["excused"] = true;
+    counted_["warnings"].push_back("There is no pair, and no live time, " + cause);
   }
 
   // The rows go by run or interval, and then by value.

@@ -118,12 +118,14 @@ def test_a_column_is_chosen_by_either_spelling(path, name):
     assert (read(path, skip=name).column_names, read(path, columns=name).column_names) == (["time"], ["x"])
 
 
-@pytest.mark.parametrize("form", ["# {0}\n# {1}", "{1}\n{0}", "{0}\n#{1}"])
+@pytest.mark.parametrize("form", ["# {0}\n# {1}", "{1}\n{0}", "{0}\n#{1}", "{0}\n# units: {1}"])
 def test_units_beside_the_header_must_be_converted(path, form):
     write(path, form.format("t,channel,energy", "ns,-,(keV)"), "{},{},{}")
     with pytest.raises(corrow.InputError, match="its unit as 'keV'"):
         read(path)
     assert len(read(path, "energy = energy * 1 keV")) == 3
+    with pytest.raises(corrow.InputError, match="its unit as 'ADC'"):
+        read(write(path, form.format("t,channel,energy", "ns,-,ADC"), "{},{},{}"))
     assert read(write(path, form.format("t,channel,energy", "ns,-,MeV"), "{},{},{}")).to_pydict() == COLUMNS
 
 

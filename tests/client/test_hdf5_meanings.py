@@ -63,6 +63,12 @@ def test_a_step_that_converts_is_taken(tmp_path, name, unit, steps):
     assert read(write(tmp_path, name, [1.0], units=unit), steps)[name].to_pylist() == [1]
 
 
+def test_an_arrays_unit_holds_for_its_elements(tmp_path):
+    path = write(tmp_path, "pos", [[1.0, 2.0]], units="cm")
+    assert refused_columns(path, steps="x = pos_0") == ["pos"]
+    assert len(read(path, "x = pos_0 * 1 cm")) == 1
+
+
 def view_of(folder, *attributes):
     layout = h5py.VirtualLayout((2 * len(attributes),), "f4")
     for index, own in enumerate(attributes):

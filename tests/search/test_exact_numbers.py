@@ -115,3 +115,9 @@ def test_bare_edges_that_suit_centimetres_are_refused(db):
         for meant in [[f"{edge} cm" for edge in edges], [10 * edge for edge in edges]]:
             search["tables"]["k"]["edges"] = meant
             assert snapshot.count(**search) == 2000
+
+
+@pytest.mark.xfail(strict=True, reason="any int64 column is taken for a second time since 1970")
+def test_a_float_is_not_added_to_a_time_less_a_small_integer(snapshot):
+    with pytest.raises(InputError, match="would round"):
+        snapshot.count(prompt="time - module + tof > time")

@@ -105,3 +105,28 @@ def test_many_intervals_add_up_to_the_whole(snapshot):
     rates = snapshot.rates(**search, per="200 ms", probes=3000).to_pydict()
     assert sum(rates["live"]) == pytest.approx(whole, rel=0.015)
     assert np.mean((np.array(rates["count"]) > 0) & (np.array(rates["live"]) == 0)) < 0.01
+
+
+@pytest.mark.parametrize(
+    "cut", ["delayed.z <= prompt.z", "delayed.z < prompt.z or dt > 0 ns", "abs(prompt.zc - delayed.zc) < 1 m"]
+)
+def test_where_one_member_lies_from_the_other_is_an_efficiency(snapshot, cut):
+    calibrated = {"define": {"zc": "z * scale"}, "tables": {"scale": {"by": "run", "values": {"1-6": 1.01}}}}
+    assert_true_rate(snapshot, PAIRED | calibrated | {"where": cut})
+
+
+def test_a_calibration_source_or_a_stray_value_refuses_nothing(db):
+    events = drawn()
+    events["module"] = np.where(events["event"] < 3, -1, events["event"] % 2)
+    events["energy"][:3] = 0
+    hot = np.arange(300_000)
+    source = {name: np.zeros(len(hot), column.dtype) for name, column in events.items()}
+    source |= {"time": EPOCH + 350 * SECOND + hot * 10 * US, "run": hot * 0 + 4, "event": 10**6 + hot}
+    snapshot = db.load({name: np.r_[events[name], source[name]] for name in events})
+    with pytest.warns(UserWarning, match="no live time, for module == -1"):
+        rates = snapshot.rates(prompt="kind == 0 and r < 4.5 m and energy > 0.5", vetoes=[NEAR], by="module")
+    assert [(row["module"], row["live"] > 0) for row in rates.to_pylist()] == [
+        (-1, False),
+        (0, True),
+        (1, True),
+    ] * 6

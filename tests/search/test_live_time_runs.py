@@ -44,6 +44,15 @@ def test_a_table_leaves_out_its_bad_runs_or_times(snapshot, bad, cut, by):
     assert live_seconds(snapshot, prompt=cut, tables={"gain": by | {"values": [1, 1.1, 1, bad]}}) == 300
 
 
+@pytest.mark.parametrize(
+    ("cut", "bad"),
+    [("4 < energy / gain < 8", 0), ("not energy * gain < 4", 0), ("4 < energy * gain < 8", -1)],
+)
+@pytest.mark.parametrize("by", [{"by": "run", "runs": [1, 2, 3, 4]}, {"by": "time", "edges": EDGES}])
+def test_a_table_shuts_however_the_cut_uses_it(snapshot, cut, bad, by):
+    assert live_seconds(snapshot, prompt=cut, tables={"gain": by | {"values": [1, 1.1, 1, bad]}}) == 300
+
+
 def test_zeros_by_run_and_place_are_refused_if_they_move(snapshot):
     def with_cells(last):
         table = {"by": ["run", "z"], "edges": ["-5 m", "0 m", "5 m"], "values": {"1-3": [1, 0], 4: last}}
@@ -98,6 +107,13 @@ def test_rates_go_by_a_quantity_and_have_every_value_that_the_cut_allows(snapsho
         2,
         3,
     ]
+
+
+def test_rates_go_by_no_null_and_by_no_class(snapshot):
+    with pytest.raises(InputError, match="null for some events"):
+        snapshot.rates(define={"q": "4 // module"}, by="q")
+    hidden = snapshot.rates(classes={"module": "energy > 1"}, by="module", runs=[1])
+    assert hidden == snapshot.rates(by="module", runs=[1])
 
 
 def test_a_table_of_whole_numbers_may_be_a_key(snapshot):

@@ -25,7 +25,7 @@ from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
 from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
-from corrow.sources.units import known_unit, unconverted
+from corrow.sources.units import unconverted
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
 # For what a step reads. A float would lose the nanoseconds of decimal seconds.
@@ -52,7 +52,11 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     )
     spellings = {name: [heading.strip()] for name, heading in zip(layout.names, layout.headings, strict=True)}
     names = options.choose((name for name in layout.names if name and name not in layout.blank), spellings)
-    stated = {name: unit for name, unit in zip(layout.names, layout.units, strict=False) if known_unit(unit)}
+    stated = {
+        name: unit
+        for name, unit in zip(layout.names, layout.units, strict=False)
+        if re.search(r"[^\W\d]", unit)
+    }
     if causes := unconverted({name: stated[name] for name in names if name in stated}, options.assignments()):
         raise refusal(causes)
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]

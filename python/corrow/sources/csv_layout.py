@@ -58,7 +58,9 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
 def _row_of_units(layout: Layout, lines: list[str]) -> list[str]:
     """Among the titles, or the comments right below the header. Most of its cells are units, or no words."""
     for line in [*layout.remarks, *lines[: layout.lines_before_data - 1]]:
-        row = [cell.strip(" ()[]") for cell in _cells([line.lstrip("# ")], layout)[0]]
+        row = [
+            cell.strip(" ()[]") for cell in _cells([re.sub(r"(?i)^[# ]*(units?: *)?", "", line)], layout)[0]
+        ]
         others = [cell for cell in row if re.search(r"\w", cell) and not known_unit(cell)]
         if len(row) == len(layout.headings) and any(map(known_unit, row)) and 2 * len(others) <= len(row):
             return row

@@ -1,5 +1,6 @@
 """HDF5 tables, and groups that hold one array for each column."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cache, reduce
@@ -182,4 +183,11 @@ class _Group:
         units, causes = (
             {identifier(name): each[name] for name in each} for each in try_each(self.names, stated)
         )
-        return causes | unconverted({name: unit for name, unit in units.items() if unit}, steps)
+        read = {word for _, value in steps for word in re.findall(r"\w+", value)}
+        for name, unit in units.items():  # A step names an array's elements and members as `pos_0`.
+            own = dict.fromkeys(
+                {name} | {word for word in read - units.keys() if word.startswith(f"{name}_")}, unit
+            )
+            if unit and (faults := unconverted(own, steps)):
+                causes[name] = min(faults.values())
+        return causes

@@ -63,6 +63,9 @@ class CountsByCell : public Output {
   void add(const Tuples& pairs, Page& page) const override {
     const std::span<const Nanos> times = pairs[expr::Subject::kPrompt].times();
     const std::vector<double> values = value_ ? pairs.evaluate(*value_) : std::vector<double>();
+    if (std::ranges::any_of(values, [](double value) { return std::isnan(value); }))
+      by_->root().span.refuse(
+          "this is null for some events. Leave them out, by a cut such as `not isnan(NAME)`.");
     std::map<uint64_t, int64_t> counts;
     std::set<double> seen;
     for (size_t first = 0, end = 0; first < times.size(); first = end) {

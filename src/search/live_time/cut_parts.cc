@@ -19,12 +19,22 @@ void add_clauses(const Expression& cut, bool outcome, std::vector<Expression>& c
     add_clauses(Expression(operand), outcome != (op == Op::kNot), clauses);
 }
 
-bool is_separation(const Node& node) {
-  if (node.op == Op::kInput) return node.input.source == Source::kDistance;
-  if (node.op != Op::kSubtract) return false;
-  const Node &left = *node.operands[0], &right = *node.operands[1];
-  return left.op == Op::kInput && right.op == Op::kInput && is_position(left.input) &&
-         is_position(right.input) && left.input.name == right.input.name;
+// Whether the two are the same value, each of its own member.
+bool mirror(const Node& one, const Node& other) {
+  return one.op == other.op && one.table == other.table && one.number.real == other.number.real &&
+         one.input.source == other.input.source && one.input.name == other.input.name &&
+         (one.op != Op::kInput || one.input.subject != other.input.subject) &&
+         std::ranges::equal(one.operands, other.operands,
+                            [](const expr::NodePtr& a, const expr::NodePtr& b) { return mirror(*a, *b); });
+}
+
+// Whether its two operands say where each member lies, in the same way.
+bool relates_places(const Expression& part) {
+  const Node& node = part.root();
+  if (node.operands.size() != 2 || !mirror(*node.operands[0], *node.operands[1])) return false;
+  const Expression one(node.operands[0]);
+  return one.uses(expr::Subject::kPrompt) != one.uses(expr::Subject::kDelayed) &&
+         std::ranges::any_of(one.inputs(), is_position);
 }
 
 }  // namespace
@@ -70,9 +80,17 @@ bool reads_place(const Expression& part) {
   return std::ranges::any_of(at_one_point(part).inputs(), is_position);
 }
 
-Expression at_one_point(const Expression& whole) {
-  return with_parts_replaced(whole, [](const Expression& part) {
-    return is_separation(part.root()) ? std::optional(Expression::of(expr::Number::of(0.0))) : std::nullopt;
+Expression at_one_point(const Expression& whole, double gap) {
+  return with_parts_replaced(whole, [&](const Expression& part) -> std::optional<Expression> {
+    const Node& node = part.root();
+    if ((node.op == Op::kInput && node.input.source == Source::kDistance) ||
+        (node.op == Op::kSubtract && relates_places(part)))
+      return Expression::of(expr::Number::of(gap));
+    // Which member lies higher is left open.
+    if ((node.op == Op::kLess || node.op == Op::kLessEqual) && relates_places(part))
+      return Expression::of(Op::kLess,
+                            {expression_of(Input::column("#order")), Expression::of(expr::Number::of(0.0))});
+    return std::nullopt;
   });
 }
 

@@ -21,8 +21,8 @@ bool depends_on_when(const expr::Expression& test);
 
 // Whether it reads where a member lies. Where one lies from the other, as `distance` says, is no place.
 bool reads_place(const expr::Expression& part);
-// The same expression for a pair whose members lie at one point.
-expr::Expression at_one_point(const expr::Expression& whole);
+// The same expression for a pair whose members lie at one point, or `gap` apart in every way.
+expr::Expression at_one_point(const expr::Expression& whole, double gap = 0);
 
 // The same expression with what `replace` gives for each outermost part for which it gives anything.
 expr::Expression with_parts_replaced(

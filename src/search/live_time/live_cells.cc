@@ -96,7 +96,8 @@ Json LiveCells::keys_of(size_t row) const {
 }
 
 Wide LiveCells::length_of(size_t row) const {
-  return plan_.request.per ? Wide{intervals_[row].end} - intervals_[row].start : cells_[row].total;
+  return plan_.request.per ? Wide{intervals_[row].end} - intervals_[row].start
+                           : total_time(plan_.timeline->runs[cells_[row].run_index].recorded);
 }
 
 std::pair<size_t, size_t> LiveCells::cells_of(size_t row) const {

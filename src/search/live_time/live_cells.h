@@ -40,7 +40,7 @@ class LiveCells {
   size_t rows() const { return plan_.request.per ? intervals_.size() : cells_.size(); }
   // A row's `run`, or its `start` and `end`.
   Json keys_of(size_t row) const;
-  // Of its interval, or else of its run's time in scope.
+  // Of its interval, or else of its run's recorded time.
   expr::Wide length_of(size_t row) const;
   // Those that it adds up: the first, and the one after the last, among all().
   std::pair<size_t, size_t> cells_of(size_t row) const;

@@ -290,7 +290,8 @@ class LiveTime : public Output {
                : std::ranges::any_of(probed_, [](const PlacedLook& each) { return !ignores_dt(*each.look); });
   }
 
-  // In all, and in each row. A row that holds only a sliver of its interval is judged by the whole of that.
+  // In all, and in each row. A row that holds only a sliver of its interval or run is judged by the whole of
+  // that.
   void require_alike(std::span<const LiveCells::Figures> near, const Trial& trial,
                      std::span<const LiveCells::Figures> far) const {
     struct Sums {
@@ -341,7 +342,8 @@ class LiveTime : public Output {
       for (size_t run = 0; run < runs.size(); ++run)
         refuse_difference(
             near[run], dt, far[run],
-            kMostDtDifference * static_cast<long double>(total_time(runs[run]) * shift_count()));
+            kMostDtDifference *
+                static_cast<long double>(total_time(plan_.timeline->runs[run].recorded) * shift_count()));
     }
   }
 

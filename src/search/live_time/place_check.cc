@@ -16,6 +16,7 @@ using expr::Subject;
 
 constexpr double kSampleEvents = 1 << 17;
 constexpr double kMostLaterSamples = 7;
+constexpr int64_t kMostUsualCells = 4;
 // A cut stands for another place if this many times fewer of the volume's events pass it than of those
 // beside.
 constexpr double kFewerInside = 10;
@@ -180,10 +181,21 @@ void PlaceCheck::count(const Keys& keys, const TimeSet& times, Reader& reader, P
 }
 
 int64_t PlaceCheck::refuse_shut_cells(const Keys& keys, size_t suspect, const Tally& total) const {
+  // A source at one spot says nothing of the other cells, so none counts for more than a few usual ones.
+  std::vector<int64_t> sizes;
+  for (size_t cell = 0; cell < ProbeVolume::kCells; ++cell)
+    if (const int64_t size = total.at(keys.of(suspect, cell, true)) + total.at(keys.of(suspect, cell, false));
+        size > 0)
+      sizes.push_back(size);
+  std::ranges::sort(sizes);
+  const int64_t most = sizes.empty() ? 0 : kMostUsualCells * sizes[sizes.size() / 2];
   int64_t passing = 0, beside_them = 0, most_in_a_shut_cell = 0, inside = 0;
   for (size_t cell = 0; cell < ProbeVolume::kCells; ++cell) {
-    const int64_t passed = total.at(keys.of(suspect, cell, true)),
-                  failed = total.at(keys.of(suspect, cell, false));
+    int64_t passed = total.at(keys.of(suspect, cell, true)), failed = total.at(keys.of(suspect, cell, false));
+    if (const int64_t size = passed + failed; size > most) {
+      passed = (passed * most + size - 1) / size;
+      failed = most - passed;
+    }
     passing += passed;
     inside += passed + failed;
     if (passed > 0)

@@ -13,7 +13,8 @@ using expr::Expression;
 using expr::Input;
 using expr::ValueSet;
 
-constexpr double kFarthest = 1e9;  // In mm. A volume that reaches this far has no edge.
+constexpr double kFarthest = 1e9;       // In mm. A volume that reaches this far has no edge.
+constexpr double kHairsBreadth = 1e-3;  // In mm. `distance > 0` keeps no members apart.
 constexpr size_t kTrialPoints = 4096;
 constexpr size_t kFewestInside = 16;  // Of the trial points; with fewer, drawing would take too long.
 
@@ -34,10 +35,11 @@ bool is_edge_of_a_table(const Expression& test) {
 // Whether the place only corrects what the test is about: an energy, or another column by a table.
 bool is_efficiency(const Expression& test, Level level) {
   if (is_about_position(test)) return false;
-  if (level < kLevel6 && std::ranges::any_of(tables_that_shut(test), reads_place)) return false;
+  if (level < kLevel6 && std::ranges::any_of(tables_that_shut(test), reads_place, &ShuttingTable::lookup))
+    return false;
   const expr::Node& node = test.root().op == expr::Op::kBracketed ? *test.root().operands[0] : test.root();
-  if (std::ranges::any_of(node.operands,
-                          [](const expr::NodePtr& side) { return side->kind == expr::kEnergy; }))
+  if (std::ranges::contains(test.inputs(), "energy", &Input::name) &&
+      std::ranges::none_of(node.operands, [](const expr::NodePtr& side) { return side->kind.length != 0; }))
     return true;
   return !reads_place(with_parts_replaced(test, [](const Expression& part) {
     return part.root().op == expr::Op::kLookup ? std::optional(Expression::of(expr::Number::of(1.0)))
@@ -55,7 +57,8 @@ void refuse_members_apart(const Expression& clause, const SearchSpec& search) {
     });
   };
   if (!search.shifts && is_watched(expr::Subject::kPrompt) && is_watched(expr::Subject::kDelayed) &&
-      expr::can_pass(clause) && !expr::can_pass(at_one_point(clause)))
+      expr::can_pass(clause) && !expr::can_pass(at_one_point(clause)) &&
+      !expr::can_pass(at_one_point(clause, kHairsBreadth)))
     tests_in(clause).front().root().span.refuse(
         "live time: this keeps the members apart, and vetoes look around both, but a probe has both at one "
         "point. Veto around one member only, or take accidentals from `shifts`.");

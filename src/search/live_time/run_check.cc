@@ -106,7 +106,8 @@ double RunCheck::share_in(size_t run, Subject member, const Tally& total) const 
   const auto rows = static_cast<double>(plan_.timeline->runs[run].rows);
   int64_t passed = 0;
   for (size_t stretch = 0; stretch < kStretches; ++stretch) {
-    if ((passed += total.at(stretch_key(run, member, stretch))) < kEnoughPasses) continue;
+    passed += total.at(stretch_key(run, member, stretch));
+    if (passed < kEnoughPasses) continue;
     const double events =
         stretch + 1 == kStretches ? rows : std::ldexp(kSampleEvents, static_cast<int>(stretch));
     return std::max(in_sample, kEnoughPasses / std::min(events, rows));

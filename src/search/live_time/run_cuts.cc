@@ -94,21 +94,19 @@ bool has_a_vast_value(std::span<const double> values) {
 // Whether some cell of a table by time, or by run and a column of the user's, decides the test by itself.
 // The times at which a table by time alone shuts the test are left out of the live time, and so are no
 // switch.
-bool has_a_switch(const Expression& test, Level level) {
+bool has_a_switch(const Expression& test, std::span<const ShuttingTable> shutting) {
   if (std::ranges::all_of(test.inputs(), is_run_or_time)) return false;
   std::vector<std::vector<double>> tables;  // The values of each.
-  const std::vector<Expression> shutting =
-      level >= kLevel6 ? tables_that_shut(test) : std::vector<Expression>();
   const Expression rest = with_parts_replaced(test, [&](const Expression& part) -> std::optional<Expression> {
     if (part.root().op != Op::kLookup || !depends_on_when(part)) return std::nullopt;
     const std::vector<Input> by = part.inputs();
     if (!std::ranges::any_of(by, is_users_column) && !std::ranges::contains(by, "time", &Input::name))
       return std::nullopt;
-    const bool is_left_out = std::ranges::all_of(by, is_run_or_time) &&
-                             std::ranges::contains(shutting, part.root().table,
-                                                   [](const Expression& each) { return each.root().table; });
+    const auto own = std::ranges::find(shutting, part.root().table,
+                                       [](const ShuttingTable& each) { return each.lookup.root().table; });
+    const bool is_left_out = own != shutting.end() && std::ranges::all_of(by, is_run_or_time);
     std::erase_if(tables.emplace_back(part.root().table->values),
-                  [&](double value) { return std::isnan(value) || (is_left_out && value == 0); });
+                  [&](double value) { return std::isnan(value) || (is_left_out && own->shuts(value)); });
     return expression_of(stand_in(tables.size() - 1));
   });
   for (size_t index = 0; index < tables.size(); ++index) {
@@ -145,11 +143,13 @@ TimeSet runs_shut_out(const Plan& plan, const Expression& cut, Subject member) {
 }
 
 void refuse_changing_parts(const Plan& plan, const Expression& cut, std::span<const uint32_t> runs) {
+  const std::vector shutting =
+      plan.request.level >= kLevel6 ? tables_that_shut(cut) : std::vector<ShuttingTable>();
   for (const Expression& clause : clauses_of(cut)) {
     const std::vector<Expression> tests = tests_in(clause);
     if (std::ranges::none_of(tests, depends_on_when)) continue;
     const auto choice = std::ranges::find_if(tests, [&](const Expression& test) {
-      return may_choose_a_part(test, plan.schema()) || has_a_switch(test, plan.request.level);
+      return may_choose_a_part(test, plan.schema()) || has_a_switch(test, shutting);
     });
     if (choice == tests.end()) continue;
     const ByRun by_prompt(clause, Subject::kPrompt, runs),

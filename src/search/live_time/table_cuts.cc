@@ -25,6 +25,11 @@ using expr::Op;
       expr::quote(lookup.table->name), value));
 }
 
+bool is_same_lookup(const Expression& part, const Expression& lookup) {
+  return part.root().op == Op::kLookup && part.root().table == lookup.root().table &&
+         part.inputs() == lookup.inputs();
+}
+
 // Whether it is 0, or NaN, wherever `lookup` is 0.
 bool vanishes_with(const Expression& part, const Expression& lookup) {
   const Node& node = part.root();
@@ -40,12 +45,51 @@ bool vanishes_with(const Expression& part, const Expression& lookup) {
     case Op::kAbs:
       return operand(0);
     default:
-      return node.op == Op::kLookup && node.table == lookup.root().table && part.inputs() == lookup.inputs();
+      return is_same_lookup(part, lookup);
   }
 }
 
-// Whether the cells of 0 are other ones for another run or time.
-bool has_moving_zeros(const Node& lookup) {
+// Whether no event passes `cut` where `lookup` is 0. What is divided by that is infinite, or NaN.
+bool shuts_at_zero(const Expression& cut, const Expression& lookup) {
+  const expr::Input quotient = expr::Input::column("#quotient");
+  size_t quotients = 0;
+  const Expression at_zero =
+      with_parts_replaced(cut, [&](const Expression& part) -> std::optional<Expression> {
+        if (vanishes_with(part, lookup)) return Expression::of(expr::Number::of(0.0));
+        const Node& node = part.root();
+        // The links of a chained comparison share one quotient. Any other may have the other sign.
+        if (node.op != Op::kDivide || !vanishes_with(Expression(node.operands[1]), lookup) ||
+            (quotients != 0 && quotients != node.span.begin + 1U))
+          return std::nullopt;
+        quotients = node.span.begin + 1U;
+        return expression_of(quotient);
+      });
+  using expr::kInfinity, expr::ValueSet;
+  return std::ranges::none_of(
+      std::array{ValueSet::between(kInfinity, kInfinity), ValueSet::between(-kInfinity, -kInfinity),
+                 ValueSet{.nan = true}},
+      [&](const ValueSet& value) { return expr::can_pass(at_zero, {{quotient, value}}); });
+}
+
+// Whether no event with an energy of 0 or more passes `cut` where `lookup` is negative.
+bool shuts_below_zero(const Expression& cut, const Expression& lookup) {
+  const expr::Input value = expr::Input::column("#value");
+  expr::Assumptions assumed{{value, expr::ValueSet::between(lookup.root().table->range.low, -0x1p-100)}};
+  for (const expr::Input& input : cut.inputs())
+    if (input.name == "energy")
+      assumed[input] = expr::ValueSet::between(0, std::numeric_limits<float>::max());
+  return !expr::can_pass(with_parts_replaced(cut,
+                                             [&](const Expression& part) {
+                                               return is_same_lookup(part, lookup)
+                                                          ? std::optional(expression_of(value))
+                                                          : std::nullopt;
+                                             }),
+                         assumed);
+}
+
+// Whether the cells that shut are other ones for another run or time.
+bool moves(const ShuttingTable& shutting) {
+  const Node& lookup = shutting.lookup.root();
   const expr::Lookup& table = *lookup.table;
   size_t stride = table.values.size();
   for (const auto& [index, operand] : std::views::enumerate(lookup.operands)) {
@@ -57,7 +101,7 @@ bool has_moving_zeros(const Node& lookup) {
     for (size_t cell = 0; cell < table.values.size(); ++cell) {
       if (cell / stride % size == 0) continue;
       const double one = table.values[cell], before = table.values[cell - stride];
-      if ((one == 0) != (before == 0) && !std::isnan(one + before)) return true;
+      if (shutting.shuts(one) != shutting.shuts(before) && !std::isnan(one + before)) return true;
     }
   }
   return false;
@@ -87,49 +131,42 @@ Expression unwritten(const Expression& test) {
   return Expression(node);
 }
 
-Expression spelled_out(const Expression& cut, Level level) {
+Expression spelled_out(const Expression& cut) {
   const Node& node = cut.root();
   std::vector<Expression> parts;
   if (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot) {
-    for (const NodePtr& operand : node.operands) parts.push_back(spelled_out(Expression(operand), level));
+    for (const NodePtr& operand : node.operands) parts.push_back(spelled_out(Expression(operand)));
     return Expression::of(node.op, parts, node.span);
   }
   const Node& test = node.op == Op::kBracketed ? *node.operands[0] : node;
   for (const NodePtr& operand : test.operands) add_needs(operand, parts);
   const bool passes_nan = test.op == Op::kNotEqual || test.op == Op::kIsNan;
-  std::vector<Expression> open{cut};
-  for (const Expression& lookup : tables_that_shut(cut)) {
-    if (is_about_place_and_time(lookup)) {
-      if (has_moving_zeros(lookup.root())) refuse_changing_places(lookup.root(), "0");
-    } else if (level >= kLevel6) {
-      open.push_back(
-          Expression::of(Op::kNotEqual, {lookup, Expression::of(expr::Number::of(0.0))}, lookup.root().span));
-    }
-  }
-  const Expression passing = open.size() == 1 ? cut : Expression::of(Op::kAnd, open, node.span);
-  if (parts.empty()) return passing;
+  if (parts.empty()) return cut;
   std::ranges::transform(parts, parts.begin(), unwritten);
   const Expression defined = Expression::of(Op::kAnd, parts, node.span);
-  return Expression::of(passes_nan ? Op::kOr : Op::kAnd, {passing, passes_nan ? defined.negated() : defined},
+  return Expression::of(passes_nan ? Op::kOr : Op::kAnd, {cut, passes_nan ? defined.negated() : defined},
                         node.span);
 }
 
 }  // namespace
 
-std::vector<Expression> tables_that_shut(const Expression& test) {
-  std::vector<Expression> shutting;
-  with_parts_replaced(test, [&](const Expression& lookup) -> std::optional<Expression> {
-    const Node& node = lookup.root();
-    if (node.op != Op::kLookup || !std::ranges::contains(node.table->values, 0.0)) return std::nullopt;
-    // Of a test that reads nothing else, the outcome in each cell is known as it is.
-    if (lookup.inputs() == test.inputs()) return lookup;
-    const Expression at_zero = with_parts_replaced(test, [&](const Expression& part) {
-      return vanishes_with(part, lookup) ? std::optional(Expression::of(expr::Number::of(0.0)))
-                                         : std::nullopt;
-    });
-    if (!expr::can_pass(at_zero)) shutting.push_back(lookup);
-    return lookup;
+std::vector<ShuttingTable> tables_that_shut(const Expression& cut) {
+  std::vector<Expression> lookups;
+  with_parts_replaced(cut, [&](const Expression& part) -> std::optional<Expression> {
+    if (part.root().op != Op::kLookup) return std::nullopt;
+    if (part.root().table->range.low <= 0 &&
+        std::ranges::none_of(lookups, std::bind_front(is_same_lookup, part)))
+      lookups.push_back(part);
+    return part;
   });
+  std::vector<ShuttingTable> shutting;
+  for (const Expression& lookup : lookups) {
+    const expr::Lookup& table = *lookup.root().table;
+    const bool has_zero = std::ranges::contains(table.values, 0.0);
+    if (!expr::can_pass(cut) || (has_zero && !shuts_at_zero(cut, lookup))) continue;
+    const bool below = table.range.low < 0 && shuts_below_zero(cut, lookup);
+    if (has_zero || below) shutting.push_back({lookup, below});
+  }
   return shutting;
 }
 
@@ -144,7 +181,20 @@ void spell_out_tables(SearchSpec& search, Level level) {
          "`time`. "
          "Put that cut in `prompt` or `delayed`.");
   if (search.tables.empty()) return;
-  for (Expression* cut : {&search.prompt, &search.delayed, &search.where}) *cut = spelled_out(*cut, level);
+  for (Expression* cut : {&search.prompt, &search.delayed, &search.where}) {
+    std::vector parts{spelled_out(*cut)};
+    for (const ShuttingTable& table : tables_that_shut(*cut)) {
+      const Node& lookup = table.lookup.root();
+      if (is_about_place_and_time(table.lookup)) {
+        if (moves(table)) refuse_changing_places(lookup, table.also_below ? "0 or less" : "0");
+      } else if (level >= kLevel6) {
+        parts.push_back(Expression::of(table.also_below ? Op::kLessEqual : Op::kEqual,
+                                       {table.lookup, Expression::of(expr::Number::of(0.0))}, lookup.span)
+                            .negated());
+      }
+    }
+    *cut = parts.size() == 1 ? parts[0] : Expression::of(Op::kAnd, parts, cut->root().span);
+  }
 }
 
 bool is_about_place_and_time(const Expression& test) {

@@ -10,8 +10,14 @@ namespace corrow {
 // probe would need its own time. From kLevel6 on it does the same for tables_that_shut().
 void spell_out_tables(SearchSpec& search, Level level);
 
-// The look-ups in a test that have cells of 0, in which no event can pass it.
-std::vector<expr::Expression> tables_that_shut(const expr::Expression& test);
+// A look-up in whose cells of 0 no event can pass a cut, and perhaps none in its negative ones.
+struct ShuttingTable {
+  expr::Expression lookup;
+  bool also_below = false;
+
+  bool shuts(double value) const { return also_below ? value <= 0 : value == 0; }
+};
+std::vector<ShuttingTable> tables_that_shut(const expr::Expression& cut);
 
 // Whether a test depends on both where and when an event lies, and on nothing else.
 bool is_about_place_and_time(const expr::Expression& test);

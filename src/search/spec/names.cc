@@ -174,4 +174,8 @@ Expression SearchNames::read_class(const std::string& name, const SpecEntry& ent
   return Expression::all_of({events, Expression(has_other)});
 }
 
+std::string as_written_in(const SpecEntry& search, const std::string& name) {
+  return search["define"][name].given() || search["tables"][name].given() ? name : std::format("`{}`", name);
+}
+
 }  // namespace corrow

@@ -47,4 +47,8 @@ class SearchNames {
   size_t cells_ = 0;
 };
 
+// For an expression: the search's quantity or table of that name, or else the column, even if a class hides
+// it.
+std::string as_written_in(const SpecEntry& search, const std::string& name);
+
 }  // namespace corrow

@@ -82,7 +82,8 @@ Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const 
   return {dt, dt};
 }
 
-expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request, const expr::Scope& scope) {
+expr::Expression read_by(const SpecEntry& entry, const SpecEntry& search, const SearchRequest& request,
+                         const expr::Scope& scope) {
   if (!entry.json().is_string() || entry.text().empty() || entry.text().contains('`'))
     entry.refuse_sort(R"(the name of one integer column, such as "module")");
   const std::string name = entry.text();
@@ -92,9 +93,7 @@ expr::Expression read_by(const SpecEntry& entry, const SearchRequest& request, c
   if (std::ranges::contains(kTaken, name))
     entry.refuse(std::format("the rates have a column {} of their own.", quote(name)));
   ReadTables tables;
-  return as_key(expr::parse_value(
-                    {entry.place(), expr::is_free_name(name) ? name : std::format("`{}`", name)}, scope),
-                tables)
+  return as_key(expr::parse_value({entry.place(), as_written_in(search, name)}, scope), tables)
       .with_subject(Subject::kEvent, Subject::kPrompt);
 }
 
@@ -396,7 +395,7 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   }
   if (const SpecEntry by = options["by"]; by.given()) {
     if (!gives_rates) by.refuse("this goes only with rates.");
-    request.by = read_by(by, request, reader.event_scope());
+    request.by = read_by(by, search, request, reader.event_scope());
   }
   request.search = reader.spec();
   read_scope(search, request.search);
