@@ -6,7 +6,7 @@
 
 **Cause.** A token was looked at again only with the next batch, and Arrow's server could not end a call that waits.
 
-**Fix.** Each second the node looks at the tokens of all uploads and downloads, and cancels those that were denied twice. That also ends a stalled reader, and a load that has been sent but not committed.
+**Fix.** Each second the node looks at the tokens of all uploads and downloads, and cancels those that were denied twice and wait for their client. That also ends a stalled reader.
 
 **Cost.** One thread.
 

@@ -76,16 +76,34 @@ bool FlightCall::is_cancelled() {
   return context_.IsCancelled();
 }
 
+void FlightCall::interrupt() {
+  if (waiting_ > 0) context_.TryCancel();
+}
+
+bool FlightCall::receive(grpc::ByteBuffer& bytes) {
+  ++waiting_;
+  const bool received = stream_.Read(&bytes);
+  --waiting_;
+  return received;
+}
+
+bool FlightCall::send(std::span<const grpc::Slice> slices) {
+  ++waiting_;
+  const bool sent = stream_.Write(grpc::ByteBuffer(slices.data(), slices.size()));
+  --waiting_;
+  return sent;
+}
+
 bool FlightCall::read(google::protobuf::MessageLite& message, PortMemory::Share& memory) {
   grpc::ByteBuffer bytes;
-  if (!stream_.Read(&bytes)) return false;
+  if (!receive(bytes)) return false;
   parse(bytes, message, memory);
   return true;
 }
 
 void FlightCall::read_request(google::protobuf::MessageLite& message, PortMemory::Share& memory) {
   grpc::ByteBuffer bytes;
-  if (!stream_.Read(&bytes)) fail(Fault::kRetry, "the call was cut off before its request");
+  if (!receive(bytes)) fail(Fault::kRetry, "the call was cut off before its request");
   if (bytes.Length() > kMaxRequestBytes + kRoomBesideRequest)
     fail(Fault::kInput, "a request may have at most {} bytes", kMaxRequestBytes);
   parse(bytes, message, memory);
@@ -95,7 +113,7 @@ bool FlightCall::write(std::string text) {
   flight::Text message;
   message.set_text(std::move(text));
   const grpc::Slice slice(message.SerializeAsString());
-  return stream_.Write(grpc::ByteBuffer(&slice, 1));
+  return send({&slice, 1});
 }
 
 // The body's buffers are not copied.
@@ -113,7 +131,7 @@ bool FlightCall::write(const arrow::ipc::IpcPayload& payload, std::string metada
     if (const int64_t padding = arrow::bit_util::RoundUpToMultipleOf8(buffer->size()) - buffer->size())
       slices.emplace_back(kPadding.data(), padding, grpc::Slice::STATIC_SLICE);
   }
-  return stream_.Write(grpc::ByteBuffer(slices.data(), slices.size()));
+  return send(slices);
 }
 
 grpc::Status FlightCall::refuse(const Error& error, Json info) {

@@ -26,8 +26,8 @@ class FlightCall {
 
   // Throws kDenied if there is none.
   std::string bearer_token() const;
-  // From any thread. Reads and writes then fail.
-  void cancel() { context_.TryCancel(); }
+  // From any thread. Cancels the call if it is waiting for its client; one at work can give a better reason.
+  void interrupt();
   bool is_cancelled();
 
   // False at the stream's end. read_request() throws there, and takes only as much as a request may have.
@@ -42,9 +42,13 @@ class FlightCall {
   grpc::Status refuse(const Error& error, Json info = Json::object());
 
  private:
+  bool receive(grpc::ByteBuffer& bytes);
+  bool send(std::span<const grpc::Slice> slices);
+
   grpc::ServerContext& context_;
   Stream& stream_;
   std::mutex asking_;
+  std::atomic<int> waiting_ = 0;  // Reads and writes under way.
 };
 
 }  // namespace corrow

@@ -244,7 +244,7 @@ class FlightServer::Server : public grpc::Service {
   }
 
   void upload(FlightCall& call, Session& session) {
-    const auto watch = watched_.watch(session.token(), [&call] { call.cancel(); });
+    const auto watch = watched_.watch(session.token(), [&call] { call.interrupt(); });
     session.count_removal_as_gone();
     BatchReader reader(call, memory_);
     const Json& request = reader.request();
@@ -257,7 +257,7 @@ class FlightServer::Server : public grpc::Service {
   }
 
   void download(FlightCall& call, Session& session) {
-    const auto watch = watched_.watch(session.token(), [&call] { call.cancel(); });
+    const auto watch = watched_.watch(session.token(), [&call] { call.interrupt(); });
     std::shared_ptr<arrow::util::Codec> codec;
     std::unique_ptr<Download> batches;
     {
