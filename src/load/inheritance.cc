@@ -37,6 +37,24 @@ bool may_hold(std::span<const SegmentInfo> segments, uint64_t event) {
       segments, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
 }
 
+// Each event that has no `stored` time counts at the time that it would have had, if it was corrected like
+// the known one before it, or else after it.
+void widen_by_unknown(Interval& range, std::span<const Nanos> given, std::span<const Nanos> stored) {
+  size_t known =
+      std::ranges::find_if(stored, [](Nanos time) { return time != kNoWatermark; }) - stored.begin();
+  for (size_t row = 0; row < given.size(); ++row) {
+    if (stored[row] != kNoWatermark) {
+      known = row;
+      continue;
+    }
+    const long double correction =
+        known < given.size() ? static_cast<long double>(given[known]) - stored[known] : 0;
+    const auto time =
+        static_cast<Nanos>(std::clamp<long double>(given[row] - correction, INT64_MIN, INT64_MAX - 1));
+    range = {std::min(range.start, time), std::max(range.end, time + 1)};
+  }
+}
+
 }  // namespace
 
 Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions)
@@ -49,8 +67,8 @@ void Inheritance::fill_addresses(Table& events) {
   EventNumbers numbers(events);
   const std::span<Address> addresses = addresses_of(events);
   size_t unknown = events.rows;
-  std::vector<bool> taken(events.rows);
-  std::vector<bool> doubted(events.rows);  // A later version may have had it, without a record.
+  std::vector<Nanos> taken(events.rows, kNoWatermark);  // The stored time of each that has been found.
+  std::vector<bool> doubted(events.rows);               // A later version may have had it, without a record.
   for (size_t version = 0; version < versions_.size() && unknown > 0; ++version) {
     std::vector<Nanos> stored(events.rows, kNoWatermark);
     CloseEvents close(events);
@@ -59,12 +77,12 @@ void Inheritance::fill_addresses(Table& events) {
                         addresses[row] = old.columns.back().values<Address>()[at];
                         stored[row] = times_of(old)[at];
                         close.compare(row, old, at);
-                        taken[row] = true;
+                        taken[row] = stored[row];
                         if (doubted[row] && addresses[row].volume != 0) fail_lost(events, row);
                         if (!counts_.slip) counts_.slip = find_slip(events, row, old, at);
                       });
     for (size_t row = 0; row < events.rows && !versions_[version].lost.empty(); ++row) {
-      if (taken[row] || !may_hold(versions_[version].lost, numbers_of(events)[row])) continue;
+      if (taken[row] != kNoWatermark || !may_hold(versions_[version].lost, numbers_of(events)[row])) continue;
       if (!versions_[version].has_all_records) fail_lost(events, row);
       doubted[row] = true;
     }
@@ -84,11 +102,7 @@ void Inheritance::fill_addresses(Table& events) {
     }
   }
   counts_.unknown_events += unknown;
-  for (size_t row = 0; row < events.rows && unknown > 0; ++row) {
-    const Nanos time = times_of(events)[row];
-    if (!taken[row])
-      counts_.unknown = {std::min(counts_.unknown.start, time), std::max(counts_.unknown.end, time + 1)};
-  }
+  if (unknown > 0) widen_by_unknown(counts_.unknown, times_of(events), taken);
 }
 
 Inherited Inheritance::result() const {

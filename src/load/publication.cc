@@ -221,7 +221,8 @@ void Publication::check_edges(const CatalogView& view, const RunTable& table, co
     const auto other = std::ranges::find_if(table.closed, holds_it);
     if (other == table.closed.end() || version_of(view, other->id)->raw_digest() == 0) continue;
     fail(Fault::kInput,
-         "run {} would gain an event at {}, in the time of run {}, and an event that changes its run loses "
+         "run {} would gain an event whose uncorrected time, {}, is that of run {}, and an event that "
+         "changes its run loses "
          "its "
          "raw record; include 'raw', or if the event is new, say 'trust_numbers' (--trust-numbers)",
          run.number, time, other->id.run);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <ranges>
+#include <set>
 
 #include "snapshots/events.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr size_t kFirstField = 3;
 constexpr size_t kStretchRows = 128;
+constexpr size_t kLastStretchRows = 8;
 constexpr size_t kLeastRows = 6;  // Fewer might match by chance.
 // How far off a stretch is looked for. A longer slip lasts for long too, so few stretches need look
 // everywhere.
@@ -47,6 +49,12 @@ struct Stretch {
     for (size_t next = row + 1; next < row + rows; ++next)
       steps += bytes_in(given, next, 1) != bytes_in(given, next - 1, 1);
     return steps >= std::min(kStretchRows / 4, rows - 1);
+  }
+
+  bool never_repeats(const Column& given) const {
+    std::set<std::string_view> values;
+    for (size_t next = row; next < row + rows; ++next) values.insert(bytes_in(given, next, 1));
+    return values.size() == rows;
   }
 
   // As a count of the rows would, whichever events they are.
@@ -88,24 +96,34 @@ struct Stretch {
   }
 };
 
-}  // namespace
-
-std::optional<Slip> find_slip(const Table& events, size_t row, const Table& stored, size_t at) {
-  // A short run has shorter stretches, so that one fits beside its own place.
-  const size_t longest = std::clamp(events.rows / 4, kLeastRows, kStretchRows);
-  if (row % longest != 0) return std::nullopt;
-  const Stretch stretch{events, stored, row, at, std::min({longest, events.rows - row, stored.rows - at})};
-  if (stretch.rows < kLeastRows || !std::ranges::equal(numbers_of(events).subspan(row, stretch.rows),
-                                                       numbers_of(stored).subspan(at, stretch.rows)))
+// `tells` says whether a column's values are unlikely to match by chance.
+std::optional<Slip> slip_in(Stretch stretch, bool (Stretch::*tells)(const Column&) const) {
+  auto& [events, stored, row, at, rows] = stretch;
+  rows = std::min({rows, events.rows - row, stored.rows - at});
+  if (rows < kLeastRows ||
+      !std::ranges::equal(numbers_of(events).subspan(row, rows), numbers_of(stored).subspan(at, rows)))
     return std::nullopt;
   const size_t reach = row % kRowsBetweenFarLooks == 0 ? stored.rows : kNearRows;
   for (const Column& given : events.columns | std::views::drop(kFirstField)) {
     if (!stretch.before(given) || stretch.matches(given, at)) continue;
     const std::optional<size_t> other = stretch.find(given, reach);
-    if (other && stretch.varies(given) && !stretch.rules_out(*other))
+    if (other && (stretch.*tells)(given) && !stretch.rules_out(*other))
       return Slip{given.field.name, numbers_of(events)[row], numbers_of(stored)[*other]};
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Slip> find_slip(const Table& events, size_t row, const Table& stored, size_t at) {
+  // A short run has shorter stretches, so that one fits beside its own place.
+  const size_t longest = std::clamp(events.rows / 4, kLeastRows, kStretchRows);
+  if (row % longest == 0) {
+    if (auto slip = slip_in({events, stored, row, at, longest}, &Stretch::varies)) return slip;
+  }
+  // No long one fits between a slip near the end and the end.
+  if (row + 3 * longest < events.rows) return std::nullopt;
+  return slip_in({events, stored, row, at, kLastStretchRows}, &Stretch::never_repeats);
 }
 
 }  // namespace corrow::dataset

@@ -45,3 +45,11 @@ def test_a_batch_that_is_sent_again_can_not_close_a_gap(db):
     run.append(batch, since=EPOCH, until=LIVE[0][1])
     with pytest.raises(corrow.ConflictError, match="not on at its 'since'"):
         run.append(batch, since=EPOCH + SECOND, until=LIVE[0][1])
+
+
+@pytest.mark.xfail(reason="it can't be told from the last part of a saved batch", strict=True)
+def test_a_batch_that_is_sent_again_with_a_later_start_is_a_conflict(db):
+    run, batch = db.open_run(1), events(TIMES[-10:])
+    run.append(batch, since=EPOCH, until=LIVE[0][1])
+    with pytest.raises(corrow.ConflictError):
+        run.append(batch, since=EPOCH + SECOND, until=LIVE[0][1])

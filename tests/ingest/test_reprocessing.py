@@ -233,10 +233,13 @@ def test_runs_that_were_recorded_back_to_back_take_a_corrected_drift(db):
 
 
 @pytest.mark.parametrize("edge", [1100, 900])
-def test_events_that_change_their_run_do_not_lose_their_records_unasked(db, edge):
+@pytest.mark.parametrize("by", ["the edge", "the times"])
+def test_events_that_change_their_run_do_not_lose_their_records_unasked(db, edge, by):
     events, records = {"time": RANDOM, "event": ROW}, {"raw": [b"%d" % row for row in ROW]}
     db.load(events | records | {"run": 1 + (ROW >= 1000)})
     moved = events | {"run": 1 + (edge <= ROW)}
+    if by == "the times":
+        moved["time"] = RANDOM - (RANDOM[edge] - RANDOM[1000])
     with pytest.raises(corrow.InputError, match="changes its run loses its raw record"):
         db.reprocess(moved)
     assert db.reprocess(moved, trust_numbers=True, dry_run=True)["runs"]

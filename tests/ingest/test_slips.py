@@ -33,6 +33,15 @@ def test_a_slip_is_refused(db, values, lost):
         db.reprocess(pulses(values, np.delete(PULSES, lost)))
 
 
+@pytest.mark.parametrize("lost", [ROWS - 70, ROWS - 10])
+def test_a_slip_near_the_end_is_refused(db, lost):
+    charge = VALUES["a charge"]
+    load(db, charge)
+    slipped = pulses(charge, PULSES[:-1]) | {"value": np.delete(charge, lost)}
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(slipped)
+
+
 def test_corrections_pass(db):
     charge = VALUES["a charge"]
     load(db, charge)

@@ -71,3 +71,11 @@ def test_trimming_undoes_a_batch_that_ran_ahead(db, cli):
     assert latest.watermark == time_at(following, -1) + 1
     assert_holds(latest, events[:200], following)
     assert_holds(db.snapshot(wrong.id), events)
+
+
+@pytest.mark.xfail(reason="it can't be told from a right writer among nodes that are behind", strict=True)
+def test_a_live_writer_whose_clock_is_fast_is_refused(db, monkeypatch):
+    clock = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: clock() + 86_400 * 10**9)
+    with pytest.raises(corrow.InputError, match="future"):
+        db.open_run(1).append(None, until=time.time_ns())
