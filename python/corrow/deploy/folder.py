@@ -176,13 +176,13 @@ def _check_ports(hosts: Sequence[Host]) -> None:
 
 
 def _check_machines(hosts: Sequence[Host], added: Sequence[Host]) -> None:
-    """Only a trial, which lies on one host, may have several nodes there."""
+    """A trial lies on one host. Any other cluster must be able to lose two."""
     nodes = Counter(host.name for host in hosts)
     for host in added:
-        if len(nodes) > 1 and nodes[host.name] > 1:
+        if 1 < len(nodes) < MIN_NODES and nodes[host.name] > 1:
             raise InputError(
-                f"{host.name} would have {nodes[host.name]} nodes, which would fail together: list each "
-                "machine once, and give it all its disks with disks="
+                f"{host.name} would have {nodes[host.name]} nodes, which fail together, and a cluster "
+                f"needs {MIN_NODES} machines so that it can lose two; list more than {len(nodes)}"
             )
 
 
