@@ -4,7 +4,7 @@
 
 Run it when a release changes what is stored. An existing fixture is never made again. It holds:
 
-    node-K/data/    each node's objects and marks. etcd's own folder names its ports, so in its place:
+    node-K/data/    each node's objects, memo and marks. etcd's own folder names its ports, so in its place:
     catalog.db      a backup of the catalog
     contents.json   the snapshots, tags and users, as they were written and acknowledged
     events/         each version of each run, as it was sent
@@ -113,7 +113,7 @@ def write_datasets(cluster, folder):
 
     cluster.configure(12)  # From here on, packs are Reed-Solomon coded.
     recode_the_copies(cluster)
-    types.load(every_type(), "first")
+    types.load(every_type(), "first", set="time = time * 1 ns")
     main.reprocess(recalibrated(detector_run(2, 600), 1.01), 2, send_raw=False)
     main.reprocess(recalibrated(detector_run(2, 700), 1.02), 3, send_raw=True)
     main.revert(2, 2)
@@ -196,6 +196,8 @@ def copy_disks(cluster, folder):
     for node in cluster.nodes:
         data = folder / node.folder.name / "data"
         shutil.copytree(node.data / "objects", data / "objects", ignore=shutil.ignore_patterns("*.part"))
+        for memo in node.data.glob("memo"):
+            shutil.copy(memo, data)
         (data / "etcd").mkdir()
         shutil.copy(node.data / "etcd" / "marks", data / "etcd")
 

@@ -105,7 +105,7 @@ def stored(request, tmp_path_factory):
 
 
 def test_there_is_a_fixture_for_each_format():
-    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in (1, 2, 3, 4)]
+    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in (1, 2, 3, 4, 5)]
 
 
 def test_every_snapshot_has_its_runs_rows_and_records(stored):
@@ -207,7 +207,7 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
     with Stored(archive, tmp_path).running() as stored:
         db = stored.cluster.connect()
         db.snapshot()  # It waits for the recovery.
-        assert db.status()["upgrade"]["next"] == corrow.__version__
+        assert db.status()["upgrade"]["next"] == (corrow.__version__ if stored.format < 5 else None)
         db.action("finalise", release=corrow.__version__)
         assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
