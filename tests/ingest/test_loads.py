@@ -179,6 +179,12 @@ def test_what_may_be_clock_ticks_must_state_its_unit_once(db, tmp_path, start):
 def test_nanoseconds_that_count_from_zero_are_not_taken_for_unix_times(cluster, dataset):
     first, doubtful = run_at(1, 0, 1000), run_at(2, 1_500_000_000, 1000)
     meant = {"set": "time = time * 1 ns"}
+    starts = [(10**9, 1000), (10**12, 1000), (1200 * SECOND, SECOND)]
+    unstated = [([first, doubtful], {}), (doubtful, {"live": [[0, 2 * SECOND]]})]
+    with cluster.connect(f"{dataset}-unstated") as db:
+        for events, options in unstated + [(run_at(1, *each), {}) for each in starts]:
+            with pytest.raises(corrow.InputError, match="may count clock ticks"):  # Not "January 1970".
+                db.load(events, **options)
     writes = [
         lambda db: db.load([first, doubtful], **meant),
         lambda db: db.load(first, **meant) and db.load(doubtful),
@@ -191,7 +197,7 @@ def test_nanoseconds_that_count_from_zero_are_not_taken_for_unix_times(cluster, 
         with cluster.connect(f"{dataset}-{number}") as db:
             found = write(db).search(runs=[2]).table
             assert found["prompt_time"].equals(doubtful["time"])
-    for start, step in [(10**9, 1000), (10**12, 1000), (1200 * SECOND, SECOND)]:
+    for start, step in starts:
         with cluster.connect(f"{dataset}-{start}") as db:
             assert db.load(run_at(1, start, step), **meant).watermark == start + 9 * step + 1
 

@@ -97,6 +97,8 @@ def test_one_rows_dependence_on_dt_does_not_hide_in_the_sum(snapshot):
 def test_rates_go_by_run_and_interval(snapshot):
     rows = snapshot.rates(prompt="energy > 3", by="run", per=[EDGES[0:3:2], EDGES[2::2]]).to_pylist()
     assert [(row["run"], row["live"]) for row in rows if row["count"]] == [(run, RUN) for run in (1, 2, 3, 4)]
+    rows = snapshot.rates(prompt="energy > 3", by="run", per="200 s").to_pylist()
+    assert [sum(row["live"] for row in rows if row["run"] == run) for run in (1, 2, 3, 4)] == [RUN] * 4
 
 
 def test_rates_go_by_a_quantity_and_have_every_value_that_the_cut_allows(snapshot):

@@ -86,6 +86,8 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
             values = sorted({row[by] for row in rows}) if by else [0]
             if by:  # All in scope, less those that a test of just `module`, `run` or `time` shuts out.
                 least, most = (set(values_of(sample.table, spec | cut, intervals, by)) for cut in ({}, EVERY))
+                if "module" not in spec.get("prompt", ""):
+                    least = most
                 assert least <= set(values) <= most, json.dumps(spec)
             expected = expected_rows(sample.table, spec, recorded, dt, intervals, by, values)
             assert rows == expected, json.dumps(spec)

@@ -65,7 +65,10 @@ class Trial {
       Json request = {{"search", DrawnSearch(events_, form, ~form).live_time_search()},
                       {"output", "live_time"},
                       {"options", {{"probes", 300}, {"volume", "r < 20 m"}, {"dt", 0}}}};
-      if (dice.one_in(2)) request["options"]["max_silence"] = 20 * events_.usual_gap();
+      if (dice.one_in(2))
+        request["options"]["max_silence"] = 20 * events_.usual_gap();
+      else
+        request[kLevelKey] = kLevel5;  // As during an upgrade.
       live_times += !compare(request, driving).is_null();
     }
     return counted["count"];
