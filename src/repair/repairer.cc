@@ -15,6 +15,15 @@ constexpr Duration kRest = 5s;
 constexpr double kFillingGrowth = 1.02;
 constexpr Duration kRebalancePauseForEachVolume = 1ms;
 
+// Of the room that the node has on those disks, apart from the reserve and from others' files.
+double free_share(const std::vector<Disks::Report>& disks, bool Disks::Report::* use) {
+  const std::vector used(std::from_range, disks | std::views::filter(use));
+  const auto free = static_cast<double>(FragmentStore::room_in(Disks::space_of(used)));
+  const double stored =
+      std::ranges::fold_left(used | std::views::transform(&Disks::Report::stored), 0.0, std::plus());
+  return free / std::max(free + stored, 1.0);
+}
+
 }  // namespace
 
 Repairer::Repairer(Context context, Reader& reader, VolumeLocks& locks)
@@ -51,7 +60,10 @@ std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   if (std::lock_guard lock(mutex_); working_ > 0 || Clock::now() < next_rebalance_) return std::nullopt;
   const VolumeWalk volumes = context_.map.volumes();
   const int copies = 1 + static_cast<int>(code_for(roster, context_.options).parity);
-  if (const auto job = choose_reshaping(roster, volumes, context_.self, copies)) return job;
+  const std::vector<Disks::Report> disks = context_.store.report();
+  const std::array free_shares = {free_share(disks, &Disks::Report::for_index),
+                                  free_share(disks, &Disks::Report::for_raw)};
+  if (const auto job = choose_reshaping(roster, volumes, context_.self, free_shares, copies)) return job;
   const Balance balance = weigh(roster, volumes);
   // A cluster that is filling fast is uneven by chance, and evens out by itself.
   const bool filling = balance.bytes > kFillingGrowth * std::exchange(bytes_at_last_look_, balance.bytes);

@@ -20,6 +20,14 @@ std::optional<int> part_of(const Volume* volume, NodeId node) {
   return slot_of(*volume, node).or_else([&] { return slot_inherited_by(*volume, node); });
 }
 
+// The node's slot is to leave its disk, but no heir comes for it: all is written off, and it has none of
+// that.
+bool is_spent(const VolumePtr& volume, NodeId node) {
+  const auto own = slot_of(*volume, node);
+  return own && volume->slots(*own).leaving() && !is_empty(volume->written_off()) &&
+         is_empty(live_objects(*volume) - (volume->written_off() & volume->slots(*own).missing()));
+}
+
 Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
   const Record* record = view.find(volume_key(id));
   return record ? record->changed() : 0;
@@ -96,6 +104,7 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
 
   const auto slot = part_of(volume.get(), context_.self);
   if (volume) offer_stranded(id, *volume, memory);
+  if (volume && !on_hold_ && is_spent(volume, context_.self)) context_.store.dispense_with(id);
   if (!slot) {
     if (!on_hold_) {
       sweep_foreign(id, memory);

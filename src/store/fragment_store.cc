@@ -20,6 +20,8 @@ constexpr uint32_t kScrubBytes = 4 << 20;
 // Left free for the catalog, which may share the disk; a twentieth of a small disk.
 constexpr uint64_t kReserveBytes = 1 << 30;
 
+uint64_t reserve_of(FileSystem::Space space) { return std::min(kReserveBytes, space.capacity / 20); }
+
 ExtentId extent_of(FragmentId id) { return {id.volume, id.index}; }
 
 }  // namespace
@@ -144,8 +146,12 @@ void FragmentStore::stop_writes(const Error& cause) {
   spdlog::warn("a disk takes no writes: {}", cause.what());
 }
 
+uint64_t FragmentStore::room_in(FileSystem::Space space) {
+  return space.available - std::min(space.available, reserve_of(space));
+}
+
 bool FragmentStore::has_room(FileSystem::Space space, uint64_t bytes) {
-  return space.available >= bytes + std::min(kReserveBytes, space.capacity / 20);
+  return space.available >= bytes + reserve_of(space);
 }
 
 void FragmentStore::require_room(uint64_t bytes) {

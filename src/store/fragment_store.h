@@ -64,6 +64,8 @@ class FragmentStore {
   // Throws kRetry.
   void note_caught_up();
 
+  // What is free beyond the reserve.
+  static uint64_t room_in(FileSystem::Space space);
   // Whether `bytes` more would leave the reserve free.
   static bool has_room(FileSystem::Space space, uint64_t bytes);
   // Throws unless `bytes` more would fit.

@@ -402,6 +402,26 @@ TEST_F(SeveralDisks, OneWithWhatIsLeftOfAWriteOffCanBeRetired) {
   EXPECT_TRUE(cluster_.read_back(0));
 }
 
+TEST_F(SeveralDisks, OneWhoseSlotIsAllWrittenOffCanBeRetired) {
+  start();
+  cluster_.saved = cluster_.write_pack(1, 14, 9000);
+  ASSERT_EQ(cluster_.commit(cluster_.saved[0].object()), Commit::kDone);
+  for (const NodeId node : {1, 2}) cluster_.blank(node, cluster_.saved[0].object());
+  for (const auto& disk : disks_) {
+    for (const auto& [path, size] : disk->files()) {
+      if (path.ends_with(Extent::kSuffix))
+        disk->damage(path, [](Bytes& bytes) { std::ranges::fill(bytes, 0); });
+    }
+  }
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_NE(fault_of([&] { cluster_.read_back(0); }), std::nullopt);
+    act(cluster_, "write_off", Json::object());
+    return cluster_.status()["redundancy"]["written_off_objects"] == 1;
+  }));
+  list({"data"});
+  EXPECT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 1; }));
+}
+
 // A node that gives a slot away keeps its files for a while, and may inherit another slot of that volume.
 TEST(Disks, ThatAreRetiredOnAllNodesAtOnceGetNothingBack) {
   TestCluster cluster(0);

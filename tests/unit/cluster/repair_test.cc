@@ -447,6 +447,24 @@ TEST(Growth, OlderSegmentsGetAsManyCopiesAsNewOnes) {
   EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
+TEST(Growth, FurtherCopiesTakeNoRoomOnWellFilledDisks) {
+  StorageOptions options = TestCluster::quiet();
+  options.rebalance_pause = 100ms;
+  TestCluster cluster(11, options);
+  for (int i = 0; i < 44; ++i) cluster.commit(cluster.write_segment(i % 2, 20'000).object());
+  for (const NodeId node : cluster.running()) {
+    const int64_t capacity = cluster[node].counters["index_bytes_stored"] * 7 / 4;
+    cluster.disks[node].set_capacity(capacity);
+    ASSERT_TRUE(eventually([&] { return cluster[node].storage.disks()[0]["capacity_bytes"] == capacity; }));
+  }
+  cluster.start(11);
+  ASSERT_TRUE(eventually([&] { return cluster[11].counters["index_bytes_stored"] > 100'000; }));
+  cluster.catalog.sync();
+  all_volumes(cluster.catalog)([](uint64_t, const VolumePtr& volume) {
+    EXPECT_TRUE(volume->slots_size() == 3 || volume->slots(3).node() == 11);
+  });
+}
+
 TEST(Growth, ALateOrderDoesNotOverruleItsOpposite) {
   TestCluster cluster(7);
   const auto order = [&](NodeId node, bool undo) {
