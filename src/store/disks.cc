@@ -25,11 +25,13 @@ Disks::Disks(FileSystem& files, DiskOptions options, std::string owner, Fragment
     : options_(std::move(options)),
       shared_{files,           std::move(owner), std::move(on_resize),
               options_.period, options_.timeout, std::bind_front(&Disks::welcome, this)} {
+  // Before the others, one of which may lead to the same disk.
+  entries_.emplace_back(shared_, options_.own, true).for_index = true;
+  entries_.front().bay.await(Clock::time_point::max());
   follow_list();
   const auto await_all = [this] {
     const auto deadline = Clock::now() + options_.timeout;
-    for (const Entry& entry : entries_)
-      entry.bay.await(entry.for_index ? Clock::time_point::max() : deadline);
+    for (const Entry& entry : entries_) entry.bay.await(deadline);
   };
   await_all();
   const Bay::Condition own = entries_.front().bay.condition();
@@ -94,7 +96,6 @@ void Disks::follow_list() {
   std::lock_guard lock(mutex_);
   // A node with one disk has nothing to serve while that hangs, so it is spared the cost.
   if (listed != std::vector{options_.own}) shared_.isolated = true;
-  if (entries_.empty()) entries_.emplace_back(shared_, options_.own, true).for_index = true;
   for (const std::string& folder : listed) {
     if (!std::ranges::contains(entries_, folder, &Entry::folder))
       entries_.emplace_back(shared_, folder, false);

@@ -208,6 +208,24 @@ TEST_F(SeveralDisks, OneThatIsMountedTwiceServesOnce) {
   EXPECT_TRUE(has_everything());
 }
 
+TEST(Disks, TheNodesOwnFolderWinsOneThatIsMountedTwice) {
+  struct SlowOwn : MountedDisks {
+    using MountedDisks::MountedDisks;
+    std::optional<Place> locate(const std::string& path) override {
+      if (path.starts_with("/data")) std::this_thread::sleep_for(50ms);
+      return MountedDisks::locate(path);
+    }
+  };
+  MemoryFileSystem root;
+  SlowOwn files(root);
+  const auto disk = std::make_shared<FaultyDisk>();
+  for (const char* folder : {"/data", "/listed"}) files.mount(folder, disk);
+  const auto listed = [] { return std::vector<std::string>{"/listed"}; };
+  const Disks disks(files, {"/data", listed, [](uint64_t) { return false; }, 1h, 1h}, "test",
+                    [](uint64_t, int64_t) {});
+  EXPECT_EQ(disks.report().back().state, DiskState::kForeign);
+}
+
 TEST(Disks, TheSecondFolderOfOneIsNeverOpened) {
   struct Spy : MountedDisks {
     using MountedDisks::MountedDisks;
