@@ -272,6 +272,33 @@ def test_init_sets_metrics_and_replaces_the_administrators_token(tmp_path):
     assert set(of_nodes("admin_token_sha256")) == {hashlib.sha256(new.encode()).hexdigest()}
 
 
+@pytest.mark.parametrize(
+    ("lines", "port"),
+    [
+        ("a\nb\nc\nd\ne\n", 7401),
+        ("a\na:7404\na:7408\na:7412\na:7416\n", 7396),
+        ("a\na:7404\na:7408\na:7412\na:7416\n", 65532),
+    ],
+    ids=["a node's own", "the last node's", "beyond the last port"],
+)
+def test_init_refuses_a_port_for_metrics_that_is_not_free(tmp_path, capsys, lines, port):
+    (tmp_path / "hosts").write_text(lines)
+    assert run(["init", str(tmp_path / "site"), str(tmp_path / "hosts"), f"--metrics-port={port}"]) == 2
+    assert "--metrics-port" in capsys.readouterr().err
+    assert not (tmp_path / "site").exists()
+
+
+def test_init_adds_no_node_on_the_port_for_metrics(tmp_path):
+    hosts, folder = tmp_path / "hosts", tmp_path / "site"
+    hosts.write_text("a\nb\nc\nd\ne\n")
+    assert run(["init", str(folder), str(hosts), "--metrics-port=9400"]) == 0
+    hosts.write_text("f:9398\n")
+    assert run(["init", str(folder), str(hosts)]) == 2
+    assert not (folder / "node-5").exists()
+    assert run(["init", str(folder), str(hosts), "--metrics-port=9500"]) == 0
+    assert read_toml(folder / "node-5/node.toml")["metrics"] == "0.0.0.0:9500"
+
+
 def test_the_nodes_of_other_machines_are_not_started_here(tmp_path, capsys, monkeypatch):
     monkeypatch.setenv("PATH", "")  # Should the refusal fail, there is no corrowd to call those hosts.
     (tmp_path / "hosts").write_text("".join(f"n{index}.example\n" for index in range(5)))

@@ -61,11 +61,9 @@ def init(options: Options) -> None:
         raise InputError(f"--metrics-port must be a port, or 0; not {options.metrics_port}")
     folder = ClusterFolder(options.folder)
     listed = read_hosts(options.hosts)
-    added = folder.add(listed)
+    added = folder.add(listed, options.metrics_port)
     folder.set_disks({host.address: host.disks for host in listed if host.disks is not None})
     folder.change_settings(settings)
-    if options.metrics_port is not None:
-        folder.serve_metrics(options.metrics_port)
     if options.new_admin_token:
         folder.replace_admin_token()
     hosts = folder.hosts()

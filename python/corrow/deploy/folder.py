@@ -19,6 +19,7 @@ from corrow.text_files import read_toml, write_toml
 MIN_NODES = 5  # Three copies, and two machines to spare.
 MAX_NODES = 1000
 MAX_FOUNDERS = 7
+_LAST_PORT = 65535
 
 
 class ClusterFolder:
@@ -36,10 +37,10 @@ class ClusterFolder:
         nodes = read_toml(self._directory)["node"] if self._directory.exists() else []
         return [Host(node["host"], node["client_port"], node["rack"]) for node in nodes]
 
-    def add(self, hosts: Sequence[Host]) -> range:
+    def add(self, hosts: Sequence[Host], metrics_port: int | None = None) -> range:
         """Makes the cluster, or adds to it those of `hosts` that it lacks. Returns the new nodes' ids.
 
-        A node takes up a new rack when it next starts.
+        A node takes up a new rack or port for metrics when it next starts. None keeps the port.
         """
         old = self.hosts()
         addresses = {host.address for host in old}
@@ -47,12 +48,16 @@ class ClusterFolder:
         check_size(len(everyone))
         _check_ports(everyone)
         _check_machines(everyone, everyone[len(old) :])
+        model = read_toml(self.node_folder(0) / "node.toml") if old else {"settings": {}}
+        if metrics_port is None and len(everyone) > len(old) and model.get("metrics"):
+            metrics_port = int(model["metrics"].rpartition(":")[2])
+        if metrics_port:
+            _check_metrics_ports(everyone, metrics_port)
         if not old:
             self._found()
         first_directory: dict[str, Any] = {"founders": _founders(everyone), "node": []}
         directory = read_toml(self._directory) if old else first_directory
         secrets = read_toml(self._secrets)
-        model = read_toml(self.node_folder(0) / "node.toml") if old else {"settings": {}}
         racks = {host.address: host.rack for host in hosts if host.rack}
         for node, host in zip(directory["node"], old, strict=True):
             node["rack"] = racks.get(host.address, host.rack)
@@ -65,8 +70,8 @@ class ClusterFolder:
         client = Config([host.address for host in everyone], secrets["admin_token"], secrets["certificate"])
         client.write(self.client_config)
         self._publish(directory)
-        if added and model.get("metrics"):
-            self.serve_metrics(int(model["metrics"].rpartition(":")[2]))
+        if metrics_port is not None:
+            self._serve_metrics(metrics_port)
         return added
 
     def change_settings(self, settings: Mapping[str, Any]) -> None:
@@ -82,13 +87,6 @@ class ClusterFolder:
             if host.address in disks:
                 config["disks"] = list(disks[host.address])
 
-    def serve_metrics(self, port: int) -> None:
-        """Further nodes on one host take the next ports. 0 turns metrics off."""
-        earlier: Counter[str] = Counter()
-        for host, config in self._edit_nodes():
-            config["metrics"] = f"{config['listen']}:{port + earlier[host.name]}" if port else ""
-            earlier[host.name] += 1
-
     def replace_admin_token(self) -> None:
         """Each node takes the old one until it next starts."""
         token = new_token()
@@ -96,6 +94,13 @@ class ClusterFolder:
         replace(Config.read(self.client_config), token=token).write(self.client_config)
         for _, config in self._edit_nodes():
             config["admin_token_sha256"] = _sha256(token)
+
+    def _serve_metrics(self, port: int) -> None:
+        """Further nodes on one host take the next ports. 0 turns metrics off."""
+        earlier: Counter[str] = Counter()
+        for host, config in self._edit_nodes():
+            config["metrics"] = f"{config['listen']}:{port + earlier[host.name]}" if port else ""
+            earlier[host.name] += 1
 
     def _edit_nodes(self) -> Iterator[tuple[Host, dict[str, Any]]]:
         """Yields each node's configuration, and saves what the loop has made of it."""
@@ -173,6 +178,19 @@ def _check_ports(hosts: Sequence[Host]) -> None:
     for first, second in itertools.pairwise(sorted(hosts, key=lambda host: (host.name, host.port))):
         if first.name == second.name and second.port - first.port < len(PORTS):
             raise InputError(f"{first.address} and {second.address} overlap: a node takes {len(PORTS)} ports")
+
+
+def _check_metrics_ports(hosts: Sequence[Host], first: int) -> None:
+    nodes = Counter(host.name for host in hosts)
+    for host in hosts:
+        last = first + nodes[host.name] - 1
+        if last > _LAST_PORT:
+            raise InputError(f"{host.name} would serve metrics on port {last}; give a lower --metrics-port")
+        if first < host.port + len(PORTS) and host.port <= last:
+            raise InputError(
+                f"{host.name} would serve metrics on port {max(first, host.port)}, one of the {len(PORTS)} "
+                f"that the node {host.address} takes; give another --metrics-port"
+            )
 
 
 def _check_machines(hosts: Sequence[Host], added: Sequence[Host]) -> None:
