@@ -60,7 +60,7 @@ def load_runs(
         request["live"] = times.intervals(live, "live")
     events = read_once(events)
     if operation == "reprocess" and not dry_run:
-        request |= db.read("revision")  # For all tries, so that none replaces what was saved after the first.
+        request |= _revision(db)
     while True:
         try:
             answer = _upload_groups(db, request, open_loadable(events, options))
@@ -75,8 +75,13 @@ def load_runs(
 
 def trim_run(db: Connection, run: int, until: int) -> Json:
     """An upload without rows, since only an upload hears that the work goes on."""
-    request = {"op": "trim", "dataset": db.dataset, "run": run, "until": until, **db.read("revision")}
+    request = {"op": "trim", "dataset": db.dataset, "run": run, "until": until, **_revision(db)}
     return _send(db, request, pa.schema([]), [])
+
+
+def _revision(db: Connection) -> Json:
+    """For all tries, so that none replaces what was saved after the first."""
+    return db.read("revision", of_dataset=True)
 
 
 def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json:

@@ -6,6 +6,7 @@
 #include "live/conversion.h"
 #include "load/loads.h"
 #include "load/publication.h"
+#include "membership/order.h"
 #include "recovery/memo_writer.h"
 #include "recovery/recovery.h"
 #include "recovery/second_tries.h"
@@ -66,6 +67,17 @@ void Datasets::add_operations(Api& api) {
   read("runs", &dataset::Snapshots::runs);
   read("losses", &dataset::Snapshots::losses);
   read("tags", &dataset::Snapshots::tags);
+  // Takes the place of the cluster's. A restore numbers the catalog's records anew, but not a dataset's
+  // changes.
+  api.actions["revision"] = {Role::kRead, [&context](const Caller&, const Json& request) {
+                               Json answer = {{"revision", cluster::current_revision(context.catalog)}};
+                               if (!dataset::flag_of(request, "of_dataset")) return answer;
+                               const CatalogView view = context.catalog.view();
+                               require_recovered(view);
+                               answer["dataset_revision"] =
+                                   dataset::latest_revision(view, dataset::dataset_of(request));
+                               return answer;
+                             }};
 
   // A write before the recovery would take the place of what is to be recovered. Its answer may show others'
   // changes, so those need their notes too.

@@ -70,7 +70,9 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
       caller_(caller),
       request_(request),
       base_(base),
-      seen_(std::min(base.revision, revision_at(context.catalog.view(), request.dataset, request.ordered))),
+      seen_(std::min(base.revision,
+                     request.seen ? *request.seen
+                                  : revision_at(context.catalog.view(), request.dataset, request.ordered))),
       has_raw_(uploaded.has_raw) {
   const std::vector<UploadedRun> all = all_runs(uploaded, request);
   check_disjoint(all, &UploadedRun::events, &UploadedRun::number);

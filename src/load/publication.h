@@ -19,6 +19,7 @@ struct LoadRequest {
   Consent consent;
   bool trims = false;               // `live` is what a trim leaves of the saved recorded time.
   Kv::Revision ordered = 0;         // The catalog's, before the first try.
+  std::optional<uint64_t> seen;     // The dataset's revision then, which counts instead.
   std::vector<UploadedRun> beside;  // Runs that other uploads bring along with these: only their times.
 };
 
