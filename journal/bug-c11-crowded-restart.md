@@ -16,6 +16,7 @@ It first holds the very same cluster to the cores without a fault, and gives no 
 | A connection was dropped after a few idle seconds, so most tries began with a TLS handshake | It is kept for 10 s more for each further ten nodes |
 
 On one core of a busy machine, one run each. The changes were not measured singly.
+These runs asked for 30 s of health and had no rest after the loads. The script now asks for 60 s after a rest of 30 s, as the tester's case did, and has not been rerun at these sizes.
 
 | Nodes | 0.5.0 | With [two witnesses](bug-c2-rot-decides-commits.md) | And this fix |
 |---|---|---|---|

@@ -8,6 +8,6 @@ Found by the restore tester, from a known issue. The review said that all was re
 
 A time stamp on each disk was weighed and dropped: it can't tell an old disk from one whose machine was off, unless every node syncs several times a second for ever. A memo as a note would lie on three nodes, which may be the same three.
 
-**Cost.** Two syncs in a row, on seven nodes at once, before the answer to each write but an ordinary append, and every 5 s while the catalog changes. A new file, `objects/memo`.
+**Cost.** Two syncs in a row, on seven nodes at once, before the answer to each write but an ordinary append, and every 5 s while the catalog changes. A new file, `data/memo`.
 
 **Test.** `Restores.ALoadThatOnlyThreeOldDisksHadIsMissed`.

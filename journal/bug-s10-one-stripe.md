@@ -10,4 +10,4 @@ A record in a written-off stripe counts as lost even if its own fragment survive
 
 **Cost.** Listing losses reads the maps of the volumes that were hit.
 
-**Tests.** `Recodes.AStripeThatIsWrittenOffCostsOnlyItsOwnRecords`.
+**Tests.** `Recodes.AStripeThatIsWrittenOffCostsOnlyItsOwnRecords`, and `test_only_runs_that_were_hit_are_listed` on a real cluster.

@@ -4,6 +4,7 @@
 
 The same cluster is first held to those cores without any fault. If it is not well there, the size proves
 nothing, and the exit status is 2. It is 1 if the cluster does not come back. The cores should be idle.
+With 48 nodes on one core, status 2 is a failure too.
 """
 
 import os
@@ -21,7 +22,7 @@ import pyarrow as pa
 from corrow.local import LocalCluster
 from corrow.local.node import end_all, start_all
 
-ROWS, WELL_FOR, PATIENCE = 4000, 30, 300
+ROWS, WELL_FOR, PATIENCE = 4000, 60, 300
 SETTINGS = {"segment_rows": 200, "cache_bytes": 32 << 20, "cores": 1}
 
 
@@ -71,6 +72,7 @@ def main(folder: str, nodes: str, *cores: str) -> int:
     try:
         with ThreadPoolExecutor(6) as pool:
             list(pool.map(lambda number: load(cluster, number), range(int(nodes))))
+        time.sleep(30)  # For the work that follows a load.
         hold_to(few, cluster)
         if seconds_until_well(cluster, patience=60) is None:
             print("It is not well on these cores even without a fault.")

@@ -123,8 +123,10 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
     expect_no_pause(tmp_path / "old-clients")
 
 
-@pytest.mark.parametrize("finalised", [False, True])
-def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(programs, tmp_path, finalised):
+@pytest.mark.parametrize(("finalised", "has_backup"), [(False, False), (False, True), (True, True)])
+def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(
+    programs, tmp_path, finalised, has_backup
+):
     with faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines:
         cluster, backup = machines.cluster, tmp_path / "catalog.db"
         with cluster.connect(timeout=PATIENCE) as db:
@@ -137,14 +139,33 @@ def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(programs, tm
             finalise(cluster)
 
         cluster.down()
-        catalog.restore(cluster, backup if finalised else None)
+        catalog.restore(cluster, backup if has_backup else None)
         with cluster.connect(timeout=PATIENCE) as db:
             assert db.snapshot().id == saved
             assert db.status()["upgrade"]["finalised"] == (NEW if finalised else OLD)
+            assert db.snapshot().count() == 1
+            restart(machines[4], programs[OLD])
+            if finalised:
+                eventually(lambda: db.status()["kept_out"] == [{"node": 4, "release": OLD}])
+            else:
+                machines.recover(PATIENCE)
+                with db.through(4) as old:
+                    assert old.snapshot(saved).count() == 1
+                status = db.status()
+                assert (status["upgrade"]["finalised"], status["kept_out"]) == (OLD, [])
 
 
 @pytest.mark.parametrize(
-    "hand", [["power_cut"], ["kill", "pause"], ["wipe", "mute"], ["full_disk", "isolate"]], ids="-".join
+    "hand",
+    [
+        ["power_cut"],
+        ["kill", "pause"],
+        ["wipe", "mute"],
+        ["full_disk", "isolate"],
+        ["power_cut_and_disks"],
+        ["flip_bytes", "kill"],
+    ],
+    ids="-".join,
 )
 def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, tmp_path, hand):
     with (
@@ -163,6 +184,8 @@ def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, 
                 machine.start()
             whole = rows_left(db)
             machines.recover(PATIENCE)
+            for machine in machines:
+                machine.copy_disk()
             finalise(machines.cluster)
             eventually(lambda: rows_left(db) < whole, PATIENCE)
             left = rows_left(db)

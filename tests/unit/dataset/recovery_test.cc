@@ -338,7 +338,13 @@ class LastBatches : public testing::Test {
   const Events other{{25, 1, 1, 2, "c"}};
 };
 
-TEST_F(LastBatches, OneThatWasNotAcknowledgedComesBackWholeAndMayBeSentAgain) {
+class LastBatchesAtEachLevel : public LastBatches, public testing::WithParamInterface<Level> {
+ protected:
+  LastBatchesAtEachLevel() : LastBatches(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Levels, LastBatchesAtEachLevel, testing::Values(kLevel5, kLevel6));
+
+TEST_P(LastBatchesAtEachLevel, OneThatWasNotAcknowledgedComesBackWholeAndMayBeSentAgain) {
   store_only(writer, one, 30);
   recover(site, backup);
   EXPECT_EQ(site[1].read(), first + one);
@@ -347,7 +353,7 @@ TEST_F(LastBatches, OneThatWasNotAcknowledgedComesBackWholeAndMayBeSentAgain) {
   EXPECT_EQ(site[1].read(), (first + one + Events{{35, 1, 2}}));
 }
 
-TEST_F(LastBatches, OneWithSomeSegmentsMissingStaysAway) {
+TEST_P(LastBatchesAtEachLevel, OneWithSomeSegmentsMissingStaysAway) {
   Events many;
   for (uint64_t event = 1; event <= 120; ++event) many.push_back({25, 1, event});
   store_only(writer, many, 30);
@@ -355,7 +361,7 @@ TEST_F(LastBatches, OneWithSomeSegmentsMissingStaysAway) {
   EXPECT_EQ(site[1].read(), first);
 }
 
-TEST_F(LastBatches, AFencedWritersBatchLosesToItsSuccessors) {
+TEST_P(LastBatchesAtEachLevel, AFencedWritersBatchLosesToItsSuccessors) {
   store_only(writer, other, 30);
   const Writer successor{site, 1, "successor", 1};
   successor.open();
@@ -365,7 +371,7 @@ TEST_F(LastBatches, AFencedWritersBatchLosesToItsSuccessors) {
   EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
 }
 
-TEST_F(LastBatches, AFencedWritersBatchStaysAwayThoughItsSuccessorHasSentNone) {
+TEST_P(LastBatchesAtEachLevel, AFencedWritersBatchStaysAwayThoughItsSuccessorHasSentNone) {
   store_only(writer, other, 30);
   Writer{site, 1, "between", 2}.open();
   const Writer successor{site, 1, "successor", 1};
@@ -376,7 +382,7 @@ TEST_F(LastBatches, AFencedWritersBatchStaysAwayThoughItsSuccessorHasSentNone) {
   EXPECT_EQ(site[1].read(id_of(successor.append(one, 30))), first + one);
 }
 
-TEST_F(LastBatches, ALaterBatchShowsWhichOfTwoWasCommitted) {
+TEST_P(LastBatchesAtEachLevel, ALaterBatchShowsWhichOfTwoWasCommitted) {
   store_only(writer, other, 30);
   writer.append(one, 30);
   const std::string id = id_of(writer.append({}, 40));
@@ -393,7 +399,7 @@ TEST_F(LastBatches, TwoTriesOfOneBatchGiveItAnotherId) {
   EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
 }
 
-TEST_F(LastBatches, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
+TEST_P(LastBatchesAtEachLevel, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
   std::vector<std::string> ids;
   for (uint64_t event = 1; event <= 6; ++event) {  // Too few to be merged.
     const auto until = static_cast<Nanos>(20 + 10 * event);
@@ -409,7 +415,7 @@ TEST_F(LastBatches, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
   EXPECT_EQ(last_record(site), record);
 }
 
-TEST_F(LastBatches, ATagShowsWhichOfTwoTriesWasCommitted) {
+TEST_P(LastBatchesAtEachLevel, ATagShowsWhichOfTwoTriesWasCommitted) {
   store_only(writer, one, 30);
   writer.append(one, 30);
   site[0].act("tag", {{"name", "paper"}});
@@ -419,7 +425,7 @@ TEST_F(LastBatches, ATagShowsWhichOfTwoTriesWasCommitted) {
   EXPECT_EQ(last_record(site), record);
 }
 
-TEST_F(LastBatches, ATakeoverIsNotedOnceHoweverOftenItIsAskedFor) {
+TEST_P(LastBatchesAtEachLevel, ATakeoverIsNotedOnceHoweverOftenItIsAskedFor) {
   const Writer successor{site, 1, "successor", 1};
   successor.open();
   const size_t written = site[1].writer.written().size();
@@ -428,7 +434,7 @@ TEST_F(LastBatches, ATakeoverIsNotedOnceHoweverOftenItIsAskedFor) {
   EXPECT_EQ(site[1].writer.written().size(), written);
 }
 
-TEST_F(LastBatches, NoChangeIsAcknowledgedWithoutItsNote) {
+TEST_P(LastBatchesAtEachLevel, NoChangeIsAcknowledgedWithoutItsNote) {
   const Writer successor{site, 1, "successor"};
   const std::function<Json()> changes[] = {[&] { return site[0].act("tag", {{"name", "paper"}}); },
                                            [&] { return successor.open(); },
@@ -522,7 +528,7 @@ TEST_P(LastBatchesWithMemos, TheTryThatWasAcknowledgedComesBackWithItsIdAndAddre
   EXPECT_EQ(last_record(site), record);
 }
 
-TEST_F(LastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
+TEST_P(LastBatchesAtEachLevel, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
   const auto send_ahead = [&](const Events& events, Nanos after) {
     std::promise<void> stored;
     site[0].writer.after_next_segment([&] { stored.set_value(); });
