@@ -6,11 +6,12 @@
 
 **Cause.** Only edges and NaN were spelled out as cuts.
 
-**Fix.** Where a test can't pass at 0, `table != 0` is written beside it. Cuts that mix a place with other columns are checked
+**Fix.** Where a test can't pass at 0, `table != 0` is written beside it. Cuts with a table by place whose values differ tenfold are checked
 against the events too, which finds a gain of 0.01. It changes the plan, so it waits for `finalise`; until then it needs `volume`.
 
 **What failed or was turned down.** Marking the new test as implicit made the compiler take it for a float used as a bool, and
 refuse it.
+Checking every calibrated energy against the events refused a valid live time in test_harsh.py, where that energy keeps to the walls.
 
 **Cost.** None.
 

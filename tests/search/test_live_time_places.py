@@ -77,6 +77,15 @@ def test_a_correction_of_the_energy_is_an_efficiency_unless_the_events_say_other
         snapshot.live_time(prompt=f"{SINGLES} and energy * gain > 1", tables=gain(0.01), vetoes=[NEAR])
 
 
+def test_a_calibrated_energy_may_keep_to_the_walls_as_a_plain_one_may(db):
+    events = drawn()
+    events["energy"] += 10 * (np.hypot(events["x"], events["y"]) > 4000)
+    snapshot, plain = db.load(events), {"prompt": f"{SINGLES} and energy > 10", "vetoes": [NEAR]}
+    calibrated = plain | {"prompt": f"{SINGLES} and energy * gain > 10", "tables": gain(1.01)}
+    for volume in (None, "r < 3 m"):
+        assert snapshot.live_time(**calibrated, volume=volume) == snapshot.live_time(**plain, volume=volume)
+
+
 def test_members_far_apart_have_no_probe(snapshot):
     either = NEAR | {"around": "either", "window": ["-1 s", "0 s"], "where": "distance(member) < 3 m"}
     with pytest.raises(InputError, match="keeps the members apart"):

@@ -52,6 +52,24 @@ Expression on_own_columns(const Expression& cut) {
   });
 }
 
+// A calibration by place changes an energy a little, and what then passes may truly keep to the walls. A
+// table with values such as 0.01 or 9999 rather shuts a place out.
+bool has_an_uneven_map(const Expression& cut) {
+  constexpr double kUneven = 10;
+  bool found = false;
+  with_parts_replaced(cut, [&](const Expression& part) -> std::optional<Expression> {
+    if (part.root().op != expr::Op::kLookup || !reads_place(part)) return std::nullopt;
+    double least = INFINITY, most = 0;
+    for (const double value : part.root().table->values) {
+      if (value != 0) least = std::min(least, std::abs(value));
+      most = std::max(most, std::abs(value));
+    }
+    found |= most > kUneven * least;
+    return part;
+  });
+  return found && !std::ranges::all_of(cut.inputs(), is_position);
+}
+
 // Stretches of about kSampleEvents: one from the scope's start, and from kLevel6 on more, up to its end.
 std::vector<Interval> samples_of(const Plan& plan, const LiveCells& cells) {
   const ProbeSpec& probes = plan.request.probes;
@@ -107,8 +125,7 @@ PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, const LiveCe
     std::vector<Input> columns = cut.inputs();
     std::erase_if(columns, std::not_fn(is_users_column));
     const bool sees_more = plan.request.level >= kLevel6;
-    const bool mixes_place = sees_more && reads_place(cut) && !std::ranges::all_of(cut.inputs(), is_position);
-    if (columns.empty() && !mixes_place) continue;
+    if (columns.empty() && !(sees_more && has_an_uneven_map(cut))) continue;
     if (suspects_.size() == kMostSuspects)
       part.root().span.refuse(
           std::format("live time: this is over the limit of {} cuts on your own columns. Leave the "
@@ -124,7 +141,7 @@ PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, const LiveCe
                          .sampled = plan.compile(Expression::all_of(sampled)),
                          .cut = plan.compile(cut),
                          .may_be_rare = columns.empty()});
-    if (!sees_more || !volume_is_given_) continue;
+    if (!sees_more || !volume_is_given_ || columns.empty()) continue;
     sampled[0] = Expression::all_of({volume_of_cuts(plan.request), plan.request.probes.volume.negated()});
     suspects_.back().beside = plan.compile(Expression::all_of(sampled));
   }
