@@ -123,6 +123,8 @@ std::optional<Slip> find_slip(const Table& events, size_t row, const Table& stor
   }
   // No long one fits between a slip near the end and the end.
   if (row + 3 * longest < events.rows) return std::nullopt;
+  // It is as short as one can be, so a part of it would match by chance.
+  if (std::min(events.rows - row, stored.rows - at) < kLastStretchRows) return std::nullopt;
   return slip_in({events, stored, row, at, kLastStretchRows}, &Stretch::never_repeats);
 }
 
