@@ -11,7 +11,7 @@ which both of etcd's ports read at each handshake, and its own peer port refuses
 
 Revoking at every removal was the first plan. But a machine that dies, is removed and is then mended may come back by just starting, and operators are told so. They can drain it first.
 
-**Left open.** A node that never ran this release has no recorded number. A restore from before the removal forgets the revocation. Connections that are already open stay so.
+**Left open.** A node that never ran this release has no recorded number. A restore without a memo, from before the removal, forgets the revocation. Connections that are already open stay so.
 
 **Cost.** One more commit at a node's first start, and two new kinds of key in the catalog, which 0.5.0 ignores.
 

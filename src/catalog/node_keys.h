@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <thread>
 
 #include "catalog/catalog.h"
@@ -22,8 +23,12 @@ class NodeKeys {
   std::jthread thread_;
 };
 
+// Only a removed member's key is ever revoked.
+std::map<NodeId, std::string> revoked_keys(const CatalogView& view);
 // Does nothing for a node that has never recorded its number.
 void revoke_key(Transaction& transaction, NodeId node);
+// For a restored catalog, which may not know the number.
+void revoke_key_again(Transaction& transaction, NodeId node, const std::string& serial);
 // False if it was never revoked.
 bool reinstate_key(Transaction& transaction, NodeId node);
 

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "base/threads.h"
+#include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "cluster/address_check.h"
 #include "membership/upgrade.h"
@@ -121,6 +122,7 @@ void Membership::enrol() {
     member.set_incarnation(context_.incarnation);
     news.update(member);
     member.set_draining(before && before->draining() && !before->removed());
+    if (before && before->removed()) reinstate_key(transaction, self.id);
     transaction.put(member_key(self.id), std::move(member));
   });
 }

@@ -93,6 +93,7 @@ void require_enough_without(Transaction& transaction, NodeId node) {
 
 void drain(Transaction& transaction, NodeId node, bool draining) {
   Member member = member_of(transaction, node);
+  if (member.removed() && draining) return revoke_key(transaction, node);
   if (member.draining() == draining) return;
   if (member.removed() && reinstate_key(transaction, node)) return;
   if (member.removed()) fail(Fault::kConflict, "node {} was removed; start it to bring it back", node);

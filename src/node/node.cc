@@ -57,7 +57,8 @@ void Node::add_operations(Api& api) {
       return inner(caller, request);
     };
   }
-  for (const char* action : {"write_off", "remove_node", "remove_user"}) datasets_.note_after(api, action);
+  for (const char* action : {"drain", "write_off", "remove_node", "remove_user"})
+    datasets_.note_after(api, action);
 }
 
 void Node::catch_up(Kv::Revision revision) {

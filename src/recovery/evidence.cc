@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "recovery/supplement.h"
+
 namespace corrow::dataset {
 namespace {
 
@@ -68,6 +70,8 @@ void add_memo(Evidence& evidence, const cluster::Memo& memo) {
   pb::Reached reached;
   check(reached.ParseFromString(memo.datasets()), "a memo with a sound checksum can be parsed");
   evidence.reached.insert_range(reached.revisions());
+  const pb::Supplement supplement = supplement_of(memo);
+  evidence.tags.append_range(supplement.tags());
   for (const pb::Note::Run& run : reached.live())
     evidence.runs[{run.write(), run.run()}].reached = run.version();
 }

@@ -2,8 +2,11 @@
 
 #include "accounts/users.h"
 #include "base/text.h"
+#include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
+#include "memo.pb.h"
+#include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
 
 namespace corrow::dataset {
@@ -30,8 +33,18 @@ std::optional<cluster::Memo> MemoWriter::compose() const {
   });
   for (std::string& removal : removals_in(view)) memo.add_removed_users(std::move(removal));
   pb::Reached reached;
+  pb::Supplement supplement;
+  for (const auto& [node, serial] : revoked_keys(view)) (*supplement.mutable_revoked_keys())[node] = serial;
   for (const std::string& dataset : datasets_in(view)) {
-    (*reached.mutable_revisions())[dataset] = noted_revision(view, dataset);
+    const uint64_t noted = noted_revision(view, dataset);
+    (*reached.mutable_revisions())[dataset] = noted;
+    pb::Note tagged;
+    describe_tags(view, dataset, tagged);
+    for (pb::Note::NamedTag& tag : *tagged.mutable_tags()) {
+      // A tag beyond the notes has not been acknowledged.
+      if (SnapshotId::parse(tag.snapshot()).value().revision <= noted)
+        *supplement.add_tags() = std::move(tag);
+    }
     const auto table = context_.tables.latest(view, dataset);
     if (!table->live) continue;
     pb::Note::Run& run = *reached.add_live();
@@ -39,7 +52,7 @@ std::optional<cluster::Memo> MemoWriter::compose() const {
     run.set_run(table->live->id.run);
     (*run.mutable_version() = *version_of(view, table->live->id)).clear_schema();
   }
-  memo.set_datasets(reached.SerializeAsString());
+  memo.set_datasets(reached.SerializeAsString() + supplement.SerializeAsString());
   return memo;
 }
 

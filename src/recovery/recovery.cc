@@ -7,10 +7,12 @@
 #include <ranges>
 
 #include "accounts/users.h"
+#include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
 #include "recovery/memo_writer.h"
 #include "recovery/replay.h"
+#include "recovery/supplement.h"
 #include "repair/relink.h"
 #include "snapshots/snapshot_id.h"
 #include "volumes/volume.h"
@@ -79,6 +81,28 @@ void note_unheard(Restore& restore, const cluster::Findings& findings) {
   }
 }
 
+// The keys of removed members become as the memo has them. One that has started since is no longer removed.
+void settle_keys(Catalog& catalog, const cluster::Memo& memo,
+                 const std::function<void(Transaction&)>& in_turn) {
+  const pb::Supplement supplement = supplement_of(memo);
+  for (const auto& revoked : supplement.revoked_keys()) {
+    catalog.transact([&](Transaction& transaction) {
+      in_turn(transaction);
+      const auto member = transaction.get<cluster::Member>(cluster::member_key(revoked.first));
+      if (member && member->removed()) revoke_key_again(transaction, revoked.first, revoked.second);
+    });
+  }
+  for (const NodeId node : revoked_keys(catalog.view()) | std::views::keys) {
+    const bool is_known =
+        std::ranges::contains(memo.members(), node) || memo.removed_members().contains(node);
+    if (!is_known || supplement.revoked_keys().contains(node)) continue;
+    catalog.transact([&](Transaction& transaction) {
+      in_turn(transaction);
+      reinstate_key(transaction, node);
+    });
+  }
+}
+
 }  // namespace
 
 bool Recovery::upkeep(const std::stop_token& stop) {
@@ -140,6 +164,7 @@ void Recovery::attempt(const Progress& progress) {
   if (!hears_most(findings)) return turn_.pass();
   remove_users_again(findings);
   salvage_.retire(findings, in_turn);
+  settle_keys(context_.catalog, findings.memo, in_turn);
   if (!has_witnesses(findings)) return;
 
   Reinstatement catalog(context_, salvage_, findings, in_turn, progress);

@@ -83,6 +83,18 @@ def put_back_disk(node):
     (node.folder / "old").rename(node.data)
 
 
+def memos(cluster):
+    return [path for node in cluster.nodes for path in node.data.rglob("memo")]
+
+
+def wait_for_memos(cluster):
+    """Until four nodes keep a memo of all that has happened so far."""
+    with cluster.connect() as db:
+        db.add_user("landmark")
+        db.remove_user("landmark")
+    eventually(lambda: sum(b"landmark" in path.read_bytes() for path in memos(cluster)) >= 4)
+
+
 def command(cluster, *arguments, status=0):
     done = subprocess.run(
         [sys.executable, "-m", "corrow", "--config", cluster.config, "catalog", *map(str, arguments)],

@@ -177,3 +177,25 @@ def test_the_code_of_packs_is_read_from_them_and_not_from_the_settings(make_clus
     restore(cluster, has_backup=False)
     with cluster.connect() as db:
         agree_and_expect(db, expected)
+
+
+def test_a_tag_whose_note_is_on_no_disk_comes_back_from_a_memo(make_cluster):
+    cluster = make_cluster(5)
+    with cluster.connect() as db:
+        saved = db.load({"run": np.full(5, 1), **batch(0)})
+        for node in cluster.nodes:
+            probes.keep_disk(node)
+        saved.tag("paper")
+    probes.wait_for_memos(cluster)
+    probes.kill(cluster)
+    memos = {path: path.read_bytes() for path in probes.memos(cluster)}
+    for node in cluster.nodes:
+        probes.put_back_disk(node)
+        probes.erase_catalog(node)
+    for path, memo in memos.items():
+        path.write_bytes(memo)
+
+    restore(cluster, has_backup=False)
+    with cluster.connect() as db:
+        eventually(lambda: agree_to_doubts(db))
+        assert db.snapshot("paper").id == saved.id
