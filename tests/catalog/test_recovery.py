@@ -199,3 +199,31 @@ def test_a_tag_whose_note_is_on_no_disk_comes_back_from_a_memo(make_cluster):
     with cluster.connect() as db:
         eventually(lambda: agree_to_doubts(db))
         assert db.snapshot("paper").id == saved.id
+
+
+@pytest.mark.xfail(reason="an old image has its disk's label, so the disk counts as read")
+def test_disks_that_return_after_their_old_images_stood_in_are_read(make_cluster):
+    cluster = make_cluster(5)
+    with cluster.connect() as db:
+        db.load({"run": np.full(5, 1), **batch(0)})
+        for node in cluster.nodes:
+            probes.keep_disk(node)
+        db.load({"run": np.full(5, 2), **batch(1)})
+        records = answers(db, "latest")[2]
+    lose_the_catalog(cluster)
+    for node in cluster.nodes:
+        node.data.rename(node.folder / "shelf")
+        (node.folder / "old").rename(node.data)
+        probes.erase_catalog(node)
+    restore(cluster, has_backup=False)
+    with cluster.connect() as db:
+        eventually(lambda: agree_to_doubts(db))
+
+    cluster.down()
+    for node in cluster.nodes:
+        (node.data / "etcd").rename(node.folder / "shelf/etcd")
+        shutil.rmtree(node.data)
+        (node.folder / "shelf").rename(node.data)
+    cluster.start()
+    with cluster.connect() as db:
+        eventually(lambda: answers(db, "latest")[2] == records, 20)

@@ -141,3 +141,12 @@ def test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late(
     back.start()
     cluster.wait_ready([back])
     assert all(ports_open_to(cluster, back).values())
+
+
+@pytest.mark.xfail(reason="the removal waits for the retired node to confirm")
+def test_a_retired_machine_does_not_hold_up_the_removal_of_a_user(make_cluster):
+    cluster = make_cluster(6, down_after_seconds=3)
+    retire_last(cluster)
+    with cluster.connect() as db:
+        db.add_user("bob")
+    assert operate(cluster, "--timeout", 8, "user", "remove", "bob") == 0

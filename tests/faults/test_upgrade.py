@@ -200,3 +200,67 @@ def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, 
 
         workload.run(strike)
     expect_no_violation(tmp_path / "record")
+
+
+def load_one_event(cluster):
+    with cluster.connect(timeout=PATIENCE) as db:
+        db.load({"time": [1_700_000_000 * 10**9], "run": [1], "event": [1]})
+
+
+@pytest.mark.xfail(reason="a first node of the old release runs the recovery, and reads no memos")
+def test_an_old_first_node_in_a_restore_does_not_take_finalise_back(programs, tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines:
+        cluster, backup = machines.cluster, tmp_path / "catalog.db"
+        load_one_event(cluster)
+        with cluster.connect(timeout=PATIENCE) as db:
+            catalog.backup(db, backup)
+        for machine in machines:
+            restart(machine, programs[NEW])
+            machines.recover(PATIENCE)
+        finalise(cluster)
+
+        cluster.down()
+        for node in cluster.nodes:
+            shutil.rmtree(node.data / "etcd")
+            (node.data / "etcd").mkdir()
+            shutil.copy(backup, node.data / "etcd/restore.db")
+        machines[0].program = programs[OLD]
+        for machine in machines:
+            machine.start()
+        with cluster.connect(timeout=PATIENCE) as db:
+            eventually(lambda: db.snapshot().count() == 1)
+            assert db.status()["upgrade"]["finalised"] == NEW
+
+
+def restore_without_backup(machines):
+    """The caller starts the machines."""
+    machines.cluster.down()
+    for node in machines.cluster.nodes:
+        shutil.rmtree(node.data / "etcd")
+        (node.data / "etcd").mkdir()
+        (node.data / "etcd/restore.db").write_text("no backup\n")
+
+
+@pytest.mark.xfail(reason="the old release lists no disks, so its disks count as unread once it is upgraded")
+def test_an_upgrade_after_a_restore_does_not_reopen_the_review(programs, tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines:
+        load_one_event(machines.cluster)
+        for number in range(4):
+            restart(machines[number], programs[NEW])
+            machines.recover(PATIENCE)
+        restore_without_backup(machines)
+        for machine in machines:
+            machine.start()
+        with machines.cluster.connect(timeout=PATIENCE) as db:
+            eventually(lambda: db.snapshot().count() == 1)
+            eventually(lambda: has_agreed_to_all(db))
+            restart(machines[4], programs[NEW])
+            machines.recover(PATIENCE)
+            time.sleep(4)
+            assert db.status()["restore"] is None
+
+
+def has_agreed_to_all(db):
+    if restore := db.status()["restore"]:
+        db.action("agree_to_restore", **restore)
+    return not restore

@@ -50,8 +50,9 @@ Bytes malformed_reply(const Bytes& request, const std::stop_token&) {
 
 TEST(Holder, AMalformedReplyNeverBecomesAnAnswer) {
   TestCluster cluster(5);
-  cluster.saved = cluster.write_pack(0, 10, 5000);
-  cluster.commit(cluster.saved[0].object());
+  do {
+    cluster.saved = cluster.write_pack(0, 10, 5000);
+  } while (cluster.commit(cluster.saved[0].object()) == Commit::kSealed);
   const auto holders = cluster.nodes_of(cluster.saved[0].address.volume);
   NodeId reader = 0;
   while (std::ranges::contains(holders, reader)) ++reader;
