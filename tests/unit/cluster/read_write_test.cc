@@ -267,13 +267,17 @@ TEST(ReadWrite, PacksStayCodedWhileNodesAreSilentForLessThanAWriteWouldWait) {
       sleep_for(1min, abandoned);
       return Bytes();
     });
-  for (const NodeId node : {1, 2, 3}) {
-    health.call_started(node);
-    health.call_ended(node, 0s, false, false);
-    ASSERT_TRUE(health.standing(node, Work::kWrite).silent);
-  }
-  EXPECT_EQ(cluster[0].storage.writer().data_fragments(), 7);
-  EXPECT_TRUE(eventually([&] { return cluster[0].storage.writer().data_fragments() == 1; }));
+  // A late answer to a call from the node's start ends a silence, which then begins again.
+  const auto width_while_silent = [&] {
+    for (const NodeId node : {1, 2, 3}) {
+      if (health.standing(node, Work::kWrite).silent) continue;
+      health.call_started(node);
+      health.call_ended(node, 0s, false, false);
+    }
+    return cluster[0].storage.writer().data_fragments();
+  };
+  EXPECT_EQ(width_while_silent(), 7);
+  EXPECT_TRUE(eventually([&] { return width_while_silent() == 1; }));
 }
 
 TEST(ReadWrite, OnlyAnUrgentWriteLeavesASlowNode) {
