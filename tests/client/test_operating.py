@@ -58,7 +58,7 @@ def test_status(db, cli, dataset):
     assert len(json.loads(cli("status", "--json").stdout)["nodes"]) == 5
 
 
-@pytest.mark.parametrize("how", ["interrupt", "cancel"])
+@pytest.mark.parametrize("how", ["interrupt", "cancel", "remove the user"])
 def test_a_long_search_can_be_ended(db, cli, cluster, dataset, tmp_path, how):
     rows = np.arange(400_000)
     db.load({"time": T0 + rows, "run": rows * 0 + 1, "event": rows, "energy": rows % 7 * 1.0})
@@ -79,8 +79,10 @@ def test_a_long_search_can_be_ended(db, cli, cluster, dataset, tmp_path, how):
             search = eventually(lambda: [search for search in searches() if search["seconds"] > 0.5])[0]
             if how == "interrupt":
                 process.send_signal(signal.SIGINT)
-            else:
+            elif how == "cancel":
                 cli("cancel", search["id"])
+            else:
+                db.remove_user(name)
             assert process.wait(60) != 0
         finally:
             process.kill()

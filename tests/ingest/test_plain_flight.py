@@ -141,3 +141,18 @@ def test_a_removed_users_idle_upload_gives_up_its_slot(small, dataset):
         assert db.through(0).load(events).count() == 10
         with suppress(flight.FlightError, pa.ArrowException):
             writer.close()
+
+
+def test_a_removed_users_upload_is_not_saved(cluster, db):
+    events, name = make_run(1, 10), f"writer-{db.dataset}"
+    request = {"op": "load", "dataset": db.dataset}
+    writer, answers = begin_upload(db.add_user(name, "write"), request, events.schema)
+    writer.write_table(events)
+    writer.write_metadata(pa.py_buffer(b'{"lanes": true}'))
+    answers.read()  # So it was let in.
+    db.remove_user(name)
+    with pytest.raises((flight.FlightError, pa.ArrowException)), writer:
+        writer.write_metadata(pa.py_buffer(b'{"end": true}'))
+        writer.done_writing()
+        answers.read()
+    assert db.load(events).written[0]["changed"]
