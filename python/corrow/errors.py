@@ -18,7 +18,7 @@ class DeniedError(InputError):
 
 
 class ConflictError(Error):
-    """The write contradicts what is already saved; nothing was changed."""
+    """The write contradicts what is saved. Nothing was changed, but for runs that the message names."""
 
 
 class RetryableError(Error):

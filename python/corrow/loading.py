@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from corrow import times, workers
 from corrow.connection import Connection
-from corrow.errors import DeniedError, InputError
+from corrow.errors import DeniedError, Error, InputError
 from corrow.gateways import Patience
 from corrow.progress import Progress
 from corrow.sources import (
@@ -109,9 +109,25 @@ def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json
     if not request["dry_run"]:
         if refusals := [run["refusal"] for answer in answers for run in answer["runs"] if "refusal" in run]:
             raise InputError(refusals[0])
-        answers = [_upload(db, own, group) for own, group in uploads]
+        answers = []
+        for own, group in uploads:
+            with _owning_up(answers):
+                answers.append(_upload(db, own, group))
     lists = [key for key, value in answers[-1].items() if isinstance(value, list)]
     return answers[-1] | {key: [item for answer in answers for item in answer.get(key, ())] for key in lists}
+
+
+@contextmanager
+def _owning_up(earlier: list[Json]) -> Iterator[None]:
+    """An error names what the earlier uploads have saved. It is then no InputError, which says "nothing"."""
+    saved = [str(run["run"]) for answer in earlier for run in answer["runs"] if run["changed"]]
+    try:
+        yield
+    except Error as error:
+        if not saved:
+            raise
+        kind = Error if isinstance(error, InputError) else type(error)
+        raise kind(f"{error}\nThese runs, from other files, had been saved: {', '.join(saved)}") from None
 
 
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:

@@ -2,7 +2,9 @@
 
 import corrow
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from corrow import loading
 
 from tests.ingest.events import EPOCH, SECOND, make_run
 
@@ -43,3 +45,23 @@ def test_each_run_gets_the_interval_that_was_declared_for_it(db, second, live):
 def test_the_interval_of_a_run_that_is_left_out_goes_to_no_other(db, run):
     with pytest.raises(corrow.InputError, match="meets no run"):
         db.load([ONE, TWO], live=[*LIVE, [EPOCH + run * SECOND, EPOCH + run * SECOND + 1000]])
+
+
+@pytest.mark.parametrize("cause, kind", [("changed during", corrow.Error), ("content", corrow.ConflictError)])
+def test_a_load_that_fails_after_one_upload_says_what_it_saved(db, tmp_path, monkeypatch, cause, kind):
+    pq.write_table(with_psd(TWO, 0.5), second := tmp_path / "two.parquet")
+    send = loading._send
+
+    def send_and_meddle(db, request, *rest):
+        answer = send(db, request, *rest)
+        if not request["dry_run"]:
+            monkeypatch.undo()
+            other = with_psd(TWO[:9], 0.25)
+            pq.write_table(other, second) if cause == "changed during" else db.load(other)
+        return answer
+
+    monkeypatch.setattr(loading, "_send", send_and_meddle)
+    with pytest.raises(corrow.Error, match=rf"(?s){cause}.*had been saved: 1\b") as raised:
+        db.load([ONE, second])
+    assert type(raised.value) is kind  # An InputError would say that nothing was changed.
+    assert db.runs()[0]["run"] == 1
