@@ -17,7 +17,7 @@ os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
 # Arrow's filters and joins would warn of each buffer that lies unaligned, as it came from the network.
 os.environ.setdefault("ACERO_ALIGNMENT_HANDLING", "reallocate")
 
-__version__ = "0.6.0"
+__version__ = "0.6.1"
 __all__ = [
     "ConflictError",
     "Database",
