@@ -144,3 +144,12 @@ def test_what_a_step_reads_keeps_its_value_beside_floats(tmp_path):
     sources = open_events(sorted(tmp_path.iterdir()), ReadOptions.of("energy = q * 1 keV"))
     fitted = [fit(batch, common_schema(sources)) for source in sources for batch in source.batches()]
     assert [repr(value) for batch in fitted for value in batch["q"].to_pylist()] == ["0.5", "inf", "-0.0"]
+
+
+@pytest.mark.parametrize("digits", ["1", "9.99", "-3.4", "1." + "0" * 70 + "1", "7" * 90 + ".5"])
+def test_what_a_step_reads_keeps_its_value_at_any_size(path, digits):
+    for power in [*range(-420, 210, 5), 37, 38, 43, 56, 68, -38, -39, -294]:
+        path.write_text(f"t,q\n1,0.5\n2,{digits}e{power}\n")
+        (source,) = open_events(path, ReadOptions.of("half = q / 2"))
+        (batch,) = source.batches()
+        assert float(batch["q"][1].as_py()) == float(f"{digits}e{power}")

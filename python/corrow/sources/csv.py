@@ -222,6 +222,21 @@ def _refuse_rounding(texts: pa.Array, floats: pa.Array) -> None:
             )
 
 
+def _parse(texts: pa.Array, kind: pa.DataType) -> pa.Array:
+    """Arrow wraps a number round, with no error, if its digits or its power of ten are beyond a decimal."""
+    if pa.types.is_decimal(kind):
+        sizes = np.abs(texts.cast(pa.float64()).to_numpy(zero_copy_only=False))
+        underflows = pc.match_substring_regex(texts.filter(pa.array(sizes == 0)), "[eE][-+]?0*[1-9][0-9]{2}")
+        if (
+            np.any(sizes >= 10.0 ** (kind.precision - kind.scale))
+            or np.any((sizes > 0) & (sizes < 10.0**-kind.scale))
+            or pc.any(underflows).as_py()
+            or pc.any(pc.greater(pc.binary_length(texts), kind.precision)).as_py()
+        ):
+            raise pa.ArrowInvalid(f"a number does not fit {kind}")
+    return texts.cast(kind)
+
+
 class _Cells:
     """Turns one file's text into numbers."""
 
@@ -306,13 +321,13 @@ class _Cells:
         if self.decimal == "," and (kind == pa.float64() or pa.types.is_decimal(kind)):
             texts = pc.replace_substring(pc.replace_substring(texts, ".", "?"), ",", ".")
         try:
-            return texts.cast(kind)
+            return _parse(texts, kind)
         except pa.ArrowInvalid:
             bare = pc.replace_substring(
                 pc.utf8_ltrim(pc.utf8_trim_whitespace(texts), "+"), "\N{MINUS SIGN}", "-"
             )
         missing = pc.match_substring_regex(bare, "(?i)^(-?nan)?$" if pa.types.is_decimal(kind) else "^$")
         try:
-            return pc.if_else(missing, None, bare).cast(kind)
+            return _parse(pc.if_else(missing, None, bare), kind)
         except pa.ArrowInvalid:
             return None
