@@ -6,6 +6,7 @@ fit. So it infers a type only from values of one kind, and any other outcome is 
 
 import math
 from collections.abc import Mapping, Sequence, Set
+from contextlib import suppress
 from datetime import date, timedelta
 from typing import Any
 
@@ -125,6 +126,8 @@ def _from_objects(values: list[Any]) -> pa.Array:
         return pa.StructArray.from_arrays(members, [*map(str, names)])
     if all_are(list, tuple, np.ndarray):
         return _from_lists(values)
+    if kinds == {int}:
+        return _from_integers(values)
     if len(kinds) == 1 and not any(hasattr(kind, "__len__") and not issubclass(kind, str) for kind in kinds):
         return pa.array(values)
     return _from_mixture(values, kinds)
@@ -137,6 +140,13 @@ def _converted(values: list[Any], convert: Any) -> list[Any]:
 
 def _iso_text(value: Any) -> str:
     return str(value.isoformat() if isinstance(value, date) else value)
+
+
+def _from_integers(values: list[int | None]) -> pa.Array:
+    for kind in (pa.int64(), pa.uint64()):
+        with suppress(OverflowError):
+            return pa.array(values, kind)
+    raise InputError("its whole numbers fit neither int64 nor uint64")
 
 
 def _from_mixture(values: list[Any], kinds: set[type]) -> pa.Array:
