@@ -27,9 +27,9 @@ _UNIT_IN_HEADING = re.compile(r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ]([kMGT]?eV|[umck]
 
 
 def read_table(name: str, table: Json, event_columns: Callable[[], Collection[str]]) -> Json:
-    """The same table with its content in place of `file`, `column` and `decimal`."""
+    """The same table with its content in place of `file`."""
     rest = dict(table)
-    path, column, decimal = rest.pop("file"), rest.pop("column", None), rest.pop("decimal", None)
+    path, column, decimal = rest.pop("file"), rest.get("column"), rest.get("decimal")
     if given := rest.keys() & {"values", "runs", "edges"}:
         raise InputError(f"{path}: the file gives the `{given.pop()}`, so leave that key out")
     by = [rest["by"]] if isinstance(rest.get("by"), str) else list(rest.get("by") or ())

@@ -20,6 +20,7 @@ from corrow.wire import Json
 _SEQUENCES = (list, tuple)
 _RANGE = re.compile(r"\s*(-?[0-9]+)\s*(?:-\s*(-?[0-9]+)\s*)?")
 _EXACT_IN_FLOAT = 2**53
+_OF_THE_FILE = ("column", "decimal")  # A result keeps them, for the file that may replace the content.
 EventColumns = Callable[[], Collection[str]]  # Asked only if a file has columns that may be keys.
 
 
@@ -34,6 +35,8 @@ def prepared(tables: Any, event_columns: EventColumns) -> tuple[Any, Any]:
     for name, table in tables.items():
         try:
             kept[name], sent[name] = _prepared(name, table, event_columns)
+            if isinstance(sent[name], Mapping):
+                sent[name] = {key: value for key, value in sent[name].items() if key not in _OF_THE_FILE}
         except (InputError, TypeError, ValueError, OverflowError) as error:
             raise InputError(f"tables.{name}: {error}") from None
     return kept, sent

@@ -110,6 +110,16 @@ def test_a_saved_result_holds_its_tables(snapshot, cli, tmp_path, suffix):
         assert int(cli("search", f"saved.{suffix}", "--count", *options).stdout) == count
 
 
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_a_saved_table_reads_a_new_file_as_it_did_the_first(snapshot, cli, tmp_path, suffix):
+    (tmp_path / "both.csv").write_text("run;scale;late\n1;0,000;9,000\n2;0,000;9,000\n3;0,000;9,000\n")
+    table = {"file": "both.csv", "column": "late", "decimal": ","}
+    (tmp_path / "search.json").write_text(json.dumps({"prompt": "scale > 1", "tables": {"scale": table}}))
+    cli("search", "search.json", "-o", f"saved.{suffix}")
+    for options in [], ["--table", "scale=both.csv"]:
+        assert cli("search", f"saved.{suffix}", "--count", *options).stdout == "6\n"
+
+
 def test_a_weighted_histogram_over_dates_by_the_command(snapshot, cli, tmp_path):
     (tmp_path / "search.json").write_text(json.dumps(CALIBRATED))
     options = ["--histogram", "prompt.time", 2, "2023-11-14T22:00", "2023-11-15", "--weight", "prompt.scale"]
