@@ -120,3 +120,21 @@ def test_attributes_and_types_that_mark_nothing_refuse_nothing(tmp_path):
     with h5py.File(write(tmp_path, "q", [1.5], missing_value="none"), "a") as file:
         file.create_dataset("dir", (1,), ("f4", (2,)))[0] = [3, 4]
     assert read(tmp_path / "a.h5").to_pydict() == {"dir_0": [3], "dir_1": [4], "q": [1.5]}
+
+
+ROWS = np.array([(1, 700.0), (2, -999.0)], [("event", "u4"), ("energy", "f4")])
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [{"units": ["", "keV"]}, {"units": np.array([b"", b"keV"])}, {"unit": "keV"}, {"energy_UNIT": "keV"}],
+)
+def test_a_tables_units_hold_for_its_members(tmp_path, attributes):
+    path = write(tmp_path, "events", ROWS, **attributes)
+    assert refused_columns(path) == ["energy"]
+    assert read(path, ["energy = energy * 1 keV"])["energy"].to_pylist() == [700, -999]
+
+
+def test_a_table_marks_and_packs_its_values_as_an_array_does(tmp_path):
+    assert read(write(tmp_path, "events", ROWS, _FillValue=-999.0))["energy"].to_pylist() == [700, None]
+    assert refused_columns(write(tmp_path, "events", ROWS, scale_factor=0.1)) == ["event", "energy"]

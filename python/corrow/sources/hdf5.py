@@ -13,7 +13,7 @@ from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
-from corrow.sources.units import unconverted
+from corrow.sources.units import may_measure, unconverted
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
@@ -129,12 +129,29 @@ class _Table:
         self.names = options.choose(self._table.members)
         self.rows = self._table.rows or 0
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
+        self._unconverted = _faults_of_units(self.names, self._unit, options.assignments())
 
     def reader(self, start: int, stop: int) -> Read:
         read = self._table.read_table(self.names, start, stop)
-        if not hdf5_pandas.is_frame(self._group):
-            return read
-        return lambda name: hdf5_pandas.decoded(self._group, self._table, name, read(name))
+
+        def column(name: str) -> pa.Array:
+            _refuse_packing(self._table)
+            if cause := self._unconverted.get(identifier(name)):
+                raise InputError(cause)
+            if hdf5_pandas.is_frame(self._group):
+                return hdf5_pandas.decoded(self._group, self._table, name, read(name))
+            return read(name)
+
+        return column
+
+    def _unit(self, name: str) -> str:
+        """From the member's own attribute, a list for all members, or one unit for all that it suits."""
+        if own := self._table.texts(rf"{re.escape(name)}_units?"):
+            return own[0]
+        units, members = self._table.texts("units?"), self._table.members
+        if len(units) == len(members):
+            return units[members.index(name)]
+        return units[0] if len(units) == 1 and may_measure(units[0], identifier(name)) else ""
 
 
 class _Group:
@@ -151,7 +168,7 @@ class _Group:
         steps = options.assignments()
         self._fill_is_meant = {options.raw, *(name for name, value in steps if value == name)}
         self.names = options.choose(contents, {name: _above(name) for name in contents})
-        self._unconverted = self._faults_of_units(steps)
+        self._unconverted = _faults_of_units(self.names, self._unit, steps)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
         lengths = Counter(node.rows for name, node in opened.items() if name.count("/") == depth)
@@ -169,25 +186,30 @@ class _Group:
             raise InputError("it is a table from pandas, which must be loaded by its own name")
         if node.rows != self.rows:
             raise InputError(f"it has {node.rows:,} rows, and the others {self.rows:,}")
-        if packing := [name for name in ("scale_factor", "add_offset") if node.of_values(name) is not None]:
-            raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
+        _refuse_packing(node)
         if cause := self._unconverted.get(identifier(name)):
             raise InputError(cause)
         return node.read(start, stop, may_hold_fill=identifier(name) in self._fill_is_meant)
 
-    def _faults_of_units(self, steps: list[tuple[str, str]]) -> dict[str, str]:
-        def stated(name: str) -> str:
-            node = self._dataset(name)
-            return str(node.of_values("units") or node.of_values("unit") or "").strip()
+    def _unit(self, name: str) -> str:
+        node = self._dataset(name)
+        return str(node.of_values("units") or node.of_values("unit") or "").strip()
 
-        units, causes = (
-            {identifier(name): each[name] for name in each} for each in try_each(self.names, stated)
+
+def _refuse_packing(node: Node) -> None:
+    if packing := [name for name in ("scale_factor", "add_offset") if node.of_values(name) is not None]:
+        raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
+
+
+def _faults_of_units(
+    names: list[str], stated: Callable[[str], str], steps: list[tuple[str, str]]
+) -> dict[str, str]:
+    units, causes = ({identifier(name): each[name] for name in each} for each in try_each(names, stated))
+    read = {word for _, value in steps for word in re.findall(r"\w+", value)}
+    for name, unit in units.items():  # A step names an array's elements and members as `pos_0`.
+        own = dict.fromkeys(
+            {name} | {word for word in read - units.keys() if word.startswith(f"{name}_")}, unit
         )
-        read = {word for _, value in steps for word in re.findall(r"\w+", value)}
-        for name, unit in units.items():  # A step names an array's elements and members as `pos_0`.
-            own = dict.fromkeys(
-                {name} | {word for word in read - units.keys() if word.startswith(f"{name}_")}, unit
-            )
-            if unit and (faults := unconverted(own, steps)):
-                causes[name] = min(faults.values())
-        return causes
+        if unit and (faults := unconverted(own, steps)):
+            causes[name] = min(faults.values())
+    return causes

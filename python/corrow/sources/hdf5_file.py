@@ -64,6 +64,15 @@ class Node:
         value = self._node.attrs.get(name)
         return value.decode(errors="replace") if isinstance(value, bytes) else value
 
+    def texts(self, pattern: str) -> list[str]:
+        """The values of the first attribute whose name matches in any case, if there is one."""
+        name = next((name for name in self._node.attrs if re.fullmatch(pattern, name, re.I)), None)
+        values = np.ravel(self._node.attrs[name]).tolist() if name else []
+        return [
+            (each.decode(errors="replace") if isinstance(each, bytes) else str(each)).strip()
+            for each in values
+        ]
+
     def of_values(self, name: str) -> Any:
         """An attribute that says what the values mean. A view that has none goes by its sources'."""
         if (own := self.attribute(name)) is not None:
@@ -82,12 +91,20 @@ class Node:
         if atom in ("object", "vlunicode"):
             raise InputError(f"it holds {'pickled Python objects' if atom == 'object' else 'text'}")
         values = self._read(*_layout(self._type), start, stop)
-        if values.dtype.kind in "iuf":
-            missing = np.isin(values, self._missing_values(values.dtype))
-            if not may_hold_fill and isinstance(self._type, h5t.TypeIntegerID | h5t.TypeFloatID):
-                self._refuse_fill(values, missing, start)
-            values = np.ma.array(values, mask=missing) if missing.any() else values
-        return self._to_arrow(values, self._type)
+        marked = self._masked(values)
+        if (
+            not may_hold_fill
+            and values.dtype.kind in "iuf"
+            and isinstance(self._type, h5t.TypeIntegerID | h5t.TypeFloatID)
+        ):
+            self._refuse_fill(values, np.ma.getmaskarray(marked), start)
+        return self._to_arrow(marked, self._type)
+
+    def _masked(self, values: NDArray[Any]) -> NDArray[Any]:
+        if values.dtype.kind not in "iuf" or not len(marks := self._missing_values(values.dtype)):
+            return values
+        missing = np.isin(values, marks)
+        return np.ma.array(values, mask=missing) if missing.any() else values
 
     def _missing_values(self, dtype: np.dtype[Any]) -> NDArray[Any]:
         """As netCDF marks them. The attribute may have another type, and so another rounding."""
@@ -125,7 +142,7 @@ class Node:
         def column(name: str) -> pa.Array:
             if name in causes:
                 raise InputError(causes[name])
-            return self._to_arrow(rows[name], members[name])
+            return self._to_arrow(self._masked(rows[name]), members[name])
 
         return column
 
