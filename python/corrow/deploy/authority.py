@@ -31,8 +31,6 @@ def new_authority(cluster_id: str) -> Identity:
 
 def issue(authority: Identity, node_id: int, host: str) -> Identity:
     """A node's identity. It serves as both server and client, since nodes call each other."""
-    signer = serialization.load_pem_private_key(authority.key.encode(), None)
-    assert isinstance(signer, ec.EllipticCurvePrivateKey)
     key = ec.generate_private_key(ec.SECP256R1())
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     draft = (
@@ -42,7 +40,24 @@ def issue(authority: Identity, node_id: int, host: str) -> Identity:
         .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
         .add_extension(x509.SubjectAlternativeName([_host_name(host)]), critical=False)
     )
-    return _identity(draft.sign(signer, hashes.SHA256()), key)
+    return _identity(draft.sign(_signer(authority), hashes.SHA256()), key)
+
+
+def with_all_dates(authority: Identity, certificate: str) -> str:
+    """Releases before 0.6.0 gave fewer. The key stays, and the serial number, by which it is revoked."""
+    old = x509.load_pem_x509_certificate(certificate.encode())
+    if old.not_valid_before_utc.year <= _FIRST_DAY.year:
+        return certificate
+    draft = x509.CertificateBuilder(
+        old.issuer, old.subject, old.public_key(), old.serial_number, _FIRST_DAY, _LAST_DAY, [*old.extensions]
+    )
+    return draft.sign(_signer(authority), hashes.SHA256()).public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _signer(authority: Identity) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(authority.key.encode(), None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
 
 
 def _name(text: str) -> x509.Name:

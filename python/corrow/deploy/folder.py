@@ -57,6 +57,7 @@ class ClusterFolder:
             self._found()
         first_directory: dict[str, Any] = {"founders": _founders(everyone), "node": []}
         directory = read_toml(self._directory) if old else first_directory
+        self._widen_dates()
         secrets = read_toml(self._secrets)
         racks = {host.address: host.rack for host in hosts if host.rack}
         for node, host in zip(directory["node"], old, strict=True):
@@ -127,6 +128,18 @@ class ClusterFolder:
         cluster_id = os.urandom(8).hex()
         secrets = {"cluster": cluster_id, "admin_token": new_token(), **vars(new_authority(cluster_id))}
         write_toml(self._secrets, secrets, PRIVATE)
+
+    def _widen_dates(self) -> None:
+        from corrow.deploy.authority import Identity, with_all_dates
+
+        secrets = read_toml(self._secrets)
+        authority = Identity(secrets["certificate"], secrets["key"])
+        if (wide := with_all_dates(authority, authority.certificate)) == authority.certificate:
+            return
+        for path in self.path.glob("node-*/node.pem"):
+            write_text(path, with_all_dates(authority, path.read_text()))
+            write_text(path.with_name("authority.pem"), wide)
+        write_toml(self._secrets, secrets | {"certificate": wide}, PRIVATE)
 
     def _write_node(
         self, node_id: int, host: Host, secrets: dict[str, str], settings: dict[str, Any]
