@@ -147,13 +147,15 @@ class Database(Connection):
 
     def status(self, *, counters: bool = True) -> Json:
         """The cluster's state, as docs/protocol.md describes it."""
+        answers = []
         for _ in range(min(len(self.gateways), _STATUS_TRIES)):
             status = self.gateways.read("status", {"counters": counters}, least_patience=0.5)
-            # A node that is kept out knows little. One of 0.3.0 or earlier can't even tell that it is.
-            if "kept_out" in status and all(each["node"] != status["node"] for each in status["kept_out"]):
-                break
+            # A node that is starting or kept out knows little. One of 0.3.0 or earlier can't tell that it is out.
+            if status["ready"] and "kept_out" in status:
+                return status
+            answers.append(status)
             self.gateways.move_on()
-        return status
+        return max(reversed(answers), key=lambda answer: "kept_out" in answer and "nodes" in answer)
 
     def cancel(self, search_id: str) -> None:
         """Ends a running search, named as in `status()["searches"]`."""

@@ -105,9 +105,10 @@ void Membership::enrol() {
            "directory to give the data up",
            context_.options.directory, self.id);
     }
-    // So might a disk that it can't see.
+    // So might a disk that it can't see. But a restored catalog forgets nodes, and reviews a late disk.
+    const bool is_new = !before && !holds_data && !pending_recovery(transaction.unguarded());
     for (const Disks::Report& disk : news.disks) {
-      if (!before && !disk.device && (disk.for_raw || disk.for_index))
+      if (is_new && !disk.device && (disk.for_raw || disk.for_index))
         fail(Fault::kRetry, "a new node needs all its disks; {}: {}", disk.folder, disk.trouble);
     }
     if (before && before->incarnation() == context_.incarnation) return;

@@ -6,6 +6,7 @@
 #include "corrowd/kept_out.h"
 #include "corrowd/metrics.h"
 #include "etcd/quorum.h"
+#include "gateway/request_keys.h"
 #include "membership/machines.h"
 #include "net/tls_transport.h"
 
@@ -125,6 +126,7 @@ Service Daemon::service() {
           answer["kept_out"].push_back({{"node", config_.etcd.self}, {"release", this_release().name}});
         return answer;
       }};
+  refuse_unknown_keys(service.api);
   service.authenticate = [this, node,
                           why = kept_out_.value_or("this node is starting")](std::string_view token) {
     if (node) return node->authenticate(token);

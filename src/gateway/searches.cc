@@ -6,6 +6,7 @@
 #include "gateway/rates.h"
 #include "gateway/scatter.h"
 #include "membership/upgrade.h"
+#include "search/spec/entry.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -27,6 +28,21 @@ Cursor parse_cursor(const std::string& text) {
   return cursor;
 }
 
+bool gives_rows(const Json& request) { return request.value("output", "rows") == "rows"; }
+
+// Another output would answer as if they were not there. The search's reader sees to `per` and `by`.
+void refuse_idle_options(const Json& request) {
+  const std::string output = request.value("output", "rows");
+  const SpecEntry options = SpecEntry(request, "")["options"];
+  const auto refuse = [&](std::initializer_list<const char*> keys, std::string_view outputs) {
+    for (const char* key : keys)
+      if (options[key].given()) options[key].refuse(std::format("this goes only with {}.", outputs));
+  };
+  if (output != "histogram") refuse({"axes", "weight"}, "a histogram");
+  if (output != "live_time" && output != "rates")
+    refuse({"probes", "seed", "dt", "volume", "max_silence"}, "live time or rates");
+}
+
 // The part of a result that a request asks for.
 struct Stretch {
   Cursor from;
@@ -37,8 +53,18 @@ struct Stretch {
 Stretch parse_stretch(const Json& request, uint64_t rows) {
   auto has = [&](const char* key) { return request.contains(key) && !request[key].is_null(); };
   Stretch stretch{.until = rows};
-  // A tally can't be resumed, since it covers slices beyond the cursor.
-  if (request.value("output", "rows") != "rows") return stretch;
+  if (!gives_rows(request)) {
+    // Released clients ask for `explain` with the cursor that their rows have reached.
+    const bool starts_later =
+        has("cursor") && request["output"] != "explain" && parse_cursor(request["cursor"]) != Cursor{};
+    if (starts_later || has("until")) {
+      fail(Fault::kInput,
+           "{}: only rows can be split or resumed. Leave it out, and split other outputs by the search's "
+           "`runs` or `times`",
+           starts_later ? "cursor" : "until");
+    }
+    return stretch;
+  }
   if (has("cursor")) {
     if (request.value("snapshot", "latest") == "latest")
       fail(Fault::kInput, "cursor: name the snapshot that came with it");
@@ -64,6 +90,7 @@ class Searches::Result : public Download {
         query_(std::move(query)),
         timeline_(std::move(timeline)),
         stretch_(stretch),
+        gives_rows_(gives_rows(request)),
         search_(request, timeline_),
         unanswered_(std::move(unanswered)),
         ticket_(owner.admission_.admit(caller_.user)),
@@ -94,7 +121,8 @@ class Searches::Result : public Download {
     Ledger& ledger = scatter_->ledger();
     search_.check_so_far(ledger.tally());
     Table rows = ledger.take(search_.schema(), kBatchBytes);
-    Batch next = batch(std::move(rows), ledger.cursor());
+    // A tally can't be resumed, since it covers slices beyond the ledger's cursor.
+    Batch next = batch(std::move(rows), gives_rows_ ? ledger.cursor() : Cursor{});
     if (next.table.rows > 0) next.note["end"] = end_;
     if (scatter_->is_stalled()) next.note["stalled"] = true;
     if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
@@ -126,6 +154,7 @@ class Searches::Result : public Download {
   Query query_;
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
+  const bool gives_rows_;
   const Search search_;
   Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;
@@ -149,6 +178,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
 
 void Searches::add_operations(Api& api) {
   auto search = [this](const Caller& caller, Json request) {
+    refuse_idle_options(request);
     if (request.value("output", "rows") != "rates") return start(caller, std::move(request));
     return rates_download(std::move(request), std::bind_front(&Searches::start, this, caller),
                           std::bind_front(&Admission::admit, &rate_rows_, caller.user));

@@ -10,6 +10,10 @@ namespace {
 // A disk is silent after this part of the timeout.
 constexpr int kSilencesInTimeout = 6;
 
+void log_trouble(const std::string& folder, const std::string& trouble) {
+  spdlog::error("the disk of {} is out of service: {}", folder, trouble);
+}
+
 }  // namespace
 
 Bay::Bay(Shared& shared, std::string folder, bool trusted, bool listed)
@@ -66,7 +70,7 @@ std::shared_ptr<Mount> Bay::find_disk() {
 
 void Bay::keep_looking(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (!stop.stop_requested()) {
+  for (bool is_first = true; !stop.stop_requested(); is_first = false) {
     is_asked_ = false;
     std::promise<void> ended = std::exchange(next_look_, {});
     end_of_next_look_ = next_look_.get_future();
@@ -75,6 +79,8 @@ void Bay::keep_looking(const std::stop_token& stop) {
     ended.set_value();
     lock.lock();
     asked_.wait_for(lock, stop, shared_.period, [this] { return is_asked_; });
+    // Not at once: a node that can't join yet opens its disks anew at each try, ten times a second.
+    if (is_first && !closed_ && !condition_.mount) log_trouble(folder_, condition_.trouble);
   }
 }
 
@@ -125,7 +131,7 @@ void Bay::look() {
 void Bay::set_out(DiskState state, std::string trouble) {
   if (condition_.mount) condition_.mount->end();
   if (condition_.state == state && !condition_.trouble.empty()) return;
-  spdlog::error("the disk of {} is out of service: {}", folder_, trouble);
+  if (has_looked_ || ticks_in_look_ > 0) log_trouble(folder_, trouble);
   condition_ = {state, std::move(trouble)};
 }
 

@@ -127,6 +127,28 @@ def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster
         assert not list(db.snapshot().losses())
 
 
+def test_without_a_backup_a_node_with_a_dead_disk_joins_and_the_disk_is_read_when_it_returns(make_cluster):
+    cluster = make_cluster(5, disks=2, sweep_grace_seconds=1)
+    with cluster.connect() as db:
+        append(db, 6, lambda: None).close()
+        expected = {name: answers(db, name) for name in ("early", "latest")}
+    lose_the_catalog(cluster)
+    disk = cluster.nodes[4].folder / "disk-0"
+    shelf = disk.rename(disk.with_name("shelf"))
+    disk.mkdir()
+
+    restore(cluster, has_backup=False)
+    with cluster.connect() as db:
+        assert doubts(db) == [f"node 4 has no disk in service at {disk}, so that one has not been read"]
+        eventually(lambda: db.through(4).status()["ready"])
+        eventually(lambda: agree_to_doubts(db))
+        eventually(lambda: "out of service" in cluster.nodes[4].log.read_text())
+        shelf.replace(disk)
+        eventually(lambda: all(each["state"] == "up" for each in db.status()["nodes"][4]["disks"]))
+        eventually(lambda: db.status()["restore"]["progress"] is None)
+        agree_and_expect(db, expected)
+
+
 @pytest.mark.parametrize("written_off", [False, True])
 def test_raw_disks_that_are_mounted_late_lose_no_record(make_cluster, written_off):
     cluster = make_cluster(6, disks=1, sweep_grace_seconds=1, raw_data_fragments=2, raw_parity_fragments=2)

@@ -15,6 +15,7 @@ def test_a_name_that_is_not_utf8_is_refused(db, operation):
         db.action("open_run", **writer)
     schema = events.schema.set(3, pa.field("dt_µs".encode("latin-1"), pa.float32()))
     batch = pa.RecordBatch.from_arrays(events.to_batches()[0].columns, schema=schema)
-    request = encode({"op": operation, "dataset": db.dataset, "until": time_at(events, -1) + 1} | writer)
+    own = writer | {"until": time_at(events, -1) + 1} if operation == "append" else {}
+    request = encode({"op": operation, "dataset": db.dataset} | own)
     with pytest.raises(corrow.InputError, match="'dt_µs': its name is not in UTF-8"):
         list(Call(db.gateways.responsive()).upload(request, schema, [batch]))

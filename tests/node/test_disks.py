@@ -1,5 +1,6 @@
 """Several disks, as an operator configures and sees them."""
 
+import time
 import tomllib
 
 import pytest
@@ -68,6 +69,20 @@ def test_wait_knows_of_a_disk_that_was_replaced(make_cluster, monkeypatch):
     status["nodes"][node.id]["disks"][1]["checked_seconds_ago"] = 3600
     monkeypatch.setattr(type(db), "status", lambda *_, **__: status)
     assert cli.run(["--config", str(cluster.config), "wait", str(node.id), "--timeout", "2"]) == 75
+
+
+def test_a_new_node_waits_for_its_disk_without_filling_its_log(make_cluster):
+    cluster = make_cluster(5, disks=1)
+    cluster.configure(6, disks=1)
+    new = cluster.nodes[5]
+    (new.folder / "disk-0/objects").rmdir()
+    began = time.monotonic()
+    new.start()
+    eventually(lambda: "a new node needs all its disks" in new.log.read_text())
+    time.sleep(3)
+    assert new.log.read_text().count("out of service") <= time.monotonic() - began
+    (new.folder / "disk-0/objects").mkdir()
+    eventually(lambda: "serving" in new.log.read_text())
 
 
 def test_init_takes_each_machines_disks_from_the_hosts_file(tmp_path):

@@ -35,7 +35,9 @@ def await_status(
                 raise
             print(f"Waiting for an answer: {error}.", file=sys.stderr)
             continue
-        before, awaited = awaited, _stale(answer) or obstacle(answer) or unchecked
+        if stale := _stale(answer):
+            db.gateways.move_on()  # It may be this node alone that is cut off.
+        before, awaited = awaited, stale or obstacle(answer) or unchecked
         if awaited is None:
             return answer
         # This answer's redundancy may be older than its disks, so only the next can do.

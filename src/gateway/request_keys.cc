@@ -1,0 +1,88 @@
+#include "gateway/request_keys.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "expr/suggest.h"
+#include "snapshots/request.h"
+
+namespace corrow {
+namespace {
+
+using Keys = std::vector<std::string>;
+
+// Names the keys that a node may pass over if it does not know them. It is for clients of later releases.
+constexpr const char* kIgnorable = "ignorable";
+
+// As in docs/protocol.md. Released clients send all of these, so none may ever be taken out.
+Keys own_keys(const std::string& operation) {
+  static const Keys kOfLoads{"set",    "live",         "dry_run",     "expect_dates",  "survey",
+                             "beside", "drop_columns", "drop_events", "trust_numbers", "dataset_revision"};
+  static const std::map<std::string, Keys> kKeys{
+      {"snapshot", {"snapshot", "brief"}},
+      {"runs", {"snapshot", "brief"}},
+      {"losses", {"snapshot", "run"}},
+      {"tag", {"snapshot", "name"}},
+      {"load", kOfLoads},
+      {"reprocess", kOfLoads},
+      {"trim", {"run", "until", "dataset_revision", "progress"}},
+      {"revert", {"run", "version", "dataset_revision"}},
+      {"open_run", {"run", "writer"}},
+      {"append", {"run", "writer", "until", "since", "after", "set"}},
+      {"close_run", {"run", "writer"}},
+      {"search", {"snapshot", "search", "output", "options", "sweep", "skims", "cursor", "until", "density"}},
+      {"fetch", {"snapshot", "addresses", "bulk"}},
+      {"status", {"counters"}},
+      {"cancel", {"id"}},
+      {"revision", {"of_dataset"}},
+      {"drain", {"node", "undo"}},
+      {"write_off", {"undo"}},
+      {"remove_node", {"node", "serial"}},
+      {"finalise", {"release"}},
+      {"declare_lost", {"nodes"}},
+      // The status's `restore` may be sent back whole.
+      {"agree_to_restore", {"id", "users", "nodes", "doubts", "recovery", "progress"}},
+      {"add_user", {"name", "role", "token"}},
+      {"remove_user", {"name", "account"}},
+  };
+  const auto found = kKeys.find(operation);
+  return found == kKeys.end() ? Keys() : found->second;
+}
+
+void check_keys(const std::string& operation, const Keys& known, const Json& request) {
+  const std::set ignorable(std::from_range, dataset::texts_of(request, kIgnorable));
+  for (const auto& entry : request.items()) {
+    const std::string& key = entry.key();
+    if (std::ranges::contains(known, key) || ignorable.contains(key)) continue;
+    fail(Fault::kInput, "'{}' takes no key {}. {}", operation, expr::quote(key),
+         expr::suggest(key, known, "keys"));
+  }
+}
+
+template <class Signature>
+void guard(Api::Operations<Signature>& operations, const Keys& of_kind) {
+  for (auto& [name, operation] : operations) {
+    Keys known = own_keys(name);
+    known.append_range(Keys{"dataset", "op", kIgnorable});
+    // They only tell tries apart, so a client may add them to all its changes.
+    if (operation.needs != Role::kRead) known.append_range(Keys{"request", "revision", "clock"});
+    for (const std::string& key : of_kind)
+      if (!std::ranges::contains(known, key)) known.push_back(key);
+    operation.run = [name, known, run = std::move(operation.run)](const Caller& caller, const Json& request,
+                                                                  const auto&... upload) {
+      check_keys(name, known, request);
+      return run(caller, request, upload...);
+    };
+  }
+}
+
+}  // namespace
+
+void refuse_unknown_keys(Api& api) {
+  guard(api.actions, {});
+  guard(api.uploads, {"progress", "lane_timeout", "future"});
+  guard(api.downloads, {"compression"});
+}
+
+}  // namespace corrow
