@@ -150,7 +150,7 @@ class Database(Connection):
         answers = []
         for _ in range(min(len(self.gateways), _STATUS_TRIES)):
             status = self.gateways.read("status", {"counters": counters}, least_patience=0.5)
-            # A node that is starting or kept out knows little. One of 0.3.0 or earlier can't tell that it is out.
+            # A node that is starting or kept out knows little. One of 0.3.0 or earlier lacks the key.
             if status["ready"] and "kept_out" in status:
                 return status
             answers.append(status)

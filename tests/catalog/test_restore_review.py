@@ -135,7 +135,7 @@ def test_no_machine_is_retired_while_a_recovery_waits(make_cluster):
         assert eventually(lambda: db.status()["redundancy"])["tolerates"] == 0
         for action in ("drain", "remove_node", "write_off"):
             with pytest.raises(corrow.RetryableError, match="recovering"):
-                db.action(action, node=5)
+                db.action(action, **({} if action == "write_off" else {"node": 5}))
 
 
 def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster, tmp_path):

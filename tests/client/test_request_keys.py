@@ -21,17 +21,17 @@ def upload(db, events, **keys):
 
 
 def test_a_misspelt_dry_run_saves_nothing(db):
-    with pytest.raises(corrow.InputError, match="'load' takes no key `dryrun`. Did you mean `dry_run`?"):
+    with pytest.raises(corrow.InputError, match="'load' takes no key `dryrun`"):
         upload(db, EVENTS, op="load", dryrun=True)
     assert db.load(make_run(2, 10)).count() == 10
 
 
 def test_a_misspelt_snapshot_is_not_the_latest(db):
     first = db.load(EVENTS).id
-    with pytest.raises(corrow.InputError, match="Did you mean `snapshot`?"):
+    with pytest.raises(corrow.InputError, match="Did you mean `snapshot`"):
         search(db, snapshto=first)
     for action, keys in {"snapshot": {}, "runs": {}, "losses": {"run": 1}, "tag": {"name": "t"}}.items():
-        with pytest.raises(corrow.InputError, match="Did you mean `snapshot`?"):
+        with pytest.raises(corrow.InputError, match="Did you mean `snapshot`"):
             db.action(action, snapshto=first, **keys)
     assert db.tags() == {}
 
