@@ -54,6 +54,7 @@ class LiveRun:
         self._in_flight: deque[_InFlight] = deque()  # The oldest first.
         self._failure: BaseException | None = None  # The first, of a submitted batch.
         self._failed_until: float = math.inf  # The end of the earliest that failed.
+        self._last_until: int | None = None  # Of the batch that was acknowledged last.
         self._last_saved = 0.0  # By time.monotonic.
         self._lock = threading.Lock()
         # Everything before it is saved. None until the first batch is.
@@ -133,6 +134,8 @@ class LiveRun:
         return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)
 
     def _send(self, batch: _Batch, after: int | None, lane: int) -> Snapshot:
+        if after is not None and batch.request.get("since", after) == self._last_until and after == self.watermark:
+            after = self._last_until  # Where saved time is sent again, this shows that `since` means no gap.
         command = encode(batch.request if after is None else batch.request | {"after": after})
         furthest, moved = 0, 0.0  # The most pieces that a try has sent, and when.
 
@@ -156,7 +159,7 @@ class LiveRun:
         )
         until = batch.request["until"]
         with self._lock:
-            self._last_saved = time.monotonic()
+            self._last_until, self._last_saved = until, time.monotonic()
             self.watermark = until if self.watermark is None else max(self.watermark, until)
         return Snapshot.after(self._db, answer)
 

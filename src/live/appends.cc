@@ -26,6 +26,7 @@ struct Appends::Saved {
   uint64_t opened = 0;             // The revision that made it the live run.
   uint64_t revision = 0;           // The latest.
   std::vector<Interval> recorded;  // Only if the run is resumed, or the batch starts in it.
+  EarlierStart earlier;            // Than the batch's `since`.
 
   std::optional<Nanos> watermark() const { return watermark_of(*version); }
 };
@@ -126,8 +127,9 @@ Appends::Saved Appends::read_saved(const LiveBatch& batch) {
   const auto table = context_.tables.latest(view, who.dataset);
   auto [id, version] = own_live_run(view, *table, who);
   Saved saved{id, version, segments_of(view, id), table->live->changed, table->revision};
-  if (version->live().resumed() || (batch.since && batch.since < saved.watermark()))
-    saved.recorded = recorded_of(view, id, *version);
+  const bool starts_inside = batch.since && batch.since < saved.watermark();
+  if (version->live().resumed() || starts_inside) saved.recorded = recorded_of(view, id, *version);
+  if (starts_inside) saved.earlier = start_before(view, who.dataset, id, *batch.since);
   return saved;
 }
 
@@ -240,6 +242,7 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     add_rows(next, stored.label.added());
     if (rows.rows == 0) put_run_note(transaction, id, stored.objects.front());
     put_live_version(transaction, batch.who.dataset, id, std::move(next));
+    put_lead_in(transaction, batch.who.dataset, id, step, rows.rows > 0 ? std::optional(times_of(rows).front()) : std::nullopt);
     for (const pb::Object& pack : stored.label.packs())
       put_use(transaction, id.write, pack.volume(), {id.run});
     uint64_t first_row = version->rows();
@@ -272,7 +275,8 @@ Json Appends::run(const Json& request, const Upload& upload) {
     size_t resent = 0;
     if (const std::optional<Nanos> watermark = saved.watermark()) {
       resent = batch.rows_before(*watermark);
-      compare_resent(context_.reader, batch, resent, *saved.version, saved.segments, saved.recorded);
+      compare_resent(context_.reader, batch, resent, *saved.version, saved.segments);
+      compare_resent_time(batch, *watermark, saved.recorded, saved.earlier);
       if (batch.until <= *watermark) break;
     }
     if (extend(batch, saved, resent, std::exchange(ahead, std::nullopt))) break;

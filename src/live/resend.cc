@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/time_set.h"
 #include "index/segment_rows.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
@@ -12,7 +11,7 @@
 namespace corrow::dataset {
 
 void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, const pb::Version& version,
-                    std::span<const SegmentInfo> segments, std::span<const Interval> recorded) {
+                    std::span<const SegmentInfo> segments) {
   const Nanos end = std::min(batch.until, version.live().span().end());
   const Nanos start = batch.since.value_or(count > 0 ? times_of(batch.events).front() : end);
   if (start >= end) return;
@@ -33,14 +32,7 @@ void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, 
     raw += raw_digest(stored);
     if (rows + count <= count) bytes += read_records_digest(source, stored);
   }
-  if (rows == 0 && fields == 0 && raw == 0 && bytes == 0) {
-    if (!batch.since || holds(recorded, *batch.since)) return;
-    fail(Fault::kConflict,
-         "run {} is saved up to its watermark {}, and the batch differs from it: the detector was not on at "
-         "its "
-         "'since', {}",
-         batch.who.run, version.live().span().end(), *batch.since);
-  }
+  if (rows == 0 && fields == 0 && raw == 0 && bytes == 0) return;
   const std::string difference = rows != 0
                                      ? std::format("{} events are saved, and it has {}", rows + count, count)
                                  : fields != 0 ? "the events' values differ"
@@ -48,6 +40,24 @@ void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, 
   fail(Fault::kConflict,
        "run {} is saved up to its watermark {}, and the batch differs from it in [{}, {}): {}", batch.who.run,
        version.live().span().end(), start, end, difference);
+}
+
+void compare_resent_time(const LiveBatch& batch, Nanos watermark, std::span<const Interval> recorded, const EarlierStart& earlier) {
+  const Nanos end = std::min(batch.until, watermark);
+  if (!batch.since || *batch.since >= end) return;
+  const Nanos since = *batch.since;
+  const auto refuse = [&](std::string_view reason) {
+    fail(Fault::kConflict, "run {} is saved up to its watermark {}, and {}. Leave out 'since', or to change the recorded time, close the run and reprocess it with 'live'", batch.who.run, watermark, reason);
+  };
+  const auto on = std::ranges::upper_bound(recorded, since, {}, &Interval::end);
+  if (on == recorded.end() || on->start > since)
+    refuse(std::format("the batch differs from it: the detector was not on at its 'since', {}", since));
+  if (on->end < end) refuse(std::format("the batch differs from it: the detector went off at {}", on->end));
+  // Neither says that the detector was off at a time that is recorded.
+  if (on->start == since || batch.after == since) return;
+  if (earlier.time)
+    refuse(std::format("the batch differs from it: it was saved with the start {}, and its 'since' is {}", *earlier.time, since));
+  if (earlier.is_forgotten) refuse(std::format("its batches around {} are too old to tell where they started", since));
 }
 
 }  // namespace corrow::dataset

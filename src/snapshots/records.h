@@ -40,6 +40,8 @@ std::string versions(uint64_t write);
 std::string version(VersionId version);
 std::string recorded_pages(VersionId version);
 std::string recorded_page(VersionId version, uint32_t first_interval);
+std::string lead_ins(std::string_view dataset);  // The latest, and the prefix of their pages.
+std::string lead_in_page(std::string_view dataset, uint64_t page);
 std::string segments(uint64_t write);
 std::string segments(VersionId version);
 std::string segment(VersionId version, uint64_t first_row);

@@ -42,14 +42,27 @@ def test_a_batch_that_is_sent_again_can_not_close_a_gap(db):
     run.append(None, since=EPOCH, until=EPOCH + SECOND)
     for _ in range(2):
         run.append(batch, since=EPOCH + 2 * SECOND, until=LIVE[0][1])
-    run.append(batch, since=EPOCH, until=LIVE[0][1])
+    with pytest.raises(corrow.ConflictError, match="went off"):
+        run.append(batch, since=EPOCH, until=LIVE[0][1])
     with pytest.raises(corrow.ConflictError, match="not on at its 'since'"):
         run.append(batch, since=EPOCH + SECOND, until=LIVE[0][1])
 
 
-@pytest.mark.xfail(reason="it can't be told from the last part of a saved batch", strict=True)
 def test_a_batch_that_is_sent_again_with_a_later_start_is_a_conflict(db):
     run, batch = db.open_run(1), events(TIMES[-10:])
     run.append(batch, since=EPOCH, until=LIVE[0][1])
     with pytest.raises(corrow.ConflictError):
         run.append(batch, since=EPOCH + SECOND, until=LIVE[0][1])
+
+
+def test_a_writer_may_send_saved_time_again_in_other_steps(db):
+    def send(run, step):
+        for start in range(EPOCH, LIVE[0][1], step):
+            now = (start <= TIMES) & (start + step > TIMES) & (TIMES > EPOCH + 95 * SECOND)
+            batch = {name: column[now] for name, column in events(TIMES).items()}
+            run.submit(batch, since=start, until=start + step)
+        run.flush()
+
+    send(db.open_run(1), 50 * SECOND)
+    send(db.open_run(1), 20 * SECOND)
+    assert db.runs()[0]["recorded"] == LIVE

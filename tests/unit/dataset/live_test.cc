@@ -1,4 +1,5 @@
 #include "live/compaction.h"
+#include "live/lead_ins.h"
 #include "writer.h"
 
 namespace corrow::dataset {
@@ -78,6 +79,47 @@ TEST(LiveRun, AResendIsAcknowledgedOnlyIfItEqualsWhatIsSaved) {
   const Events overlapping = part(events, 14, 40);
   writer.append({overlapping.rbegin(), overlapping.rend()}, events[40].time);
   EXPECT_EQ(site[2].read(), part(events, 0, 40));
+}
+
+TEST(LiveRun, AnyBatchThatIsSentAgainMustStartWhereItDid) {
+  Site site({.segment_rows = 150, .upkeep_period = 1ms});
+  const auto batch = [](uint32_t run, Nanos start) {
+    return start % 300 == 0 ? Events() : Events{{start + 50, run, static_cast<uint64_t>(start)}};
+  };
+  // The second run finds the first one's lead-ins in its keys.
+  for (const auto& [run, first, end] : {std::tuple(1U, 0, 5000), std::tuple(2U, 5000, 7000)}) {
+    const Writer writer{site, run};
+    writer.open();
+    for (Nanos start = first; start < end; start += 100)
+      writer.append(batch(run, start), start + 100, start == first ? Json{{"since", start}} : Json::object());
+    const Writer next{site, run, "next", 1};
+    next.open();
+    for (Nanos start = first; start < end; start += 100) {
+      const Events events = batch(run, start);
+      next.append(events, start + 100, {{"since", start}});
+      for (const Nanos since : {start + 1, start + 50}) {
+        EXPECT_THAT([&] { next.append(events, start + 100, {{"since", since}}); }, Fails(Fault::kConflict, "saved with the start"));
+        next.append(events, start + 100, {{"since", since}, {"after", since}});
+      }
+      if (!events.empty()) next.append({}, start + 100, {{"since", start + 51}});
+    }
+    next.close();
+  }
+}
+
+TEST(LiveRun, OnlyTheLatestLeadInsAreKept) {
+  Site site;
+  const VersionId run{7, 1};
+  const Nanos batches = kLeadInsInPage * (kLeadInPages + 1);
+  for (Nanos start = 0; start < 10 * batches; start += 10) {
+    site[0].catalog.transact([&](Transaction& transaction) { put_lead_in(transaction, "main", run, {start, start + 10}, std::nullopt); });
+  }
+  EXPECT_EQ(site[0].count_keys("lead_in/"), kLeadInPages + 1);
+  const Nanos oldest = Nanos{10} * kLeadInsInPage;
+  EXPECT_TRUE(start_before(site[0].catalog.view(), "main", run, oldest - 1).is_forgotten);
+  const EarlierStart kept = start_before(site[0].catalog.view(), "main", run, oldest + 1);
+  EXPECT_FALSE(kept.is_forgotten);
+  EXPECT_EQ(kept.time, oldest);
 }
 
 TEST(LiveRun, ANewWriterResumesAndFencesTheOld) {
