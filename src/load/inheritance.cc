@@ -58,7 +58,7 @@ void widen_by_unknown(Interval& range, std::span<const Nanos> given, std::span<c
 }  // namespace
 
 Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions)
-    : reader_(reader), versions_(versions) {
+    : reader_(reader), versions_(versions), ends_(reader, versions.front().segments) {
   for (const Ancestor& version : versions) witnesses_.emplace_back(reader, version.segments);
 }
 
@@ -86,6 +86,7 @@ void Inheritance::fill_addresses(Table& events) {
       if (!versions_[version].has_all_records) fail_lost(events, row);
       doubted[row] = true;
     }
+    if (version == 0) ends_.add(events, stored);
     std::vector<TimeWitness::Event> found;
     for (const auto rows : std::views::iota(size_t{0}, events.rows) | std::views::chunk(kEventsAtOnce)) {
       found.clear();
@@ -102,11 +103,15 @@ void Inheritance::fill_addresses(Table& events) {
     }
   }
   counts_.unknown_events += unknown;
-  if (unknown > 0) widen_by_unknown(counts_.unknown, times_of(events), taken);
+  if (unknown == 0) return;
+  widen_by_unknown(counts_.unknown, times_of(events), taken);
+  for (size_t row = 0; row < events.rows; ++row)
+    if (taken[row] == kNoWatermark) ends_.add_unknown(times_of(events)[row]);
 }
 
 Inherited Inheritance::result() const {
   Inherited result = counts_;
+  if (!result.slip) result.slip = ends_.possible_slip();
   for (const TimeWitness& witness : witnesses_) {
     if (!result.suspect) result.suspect = witness.suspect();
     if (!result.too_close) result.too_close = witness.too_close();

@@ -2,7 +2,7 @@
 
 #include "base/table.h"
 #include "load/lost_index.h"
-#include "load/slip.h"
+#include "load/run_ends.h"
 #include "load/time_witness.h"
 
 namespace corrow::dataset {
@@ -21,7 +21,7 @@ struct Inherited {
 // Gives each event of a run the raw record that the first of `versions` with its number has.
 class Inheritance {
  public:
-  // `versions` outlive this.
+  // `versions` outlive this. There is at least one.
   Inheritance(ObjectReader& reader, std::span<const Ancestor> versions);
 
   // `events` has rows, in event order. Throws kConflict if what would decide for one was written off.
@@ -32,6 +32,7 @@ class Inheritance {
   ObjectReader& reader_;
   std::span<const Ancestor> versions_;
   std::vector<TimeWitness> witnesses_;  // One for each version, since each may have its own correction.
+  RunEnds ends_;
   Inherited counts_;
 };
 

@@ -12,18 +12,47 @@ namespace corrow::dataset {
 namespace {
 
 constexpr size_t kFirstField = 3;
-constexpr size_t kStretchRows = 128;
 constexpr size_t kLastStretchRows = 8;
 constexpr size_t kLeastRows = 6;  // Fewer might match by chance.
-// How far off a stretch is looked for. A longer slip lasts for long too, so few stretches need look
-// everywhere.
-constexpr size_t kNearRows = 256;
 constexpr size_t kRowsBetweenFarLooks = 1 << 18;
+// A correction is not taken for a slip if that would need one so many times larger.
+constexpr long double kFarLarger = 16;
 
 std::string_view bytes_in(const Column& column, size_t first, size_t rows) {
   const size_t size = width(column.field.type);
   return std::string_view(column.data).substr(first * size, rows * size);
 }
+
+// Whether each value is below, at or above the one before. A new calibration keeps nearly all of that.
+std::vector<int> steps_of(const Column& column, size_t first, size_t rows) {
+  std::vector<int> steps;
+  visit_type(column.field.type, [&]<class T>(T) {
+    if constexpr (std::is_arithmetic_v<T>) {
+      for (const auto [a, b] : column.values<T>().subspan(first, rows) | std::views::pairwise)
+        steps.push_back(static_cast<int>(a < b) - static_cast<int>(b < a));
+    }
+  });
+  return steps;
+}
+
+// The steps of a column in a stretch, and in all the stored rows.
+struct Shape {
+  std::string_view column;
+  std::vector<int> given;
+  std::vector<int> stored;
+
+  size_t misses(size_t first) const {
+    size_t count = 0;
+    for (size_t step = 0; step < given.size(); ++step) count += given[step] != stored[first + step];
+    return count;
+  }
+
+  // Unrelated values miss at about half of the steps.
+  bool favours(size_t first, size_t other) const {
+    constexpr size_t kLeastSteps = 48;  // Fewer might match by chance.
+    return given.size() >= kLeastSteps && 10 * misses(first) <= given.size() && 4 * misses(other) > given.size();
+  }
+};
 
 // Some rows of the upload, and the stored rows that have their numbers.
 struct Stretch {
@@ -32,6 +61,10 @@ struct Stretch {
   size_t row;
   size_t at;
   size_t rows;
+
+  bool has_stored_numbers() const {
+    return at + rows <= stored.rows && std::ranges::equal(numbers_of(events).subspan(row, rows), numbers_of(stored).subspan(at, rows));
+  }
 
   // Null unless it has the same type.
   const Column* before(const Column& given) const {
@@ -65,13 +98,24 @@ struct Stretch {
     });
   }
 
+  std::vector<Shape> shapes() const {
+    std::vector<Shape> all;
+    for (const Column& given : events.columns | std::views::drop(kFirstField)) {
+      if (const Column* old = stored.find(given.field.name); old != nullptr && given.field.name != kAddress)
+        all.push_back({given.field.name, steps_of(given, row, rows), steps_of(*old, 0, stored.rows)});
+    }
+    return all;
+  }
+
+  // Of the time at that index, if these are the stored rows from `first` on.
+  long double correction(size_t first, size_t index = 0) const {
+    return static_cast<long double>(times_of(events)[row + index]) - times_of(stored)[first + index];
+  }
+
   // How much the gaps between the times differ from those of the stored rows from `first` on.
   long double misfit(size_t first) const {
-    const auto correction = [&](size_t index) {
-      return static_cast<long double>(times_of(events)[row + index]) - times_of(stored)[first + index];
-    };
     long double sum = 0;
-    for (size_t index = 1; index < rows; ++index) sum += std::abs(correction(index) - correction(index - 1));
+    for (size_t index = 1; index < rows; ++index) sum += std::abs(correction(first, index) - correction(first, index - 1));
     return sum;
   }
 
@@ -100,9 +144,7 @@ struct Stretch {
 std::optional<Slip> slip_in(Stretch stretch, bool (Stretch::*tells)(const Column&) const) {
   auto& [events, stored, row, at, rows] = stretch;
   rows = std::min({rows, events.rows - row, stored.rows - at});
-  if (rows < kLeastRows ||
-      !std::ranges::equal(numbers_of(events).subspan(row, rows), numbers_of(stored).subspan(at, rows)))
-    return std::nullopt;
+  if (rows < kLeastRows || !stretch.has_stored_numbers()) return std::nullopt;
   const size_t reach = row % kRowsBetweenFarLooks == 0 ? stored.rows : kNearRows;
   for (const Column& given : events.columns | std::views::drop(kFirstField)) {
     if (!stretch.before(given) || stretch.matches(given, at)) continue;
@@ -126,6 +168,25 @@ std::optional<Slip> find_slip(const Table& events, size_t row, const Table& stor
   // It is as short as one can be, so a part of it would match by chance.
   if (std::min(events.rows - row, stored.rows - at) < kLastStretchRows) return std::nullopt;
   return slip_in({events, stored, row, at, kLastStretchRows}, &Stretch::never_repeats);
+}
+
+Rivals find_rivals(const Table& events, size_t row, size_t rows, const Table& stored, size_t at) {
+  const Stretch stretch{events, stored, row, at, rows};
+  Rivals rivals;
+  if (!stretch.has_stored_numbers()) return rivals;
+  const std::vector<Shape> shapes = stretch.shapes();
+  for (size_t first = 0; first + rows <= stored.rows; ++first) {
+    if (first == at || stretch.rules_out(first) ||
+        std::ranges::any_of(shapes, [&](const Shape& shape) { return shape.favours(at, first); }))
+      continue;
+    const Slip slip{"", numbers_of(events)[row], numbers_of(stored)[first]};
+    for (const Shape& shape : shapes)
+      if (!rivals.likelier && shape.favours(first, at)) rivals.likelier.emplace(slip).column = shape.column;
+    if (kFarLarger * std::abs(stretch.correction(at)) <= std::abs(stretch.correction(first))) continue;
+    if (first < at) rivals.earlier = slip;
+    if (first > at && !rivals.later) rivals.later = slip;
+  }
+  return rivals;
 }
 
 }  // namespace corrow::dataset

@@ -6,9 +6,14 @@
 
 namespace corrow::dataset {
 
+inline constexpr size_t kStretchRows = 128;
+// How far off a stretch is looked for. A longer slip lasts for long too, so few stretches need look
+// everywhere.
+inline constexpr size_t kNearRows = 256;
+
 // From `event` on, the uploaded events have in `column` the values of the stored ones from `other` on.
 struct Slip {
-  std::string column;
+  std::string column;  // Empty if nothing shows either that they are those events, or that they are not.
   uint64_t event = 0;
   uint64_t other = 0;
 };
@@ -17,5 +22,16 @@ struct Slip {
 // `events` from `row`, which has the number of the `stored` row `at`. Both tables are in event order. Call it
 // for every row; it picks those that are worth a look.
 std::optional<Slip> find_slip(const Table& events, size_t row, const Table& stored, size_t at);
+
+// Other stored rows that a stretch could be.
+struct Rivals {
+  std::optional<Slip> earlier;
+  std::optional<Slip> later;
+  std::optional<Slip> likelier;  // A column rises and falls as it did there, and not as at its own place.
+};
+
+// Looks throughout `stored`, for the stretch of that many `rows`. There are none unless it has the numbers of
+// the stored rows from `at` on.
+Rivals find_rivals(const Table& events, size_t row, size_t rows, const Table& stored, size_t at);
 
 }  // namespace corrow::dataset

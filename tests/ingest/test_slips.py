@@ -49,3 +49,62 @@ def test_corrections_pass(db):
     db.reprocess(pulses(charge * 2, PULSES[1:]) | {"event": PULSES[1:], "entry": PULSES[1:]})
     # The charges show that these are the same events, whatever became of their counter.
     assert db.reprocess(pulses(charge * 2) | {"entry": PULSES + 1}).runs == {1: 4}
+
+
+NOTHING = np.zeros(ROWS)
+HOUR = 3600 * 10**9
+SLIPS = {
+    "the first lost": pulses(NOTHING, PULSES[1:]),
+    "many lost": pulses(NOTHING, PULSES[1001:]),
+    "one lost in the middle": pulses(NOTHING, np.delete(PULSES, 2000)),
+    "the last but one lost": pulses(NOTHING, np.delete(PULSES, -2)),
+    "the first lost, and an hour's correction": pulses(NOTHING, PULSES[1:], HOUR),
+    "one gained in front": pulses(NOTHING, np.r_[-1, PULSES]),
+    "counted from 1": pulses(NOTHING) | {"event": PULSES + 1, "entry": PULSES + 1},
+    "counted from 1, and the last lost": pulses(NOTHING, PULSES[:-1]) | {"event": PULSES[1:]},
+}
+
+
+@pytest.mark.parametrize("slip", SLIPS)
+def test_a_slip_that_no_column_shows_is_refused(db, slip):
+    load(db, NOTHING)
+    for dry_run in True, False:
+        with pytest.raises(corrow.InputError, match="other events' raw records"):
+            db.reprocess(SLIPS[slip], dry_run=dry_run)
+    assert db.reprocess(SLIPS[slip], trust_numbers=True).runs == {1: 2}
+
+
+def test_a_slip_of_pairs_of_pulses_is_refused(db):
+    times = EPOCH + PULSES // 2 * 10**6 + PULSES % 2 * 1000
+    db.load(pulses(NOTHING) | {"time": times, "raw": [b"%d" % pulse for pulse in PULSES]})
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(pulses(NOTHING, PULSES[2:]) | {"time": times[2:] + 25})
+
+
+def test_a_slip_that_keeps_the_count_shows_in_a_recalibrated_column(db):
+    charge = VALUES["a charge"]
+    load(db, charge)
+    with pytest.raises(corrow.InputError, match="'value' of those from event 1 on"):
+        db.reprocess(pulses(np.r_[charge * 1.02, 0.5], PULSES + 1))
+
+
+@pytest.mark.xfail(reason="a correction of the clock by one pulse sends the very same rows", strict=True)
+def test_a_slip_that_keeps_the_count_and_that_no_column_shows_is_refused(db):
+    load(db, NOTHING)
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(pulses(np.zeros(ROWS + 1), PULSES + 1))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "correction"),
+    [
+        (NOTHING, NOTHING, 25),
+        (VALUES["a charge"], VALUES["a charge"], HOUR),
+        (VALUES["a charge"], VALUES["a charge"] * 1.02, HOUR),
+    ],
+    ids=["a small correction", "an unchanged column", "a recalibrated column"],
+)
+def test_a_run_may_lose_its_ends_if_something_shows_its_numbers_to_be_right(db, old, new, correction):
+    load(db, old)
+    kept = PULSES[10:-10]
+    assert db.reprocess(pulses(new, kept, correction) | {"event": kept}).runs == {1: 2}
