@@ -134,7 +134,7 @@ class LiveRun:
         return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)
 
     def _send(self, batch: _Batch, after: int | None, lane: int) -> Snapshot:
-        if after is not None and batch.request.get("since", after) == self._last_until and after == self.watermark:
+        if "since" in batch.request and (batch.request["since"], after) == (self._last_until, self.watermark):
             after = self._last_until  # Where saved time is sent again, this shows that `since` means no gap.
         command = encode(batch.request if after is None else batch.request | {"after": after})
         furthest, moved = 0, 0.0  # The most pieces that a try has sent, and when.

@@ -150,6 +150,10 @@ std::vector<std::shared_ptr<const Timeline>> Datasets::latest_seen() {
   return state_->snapshots.latest_seen();
 }
 
+std::optional<Nanos> Datasets::writers_clock(const std::string& dataset, uint64_t writer) const {
+  return state_->context.writer_clocks.latest(dataset, writer);
+}
+
 Json Datasets::status() const { return state_->snapshots.status(); }
 
 Json Datasets::to_convert() const {

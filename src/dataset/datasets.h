@@ -36,6 +36,9 @@ class Datasets {
   // The latest snapshot of each dataset in this node's copy of the catalog, which may lag.
   std::vector<std::shared_ptr<const Timeline>> latest_seen();
 
+  // As WriterClocks::latest.
+  std::optional<Nanos> writers_clock(const std::string& dataset, uint64_t writer) const;
+
   // The key "datasets" of the status in docs/protocol.md.
   Json status() const;
   // The key "to_convert" of its "upgrade".

@@ -12,12 +12,13 @@ namespace {
 constexpr std::string_view kActivity = "activity";
 constexpr std::string_view kCancel = "cancel_search";
 constexpr std::string_view kClock = "clock";
+constexpr std::string_view kWritersClock = "writers_clock";
 constexpr size_t kFewestClocks = 3;
 
 }  // namespace
 
 Monitor::Monitor(const Admission& searches, const Counters& counters, Peers& peers,
-                 const Directory& directory, std::function<Json()> disks)
+                 const Directory& directory, std::function<Json()> disks, WritersClock own_writers)
     : searches_(searches),
       counters_(counters),
       peers_(peers),
@@ -30,6 +31,11 @@ Monitor::Monitor(const Admission& searches, const Counters& counters, Peers& pee
   });
   peers.serve(std::string(kClock),
               [](const Bytes&, const std::stop_token&) { return std::to_string(wall_clock()); });
+  peers.serve(std::string(kWritersClock), [own = std::move(own_writers)](const Bytes& request, const std::stop_token&) {
+    const Json asked = Json::parse(request);
+    const std::optional<Nanos> clock = own(asked["dataset"], asked["writer"]);
+    return clock ? std::to_string(*clock) : "";
+  });
 }
 
 void Monitor::add_operations(Api& api) {
@@ -70,6 +76,14 @@ Nanos Monitor::cluster_clock() {
   if (clocks.size() < kFewestClocks) fail(Fault::kRetry, "too few nodes answer to tell the time");
   std::ranges::sort(clocks);
   return clocks[clocks.size() / 2];
+}
+
+std::optional<Nanos> Monitor::writers_clock(const std::string& dataset, uint64_t writer) {
+  const Json asked = {{"dataset", dataset}, {"writer", writer}};
+  std::optional<Nanos> latest;
+  for (const auto& [node, reply] : broadcast(peers_, directory_, kWritersClock, asked.dump()))
+    if (!reply.empty()) latest = std::max<std::optional<Nanos>>(latest, leading_number<Nanos>(reply));
+  return latest;
 }
 
 Json Monitor::activity() const {

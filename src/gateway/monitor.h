@@ -15,8 +15,10 @@ inline bool is_silent(const Json& node) { return node["counters"].is_null() && n
 // it.
 class Monitor {
  public:
+  using WritersClock = std::function<std::optional<Nanos>(const std::string& dataset, uint64_t writer)>;
+
   Monitor(const Admission& searches, const Counters& counters, Peers& peers, const Directory& directory,
-          std::function<Json()> disks);
+          std::function<Json()> disks, WritersClock own_writers);
 
   void add_operations(Api& api);
 
@@ -26,6 +28,8 @@ class Monitor {
 
   // The median of the nodes' wall clocks. Throws kRetry if too few answer.
   Nanos cluster_clock();
+  // The latest of what `own_writers` says on the nodes that answer.
+  std::optional<Nanos> writers_clock(const std::string& dataset, uint64_t writer);
 
  private:
   Json activity() const;

@@ -34,7 +34,7 @@ LiveBatch::LiveBatch(const Json& request, const Upload& upload, AppendMemory& me
       until(time_of(request, "until")),
       since(optional_time_of(request, "since")),
       after(optional_time_of(request, "after")),
-      present(request),
+      present(request, who.writer + who.run),
       memory_(memory) {
   if (since && *since > until) fail(Fault::kInput, "'since' ({}) is later than 'until' ({})", *since, until);
   receive(request, upload, is_early);

@@ -6,8 +6,9 @@ namespace {
 constexpr Duration kTrustInOldAccounts = 10s;
 constexpr Duration kLongestCatchUp = 1s;
 
-DatasetOptions wired(DatasetOptions options, const Storage& storage, std::function<Nanos()> clock) {
-  options.cluster_clock = std::move(clock);
+DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* monitor) {
+  options.cluster_clock = std::bind_front(&Monitor::cluster_clock, monitor);
+  options.writers_clock = std::bind_front(&Monitor::writers_clock, monitor);
   options.has_spare_room = std::bind_front(&Storage::has_spare_room, &storage);
   return options;
 }
@@ -21,7 +22,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       restore_(catalog_, options.lineage),
       upgrade_(catalog_),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
-      datasets_(wired(options.datasets, storage_, [this] { return monitor_.cluster_clock(); }), catalog_,
+      datasets_(wired(options.datasets, storage_, &monitor_), catalog_,
                 storage_.writer(), storage_.reader(), storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, options.skim_after, counters),
       warming_({.snapshots = [this] { return datasets_.latest_seen(); },
@@ -35,7 +36,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       searches_(catalog_, datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
-      monitor_(searches_.running(), counters, peers, directory, [this] { return storage_.disks(); }) {}
+      monitor_(searches_.running(), counters, peers, directory, [this] { return storage_.disks(); }, std::bind_front(&Datasets::writers_clock, &datasets_)) {}
 
 Node::~Node() { peers_.close(); }
 

@@ -14,28 +14,53 @@ std::chrono::sys_seconds date_of(Nanos time) {
 
 }  // namespace
 
-Present::Present(const Json& request)
-    : future_is_meant_(flag_of(request, "future")), client_clock_(optional_time_of(request, "clock")) {}
+Present::Present(const Json& request, uint64_t writer)
+    : dataset_(dataset_of(request)), writer_(writer), future_is_meant_(flag_of(request, "future")), client_clock_(optional_time_of(request, "clock")) {}
+
+Nanos Present::client_now() const {
+  const Nanos passed = (Clock::now() - arrived_) / 1ns;
+  return std::min(*client_clock_, INT64_MAX - passed) + passed;
+}
+
+void Present::note_if_agreed(const Context& context, Nanos now) const {
+  if (client_clock_ && is_near(client_now(), now) && is_near(now, client_now()))
+    context.writer_clocks.note(dataset_, writer_, client_now());
+}
+
+// The client is ahead of most nodes. Either may be wrong, and only a third clock can tell.
+bool Present::believes_client(const Context& context, Nanos end) const {
+  const auto ask = [&](const std::string& dataset) {
+    return std::max(context.writer_clocks.latest(dataset, writer_), context.options.writers_clock(dataset, writer_));
+  };
+  std::optional<Nanos> known = ask(dataset_);
+  // A detector is not stopped on the word of other datasets' writers.
+  if (!known && writer_ == 0) known = ask("");
+  if (!known || is_near(client_now(), *known)) context.writer_clocks.note(dataset_, writer_, client_now());
+  return !known || is_near(end, *known);
+}
 
 void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const {
+  note_if_agreed(context, wall_clock());
   if (future_is_meant_ || end <= watermark || end <= context.last_present) return;
-  if (client_clock_ && is_near(end, *client_clock_) && is_near(end, wall_clock())) return;
+  const bool is_clients_present = client_clock_ && is_near(end, *client_clock_);
+  if (is_clients_present && is_near(end, wall_clock())) return;
+  if (const auto known = context.writer_clocks.latest(dataset_, writer_); is_clients_present && known && is_near(client_now(), *known))
+    return context.writer_clocks.note(dataset_, writer_, client_now());
   const Nanos now = context.options.cluster_clock();
   context.last_present = now;
-  if (is_near(end, now)) return;
+  note_if_agreed(context, now);
+  if (is_near(end, now) || (is_clients_present && believes_client(context, end))) return;
   fail(
       Fault::kInput,
       "run {} reaches {:%F %R} UTC, which is in the future: it is now {:%F %R} UTC. Its dataset could take "
       "no "
       "live events before then; check the time zone, unit and epoch of the times, or if they are meant, give "
-      "'future' (--future)",
-      run, date_of(end), date_of(now));
+      "'future' (--future){}",
+      run, date_of(end), date_of(now), is_clients_present ? ". This client's clock is ahead of the nodes' and of the earlier writers'" : "");
 }
 
 void Present::refuse_future_step(const Context& context, uint32_t run, Nanos end,
                                  std::optional<Nanos> watermark) const {
-  // The live writer is the one that all this protects, so no node's clock may stop it.
-  if (client_clock_ && is_near(end, *client_clock_)) return;
   // One that shows no clock may take short steps, but not those that would take it ahead of this node's.
   if (!client_clock_ && watermark && is_near(end, *watermark) &&
       is_near(end, wall_clock()) == is_near(*watermark, wall_clock()))

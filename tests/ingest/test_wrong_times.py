@@ -73,9 +73,29 @@ def test_trimming_undoes_a_batch_that_ran_ahead(db, cli):
     assert_holds(db.snapshot(wrong.id), events)
 
 
-@pytest.mark.xfail(reason="it can't be told from a right writer among nodes that are behind", strict=True)
-def test_a_live_writer_whose_clock_is_fast_is_refused(db, monkeypatch):
+def set_fast(monkeypatch):
     clock = time.time_ns
-    monkeypatch.setattr(time, "time_ns", lambda: clock() + 86_400 * 10**9)
+    monkeypatch.setattr(time, "time_ns", lambda: clock() + 24 * 60 * MINUTE)
+
+
+def test_a_clock_that_is_ahead_of_the_nodes_and_the_earlier_writers_is_refused(db, monkeypatch):
+    with db.through(0).open_run(1) as run:
+        run.append(event(1, 0, now := time.time_ns()), until=now + 1)
+    with monkeypatch.context() as patch:
+        set_fast(patch)
+        for node in 1, 0:
+            fast, ahead = db.through(node), time.time_ns()
+            fast.load(event(5 + node, 0, now - (1 + node) * MINUTE))  # This does not vouch for its clock.
+            with pytest.raises(corrow.InputError, match=r"future.*client's clock is ahead"):
+                fast.load(event(2, 0, ahead))
+            with fast.open_run(2) as run, pytest.raises(corrow.InputError, match="client's clock is ahead"):
+                run.append(event(2, 0, ahead), until=ahead + 1)
+    with db.open_run(2) as run:
+        assert run.append(event(2, 0, now + 1), until=now + 2).count() == 4
+
+
+@pytest.mark.xfail(reason="it can't be told from a right writer among nodes that are behind", strict=True)
+def test_the_first_writer_of_a_dataset_is_refused_if_its_clock_is_fast(db, monkeypatch):
+    set_fast(monkeypatch)
     with pytest.raises(corrow.InputError, match="future"):
         db.open_run(1).append(None, until=time.time_ns())
