@@ -14,6 +14,8 @@ if TYPE_CHECKING:
 
 # gRPC would print a line whenever a node stops, which is no news to a client that just asks another.
 os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
+# At exit it waits 2 s for a shutdown that wire.py prevents. Its threads need a moment to close connections.
+os.environ.setdefault("grpc.openssl_cleanup_timeout", "1")
 # Arrow's filters and joins would warn of each buffer that lies unaligned, as it came from the network.
 os.environ.setdefault("ACERO_ALIGNMENT_HANDLING", "reallocate")
 

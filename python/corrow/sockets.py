@@ -10,6 +10,11 @@ _SOCKADDR_BYTES = {socket.AF_INET: 16, socket.AF_INET6: 28}
 _IPV4_AS_IPV6 = bytes(10) + b"\xff\xff"
 
 
+def finds_half_made() -> bool:
+    """Whether `shut_down_all_to` also breaks a connection that is still being made."""
+    return sys.platform == "linux"
+
+
 def shut_down_all_to(address: str) -> None:
     """Breaks this process's connections to HOST:PORT, and on Linux half-made ones. Not on Windows."""
     if sys.platform == "win32":
@@ -36,7 +41,7 @@ def _shut_down_if_to(descriptor: int, peers: set[tuple[bytes, int]]) -> None:
 
 
 def _peer_of(found: socket.socket) -> tuple[bytes, int]:
-    if sys.platform == "linux":
+    if finds_half_made():
         name = found.getsockopt(socket.SOL_SOCKET, _SO_PEERNAME, _SOCKADDR_BYTES[found.family])
         host, port = name[4:8] if found.family == socket.AF_INET else name[8:24], int.from_bytes(name[2:4])
     else:

@@ -24,11 +24,13 @@ Json = dict[str, Any]
 _KINDS = {"input": InputError, "conflict": ConflictError, "denied": DeniedError, "retry": RetryableError}
 # Pings end a call to a node that has stopped without closing its connections.
 PING_SECONDS = 4.0
+_CONNECT_SECONDS = 4
+_MOMENT_SECONDS = 0.5  # Longer than a round trip across the world.
 _CHANNEL_OPTIONS = [
     ("grpc.keepalive_time_ms", 1000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.max_reconnect_backoff_ms", 500),
-    ("grpc.min_reconnect_backoff_ms", 4000),  # Despite its name, the time to connect in.
+    ("grpc.min_reconnect_backoff_ms", _CONNECT_SECONDS * 1000),  # Despite its name, the time to connect in.
     ("grpc.enable_http_proxy", 0),
 ]
 # An upload takes lanes once it has sent this much this fast. On a slower link they would only queue.
@@ -76,6 +78,7 @@ class Node:
         self._lock = threading.Lock()
         headers = [(b"authorization", f"Bearer {config.token}".encode())]
         self.options = flight.FlightCallOptions(headers=headers)
+        self.options_for_a_moment = flight.FlightCallOptions(headers=headers, timeout=_MOMENT_SECONDS)
         self.options_for_one_thread = flight.FlightCallOptions(
             headers=headers, read_options=pa.ipc.IpcReadOptions(use_threads=False)
         )
@@ -139,17 +142,30 @@ class Call:
         if self.cancelled:
             raise RetryableError(f"the call to {self.node.address} was cancelled")
 
+    def _client(self) -> flight.FlightClient:
+        """Where nothing could end a call that is still connecting, brief pings do that first."""
+        client = self._line.client
+        if not sockets.finds_half_made() and time.monotonic() - self.node.last_heard > PING_SECONDS:
+            for _ in range(int(_CONNECT_SECONDS / _MOMENT_SECONDS) + 1):
+                try:
+                    _ping(client, self.node.options_for_a_moment)
+                    break
+                except OSError as error:
+                    if "Deadline Exceeded" not in str(error):
+                        raise
+                self.check_wanted()
+        return client
+
     def ping(self) -> Node:
         """Returns the node, once it has shown that it is running."""
-        with _Translated(self.node), suppress(NotImplementedError):
-            # Not list_actions: if a stopping node cancels that, pyarrow interrupts the main thread.
-            self._line.client.get_schema(flight.FlightDescriptor.for_command(b"ping"), self.node.options)
+        with _Translated(self.node):
+            _ping(self._client(), self.node.options)
         return self.node
 
     def action(self, name: str, request: bytes) -> Json:
         self.check_wanted()
         with _Translated(self.node):
-            results = list(self._line.client.do_action(flight.Action(name, request), self.node.options))
+            results = list(self._client().do_action(flight.Action(name, request), self.node.options))
         if not results:
             raise RetryableError(f"{self.node.address} ended the call without an answer")
         return _decode(results[0].body)
@@ -158,7 +174,7 @@ class Call:
         """Yields each batch with its metadata. Without `threads`, the calling one decompresses them."""
         options = self.node.options if threads else self.node.options_for_one_thread
         with _Translated(self.node):
-            self._reader = reader = self._line.client.do_get(flight.Ticket(request), options)
+            self._reader = reader = self._client().do_get(flight.Ticket(request), options)
             if self.cancelled:
                 reader.cancel()
             for batch, metadata in reader:
@@ -173,7 +189,7 @@ class Call:
         """
         with _Translated(self.node):
             descriptor = flight.FlightDescriptor.for_command(request)
-            writer, answers = self._line.client.do_put(descriptor, schema, self.node.options)
+            writer, answers = self._client().do_put(descriptor, schema, self.node.options)
             try:
                 batches = iter(batches) if self._line is self.node else _in_small_pieces(batches)
                 for fast in _send(writer, batches):
@@ -230,6 +246,12 @@ class Call:
         except (pa.ArrowException, flight.FlightError, OSError):
             writer.close()
             raise
+
+
+def _ping(client: flight.FlightClient, options: flight.FlightCallOptions) -> None:
+    # Not list_actions: if a stopping node cancels that, pyarrow interrupts the main thread.
+    with suppress(NotImplementedError):
+        client.get_schema(flight.FlightDescriptor.for_command(b"ping"), options)
 
 
 def _in_small_pieces(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

@@ -56,7 +56,6 @@ OUTSIDE_LINUX = """
 import types, corrow.sockets
 corrow.sockets.sys = types.SimpleNamespace(platform="darwin")
 """
-HALF_MADE = pytest.mark.xfail(reason="only Linux says where a socket is still connecting to", strict=False)
 
 
 @pytest.mark.parametrize(
@@ -66,7 +65,8 @@ HALF_MADE = pytest.mark.xfail(reason="only Linux says where a socket is still co
         (False, 0, ""),
         (False, 5, ""),
         pytest.param(True, 0, OUTSIDE_LINUX, id="paused, outside Linux"),
-        pytest.param(False, 0, OUTSIDE_LINUX, id="dead, outside Linux", marks=HALF_MADE),
+        pytest.param(False, 0, OUTSIDE_LINUX, id="dead, outside Linux"),
+        pytest.param(True, 0, OUTSIDE_LINUX.replace("darwin", "win32"), id="paused, on Windows"),
     ],
 )
 def test_a_call_that_is_still_connecting(cluster, dataset, tmp_path, accepts, lingers, before):
@@ -81,7 +81,15 @@ db.users()
         run_to_exit(body, tmp_path, dataset, before, lingers)
 
 
-def test_calls_to_a_gateway_that_was_paused_after_connecting(make_cluster):
+NO_SOCKETS = pytest.mark.xfail(reason="Windows has no list of a process's sockets", strict=False)
+
+
+@pytest.mark.parametrize(
+    "before",
+    ["", pytest.param(OUTSIDE_LINUX.replace("darwin", "win32"), marks=NO_SOCKETS)],
+    ids=["Linux", "Windows"],
+)
+def test_calls_to_a_gateway_that_was_paused_after_connecting(make_cluster, before):
     cluster = make_cluster()
     cluster.connect().load(events())
     pids = {node.address: node.pid for node in cluster.nodes}
@@ -90,7 +98,7 @@ snapshot = db.snapshot()
 os.kill({pids}[db.gateways.responsive().address], signal.SIGSTOP)
 snapshot.count()
 """
-    run_to_exit(body, cluster.config, "main")
+    run_to_exit(body, cluster.config, "main", before)
 
 
 def test_streams_left_open_and_a_later_exit_handler_that_uses_the_cluster(cluster, db, dataset):
