@@ -78,7 +78,8 @@ void Replacement::check_same_events(const Consent& consent, bool numbered_by_row
   if (const auto& slip = run_.inherited->slip; slip && slip->column.empty())
     fail(Fault::kInput,
          "the events of run {} could get other events' raw records: it gains or loses events at an end, and "
-         "neither its corrected times nor a column tell those from event {} on from the saved ones from event {} on; {}",
+         "neither its corrected times nor a column tell whether those from event {} on are the saved ones "
+         "from event {} on; {}",
          run_.number, slip->event, slip->other, kHowToKeepRecords);
   if (const auto& slip = run_.inherited->slip)
     fail(Fault::kInput,

@@ -18,7 +18,8 @@ void RunEnds::add(const Table& events, std::span<const Nanos> stored) {
   // At most half, so that it fits beside its own place.
   const size_t rows = std::min(kStretchRows, (last - first) / 2 + 1);
   const std::span<const Nanos> given = times_of(events);
-  if (!first_ || given[first] < first_->given) first_ = {given[first], rivals_of(events, stored, first, rows)};
+  if (!first_ || given[first] < first_->given)
+    first_ = {given[first], rivals_of(events, stored, first, rows)};
   if (!last_ || given[last] >= last_->given)
     last_ = {given[last], rivals_of(events, stored, last + 1 - rows, rows)};
 }
@@ -33,7 +34,8 @@ Rivals RunEnds::rivals_of(const Table& events, std::span<const Nanos> stored, si
       std::ranges::equal(stored.subspan(row, rows), times_of(events).subspan(row, rows)))
     return {};
   const Table around = stored_around(stored[row], kNearRows + rows);
-  const size_t at = std::ranges::find(numbers_of(around), numbers_of(events)[row]) - numbers_of(around).begin();
+  const size_t at =
+      std::ranges::find(numbers_of(around), numbers_of(events)[row]) - numbers_of(around).begin();
   return find_rivals(events, row, rows, around, at);
 }
 
@@ -56,7 +58,8 @@ Table RunEnds::stored_around(Nanos time, size_t rows) const {
 // A rival further out can exist only if the upload lacks the stored events there.
 std::optional<Slip> RunEnds::possible_slip() const {
   if (!first_ || !last_) return std::nullopt;
-  for (const auto& slip : {first_->rivals.likelier, last_->rivals.likelier, first_->rivals.earlier, last_->rivals.later})
+  for (const auto& slip :
+       {first_->rivals.likelier, last_->rivals.likelier, first_->rivals.earlier, last_->rivals.later})
     if (slip) return slip;
   if (first_unknown_ <= first_->given && first_->rivals.later) return first_->rivals.later;
   return last_unknown_ >= last_->given ? last_->rivals.earlier : std::nullopt;

@@ -50,7 +50,8 @@ struct Shape {
   // Unrelated values miss at about half of the steps.
   bool favours(size_t first, size_t other) const {
     constexpr size_t kLeastSteps = 48;  // Fewer might match by chance.
-    return given.size() >= kLeastSteps && 10 * misses(first) <= given.size() && 4 * misses(other) > given.size();
+    return given.size() >= kLeastSteps && 10 * misses(first) <= given.size() &&
+           4 * misses(other) > given.size();
   }
 };
 
@@ -63,7 +64,8 @@ struct Stretch {
   size_t rows;
 
   bool has_stored_numbers() const {
-    return at + rows <= stored.rows && std::ranges::equal(numbers_of(events).subspan(row, rows), numbers_of(stored).subspan(at, rows));
+    return at + rows <= stored.rows &&
+           std::ranges::equal(numbers_of(events).subspan(row, rows), numbers_of(stored).subspan(at, rows));
   }
 
   // Null unless it has the same type.
@@ -115,7 +117,8 @@ struct Stretch {
   // How much the gaps between the times differ from those of the stored rows from `first` on.
   long double misfit(size_t first) const {
     long double sum = 0;
-    for (size_t index = 1; index < rows; ++index) sum += std::abs(correction(first, index) - correction(first, index - 1));
+    for (size_t index = 1; index < rows; ++index)
+      sum += std::abs(correction(first, index) - correction(first, index - 1));
     return sum;
   }
 
@@ -125,6 +128,30 @@ struct Stretch {
            std::ranges::any_of(events.columns | std::views::drop(kFirstField), [&](const Column& given) {
              return before(given) && matches(given, at) && !matches(given, first) && !rises(given);
            });
+  }
+
+  // Whether the correction breaks somewhere, and would go on to the end if the last row were that of the
+  // stretch from `first`.
+  bool slips_within(size_t first) const {
+    for (size_t index = 0; index + 1 < rows; ++index) {
+      const auto change = [&](size_t from, size_t to) {
+        return std::abs(correction(from, to) - correction(at, index));
+      };
+      if (kFarLarger * change(first, rows - 1) < std::min(change(at, index + 1), change(at, rows - 1)))
+        return true;
+    }
+    return false;
+  }
+
+  // Whether a column that was unchanged until just before is now changed at both ends, in even times.
+  bool stops_matching(const Column& given) const {
+    if (std::min(row, at) < 2 * rows) return false;
+    const auto part_matches = [&](size_t back, size_t count) {
+      return Stretch{events, stored, row + rows - back, at + rows - back, count}.matches(given,
+                                                                                         at + rows - back);
+    };
+    return part_matches(3 * rows, rows) && !part_matches(rows, kLeastRows) &&
+           !part_matches(kLeastRows, kLeastRows) && !rules_out(at - 1);
   }
 
   // The first stored row, up to `reach` away, from which the column has these very values.
@@ -145,10 +172,10 @@ std::optional<Slip> slip_in(Stretch stretch, bool (Stretch::*tells)(const Column
   auto& [events, stored, row, at, rows] = stretch;
   rows = std::min({rows, events.rows - row, stored.rows - at});
   if (rows < kLeastRows || !stretch.has_stored_numbers()) return std::nullopt;
-  const size_t reach = row % kRowsBetweenFarLooks == 0 ? stored.rows : kNearRows;
   for (const Column& given : events.columns | std::views::drop(kFirstField)) {
     if (!stretch.before(given) || stretch.matches(given, at)) continue;
-    const std::optional<size_t> other = stretch.find(given, reach);
+    const bool far = row % kRowsBetweenFarLooks == 0 || stretch.stops_matching(given);
+    const std::optional<size_t> other = stretch.find(given, far ? stored.rows : kNearRows);
     if (other && (stretch.*tells)(given) && !stretch.rules_out(*other))
       return Slip{given.field.name, numbers_of(events)[row], numbers_of(stored)[*other]};
   }
@@ -176,13 +203,16 @@ Rivals find_rivals(const Table& events, size_t row, size_t rows, const Table& st
   if (!stretch.has_stored_numbers()) return rivals;
   const std::vector<Shape> shapes = stretch.shapes();
   for (size_t first = 0; first + rows <= stored.rows; ++first) {
-    if (first == at || stretch.rules_out(first) ||
-        std::ranges::any_of(shapes, [&](const Shape& shape) { return shape.favours(at, first); }))
-      continue;
+    if (first == at) continue;
     const Slip slip{"", numbers_of(events)[row], numbers_of(stored)[first]};
-    for (const Shape& shape : shapes)
-      if (!rivals.likelier && shape.favours(first, at)) rivals.likelier.emplace(slip).column = shape.column;
-    if (kFarLarger * std::abs(stretch.correction(at)) <= std::abs(stretch.correction(first))) continue;
+    if (!stretch.slips_within(first)) {
+      if (stretch.rules_out(first) ||
+          std::ranges::any_of(shapes, [&](const Shape& shape) { return shape.favours(at, first); }))
+        continue;
+      for (const Shape& shape : shapes)
+        if (!rivals.likelier && shape.favours(first, at)) rivals.likelier.emplace(slip).column = shape.column;
+      if (kFarLarger * std::abs(stretch.correction(at)) <= std::abs(stretch.correction(first))) continue;
+    }
     if (first < at) rivals.earlier = slip;
     if (first > at && !rivals.later) rivals.later = slip;
   }

@@ -7,8 +7,7 @@
 namespace corrow::dataset {
 
 inline constexpr size_t kStretchRows = 128;
-// How far off a stretch is looked for. A longer slip lasts for long too, so few stretches need look
-// everywhere.
+// How far off most stretches are looked for. Those where a slip could begin are looked for everywhere.
 inline constexpr size_t kNearRows = 256;
 
 // From `event` on, the uploaded events have in `column` the values of the stored ones from `other` on.

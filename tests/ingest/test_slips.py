@@ -107,4 +107,22 @@ def test_a_slip_that_keeps_the_count_and_that_no_column_shows_is_refused(db):
 def test_a_run_may_lose_its_ends_if_something_shows_its_numbers_to_be_right(db, old, new, correction):
     load(db, old)
     kept = PULSES[10:-10]
-    assert db.reprocess(pulses(new, kept, correction) | {"event": kept}).runs == {1: 2}
+    assert db.reprocess(pulses(new, kept, correction) | {"event": kept, "entry": kept}).runs == {1: 2}
+
+
+@pytest.mark.parametrize("gained", [0, 300])
+def test_a_long_slip_in_the_middle_is_refused(db, gained):
+    charge = np.r_[VALUES["a charge"], np.random.default_rng(1).random(gained).astype(np.float32)]
+    load(db, charge)
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(pulses(charge, np.delete(np.arange(ROWS + gained), np.s_[1000:1300])))
+
+
+@pytest.mark.parametrize("from_the_end", range(2, 12))
+def test_a_slip_of_the_last_few_events_shows_in_random_times(db, from_the_end):
+    times = EPOCH + np.cumsum(np.random.default_rng(from_the_end).integers(1, 10**6, ROWS))
+    db.load(pulses(NOTHING) | {"time": times, "raw": [b"%d" % pulse for pulse in PULSES]})
+    fewer = pulses(NOTHING, PULSES[:-1])
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(fewer | {"time": np.delete(times, -from_the_end) + 1234})
+    assert db.reprocess(fewer | {"time": times[:-1] + HOUR}).runs == {1: 2}
