@@ -13,6 +13,7 @@
 #include "base/pages.h"
 #include "base/threads.h"
 #include "corrowd/daemon.h"
+#include "corrowd/freed_memory.h"
 #include "net/grpc_threads.h"
 
 // Freed memory is kept for some seconds, since fresh pages cost more than filling them. A thread of
@@ -102,6 +103,7 @@ int run(const std::string& file) {
   try {
     Config config = read_config(file);
     size_grpc_for(config.node.cores);
+    const std::jthread returning = return_freed_memory_beyond(usable_memory() / 3 * 2);
     config.etcd.outdated = [] { kill(getpid(), kAfresh); };
     std::optional<Daemon> daemon(config);
     // In this process, which can vouch for its member's disk. A new one could not, and the quorum may need

@@ -31,11 +31,12 @@ Monitor::Monitor(const Admission& searches, const Counters& counters, Peers& pee
   });
   peers.serve(std::string(kClock),
               [](const Bytes&, const std::stop_token&) { return std::to_string(wall_clock()); });
-  peers.serve(std::string(kWritersClock), [own = std::move(own_writers)](const Bytes& request, const std::stop_token&) {
-    const Json asked = Json::parse(request);
-    const std::optional<Nanos> clock = own(asked["dataset"], asked["writer"]);
-    return clock ? std::to_string(*clock) : "";
-  });
+  peers.serve(std::string(kWritersClock),
+              [own = std::move(own_writers)](const Bytes& request, const std::stop_token&) {
+                const Json asked = Json::parse(request);
+                const std::optional<Nanos> clock = own(asked["dataset"], asked["writer"]);
+                return clock ? std::to_string(*clock) : "";
+              });
 }
 
 void Monitor::add_operations(Api& api) {

@@ -242,7 +242,8 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     add_rows(next, stored.label.added());
     if (rows.rows == 0) put_run_note(transaction, id, stored.objects.front());
     put_live_version(transaction, batch.who.dataset, id, std::move(next));
-    put_lead_in(transaction, batch.who.dataset, id, step, rows.rows > 0 ? std::optional(times_of(rows).front()) : std::nullopt);
+    put_lead_in(transaction, batch.who.dataset, id, step,
+                rows.rows > 0 ? std::optional(times_of(rows).front()) : std::nullopt);
     for (const pb::Object& pack : stored.label.packs())
       put_use(transaction, id.write, pack.volume(), {id.run});
     uint64_t first_row = version->rows();

@@ -42,12 +42,16 @@ void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, 
        version.live().span().end(), start, end, difference);
 }
 
-void compare_resent_time(const LiveBatch& batch, Nanos watermark, std::span<const Interval> recorded, const EarlierStart& earlier) {
+void compare_resent_time(const LiveBatch& batch, Nanos watermark, std::span<const Interval> recorded,
+                         const EarlierStart& earlier) {
   const Nanos end = std::min(batch.until, watermark);
   if (!batch.since || *batch.since >= end) return;
   const Nanos since = *batch.since;
   const auto refuse = [&](std::string_view reason) {
-    fail(Fault::kConflict, "run {} is saved up to its watermark {}, and {}. Leave out 'since', or to change the recorded time, close the run and reprocess it with 'live'", batch.who.run, watermark, reason);
+    fail(Fault::kConflict,
+         "run {} is saved up to its watermark {}, and {}. Leave out 'since', or to change the recorded time, "
+         "close the run and reprocess it with 'live'",
+         batch.who.run, watermark, reason);
   };
   const auto on = std::ranges::upper_bound(recorded, since, {}, &Interval::end);
   if (on == recorded.end() || on->start > since)
@@ -56,8 +60,10 @@ void compare_resent_time(const LiveBatch& batch, Nanos watermark, std::span<cons
   // Neither says that the detector was off at a time that is recorded.
   if (on->start == since || batch.after == since) return;
   if (earlier.time)
-    refuse(std::format("the batch differs from it: it was saved with the start {}, and its 'since' is {}", *earlier.time, since));
-  if (earlier.is_forgotten) refuse(std::format("its batches around {} are too old to tell where they started", since));
+    refuse(std::format("the batch differs from it: it was saved with the start {}, and its 'since' is {}",
+                       *earlier.time, since));
+  if (earlier.is_forgotten)
+    refuse(std::format("its batches around {} are too old to tell where they started", since));
 }
 
 }  // namespace corrow::dataset

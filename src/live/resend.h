@@ -11,6 +11,7 @@ void compare_resent(ObjectReader& source, const LiveBatch& batch, size_t count, 
                     std::span<const SegmentInfo> segments);
 
 // Throws kConflict if the batch's `since` would close a gap in the saved time, or open one.
-void compare_resent_time(const LiveBatch& batch, Nanos watermark, std::span<const Interval> recorded, const EarlierStart& earlier);
+void compare_resent_time(const LiveBatch& batch, Nanos watermark, std::span<const Interval> recorded,
+                         const EarlierStart& earlier);
 
 }  // namespace corrow::dataset

@@ -13,6 +13,8 @@
 namespace corrow {
 namespace {
 
+constexpr int64_t kBytesAtOnce = 16 << 20;
+
 std::shared_ptr<arrow::DataType> arrow_type(Type type) {
   return visit_type(type, []<class T>(T) -> std::shared_ptr<arrow::DataType> {
     if constexpr (std::is_same_v<T, Address>) {
@@ -118,6 +120,22 @@ void add_decimals(Batch& batch, const std::string& name, const arrow::Array& arr
   batch.decimals[name] = std::move(values);
 }
 
+// An operation counts only the records that it holds, so they must not keep a far larger message alive.
+void detach_if_part(RawColumn& raw, int64_t message_bytes) {
+  if (message_bytes <= 2 * kBytesAtOnce) return;
+  size_t bytes = 0;
+  for (const auto& record : raw.records) bytes += record.value_or("").size();
+  if (std::cmp_greater(2 * bytes, message_bytes)) return;
+  const auto copy = std::make_shared<Bytes>();
+  copy->reserve(bytes);
+  for (auto& record : raw.records) {
+    if (!record) continue;
+    const size_t start = copy->size();
+    record = std::string_view(copy->append(*record)).substr(start);
+  }
+  raw.owner = copy;
+}
+
 RawColumn read_raw(const std::shared_ptr<arrow::Array>& array) {
   RawColumn raw{.owner = array};
   auto view = [&](const auto& records) { raw.records.assign(records.begin(), records.end()); };
@@ -187,6 +205,7 @@ Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t firs
     }
     if (field.name() == "raw") {
       result.raw = read_raw(batch->column(c));
+      detach_if_part(*result.raw, arrow::util::TotalBufferSize(*batch));
     } else if (field.type()->id() == arrow::Type::DECIMAL128 ||
                field.type()->id() == arrow::Type::DECIMAL256) {
       add_decimals(result, field.name(), *batch->column(c), first_row);
@@ -198,7 +217,6 @@ Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t firs
 }
 
 int64_t rows_at_once(const arrow::RecordBatch& batch) {
-  constexpr int64_t kBytesAtOnce = 64 << 20;
   int64_t row_bytes = sizeof(Address);
   for (const auto& field : batch.schema()->fields())
     row_bytes += arrow::is_decimal(field->type()->id()) ? sizeof(double) + sizeof(Quad)

@@ -7,8 +7,8 @@
 namespace corrow {
 
 // Null floats become NaN, timestamps nanoseconds, and decimals without decimal places int64. Raw records stay
-// in Arrow's memory. Throws kInput for other nulls and for types that can't be stored, counting rows from
-// `first_row`.
+// in Arrow's memory, unless they are a small part of it. Throws kInput for other nulls and for types that
+// can't be stored, counting rows from `first_row`.
 Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t first_row);
 
 // How many of the batch's rows to give from_arrow() at once. A row may take far more there than it does here.

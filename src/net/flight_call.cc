@@ -15,8 +15,7 @@ namespace {
 constexpr size_t kLongestErrorText = 1500;      // It travels in headers, three times over.
 constexpr size_t kRoomBesideRequest = 4 << 20;  // For an upload's schema.
 
-void parse(grpc::ByteBuffer& bytes, google::protobuf::MessageLite& message, PortMemory::Share& memory) {
-  memory.grow(bytes.Length());
+void parse(grpc::ByteBuffer& bytes, google::protobuf::MessageLite& message) {
   grpc::ProtoBufferReader reader(&bytes);
   if (!message.ParseFromZeroCopyStream(&reader)) fail(Fault::kInput, "malformed Flight message");
 }
@@ -80,11 +79,23 @@ void FlightCall::interrupt() {
   if (waiting_ > 0) context_.TryCancel();
 }
 
-bool FlightCall::receive(grpc::ByteBuffer& bytes) {
+bool FlightCall::receive(const std::function<void(grpc::ByteBuffer&)>& take) {
+  Arrivals::Message arrival(arrivals_, peer_, [this](bool for_good) {
+    // The first is how gRPC itself refuses such a message, once it is whole.
+    grpc_call_cancel_with_status(
+        context_.c_call(), for_good ? GRPC_STATUS_RESOURCE_EXHAUSTED : GRPC_STATUS_UNAVAILABLE,
+        for_good ? "Received message larger than max: a batch may have 512 MiB"
+                 : "this node is busy with other large batches; try again, or send smaller ones",
+        nullptr);
+  });
+  grpc::ByteBuffer bytes;
   ++waiting_;
   const bool received = stream_.Read(&bytes);
   --waiting_;
-  return received;
+  if (!received) return false;
+  arrival.is_whole(bytes.Length());
+  take(bytes);
+  return true;
 }
 
 bool FlightCall::send(std::span<const grpc::Slice> slices) {
@@ -94,19 +105,22 @@ bool FlightCall::send(std::span<const grpc::Slice> slices) {
   return sent;
 }
 
-bool FlightCall::read(google::protobuf::MessageLite& message, PortMemory::Share& memory) {
-  grpc::ByteBuffer bytes;
-  if (!receive(bytes)) return false;
-  parse(bytes, message, memory);
-  return true;
+bool FlightCall::read(flight::Data& message, PortMemory::Share& memory) {
+  return receive([&](grpc::ByteBuffer& bytes) {
+    memory.grow(bytes.Length());
+    message.mutable_body()->reserve(bytes.Length());  // Or a large one is copied again and again as it grows.
+    parse(bytes, message);
+  });
 }
 
 void FlightCall::read_request(google::protobuf::MessageLite& message, PortMemory::Share& memory) {
-  grpc::ByteBuffer bytes;
-  if (!receive(bytes)) fail(Fault::kRetry, "the call was cut off before its request");
-  if (bytes.Length() > kMaxRequestBytes + kRoomBesideRequest)
-    fail(Fault::kInput, "a request may have at most {} bytes", kMaxRequestBytes);
-  parse(bytes, message, memory);
+  const bool received = receive([&](grpc::ByteBuffer& bytes) {
+    if (bytes.Length() > kMaxRequestBytes + kRoomBesideRequest)
+      fail(Fault::kInput, "a request may have at most {} bytes", kMaxRequestBytes);
+    memory.grow(bytes.Length());
+    parse(bytes, message);
+  });
+  if (!received) fail(Fault::kRetry, "the call was cut off before its request");
 }
 
 bool FlightCall::write(std::string text) {

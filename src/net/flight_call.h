@@ -6,10 +6,14 @@
 
 #include "base/error.h"
 #include "base/json.h"
+#include "net/arrivals.h"
 #include "net/port_memory.h"
 
 namespace google::protobuf {
 class MessageLite;
+}
+namespace corrow::flight {
+class Data;
 }
 
 namespace corrow {
@@ -22,7 +26,8 @@ class FlightCall {
  public:
   using Stream = grpc::ServerReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer>;
 
-  FlightCall(grpc::ServerContext& context, Stream& stream) : context_(context), stream_(stream) {}
+  FlightCall(grpc::ServerContext& context, Stream& stream, Arrivals& arrivals)
+      : context_(context), stream_(stream), arrivals_(arrivals), peer_(context.peer()) {}
 
   // Throws kDenied if there is none.
   std::string bearer_token() const;
@@ -31,7 +36,7 @@ class FlightCall {
   bool is_cancelled();
 
   // False at the stream's end. read_request() throws there, and takes only as much as a request may have.
-  bool read(google::protobuf::MessageLite& message, PortMemory::Share& memory);
+  bool read(flight::Data& message, PortMemory::Share& memory);
   void read_request(google::protobuf::MessageLite& message, PortMemory::Share& memory);
 
   // These return false if the client has gone. `text` is an action's result, or an upload's metadata.
@@ -42,11 +47,14 @@ class FlightCall {
   grpc::Status refuse(const Error& error, Json info = Json::object());
 
  private:
-  bool receive(grpc::ByteBuffer& bytes);
+  // False at the stream's end.
+  bool receive(const std::function<void(grpc::ByteBuffer&)>& take);
   bool send(std::span<const grpc::Slice> slices);
 
   grpc::ServerContext& context_;
   Stream& stream_;
+  Arrivals& arrivals_;
+  const std::string peer_;
   std::mutex asking_;
   std::atomic<int> waiting_ = 0;  // Reads and writes under way.
 };

@@ -12,6 +12,7 @@
 #include "base/threads.h"
 #include "net/arrow_batch.h"
 #include "net/batch_reader.h"
+#include "net/key_changes.h"
 #include "net/lanes.h"
 #include "net/request.h"
 #include "net/signs_of_life.h"
@@ -200,9 +201,10 @@ void serve_lane(const Session& session, const Json& request, OpenLanes& open_lan
 
 class FlightServer::Server : public grpc::Service {
  public:
-  Server(corrow::Service first, size_t bytes)
+  Server(corrow::Service first, uint16_t port, const PortLimits& limits)
       : service(std::make_shared<const corrow::Service>(std::move(first))),
-        memory_(bytes),
+        memory_(limits.arrived_bytes),
+        arrivals_(limits.arriving_bytes, port, std::bind_front(&PortMemory::excess, &memory_)),
         watched_([this](const std::string& token) { return is_denied(*service.load(), token); }) {
     route("/arrow.flight.protocol.FlightService/DoAction", &Server::act);
     route("/arrow.flight.protocol.FlightService/DoPut", &Server::upload);
@@ -216,7 +218,7 @@ class FlightServer::Server : public grpc::Service {
   // As a stream both ways, which on the wire is no different. gRPC then reads no message unasked.
   void route(const char* path, void (Server::*serve)(FlightCall&, Session&)) {
     const auto handle = [this, serve](Server*, grpc::ServerContext* context, FlightCall::Stream* stream) {
-      FlightCall call(*context, *stream);
+      FlightCall call(*context, *stream, arrivals_);
       try {
         Session session(service, call);
         (this->*serve)(call, session);
@@ -272,15 +274,17 @@ class FlightServer::Server : public grpc::Service {
   }
 
   PortMemory memory_;
+  Arrivals arrivals_;
   OpenLanes lanes_;
   WatchedCalls watched_;
 };
 
 FlightServer::FlightServer(const std::string& listen, uint16_t port, const Credentials& credentials,
                            Service service, PortLimits limits)
-    : server_(std::make_unique<Server>(std::move(service), limits.arrived_bytes)) {
+    : server_(std::make_unique<Server>(std::move(service), port, limits)) {
   ARROW_WARN_NOT_OK(arrow::SetCpuThreadPoolCapacity(std::min(core_count(), kMostCompressingThreads)),
                     "sizing threads");
+  change_client_keys_every(limits.bytes_for_each_key);
   grpc::SslServerCredentialsOptions tls;
   tls.pem_key_cert_pairs = {{credentials.key, credentials.certificate}};
   grpc::ServerBuilder builder;
@@ -288,8 +292,8 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
       builder.AddListeningPort(host_and_port(listen, port), grpc::SslServerCredentials(tls))
           .RegisterService(server_.get())
           .SetMaxReceiveMessageSize(kMaxBatchBytes)
-          // Nothing tells a message's size before it is whole. Beyond this, gRPC ends calls, retryably.
-          .SetResourceQuota(grpc::ResourceQuota().Resize(limits.arriving_bytes))
+          // For what Arrivals can't see, such as what is sent ahead to calls that are not reading.
+          .SetResourceQuota(grpc::ResourceQuota().Resize(limits.arriving_bytes * 3 / 2))
           // It would inflate a message without a limit.
           .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false)
           .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false)

@@ -20,9 +20,10 @@ struct Service {
 struct PortLimits {
   size_t arriving_bytes = 640 << 20;  // One of the largest messages must fit.
   size_t arrived_bytes = 256 << 20;   // Unless it is just one message.
-  // A client is then told to make its next calls on a new connection, and so under a new TLS key. AES-GCM
-  // allows 390 GB under one, and a connection carries about 1 GB/s.
+  // A client is then told to make its next calls on a new connection.
   Duration connection_age = 5min;
+  // AES-GCM allows 390 GB under one key.
+  uint64_t bytes_for_each_key = uint64_t{16} << 30;
 };
 
 // Serves the protocol of docs/protocol.md over Arrow Flight with TLS, until it is destroyed.

@@ -11,6 +11,11 @@ constexpr Duration kLongestWait = 5s;
 
 }  // namespace
 
+size_t PortMemory::excess() {
+  const std::lock_guard lock(mutex_);
+  return used_ - std::min(used_, total_);
+}
+
 PortMemory::Share::~Share() {
   if (counted_ == 0) return;
   const std::lock_guard lock(memory_.mutex_);

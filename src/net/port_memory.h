@@ -11,6 +11,9 @@ class PortMemory {
  public:
   explicit PortMemory(size_t bytes) : total_(bytes) {}
 
+  // How far a message that is let in alone has gone beyond the bound.
+  size_t excess();
+
   // What one message takes. A small one is not counted, so large ones never keep it out.
   class Share {
    public:

@@ -22,8 +22,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       restore_(catalog_, options.lineage),
       upgrade_(catalog_),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
-      datasets_(wired(options.datasets, storage_, &monitor_), catalog_,
-                storage_.writer(), storage_.reader(), storage_.salvage(), counters),
+      datasets_(wired(options.datasets, storage_, &monitor_), catalog_, storage_.writer(), storage_.reader(),
+                storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, options.skim_after, counters),
       warming_({.snapshots = [this] { return datasets_.latest_seen(); },
                 .ranks = [this] { return storage_.ranks(); },
@@ -36,7 +36,9 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       searches_(catalog_, datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
-      monitor_(searches_.running(), counters, peers, directory, [this] { return storage_.disks(); }, std::bind_front(&Datasets::writers_clock, &datasets_)) {}
+      monitor_(
+          searches_.running(), counters, peers, directory, [this] { return storage_.disks(); },
+          std::bind_front(&Datasets::writers_clock, &datasets_)) {}
 
 Node::~Node() { peers_.close(); }
 

@@ -29,7 +29,9 @@ std::string recorded_page(VersionId version, uint32_t first_interval) {
   return std::format("{}{:010}", recorded_pages(version), first_interval);
 }
 std::string lead_ins(std::string_view dataset) { return std::format("lead_in/{}/", dataset); }
-std::string lead_in_page(std::string_view dataset, uint64_t page) { return std::format("{}{}", lead_ins(dataset), page); }
+std::string lead_in_page(std::string_view dataset, uint64_t page) {
+  return std::format("{}{}", lead_ins(dataset), page);
+}
 std::string segments(uint64_t write) { return std::format("{}{:016x}/", kSegments, write); }
 std::string segments(VersionId version) { return std::format("{}{}/", segments(version.write), version.run); }
 std::string segment(VersionId version, uint64_t first_row) {

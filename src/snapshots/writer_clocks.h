@@ -15,8 +15,8 @@ class WriterClocks {
  public:
   // That writer's clock has been believed, and says `now`. `writer` is the live run's, or 0 for a load.
   void note(const std::string& dataset, uint64_t writer, Nanos now);
-  // The latest that it can be by the dataset's writers, or by all if `dataset` is empty. There is no bound for
-  // the live writer that was noted last. nullopt if none is known.
+  // The latest that it can be by the dataset's writers, or by all if `dataset` is empty. There is no bound
+  // for the live writer that was noted last. nullopt if none is known.
   std::optional<Nanos> latest(const std::string& dataset, uint64_t writer) const;
 
  private:

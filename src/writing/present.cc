@@ -15,7 +15,10 @@ std::chrono::sys_seconds date_of(Nanos time) {
 }  // namespace
 
 Present::Present(const Json& request, uint64_t writer)
-    : dataset_(dataset_of(request)), writer_(writer), future_is_meant_(flag_of(request, "future")), client_clock_(optional_time_of(request, "clock")) {}
+    : dataset_(dataset_of(request)),
+      writer_(writer),
+      future_is_meant_(flag_of(request, "future")),
+      client_clock_(optional_time_of(request, "clock")) {}
 
 Nanos Present::client_now() const {
   const Nanos passed = (Clock::now() - arrived_) / 1ns;
@@ -30,7 +33,8 @@ void Present::note_if_agreed(const Context& context, Nanos now) const {
 // The client is ahead of most nodes. Either may be wrong, and only a third clock can tell.
 bool Present::believes_client(const Context& context, Nanos end) const {
   const auto ask = [&](const std::string& dataset) {
-    return std::max(context.writer_clocks.latest(dataset, writer_), context.options.writers_clock(dataset, writer_));
+    return std::max(context.writer_clocks.latest(dataset, writer_),
+                    context.options.writers_clock(dataset, writer_));
   };
   std::optional<Nanos> known = ask(dataset_);
   // A detector is not stopped on the word of other datasets' writers.
@@ -44,7 +48,8 @@ void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nan
   if (future_is_meant_ || end <= watermark || end <= context.last_present) return;
   const bool is_clients_present = client_clock_ && is_near(end, *client_clock_);
   if (is_clients_present && is_near(end, wall_clock())) return;
-  if (const auto known = context.writer_clocks.latest(dataset_, writer_); is_clients_present && known && is_near(client_now(), *known))
+  if (const auto known = context.writer_clocks.latest(dataset_, writer_);
+      is_clients_present && known && is_near(client_now(), *known))
     return context.writer_clocks.note(dataset_, writer_, client_now());
   const Nanos now = context.options.cluster_clock();
   context.last_present = now;
@@ -56,7 +61,8 @@ void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nan
       "no "
       "live events before then; check the time zone, unit and epoch of the times, or if they are meant, give "
       "'future' (--future){}",
-      run, date_of(end), date_of(now), is_clients_present ? ". This client's clock is ahead of the nodes' and of the earlier writers'" : "");
+      run, date_of(end), date_of(now),
+      is_clients_present ? ". This client's clock is ahead of the nodes' and of the earlier writers'" : "");
 }
 
 void Present::refuse_future_step(const Context& context, uint32_t run, Nanos end,

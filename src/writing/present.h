@@ -10,8 +10,8 @@ class Present {
   // `writer` is the live run's, or 0 for a load.
   explicit Present(const Json& request, uint64_t writer = 0);
 
-  // Throws kInput if `end` is past `watermark`, and in the future. It is not if most nodes' clocks say so. Nor
-  // if the client's does, unless the earlier writers' clocks side with the nodes.
+  // Throws kInput if `end` is past `watermark`, and in the future. It is not if most nodes' clocks say so.
+  // Nor if the client's does, unless the earlier writers' clocks side with the nodes.
   void refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const;
   // The same for a batch of the live run, whose own `watermark` this is.
   void refuse_future_step(const Context& context, uint32_t run, Nanos end,
