@@ -4,10 +4,16 @@ It was known as K14, and the client tester showed it with a client that is a day
 
 **Cause.** Any one of three clocks could vouch for a time.
 
-**Fix.** A load takes the nodes' median, or the client's and the gateway's clocks together. The gateway's alone vouches for nothing.
+**The first fix** believed a load's client only together with the gateway, and the live writer always. So a fast live writer still got in, and a right load was refused when the nodes were behind.
 
-**What is left.** The live run's own writer is still believed. One fast client looks just like a right one among nodes that are all behind, and the first version of this fix stopped the detector in that case, which two tests forbid. `trim` or `reprocess` mends such a run.
+**Fix.** A fast client and slow nodes look the same, so it takes a third clock. Each node remembers the clock of each dataset's writers, if it agreed with the nodes' or was believed, and carries it on by its monotonic clock.
+A client that is ahead of the nodes' median is believed unless those, asked on all nodes, side with the nodes. Setting the nodes' clocks back does not move them. A live writer that was believed once stays so, which lets it outlast a pause of all machines.
 
-**Cost.** If most nodes, the gateway among them, are over two minutes behind, a load of fresh data now needs `future`. A client that gives no `clock` may make the gateway ask the others.
+**Turned down.** Any client's call as the witness: an operator's `corrow status` on a node that is behind would then stop the detector. The catalog as the store: only a wall clock lasts through a restart, and that is the one in doubt.
+Letting the live run in before a future run: no watermark could describe that.
 
-**Test.** `Future.IsNotLoadedOnTheWordOfOneFastClock`.
+**What is left.** With no earlier writer, as after a restart of all nodes, nothing tells the two cases apart. The client is then believed, as the fault model promises. That now holds for such a load too, which the first fix refused.
+
+**Cost.** A right client is refused if most nodes are behind and all earlier writers were too, until it says `future`. A client that is ahead costs two or three broadcasts, once if it is believed. Older nodes don't answer the new one.
+
+**Tests.** `tests/ingest/test_wrong_times.py`, where a dataset's first writer is expected to fail; `Future` in `tests/unit/dataset`.

@@ -1,10 +1,16 @@
 """A wrong time must not shut the live run out."""
 
+import os
+import struct
+import subprocess
 import time
+from functools import partial
+from unittest import mock
 
 import corrow
 import pytest
 
+from tests.faults.machines import CONTROLS, build_shim
 from tests.ingest.events import SECOND, assert_holds, make_run, time_at
 
 MINUTE = 60 * SECOND
@@ -99,3 +105,18 @@ def test_the_first_writer_of_a_dataset_is_refused_if_its_clock_is_fast(db, monke
     set_fast(monkeypatch)
     with pytest.raises(corrow.InputError, match="future"):
         db.open_run(1).append(None, until=time.time_ns())
+
+
+def test_right_clients_go_on_when_every_nodes_clock_is_set_back(make_cluster, tmp_path):
+    controls = tmp_path / "controls"
+    controls.write_bytes(bytes(8 * len(CONTROLS)))
+    faults = {"LD_PRELOAD": build_shim(tmp_path), "FAULT_CONTROLS": controls, "FAULT_SYNC_LOG": os.devnull}
+    spawn = partial(subprocess.Popen, env=os.environ | faults)
+    with mock.patch("corrow.local.node.subprocess", Popen=spawn, DEVNULL=subprocess.DEVNULL):
+        db = make_cluster().connect()
+    db.through(0).load(event(1, 0, time.time_ns() - 600 * MINUTE))
+    with controls.open("r+b") as offset:
+        offset.write(struct.pack("q", -3600))
+    db.through(1).load(event(2, 0, time.time_ns()))
+    with db.through(2).open_run(3) as run:
+        assert run.append(event(3, 0, now := time.time_ns()), until=now + 1).count() == 3

@@ -98,7 +98,8 @@ TEST(LiveRun, AnyBatchThatIsSentAgainMustStartWhereItDid) {
       const Events events = batch(run, start);
       next.append(events, start + 100, {{"since", start}});
       for (const Nanos since : {start + 1, start + 50}) {
-        EXPECT_THAT([&] { next.append(events, start + 100, {{"since", since}}); }, Fails(Fault::kConflict, "saved with the start"));
+        EXPECT_THAT([&] { next.append(events, start + 100, {{"since", since}}); },
+                    Fails(Fault::kConflict, "saved with the start"));
         next.append(events, start + 100, {{"since", since}, {"after", since}});
       }
       if (!events.empty()) next.append({}, start + 100, {{"since", start + 51}});
@@ -112,7 +113,9 @@ TEST(LiveRun, OnlyTheLatestLeadInsAreKept) {
   const VersionId run{7, 1};
   const Nanos batches = kLeadInsInPage * (kLeadInPages + 1);
   for (Nanos start = 0; start < 10 * batches; start += 10) {
-    site[0].catalog.transact([&](Transaction& transaction) { put_lead_in(transaction, "main", run, {start, start + 10}, std::nullopt); });
+    site[0].catalog.transact([&](Transaction& transaction) {
+      put_lead_in(transaction, "main", run, {start, start + 10}, std::nullopt);
+    });
   }
   EXPECT_EQ(site[0].count_keys("lead_in/"), kLeadInPages + 1);
   const Nanos oldest = Nanos{10} * kLeadInsInPage;
@@ -364,6 +367,18 @@ TEST(Future, AWriterWithARightClockGoesOnThoughAllNodesAreAMonthBehind) {
   EXPECT_THAT([&] { writer.append({}, truth + 2 * kHour, {{"clock", truth + kHour}}); },
               Fails(Fault::kInput, "future"));
   EXPECT_EQ(site[1].timeline()->watermark, truth + kHour + 1);
+}
+
+TEST(Future, ALoadWithARightClockIsTakenThoughAllNodesAreBehind) {
+  Site site;
+  const Nanos truth = wall_clock() + 24 * kHour;
+  site[0].load(moved_to(truth - 48 * kHour, make_run(1, 4)), {{"clock", truth}});
+  site[0].load(moved_to(truth - kHour, make_run(2, 4)), {{"clock", truth}});
+  site[0].load(moved_to(truth - 72 * kHour, make_run(3, 4)),
+               {{"clock", wall_clock()}});  // From a node's machine.
+  site[0].load(moved_to(truth, make_run(4, 4)), {{"clock", truth}});
+  EXPECT_THAT([&] { site[0].load(moved_to(truth + kHour, make_run(5, 4)), {{"clock", truth}}); },
+              Fails(Fault::kInput, "in the future"));
 }
 
 TEST(Future, IsNotLoadedOnTheWordOfOneFastClock) {
