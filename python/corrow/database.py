@@ -118,8 +118,10 @@ class Database(Connection):
 
     def revert(self, run: int, version: int) -> Snapshot:
         """Makes an earlier version of a run the current one."""
+        began = self.read("revision", of_dataset=True).get("dataset_revision")
         with self.new_request() as request:
-            return Snapshot.after(self, self.action("revert", run=run, version=version, request=request))
+            answer = self.action("revert", run=run, version=version, request=request, dataset_revision=began)
+            return Snapshot.after(self, answer)
 
     def trim(self, run: int, until: Any) -> Snapshot:
         """Makes a new version of a run that ends at `until`, without the events and recorded time after it.

@@ -8,11 +8,14 @@ namespace {
 constexpr uint64_t kMiB = 1 << 20;
 constexpr uint64_t kForEachLoad = 768 * kMiB;
 
+// Messages only wait there, so more than the cores can soon work off would be of no use.
+uint64_t for_messages(uint64_t memory, unsigned cores) { return std::min(memory / 16, cores * (256 * kMiB)); }
+
 }  // namespace
 
 MemoryPlan::MemoryPlan(uint64_t memory, unsigned cores)
-    : arriving(std::max(640 * kMiB, memory / 16)),
-      arrived(memory / 16),
+    : arriving(std::max(640 * kMiB, for_messages(memory, cores))),
+      arrived(for_messages(memory, cores)),
       for_method(std::max(128 * kMiB, memory / 32)),
       appends(std::clamp(memory / 5, 784 * kMiB, 1024 * kMiB)) {
   const uint64_t left = memory - std::min(memory, kRestBytes + arriving + arrived + 2 * for_method + appends);

@@ -79,6 +79,15 @@ void let_in(Transaction& transaction, const RunTable& table, const LiveWriter& w
   put_receipt(transaction, last_opening, id.write);
 }
 
+// The revision at which this writer closed its run, if it did.
+std::optional<uint64_t> closed_at(const CatalogView& view, const LiveWriter& who) {
+  return first_change(view, who.dataset, 0, [&](const pb::Change::Run& change) {
+    if (change.run() != who.run || (!change.has_span() && change.version() != 0)) return false;
+    const auto version = view.read<pb::Version>(key::version({change.write(), who.run}));
+    return version && version->has_live() && version->live().writer() == who.writer;
+  });
+}
+
 Json answer_to(Context& context, const LiveWriter& who, std::string_view deed) {
   const CatalogView view = context.catalog.view();
   return written(view, *table_after(context, view, who.dataset, receipt_key(deed, who), {&who.run, 1}));
@@ -130,10 +139,17 @@ Json open_run(Context& context, const Json& request) {
 
 Json close_run(Context& context, const Json& request) {
   const LiveWriter who(request);
+  Json earlier;
   context.catalog.transact([&](Transaction& transaction) {
+    earlier = nullptr;
     if (is_done(transaction, receipt_key("close", who))) return;
     const auto table = context.tables.latest(transaction, who.dataset);
-    const auto [id, version] = own_live_run(transaction.unguarded(), *table, who);
+    const CatalogView& view = transaction.unguarded();
+    if (const auto revision = table->is_live(who.run) ? std::nullopt : closed_at(view, who)) {
+      earlier = written(view, *context.tables.holding(view, who.dataset, *revision, {&who.run, 1}));
+      return;
+    }
+    const auto [id, version] = own_live_run(view, *table, who);
     // Appends are guarded by this record, so writing it stops those under way.
     transaction.put(key::version(id), *version);
     // A run that never had a batch has no place in time, and its number is free again.
@@ -144,7 +160,7 @@ Json close_run(Context& context, const Json& request) {
     put_receipt(transaction, receipt_key("close", who), id.write);
     if (started) claim_compaction(transaction, who.dataset, id, context.options.self);
   });
-  return answer_to(context, who, "close");
+  return earlier.is_null() ? answer_to(context, who, "close") : earlier;
 }
 
 }  // namespace corrow::dataset

@@ -16,15 +16,6 @@ namespace {
 constexpr Duration kLongestWaitForSlot = 5s;
 constexpr Duration kKeepSparesFor = 5s;
 
-std::optional<uint64_t> dataset_revision_of(const Json& request) {
-  if (!has(request, "dataset_revision")) return std::nullopt;
-  const Json& given = request["dataset_revision"];
-  if (!given.is_number_unsigned())
-    fail(Fault::kInput, "'dataset_revision' must be the answer of the action 'revision', not {:.60}",
-         given.dump());
-  return given.get<uint64_t>();
-}
-
 struct Release {
   void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
 };

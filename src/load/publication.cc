@@ -58,6 +58,19 @@ Interval room_for(const CatalogView& view, const RunTable& table, std::span<cons
   return room;
 }
 
+// The first table from the revision `seen` on in which the run has that version, or null.
+std::shared_ptr<const RunTable> table_with(Context& context, const CatalogView& view,
+                                           const std::string& dataset, uint32_t run, uint32_t version,
+                                           uint64_t seen) {
+  auto table = context.tables.holding(view, dataset, seen, {&run, 1});
+  if (const RunTable::Entry* entry = table->find(run); entry != nullptr && entry->version == version)
+    return table;
+  const auto revision = first_change(view, dataset, seen, [&](const pb::Change::Run& change) {
+    return change.run() == run && change.version() == version && change.has_span();
+  });
+  return revision ? context.tables.holding(view, dataset, *revision, {&run, 1}) : nullptr;
+}
+
 Json report_run(uint32_t run, uint64_t rows, uint32_t version, bool changed) {
   return {{"run", run}, {"version", version}, {"rows", rows}, {"changed", changed}};
 }
@@ -358,7 +371,10 @@ Json revert(Context& context, const Json& request) {
   const uint32_t version = number_of(request, "version");
   const std::string receipt_key = receipt_key_of(request);
   const Kv::Revision ordered = revision_of(request);
+  const std::optional<uint64_t> seen = dataset_revision_of(request);
+  Json overtaken;
   context.catalog.transact([&](Transaction& transaction) {
+    overtaken = nullptr;
     if (is_done(transaction, receipt_key)) return;
     const auto table = context.tables.latest(transaction, dataset);
     if (table->is_live(run)) fail(Fault::kConflict, "run {} is live, and has no other version", run);
@@ -367,6 +383,13 @@ Json revert(Context& context, const Json& request) {
     if (version == 0 || version > saved->versions) {
       fail(Fault::kInput, "run {} has no version {}; its versions are 1 to {}", run, version,
            saved->versions);
+    }
+    if (seen && saved->changed > *seen && version != saved->version) {
+      // If the run has had the version since the call began, the call was complete then.
+      if (const auto then = table_with(context, transaction.unguarded(), dataset, run, version, *seen)) {
+        overtaken = written(transaction.unguarded(), *then);
+        return;
+      }
     }
     const History history = read_history(transaction.unguarded(), dataset, table->revision);
     const std::vector changes{*std::ranges::find(history.at(run), version, &pb::Change::Run::version)};
@@ -377,6 +400,7 @@ Json revert(Context& context, const Json& request) {
     check_placement(transaction, *table, changes);
     put_change(transaction, dataset, *table, changes);
   });
+  if (!overtaken.is_null()) return overtaken;
   const CatalogView view = context.catalog.view();
   const auto table = table_after(context, view, dataset, receipt_key, {&run, 1});
   if (table->find(run) == nullptr || table->find(run)->version != version) fail_reused();

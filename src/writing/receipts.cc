@@ -1,5 +1,7 @@
 #include "writing/receipts.h"
 
+#include <algorithm>
+
 #include "snapshots/request.h"
 
 namespace corrow::dataset {
@@ -11,6 +13,23 @@ constexpr uint64_t kNoWrite = 0;
 
 std::string receipt_key_of(const Json& request) {
   return key::receipt(dataset_of(request), request_id_of(request));
+}
+
+std::optional<uint64_t> dataset_revision_of(const Json& request) {
+  if (!has(request, "dataset_revision")) return std::nullopt;
+  const Json& given = request["dataset_revision"];
+  if (!given.is_number_unsigned())
+    fail(Fault::kInput, "'dataset_revision' must be the answer of the action 'revision', not {:.60}",
+         given.dump());
+  return given.get<uint64_t>();
+}
+
+std::optional<uint64_t> first_change(const CatalogView& view, const std::string& dataset, uint64_t after,
+                                     const std::function<bool(const pb::Change::Run&)>& is_it) {
+  for (uint64_t revision = after, latest = latest_revision(view, dataset); revision++ < latest;)
+    if (std::ranges::any_of(view.read<pb::Change>(key::change(dataset, revision))->runs(), is_it))
+      return revision;
+  return std::nullopt;
 }
 
 bool is_done(Transaction& transaction, const std::string& receipt) {

@@ -22,4 +22,10 @@ std::shared_ptr<const RunTable> table_after(Context& context, const CatalogView&
 // The action "abandon". Unless the request has had its effect, it never will.
 Json abandon(Context& context, const Json& request);
 
+// A recovery brings back changes, but no receipts. So a try that finds none looks for its own effect: in the
+// changes after the request's "dataset_revision", if it has one.
+std::optional<uint64_t> dataset_revision_of(const Json& request);
+std::optional<uint64_t> first_change(const CatalogView& view, const std::string& dataset, uint64_t after,
+                                     const std::function<bool(const pb::Change::Run&)>& is_it);
+
 }  // namespace corrow::dataset

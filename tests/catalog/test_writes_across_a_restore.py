@@ -52,3 +52,31 @@ def test_a_version_that_was_saved_after_the_restore_stays(own, db):
     ):
         db.reprocess(VERSIONS[3])
     assert_holds(db.snapshot(), VERSIONS[2])
+
+
+@pytest.mark.parametrize("version", [1, 2], ids=["an earlier version", "the current one"])
+def test_a_revert_whose_answer_was_lost_is_not_carried_out_again(own, db, version):
+    db.load(VERSIONS[1])
+    db.reprocess(VERSIONS[2])
+
+    def meanwhile():
+        db.reprocess(VERSIONS[3])
+        lose_the_catalog(own)
+        restore(own, has_backup=False)
+
+    with first_try_fails(meanwhile, after_its_commit=True):
+        assert_holds(db.revert(1, version), VERSIONS[version])
+    assert_holds(db.snapshot(), VERSIONS[3])
+
+
+def test_a_run_is_closed_again_only_by_the_writer_that_closed_it(own, db):
+    db.action("open_run", run=1, writer="first")
+    run = db.open_run(1)
+    run.append(VERSIONS[1], until=time_at(VERSIONS[1], -1) + 1)
+    closed = db.action("close_run", **run._names)
+    db.reprocess(VERSIONS[2])
+    lose_the_catalog(own)
+    restore(own, has_backup=False)
+    assert db.action("close_run", **run._names) == closed
+    with pytest.raises(corrow.ConflictError, match="closed"):
+        db.action("close_run", run=1, writer="first")

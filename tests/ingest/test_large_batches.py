@@ -98,7 +98,7 @@ def test_no_call_is_reset_by_large_batches_that_arrive_together(config, shared):
         ]
         while not all(each.done() for each in uploads):
             Call(Node(config.nodes[0], config)).action("users", b"{}")
-        assert any([each.result() for each in uploads])  # noqa: C419
+        assert any([each.result() for each in uploads])
 
 
 def test_a_batch_that_could_never_arrive_is_refused_for_good(config):

@@ -24,5 +24,10 @@ TEST(MemoryPlan, ALargeMachineHasAThirdForSketchesAndALoadForEachCore) {
   EXPECT_EQ(plan.appends, uint64_t{1} << 30);
 }
 
+TEST(MemoryPlan, MessagesDoNotPileUpBeforeAFewCoresOfALargeMachine) {
+  const MemoryPlan plan(uint64_t{128} << 30, 2);
+  EXPECT_LE(plan.arriving + plan.arrived, uint64_t{1200} << 20);
+}
+
 }  // namespace
 }  // namespace corrow
