@@ -384,7 +384,9 @@ Json revert(Context& context, const Json& request) {
       fail(Fault::kInput, "run {} has no version {}; its versions are 1 to {}", run, version,
            saved->versions);
     }
-    if (seen && saved->changed > *seen && version != saved->version) {
+    if (version != saved->version && saved->changed > revision_at(transaction.unguarded(), dataset, ordered))
+      fail(Fault::kRetry, "run {} has changed since this 'revision'; ask for a fresh one", run);
+    if (version != saved->version && seen && saved->changed > *seen) {
       // If the run has had the version since the call began, the call was complete then.
       if (const auto then = table_with(context, transaction.unguarded(), dataset, run, version, *seen)) {
         overtaken = written(transaction.unguarded(), *then);
@@ -395,8 +397,6 @@ Json revert(Context& context, const Json& request) {
     const std::vector changes{*std::ranges::find(history.at(run), version, &pb::Change::Run::version)};
     put_receipt(transaction, receipt_key, changes[0].write());
     if (version == saved->version) return;
-    if (saved->changed > revision_at(transaction.unguarded(), dataset, ordered))
-      fail(Fault::kRetry, "run {} has changed since this 'revision'; ask for a fresh one", run);
     check_placement(transaction, *table, changes);
     put_change(transaction, dataset, *table, changes);
   });
