@@ -15,4 +15,4 @@ Beyond the budget it keeps the furthest message and the smallest, and ends the o
 **Cost.** A thread that wakes 200 times a second while clients call, and two locks for each message. The refusal has no `extra_info`, and gRPC does not promise to send its text, though it does.
 Calls that share one connection can't be told apart, so a small upload beside large ones of the same client may be refused with them.
 
-**Test.** `tests/ingest/test_large_batches.py`.
+**Test.** `tests/ingest/test_large_batches.py`; `Arrivals` in `tests/unit/net`.
