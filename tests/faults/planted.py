@@ -93,7 +93,7 @@ BUGS = {
     "drops_edge_pairs": Bug(
         "src/search/exact/scan.cc",
         "const auto next = std::ranges::partition_point(segments, is_passed);",
-        "if (segment_ && role_ == Plan::kDelayedRole) return false;",
+        "if (segment_ && role_ == Plan::kDelayedRole) break;",
         EXACT,
         ["clock_jump"],
     ),
