@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "base/error.h"
@@ -34,7 +35,7 @@ constexpr size_t kNodesInSmallCluster = 10;
 constexpr std::string_view kStartingAfresh = "this node is starting afresh";
 constexpr std::string_view kNoSpace = "database space exceeded";  // Its status code has other uses too.
 
-std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
+std::shared_ptr<grpc::Channel> connect(const std::string& address,
                                        const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                        int crowd) {
   grpc::ChannelArguments arguments;
@@ -49,8 +50,10 @@ std::shared_ptr<grpc::Channel> connect(const NodeAddress& node,
   // After a partition, a fresh connection is quicker than TCP's next retransmission.
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
-  return grpc::CreateCustomChannel(host_and_port(node.host, node.etcd_client_port), credentials, arguments);
+  return grpc::CreateCustomChannel(address, credentials, arguments);
 }
+
+std::string client_address(const NodeAddress& node) { return host_and_port(node.host, node.etcd_client_port); }
 
 // Puts `self` first. Other nodes start at different voters, which spreads the load.
 std::vector<NodeId> in_order_of_preference(std::vector<NodeId> voters, NodeId self) {
@@ -105,7 +108,7 @@ Duration Client::pause_after(int tries) const {
                    : Duration();
 }
 
-void Client::call(const Try& attempt, size_t bytes, const Link* except) {
+void Client::call(const Try& attempt, size_t bytes, const std::vector<Link*>& except) {
   const Duration transfer = static_cast<int64_t>(bytes) * kTimePerByte;
   auto give_up = Clock::now() + kCallTimeout;
   Duration patience = this->patience();
@@ -139,51 +142,51 @@ void Client::call(const Try& attempt, size_t bytes, const Link* except) {
 }
 
 void Client::call_witnesses(const Try& attempt, const Confirmation& confirm, size_t bytes) {
-  if (witnesses_needed() == 1) return call(attempt, bytes);
   const auto give_up = Clock::now() + kCallTimeout;
-  for (bool agreed = false; !agreed;) {
-    Link* first = nullptr;
+  do {
+    std::vector<Link*> asked;
     Duration first_took{};
-    call(
-        [&](Link& member, Context& context) {
-          const auto start = Clock::now();
-          attempt(member, context);
-          first = &member;
-          first_took = Clock::now() - start;
-        },
-        bytes);
-    call(
-        [&](Link& second, Context& context) {
-          const auto start = Clock::now();
-          agreed = confirm(second, context);
-          if (agreed) return note_delay(second, Clock::now() - start - first_took);
-          blame(*first);
-          blame(second);
-        },
-        bytes, first);
-    if (!agreed && Clock::now() > give_up)
-      fail(Fault::kRetry, "no two members of the catalog agree, so their databases are damaged");
-  }
+    bool agreed = true;
+    const auto ask = [&](Link& member, Context& context) {
+      const auto start = Clock::now();
+      if (asked.empty()) {
+        attempt(member, context);
+        first_took = Clock::now() - start;
+      } else {
+        agreed = confirm(member, context);
+        note_delay(member, Clock::now() - start - first_took);
+      }
+      asked.push_back(&member);
+    };
+    while (agreed && asked.size() < witnesses_needed()) call(ask, bytes, asked);
+    if (agreed) return;
+    note_dispute(asked);
+  } while (Clock::now() < give_up);
+  fail(Fault::kRetry, "too few members of the catalog agree, so their databases are damaged");
 }
 
-size_t Client::witnesses_needed() const {
-  return std::min<size_t>(2, fewest_voters(options_.founders.size()));
-}
+size_t Client::witnesses_needed() const { return failures_tolerated(options_.founders.size()) + 1; }
 
 std::vector<Link*> Client::witnesses() {
-  std::vector<Link*> chosen = {&best()};
-  if (witnesses_needed() > 1) chosen.push_back(&best(chosen.front()));
+  std::vector<Link*> chosen;
+  while (chosen.size() < witnesses_needed()) chosen.push_back(&best(chosen));
   return chosen;
 }
 
-void Client::note_delay(Link& second, Duration delay) {
+void Client::note_delay(Link& witness, Duration delay) {
   if (delay < std::max(kLate, 2 * usual_latency_.load())) {
-    second.times_late = 0;
-  } else if (++second.times_late >= kMostTimesLate &&
+    witness.times_late = 0;
+  } else if (++witness.times_late >= kMostTimesLate &&
              Clock::now() > passed_over_at_.load() + crowd_ * kPassOverPause) {
-    second.times_late = 0;
-    passed_over_at_ = second.failed_at = Clock::now();
+    witness.times_late = 0;
+    passed_over_at_ = witness.failed_at = Clock::now();
   }
+}
+
+// Nothing tells who is wrong. Taken in a fixed order, any three of five might include a damaged one.
+void Client::note_dispute(std::vector<Link*> witnesses) {
+  std::ranges::shuffle(witnesses, std::mt19937_64(random_id()));
+  for (Link* witness : witnesses) blame(*witness);
 }
 
 std::vector<NodeId> Client::voters() {
@@ -191,12 +194,12 @@ std::vector<NodeId> Client::voters() {
   return voters_;
 }
 
-Link& Client::best(const Link* except) {
+Link& Client::best(const std::vector<Link*>& except) {
   std::vector<NodeId> voters = this->voters();
-  if (except) std::erase(voters, except->node);
+  for (const Link* link : except) std::erase(voters, link->node);
   if (voters.empty())
     fail(Fault::kRetry,
-         "this node's nodes.toml lists only one of the catalog's voters; give it the new list");
+         "this node's nodes.toml lists too few of the catalog's voters; give it the new list");
   return link(std::ranges::min(voters, {}, [this](NodeId node) { return link(node).failed_at.load(); }));
 }
 
@@ -205,7 +208,17 @@ Link& Client::link(NodeId node) {
   if (auto found = links_.find(node); found != links_.end()) return found->second;
   auto address = directory_.find(node);
   if (!address) fail(Fault::kInput, "node {} is not in the list of nodes", node);
-  return links_.try_emplace(node, node, connect(*address, credentials_, crowd_)).first->second;
+  return links_.try_emplace(node, node, connect(client_address(*address), credentials_, crowd_)).first->second;
+}
+
+// The directory learns of later nodes from the catalog, and reading that may need them as witnesses.
+std::optional<NodeId> Client::link_to_unlisted(const api::Member& member) {
+  const std::optional<NodeId> node = node_named(options_.cluster_id, member.name());
+  const auto url = std::ranges::find_if_not(member.client_urls(), is_declaration_url);
+  if (!node || directory_.find(*node) || url == member.client_urls().end()) return std::nullopt;
+  std::lock_guard lock(mutex_);
+  if (!links_.contains(*node)) links_.try_emplace(*node, *node, connect(address_in(*url), credentials_, crowd_));
+  return node;
 }
 
 void Client::identify(Link& link, Duration timeout) {
@@ -294,6 +307,9 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   for (const Seat& seat : seats) {
     if (!seat.learner() && seat.node() != kUnknownNode) voters.push_back(seat.node());
   }
+  for (const api::Member& member : list.members()) {
+    if (const auto node = member.is_learner() ? std::nullopt : link_to_unlisted(member)) voters.push_back(*node);
+  }
   std::lock_guard lock(mutex_);
   // The directory may be out of date, say from a restored catalog, and only the catalog can mend it.
   if (std::ranges::contains(seats, kUnknownNode, &Seat::node))
@@ -324,7 +340,7 @@ std::vector<Seat> Client::discover() {
   for (size_t tries = 0; tries < std::min(nodes.size(), kStrangersPerDiscovery) && seats.empty(); ++tries) {
     // Not kept, so that gRPC stops dialling it.
     const NodeAddress& node = nodes[next_stranger_++ % nodes.size()];
-    Link stranger(node.id, connect(node, credentials_, crowd_));
+    Link stranger(node.id, connect(client_address(node), credentials_, crowd_));
     seats = ask(stranger);
   }
   return seats;

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <set>
+#include <vector>
 
 #include "etcd.grpc.pb.h"
 #include "etcd/options.h"
@@ -35,7 +36,7 @@ struct Link {
   std::atomic<Clock::time_point> failed_at{};
   std::atomic<bool> identified = false;  // It has proved to be ours since it last failed.
   std::atomic<uint64_t> term = 0;        // In which it did so.
-  std::atomic<int> times_late = 0;       // In a row, as the second witness.
+  std::atomic<int> times_late = 0;       // In a row, as a further witness.
 };
 
 // For one call, which a member that knows no leader refuses at once.
@@ -56,29 +57,32 @@ api::LeaseResponse renew_lease(Link& member, Context& context, uint64_t lease);
 // threads.
 //
 // Each member decides for itself, from a database without checksums, whether a commit's guards hold. One
-// flipped bit thus gives it a history of its own. So what a node acts on must come from two *witnesses*.
+// flipped bit thus gives it a history of its own. So what a node acts on must come from *witnesses*: one more
+// than may be damaged, since two can err alike.
 class Client {
  public:
   // One try on one member. Throws kRetry to move on to the next.
   using Try = std::function<void(Link&, Context&)>;
-  // The same for the second witness. False if its answer contradicts that of the first.
+  // The same for each further witness. False if its answer contradicts the earlier ones.
   using Confirmation = std::function<bool(Link&, Context&)>;
 
   Client(const EtcdOptions& options, const Directory& directory);
 
   // Makes short tries until one works; throws kRetry after a few seconds. `bytes` is how much a try may move.
-  void call(const Try& attempt, size_t bytes = 0, const Link* except = nullptr);
-  // Goes on to other members until two agree, or throws kRetry.
+  void call(const Try& attempt, size_t bytes = 0, const std::vector<Link*>& except = {});
+  // Goes on to other members until enough agree, or throws kRetry.
   void call_witnesses(const Try& attempt, const Confirmation& confirm, size_t bytes = 0);
 
   // The voter to ask first: the one that failed longest ago, and among equals the local one.
-  Link& best(const Link* except = nullptr);
-  // The best two, or just one if the catalog was founded with so few that it may have only one voter.
+  Link& best(const std::vector<Link*>& except = {});
+  // The best three, or fewer if the catalog was founded with so few that it survives fewer failures.
   std::vector<Link*> witnesses();
   std::vector<NodeId> voters();
   size_t witnesses_needed() const;
-  // The second witness has taken this much longer than the first. One that keeps doing so is passed over.
-  void note_delay(Link& second, Duration delay);
+  // A further witness has taken this much longer than the first. One that keeps doing so is passed over.
+  void note_delay(Link& witness, Duration delay);
+  // These contradict each other, so other witnesses are tried next.
+  void note_dispute(std::vector<Link*> witnesses);
   Link& link(NodeId node);
   // Throws kRetry unless the member behind `link` belongs to this cluster.
   void identify(Link& link, Duration timeout);
@@ -112,6 +116,7 @@ class Client {
   std::vector<Seat> seats_of(const google::protobuf::RepeatedPtrField<api::Member>& members) const;
 
  private:
+  std::optional<NodeId> link_to_unlisted(const api::Member& member);
   void check_origin(const api::ResponseHeader& header);
   void check_declarations(const api::MemberListResponse& list);
 

@@ -63,15 +63,15 @@ Kv::Revision EtcdKv::read_revision(Link& member, Context&& context) {
   return note(member, client_.read_current(member, std::move(context)));
 }
 
-// Sound members, asked in turn, never give a lower revision than the one before. If the second's is too high,
+// Sound members, asked in turn, never give a lower revision than the one before. If the last's is too high,
 // the watch never reaches it, and so moves on to other members.
 Kv::Revision EtcdKv::revision() {
   const Revision followed = followed_;
   Revision revision = 0;
   client_.call_witnesses(
       [&](Link& member, Context& context) { revision = read_revision(member, std::move(context)); },
-      [&](Link& second, Context& context) {
-        const Revision theirs = read_revision(second, std::move(context));
+      [&](Link& further, Context& context) {
+        const Revision theirs = read_revision(further, std::move(context));
         return std::exchange(revision, theirs) <= theirs;
       });
   if (revision < followed) client_.outdate("the catalog's revision has gone back");
@@ -104,11 +104,11 @@ Kv::Listing EtcdKv::list() {
           page_keys =
               std::clamp<int64_t>(kPageBytes * page.size() / response.ByteSizeLong(), 1, kMostPageKeys);
         },
-        [&](Link& second, Context& context) {
+        [&](Link& further, Context& context) {
           request.set_keys_only(true);  // The values have their checksums.
           api::RangeResponse theirs;
-          expect_ok(second.kv.Range(&context, request, &theirs));
-          note(second, theirs.header());
+          expect_ok(further.kv.Range(&context, request, &theirs));
+          note(further, theirs.header());
           return same_keys(response, theirs);
         },
         kPageBytes);

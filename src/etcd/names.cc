@@ -12,6 +12,8 @@ constexpr std::string_view kDeclaration = "unixs://declaration-";
 
 std::string url(const std::string& host, uint16_t port) { return "https://" + host_and_port(host, port); }
 
+std::string address_in(const std::string& url) { return url.substr(url.rfind('/') + 1); }
+
 std::string peer_url(const Directory& directory, NodeId node) {
   auto address = directory.find(node);
   if (!address) fail(Fault::kRetry, "a member of the catalog is missing from this node's list of nodes");
@@ -39,6 +41,12 @@ NodeId node_at(const Directory& directory, const std::string& peer_url) {
 
 std::string member_name(const std::string& cluster_id, NodeId node) {
   return old_member_name(cluster_id, node) + "-levelled";
+}
+
+std::optional<NodeId> node_named(const std::string& cluster_id, const std::string& name) {
+  if (name.size() <= cluster_id.size()) return std::nullopt;
+  const auto node = leading_number<NodeId>(std::string_view(name).substr(cluster_id.size() + 1));
+  return name == member_name(cluster_id, node) ? std::optional(node) : std::nullopt;
 }
 
 std::string old_member_name(const std::string& cluster_id, NodeId node) {

@@ -11,6 +11,8 @@ namespace corrow::etcd {
 constexpr NodeId kUnknownNode = std::numeric_limits<NodeId>::max();
 
 std::string url(const std::string& host, uint16_t port);
+// The host and port of such a URL.
+std::string address_in(const std::string& url);
 std::string peer_url(const Directory& directory, NodeId node);
 // Where nothing listens, and which needs no resolving.
 std::string parking_url(NodeId node);
@@ -24,6 +26,8 @@ NodeId node_at(const Directory& directory, const std::string& peer_url);
 // A node talks only to members with the name that it expects. So releases up to 0.3.0, which give the old
 // name, and later ones never use each other's members.
 std::string member_name(const std::string& cluster_id, NodeId node);
+// The reverse of member_name().
+std::optional<NodeId> node_named(const std::string& cluster_id, const std::string& name);
 std::string old_member_name(const std::string& cluster_id, NodeId node);
 
 }  // namespace corrow::etcd

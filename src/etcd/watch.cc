@@ -106,7 +106,7 @@ class EtcdKv::Stream {
   std::deque<Changes> ready_;
 };
 
-// Passes on each revision once both witnesses have given the same account of it.
+// Passes on each revision once all witnesses have given the same account of it.
 //
 // A member that is paused or cut off looks just like a quiet catalog. So a second thread compares the streams
 // with the revisions that other calls see, and ends them when they stay behind.
@@ -123,7 +123,7 @@ class EtcdKv::Watch {
       ++tries_;
       try {
         follow(members, stop);
-        for (Link* member : members) client_.blame(*member);
+        client_.note_dispute(members);
       } catch (const Error& error) {
         if (applying_ || error.fault() != Fault::kRetry) throw;
         if (!stop.stop_requested() && !moving_) client_.blame(*awaited_);
@@ -170,11 +170,11 @@ class EtcdKv::Watch {
   std::optional<Changes> next_agreed(std::list<Stream>& streams) {
     awaited_ = &streams.front().member();
     Changes changes = streams.front().next();
-    for (Stream& second : streams | std::views::drop(1)) {
+    for (Stream& further : streams | std::views::drop(1)) {
       const auto start = Clock::now();
-      awaited_ = &second.member();
-      if (second.next() != changes) return std::nullopt;
-      client_.note_delay(second.member(), Clock::now() - start);
+      awaited_ = &further.member();
+      if (further.next() != changes) return std::nullopt;
+      client_.note_delay(further.member(), Clock::now() - start);
     }
     return changes;
   }

@@ -1,4 +1,4 @@
-"""One member's damaged database decides nothing."""
+"""The damaged databases of one or two members decide nothing."""
 
 import hashlib
 import time
@@ -55,6 +55,29 @@ def test_a_member_that_fails_a_guard_alone_misleads_nobody_and_is_replaced(make_
     probes.wait_for(cluster, lambda status: len(status["following"]) == 5)
     load(cluster, rotten, "other", 3)
     assert runs_by_node(cluster, "other") == [[1, 2, 3]] * 5
+
+
+@pytest.mark.parametrize("apart", [1, 2])
+def test_two_members_that_fail_a_guard_alike_mislead_nobody_and_are_replaced(make_cluster, apart):
+    cluster = make_cluster(5)
+    leader = probes.catalog(cluster)["leader"]
+    sound, rotten = cluster.nodes[leader], [cluster.nodes[(leader + k) % 5] for k in (2, 2 + apart)]
+    load(cluster, sound, "main", 1)
+    time.sleep(3)  # A node that has just started may not use its own member yet.
+    seated = [catalog_rot.times_seated(node) for node in rotten]
+    rot(cluster, rotten, "dataset/main", "revision")
+
+    load(cluster, sound, "main", 2)
+    for node in rotten:
+        with cluster.connect() as db:
+            assert sorted(db.through(node.id).snapshot().runs) == [1, 2]
+    load(cluster, rotten[0], "main", 3)
+    assert runs_by_node(cluster, "main") == [[1, 2, 3]] * 5
+
+    for node, before in zip(rotten, seated, strict=True):
+        eventually(lambda node=node, before=before: catalog_rot.times_seated(node) > before)
+    probes.wait_for(cluster, lambda status: len(status["following"]) == 5)
+    assert runs_by_node(cluster, "main") == [[1, 2, 3]] * 5
 
 
 def test_a_rotten_member_of_a_bare_quorum_seeds_no_other(make_cluster):

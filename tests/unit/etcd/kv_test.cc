@@ -183,6 +183,17 @@ TEST(Members, StayInUseWhileTheDirectoryHasOldAddressesForThem) {
   EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.revision(); }); }));
 }
 
+TEST(Members, ServeAsWitnessesThoughANodesListLacksThem) {
+  TestMembers members(5, 5);
+  ASSERT_TRUE(members.settles_on(0, {0, 1, 2, 3, 4}));
+  const Directory old_list({*members.directory.find(0)});
+  EtcdOptions options = members.options;
+  options.founders.assign(5, 0);
+  Client client(options, old_list);
+  EtcdKv kv(client);
+  EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.list(); }); }));
+}
+
 TEST(Members, AFullCatalogTakesCommitsAgainOnceItHasRoom) {
   TestMembers members(1, 1, {.quota_bytes = 16 << 20});
   ASSERT_TRUE(members.settles_on(0, {0}));
