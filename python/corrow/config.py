@@ -16,14 +16,19 @@ class Config:
     authority: str = field(repr=False)
 
     @staticmethod
-    def read(path: PathLike | None = None) -> "Config":
-        """Reads `path` (the file, or the folder that holds client.toml), by default $CORROW_CONFIG."""
+    def find(path: PathLike | None = None) -> Path:
+        """`path` is the file, or the folder that holds client.toml; by default $CORROW_CONFIG."""
         path = path or os.environ.get("CORROW_CONFIG")
         if not path:
             raise InputError(
                 "no cluster named: give the path of its client.toml (--config), or set CORROW_CONFIG"
             )
-        path = Path(path, "client.toml") if Path(path).is_dir() else Path(path)
+        return Path(path, "client.toml") if Path(path).is_dir() else Path(path)
+
+    @staticmethod
+    def read(path: PathLike | None = None) -> "Config":
+        """Reads the file that `find` gives."""
+        path = Config.find(path)
         match read_toml(path):
             case {"nodes": [_, *_] as nodes, "token": str(token), "authority": str(authority)}:
                 if not (token.isascii() and token.isprintable()):

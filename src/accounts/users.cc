@@ -77,12 +77,13 @@ void remove_again(Transaction& transaction, const std::string& removal) {
 }
 
 Users::Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, Transport& transport,
-             const Directory& directory)
+             const Directory& directory, MemberUntil member_until)
     : admin_token_sha256_(std::move(admin_token_sha256)),
       trust_(trust),
       catalog_(catalog),
       transport_(transport),
-      directory_(directory) {
+      directory_(directory),
+      member_until_(std::move(member_until)) {
   transport.serve(std::string(kRefresh), [this](const Bytes&, const std::stop_token&) {
     refresh();
     return Bytes();
@@ -144,9 +145,12 @@ void Users::remove(const std::string& name, std::string account) {
     transaction.erase("token/" + user->token_sha256());
     transaction.put(removal_key(*user), proto::User());
   });
-  const auto distrusted_at = Clock::now() + trust_;
-  if (broadcast(transport_, directory_, kRefresh, {}).size() < directory_.all().size())
-    std::this_thread::sleep_until(distrusted_at);
+  const auto removed_at = Clock::now();
+  const auto confirmed = broadcast(transport_, directory_, kRefresh, {});
+  for (const NodeAddress& node : directory_.all()) {
+    if (!confirmed.contains(node.id))
+      std::this_thread::sleep_until(std::min(removed_at, member_until_(node.id)) + trust_);
+  }
 }
 
 Json Users::list() {

@@ -21,10 +21,13 @@ void remove_again(Transaction& transaction, const std::string& removal);
 // Accounts. The catalog holds only a hash of each token. Close `transport` before destroying it.
 class Users {
  public:
+  // A node's last moment as a member, or now. One that sees its own removal stops.
+  using MemberUntil = std::function<Clock::time_point(NodeId)>;
+
   // Cut off from the catalog, a node hears of no removal. It goes by its old copy for at most `trust`, and a
-  // removal that some node has not confirmed takes that long.
+  // removal that some member has not confirmed takes that long.
   Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, Transport& transport,
-        const Directory& directory);
+        const Directory& directory, MemberUntil member_until);
 
   // Throws kDenied, or kRetry if it can't tell.
   Caller authenticate(std::string_view token);
@@ -43,6 +46,7 @@ class Users {
   Catalog& catalog_;
   Transport& transport_;
   const Directory& directory_;
+  const MemberUntil member_until_;
   std::atomic<Clock::time_point> refreshed_at_{};
   std::jthread refresher_;
 };

@@ -1,1 +1,1 @@
-corrow_library(catalog PROTOS catalog.proto LINKS corrow_base absl::btree)
+corrow_library(catalog PROTOS catalog.proto keys.proto LINKS corrow_base absl::btree)

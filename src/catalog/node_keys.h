@@ -1,35 +1,36 @@
 #pragma once
 
 #include <map>
-#include <thread>
 
 #include "catalog/catalog.h"
+#include "keys.pb.h"
 
 // Which nodes' certificates no longer count. Each is known by its serial number, in hexadecimal.
 namespace corrow {
 
-// Records this node's serial number, and tells `revoked` of all revoked ones every second.
-class NodeKeys {
+// Does nothing if that number is recorded already.
+void record_serial(Catalog& catalog, NodeId node, const std::string& serial);
+
+std::map<NodeId, std::string> revoked_keys(const CatalogView& view);
+bool is_retired(const CatalogView& view, NodeId node);
+// Throws Retired, and makes the transaction depend on the answer.
+void require_not_retired(Transaction& transaction, NodeId node);
+
+class Retired : public Error {
  public:
-  NodeKeys(Catalog& catalog, NodeId self, std::string serial,
-           std::function<void(const std::set<std::string>&)> revoked);
-
- private:
-  void enrol();
-
-  Catalog& catalog_;
-  const NodeId self_;
-  const std::string serial_;
-  std::jthread thread_;
+  explicit Retired(NodeId self);
 };
 
-// Only a removed member's key is ever revoked.
-std::map<NodeId, std::string> revoked_keys(const CatalogView& view);
-// Does nothing for a node that has never recorded its number.
-void revoke_key(Transaction& transaction, NodeId node);
-// For a restored catalog, which may not know the number.
-void revoke_key_again(Transaction& transaction, NodeId node, const std::string& serial);
+// `serial` serves for a node that has never recorded its number. False if that is empty too. The node then
+// keeps out by itself, and gives its number when it next starts.
+bool revoke_key(Transaction& transaction, NodeId node, const std::string& serial = {});
 // False if it was never revoked.
 bool reinstate_key(Transaction& transaction, NodeId node);
+
+proto::KeyBook key_book(const CatalogView& view);
+std::set<std::string> revoked_serials(const proto::KeyBook& book);
+// While a recovery is pending, gives the catalog what `book` knows better. Books may come in any order, and
+// old ones too: for each node the latest word holds.
+void bring_back_keys(Catalog& catalog, const proto::KeyBook& book);
 
 }  // namespace corrow

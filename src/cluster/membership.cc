@@ -66,7 +66,7 @@ Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
       [self = context.self, own = context.incarnation](Transaction& transaction) {
         const auto member = transaction.get<Member>(member_key(self));
         if (!member || member->incarnation() != own)
-          fail(Fault::kRetry, "another process is now node {}", self);
+          fail(Fault::kRetry, "another process is now node {}, or it has been removed", self);
       });
   fence_volumes();
 }
@@ -95,6 +95,7 @@ void Membership::enrol() {
   const bool holds_data = !context_.store.volumes().empty();
   const DiskNews news(context_.store);
   context_.catalog.transact([&](Transaction& transaction) {
+    require_not_retired(transaction, self.id);
     const auto before = transaction.get<Member>(member_key(self.id));
     // After a restore it may have joined since the backup. Its files then wait for the review.
     if (!before && holds_data && !disk_awaits_review(transaction.unguarded(), self.id)) {
@@ -123,7 +124,6 @@ void Membership::enrol() {
     member.set_incarnation(context_.incarnation);
     news.update(member);
     member.set_draining(before && before->draining() && !before->removed());
-    if (before && before->removed()) reinstate_key(transaction, self.id);
     transaction.put(member_key(self.id), std::move(member));
   });
 }
@@ -168,7 +168,7 @@ std::optional<Kv::Guard> Membership::tenure() const {
   const std::string key = member_key(context_.self);
   const CatalogView view = context_.catalog.view();
   const Record* record = view.find(key);
-  if (!record || record->as<Member>()->incarnation() != context_.incarnation) return std::nullopt;
+  if (!record || record->as<Member>()->incarnation() != context_.incarnation || is_retired(view, context_.self)) return std::nullopt;
   return Kv::Guard{key, record->changed()};
 }
 

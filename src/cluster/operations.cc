@@ -9,6 +9,7 @@ namespace {
 
 // Three copies, and two failures.
 constexpr size_t kFewestNodes = 5;
+constexpr size_t kMostSerialDigits = 40;
 
 // What the volumes add up to that have live objects, or are open: a paused writer may yet commit one there.
 struct Census {
@@ -91,11 +92,20 @@ void require_enough_without(Transaction& transaction, NodeId node) {
   }
 }
 
+// In the form that certificates' numbers are recorded in. Empty if it is not given.
+std::string serial_in(const Json& request) {
+  const std::string serial = request.value("serial", "");
+  if (serial.size() % 2 != 0 || serial.size() > kMostSerialDigits || serial.starts_with("00") ||
+      serial.find_first_not_of("0123456789ABCDEF") != std::string::npos)
+    fail(Fault::kInput, "`serial` is {:.50?}; give it as `openssl x509 -serial` prints it", serial);
+  return serial;
+}
+
 void drain(Transaction& transaction, NodeId node, bool draining) {
   Member member = member_of(transaction, node);
-  if (member.removed() && draining) return revoke_key(transaction, node);
-  if (member.draining() == draining) return;
-  if (member.removed() && reinstate_key(transaction, node)) return;
+  if (member.removed() && draining) revoke_key(transaction, node);
+  const bool reinstated = !draining && reinstate_key(transaction, node);
+  if (member.draining() == draining || (member.removed() && reinstated)) return;
   if (member.removed()) fail(Fault::kConflict, "node {} was removed; start it to bring it back", node);
   if (draining) require_enough_without(transaction, node);
   member.set_draining(draining);
@@ -112,13 +122,10 @@ void remove_node(Transaction& transaction, NodeId node) {
   if (state_of(transaction, node).up)
     fail(Fault::kConflict,
          "node {} still counts as up; stop it, and wait until `corrow status` shows it down", node);
-  if (member.draining()) {
-    revoke_key(transaction, node);  // It is retired. One that only died may be mended, and come back.
-  } else {
-    require_enough_without(transaction, node);
-  }
+  if (!member.draining()) require_enough_without(transaction, node);
   member.set_draining(true);
   member.set_removed(true);
+  member.clear_incarnation();  // A process that was only paused can commit nothing more, and stops.
   transaction.put(member_key(node), std::move(member));
 }
 
@@ -185,8 +192,10 @@ void add_node_operations(Context context, Api& api) {
                               }};
   api.actions["remove_node"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
                                   const NodeId node = node_in(request);
-                                  context.catalog.transact([&](Transaction& in) { remove_node(in, node); });
-                                  return Json::object();
+                                  const std::string serial = serial_in(request);
+                                  bool revoked = false;
+                                  context.catalog.transact([&](Transaction& in) { remove_node(in, node); revoked = revoke_key(in, node, serial); });
+                                  return Json{{"revoked", revoked}};
                                 }};
 }
 

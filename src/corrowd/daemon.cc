@@ -4,6 +4,7 @@
 
 #include "base/threads.h"
 #include "corrowd/kept_out.h"
+#include "corrowd/key_file.h"
 #include "corrowd/metrics.h"
 #include "etcd/quorum.h"
 #include "gateway/request_keys.h"
@@ -50,11 +51,11 @@ void count_as_lost(Json& status, const Node& node, const std::set<NodeId>& silen
 Daemon::Daemon(Config config)
     : config_(std::move(config)),
       credentials_(config_.etcd.tls),
-      revoked_(config_.etcd.revoked, credentials_),
+      revoked_(config_.etcd.revoked, credentials_, revoked_serials(read_key_file(key_file_))),
       directory_(config_.nodes),
       transport_(make_tls_transport(config_.etcd.self, config_.listen, directory_, credentials_,
                                     config_.node.cores, config_.memory.for_method,
-                                    [this](const X509& caller) { return revoked_.has(serial_of(caller)); })),
+                                    [this](const X509& caller) { return revoked_.has(caller); })),
       peers_(config_.etcd.self, *transport_),
       etcd_(config_.etcd, *transport_, directory_),
       server_(std::make_unique<FlightServer>(config_.listen, config_.node.storage.self.client_port,
@@ -74,7 +75,7 @@ bool Daemon::close() {
 }
 
 void Daemon::join(std::function<void()> replaced) {
-  if (kept_out_ && Clock::now() < next_try_) throw KeptOut(*kept_out_);
+  if (Clock::now() < next_try_) std::rethrow_exception(refusal_);
   NodeOptions options = config_.node;
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   try {
@@ -84,18 +85,24 @@ void Daemon::join(std::function<void()> replaced) {
     throw;
   }
   options.storage.replaced = std::move(replaced);
+  options.keys = key_options();
+  const auto stay_out = [this] {
+    refusal_ = std::current_exception();
+    next_try_ = Clock::now() + kKeptOutPause;
+    etcd_.set_leaving(true);
+  };
   try {
     node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
   } catch (const KeptOut& refusal) {
     kept_out_ = refusal.what();
-    next_try_ = Clock::now() + kKeptOutPause;
-    etcd_.set_leaving(true);
+    stay_out();
     server_->offer(service());
+    throw;
+  } catch (const Retired&) {
+    stay_out();
     throw;
   }
   kept_out_.reset();
-  keys_.emplace(node_->catalog(), config_.etcd.self, own_serial(credentials_),
-                std::bind_front(&RevocationList::set, &revoked_));
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
     metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status_for_metrics(); });
@@ -103,14 +110,20 @@ void Daemon::join(std::function<void()> replaced) {
   server_->offer(service());
 }
 
-// Nothing but a failed handshake tells a node that it has been retired.
+KeyOptions Daemon::key_options() {
+  return {.serial = own_serial(credentials_),
+          .stored = read_key_file(key_file_),
+          .keep = [this](const proto::KeyBook& book) {
+            revoked_.set(revoked_serials(book));
+            write_key_file(key_file_, book);
+          }};
+}
+
+// A node whose key is refused can't read in the catalog that it has been retired.
 void Daemon::require_admitted() {
   for (const NodeId founder : config_.etcd.founders) {
     const Reply reply = transport_->start_call(founder, kReleaseMethod, {}, kPingTimeout).get();
-    if (reply || !std::string_view(reply.error().what()).contains("certificate revoked")) continue;
-    fail(Fault::kRetry,
-         "this node has been retired, so its key is refused; `corrow drain {} --undo` lets it back in",
-         config_.etcd.self);
+    if (!reply && std::string_view(reply.error().what()).contains("certificate revoked")) throw Retired(config_.etcd.self);
   }
 }
 

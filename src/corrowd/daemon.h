@@ -1,6 +1,5 @@
 #pragma once
 
-#include "catalog/node_keys.h"
 #include "corrowd/config.h"
 #include "corrowd/recent.h"
 #include "corrowd/revocation_list.h"
@@ -30,6 +29,7 @@ class Daemon {
     std::set<NodeId> silent;
   };
 
+  KeyOptions key_options();
   void require_admitted();
   Service service();
   Json status(Node* node, bool activity);
@@ -37,6 +37,7 @@ class Daemon {
 
   const Config config_;
   const Credentials credentials_;
+  const std::filesystem::path key_file_ = config_.node.storage.directory + "/keys";
   RevocationList revoked_;
   LocalFileSystem files_;
   Counters counters_;
@@ -45,9 +46,9 @@ class Daemon {
   Peers peers_;
   Etcd etcd_;
   std::optional<std::string> kept_out_;  // Why, while this release can't join.
+  std::exception_ptr refusal_;           // Which stands until `next_try_`.
   Clock::time_point next_try_;
   std::unique_ptr<Node> node_;
-  std::optional<NodeKeys> keys_;
   std::unique_ptr<RollCall> roll_call_;
   Recent<Survey> survey_;
   std::shared_ptr<void> metrics_;

@@ -114,7 +114,7 @@ int run(const std::string& file) {
       daemon.emplace(config);
     }
     // Started again by systemd, it would replace its successor.
-    if (replaced) fail(Fault::kInput, "another process has taken over this node; leave this one stopped");
+    if (replaced) fail(Fault::kInput, "another process has taken over this node, or it has been removed; leave this one stopped");
     spdlog::info("stopping");
     return 0;
   } catch (...) {

@@ -73,15 +73,15 @@ std::string make_list(const std::set<std::string>& serials, const Credentials& c
   return {data, size};
 }
 
-}  // namespace
-
 std::string serial_of(const X509& certificate) {
   return in_hexadecimal(X509_get0_serialNumber(&certificate));
 }
 
+}  // namespace
+
 std::string own_serial(const Credentials& credentials) { return serial_of(*certificate_of(credentials)); }
 
-RevocationList::RevocationList(std::filesystem::path file, const Credentials& credentials)
+RevocationList::RevocationList(std::filesystem::path file, const Credentials& credentials, const std::set<std::string>& otherwise)
     : file_(std::move(file)), credentials_(credentials) {
   try {
     text_ = text_of(file_);
@@ -91,16 +91,16 @@ RevocationList::RevocationList(std::filesystem::path file, const Credentials& cr
     }
     text_ = make_list({}, credentials);
     create_directories(file_.parent_path());
-    set({});
+    set(otherwise);
   } catch (const Error& error) {
     if (error.fault() == Fault::kInput) throw;
     spdlog::warn("{}", error.what());  // A node with a full disk still serves.
   }
 }
 
-bool RevocationList::has(const std::string& serial) const {
+bool RevocationList::has(const X509& certificate) const {
   const std::lock_guard lock(mutex_);
-  return serials_.contains(serial);
+  return !serials_.empty() && serials_.contains(serial_of(certificate));
 }
 
 void RevocationList::set(const std::set<std::string>& serials) {

@@ -11,7 +11,6 @@
 namespace corrow {
 
 // In hexadecimal.
-std::string serial_of(const X509& certificate);
 std::string own_serial(const Credentials& credentials);
 
 // The revoked certificates, kept in a file so that they are known before the catalog is. It is an X.509 list,
@@ -19,11 +18,12 @@ std::string own_serial(const Credentials& credentials);
 // node signs it. Safe to use from many threads.
 class RevocationList {
  public:
-  RevocationList(std::filesystem::path file, const Credentials& credentials);
+  // It starts with `otherwise` if the file is missing or damaged.
+  RevocationList(std::filesystem::path file, const Credentials& credentials, const std::set<std::string>& otherwise);
 
-  bool has(const std::string& serial) const;
+  bool has(const X509& certificate) const;
   // Also mends the file, without which etcd admits nobody. Throws if it can't be written. Call from one
-  // thread.
+  // thread at a time.
   void set(const std::set<std::string>& serials);
 
  private:

@@ -58,6 +58,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Drops what is queued of this call, and tells the other end if it has heard of it. That end does likewise.
   void cancel(uint64_t call);
   void close(const std::string& reason);
+  // The other end's, once a message has come.
+  const X509& certificate() { return *SSL_get0_peer_certificate(stream_.native_handle()); }
 
  private:
   struct Partial {

@@ -48,7 +48,8 @@ class TlsTransport : public Transport {
                unsigned cores, size_t bytes_for_method, IsRevoked is_revoked)
       : self_(self),
         directory_(directory),
-        tls_(mutual_tls(pem, std::move(is_revoked))),
+        is_revoked_(std::move(is_revoked)),
+        tls_(mutual_tls(pem, is_revoked_)),
         loops_(std::min(cores, kMostLoops)),
         acceptor_(loops_.front().context),
         accept_pause_(loops_.front().context),
@@ -139,11 +140,17 @@ class TlsTransport : public Transport {
     const asio::any_io_executor executor = socket.get_executor();
     auto connection = std::make_shared<Connection>(std::move(socket), tls_, closing_.get_token());
     // The session answers nothing once the connection has closed.
-    connection->answer(service_.session(executor, std::bind_front(&Connection::send, connection.get())));
+    Connection::Owner owner = service_.session(executor, std::bind_front(&Connection::send, connection.get()));
+    owner.admit = [this, &caller = *connection, admit = std::move(owner.admit)](Message& message, size_t bytes) {
+      if (is_revoked_(caller.certificate())) fail(Fault::kDenied, "the caller's certificate has been revoked");
+      return admit(message, bytes);
+    };
+    connection->answer(std::move(owner));
   }
 
   const NodeId self_;
   const Directory& directory_;
+  const IsRevoked is_revoked_;
   asio::ssl::context tls_;
   std::stop_source closing_;
   std::vector<Loop> loops_;

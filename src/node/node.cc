@@ -21,6 +21,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       catalog_(kv),
       restore_(catalog_, options.lineage),
       upgrade_(catalog_),
+      keys_(options.keys, options.storage.self.id, catalog_, peers, directory),
       storage_(options.storage, files, kv, catalog_, peers, directory, counters),
       datasets_(wired(options.datasets, storage_, &monitor_), catalog_, storage_.writer(), storage_.reader(),
                 storage_.salvage(), counters),
@@ -35,10 +36,13 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
               options.cores, counters),
       searches_(catalog_, datasets_, storage_.reader(), peers, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
-      users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory),
+      users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,
+             std::bind_front(&cluster::Departures::member_until, &departures_)),
       monitor_(
           searches_.running(), counters, peers, directory, [this] { return storage_.disks(); },
-          std::bind_front(&Datasets::writers_clock, &datasets_)) {}
+          std::bind_front(&Datasets::writers_clock, &datasets_)) {
+  keys_.serve();
+}
 
 Node::~Node() { peers_.close(); }
 
@@ -58,6 +62,14 @@ void Node::add_operations(Api& api) {
       catalog_.sync();
       require_recovered(catalog_.view());
       return inner(caller, request);
+    };
+  }
+  for (const char* action : {"drain", "remove_node"}) {
+    auto& run = api.actions.at(action).run;
+    run = [this, inner = run](const Caller& caller, const Json& request) {
+      Json answer = inner(caller, request);
+      keys_.spread();
+      return answer;
     };
   }
   for (const char* action : {"drain", "write_off", "remove_node", "remove_user"})

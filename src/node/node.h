@@ -1,6 +1,7 @@
 #pragma once
 
 #include "accounts/users.h"
+#include "catalog/key_keeper.h"
 #include "catalog/restore.h"
 #include "cluster/storage.h"
 #include "dataset/datasets.h"
@@ -8,6 +9,7 @@
 #include "gateway/monitor.h"
 #include "gateway/searches.h"
 #include "index/segment_cache.h"
+#include "membership/departures.h"
 #include "membership/upgrade.h"
 #include "worker/timed_source.h"
 
@@ -17,6 +19,7 @@ struct NodeOptions {
   StorageOptions storage;
   DatasetOptions datasets;
   Kv::Lineage lineage;  // Of the catalog's store.
+  KeyOptions keys;
   std::string admin_token_sha256;
   unsigned cores = core_count();
   size_t cache_bytes = usable_memory() / 3;  // Loads may take another third.
@@ -43,7 +46,6 @@ class Node {
   // That key of the status, if the nodes `silent` are lost.
   Json redundancy(const std::set<NodeId>& silent) const { return storage_status(silent)["redundancy"]; }
   Json disks() const { return storage_.disks(); }
-  Catalog& catalog() { return catalog_; }
 
  private:
   Json storage_status(const std::set<NodeId>& silent) const;
@@ -52,6 +54,7 @@ class Node {
   Catalog catalog_;
   RestoreReview restore_;
   Upgrade upgrade_;  // Before all else that writes to the catalog or a disk.
+  KeyKeeper keys_;
   Storage storage_;
   Datasets datasets_;
   Counter sound_read_ns_ = 0;
@@ -61,6 +64,7 @@ class Node {
   Worker worker_;
   Searches searches_;
   Fetches fetches_;
+  cluster::Departures departures_{catalog_};
   Users users_;
   Monitor monitor_;
 };

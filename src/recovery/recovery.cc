@@ -81,26 +81,29 @@ void note_unheard(Restore& restore, const cluster::Findings& findings) {
   }
 }
 
-// The keys of removed members become as the memo has them. One that has started since is no longer removed.
-void settle_keys(Catalog& catalog, const cluster::Memo& memo,
-                 const std::function<void(Transaction&)>& in_turn) {
+// What the memo says of the keys that it, or the catalog, has as revoked.
+proto::KeyBook keys_in(const cluster::Memo& memo, const CatalogView& view) {
+  proto::KeyBook book;
+  const auto add = [&](NodeId node, const std::string& serial) {
+    proto::KeyBook::Revoked& entry = *book.add_revoked();
+    entry.set_node(node);
+    entry.mutable_revocation()->set_serial(serial);
+    entry.mutable_revocation()->mutable_as_of()->set_epoch(memo.epoch());
+    entry.mutable_revocation()->mutable_as_of()->set_revision(memo.revision());
+  };
   const pb::Supplement supplement = supplement_of(memo);
-  for (const auto& revoked : supplement.revoked_keys()) {
-    catalog.transact([&](Transaction& transaction) {
-      in_turn(transaction);
-      const auto member = transaction.get<cluster::Member>(cluster::member_key(revoked.first));
-      if (member && member->removed()) revoke_key_again(transaction, revoked.first, revoked.second);
-    });
+  for (const auto& [node, serial] : supplement.revoked_keys()) {
+    add(node, serial);
+    proto::KeyBook::Serial& entry = *book.add_serials();
+    entry.set_node(node);
+    entry.set_serial(serial);
   }
-  for (const NodeId node : revoked_keys(catalog.view()) | std::views::keys) {
+  for (const NodeId node : revoked_keys(view) | std::views::keys) {
     const bool is_known =
         std::ranges::contains(memo.members(), node) || memo.removed_members().contains(node);
-    if (!is_known || supplement.revoked_keys().contains(node)) continue;
-    catalog.transact([&](Transaction& transaction) {
-      in_turn(transaction);
-      reinstate_key(transaction, node);
-    });
+    if (is_known && !supplement.revoked_keys().contains(node)) add(node, "");
   }
+  return book;
 }
 
 }  // namespace
@@ -163,8 +166,15 @@ void Recovery::attempt(const Progress& progress) {
   next_attempt_ = Clock::now() + std::min<Duration>(kRest * (Clock::now() - start), 1min);
   if (!hears_most(findings)) return turn_.pass();
   remove_users_again(findings);
+  const proto::KeyBook keys = keys_in(findings.memo, context_.catalog.view());
+  bring_back_keys(context_.catalog, keys);
   salvage_.retire(findings, in_turn);
-  settle_keys(context_.catalog, findings.memo, in_turn);
+  // Such a node is stopping, so nothing may rest on its disks.
+  const auto is_removed = [&](NodeId node) {
+    const auto member = context_.catalog.view().get<cluster::Member>(cluster::member_key(node));
+    return member && member->removed();
+  };
+  if (std::ranges::any_of(findings.present, is_removed)) return;
   if (!has_witnesses(findings)) return;
 
   Reinstatement catalog(context_, salvage_, findings, in_turn, progress);

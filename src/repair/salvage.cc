@@ -7,6 +7,7 @@
 
 #include "base/plain.h"
 #include "base/text.h"
+#include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/calls.h"
 #include "repair/pack_code.h"
@@ -314,16 +315,16 @@ void Salvage::seal(const Precondition& precondition) const {
   }
 }
 
-// One that has started since the restore has thereby come back.
+// One that has started since the restore has thereby come back, if its key still counts.
 void Salvage::retire(const Findings& findings, const Precondition& precondition) const {
   for (const auto& [node, removed] : findings.memo.removed_members()) {
     const std::string key = member_key(node);
     const auto is_owed = [&](const CatalogView& view) {
       const Record* saved = view.find(key);
-      return !saved || (!saved->as<Member>()->removed() &&
-                        saved->changed() <= last_restore(view)->restore().revision());
+      if (saved && saved->as<Member>()->removed()) return false;
+      return is_retired(view, node) || (!std::ranges::contains(findings.present, node) && (!saved || saved->changed() <= last_restore(view)->restore().revision()));
     };
-    if (std::ranges::contains(findings.present, node) || !is_owed(context_.catalog.view())) continue;
+    if (!is_owed(context_.catalog.view())) continue;
     context_.catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
       if (is_owed(transaction.unguarded())) transaction.put(key, removed);

@@ -111,8 +111,17 @@ def write_off(options: Options) -> None:
 
 
 def remove_node(options: Options) -> None:
-    """Take a drained or dead node out of the cluster."""
-    connect(options).action("remove_node", node=options.node)
+    """Take a drained or dead node out of the cluster, and revoke its key."""
+    from corrow.config import Config
+    from corrow.deploy.authority import serial_of
+
+    certificate = Config.find(options.config).with_name(f"node-{options.node}") / "node.pem"
+    serial = serial_of(certificate, Config.read(options.config).authority)
+    if not connect(options).action("remove_node", node=options.node, serial=serial).get("revoked", True):
+        raise InputError(
+            f"node {options.node} is removed, but its key still counts, since the cluster never learnt which it"
+            f" is. Put its certificate at {certificate}, and run this again"
+        )
 
 
 def finalise(options: Options) -> None:

@@ -3,8 +3,10 @@
 import ipaddress
 from dataclasses import dataclass
 from datetime import datetime
+from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -58,6 +60,17 @@ def _signer(authority: Identity) -> ec.EllipticCurvePrivateKey:
     key = serialization.load_pem_private_key(authority.key.encode(), None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)
     return key
+
+
+def serial_of(certificate: Path, authority: str) -> str:
+    """As `openssl x509 -serial` prints it. Empty unless that file holds a certificate from `authority`."""
+    try:
+        parsed = x509.load_pem_x509_certificate(certificate.read_bytes())
+        parsed.verify_directly_issued_by(x509.load_pem_x509_certificate(authority.encode()))
+    except (OSError, ValueError, InvalidSignature):
+        return ""
+    number = parsed.serial_number
+    return number.to_bytes((number.bit_length() + 7) // 8).hex().upper()
 
 
 def _name(text: str) -> x509.Name:

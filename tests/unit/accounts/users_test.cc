@@ -31,7 +31,8 @@ struct Gateway {
   Catalog catalog{kv};
   std::unique_ptr<Transport> transport;
   Directory directory;
-  Users users{"", kTrust, catalog, *transport, directory};
+  std::optional<Clock::time_point> others_left_at;
+  Users users{"", kTrust, catalog, *transport, directory, [this](NodeId) { return others_left_at.value_or(Clock::now()); }};
   Api api;
 };
 
@@ -78,6 +79,16 @@ TEST_F(Accounts, ARemovalReturnsOnlyOnceANodeThatIsCutOffRefusesTheUser) {
   EXPECT_EQ(first.act("add_user", kAda), std::nullopt);
   EXPECT_EQ(second.refusal(), std::nullopt);
   second.kv.cut(true);
+  EXPECT_EQ(first.act("remove_user", kAda), std::nullopt);
+  EXPECT_EQ(second.refusal(), Fault::kRetry);
+}
+
+TEST_F(Accounts, ARemovalWaitsForANodeThatWasCutOffAndHasOnlyJustBeenRemoved) {
+  first.directory.add({.id = 1});
+  EXPECT_EQ(first.act("add_user", kAda), std::nullopt);
+  EXPECT_EQ(second.refusal(), std::nullopt);
+  second.kv.cut(true);
+  first.others_left_at = Clock::now();
   EXPECT_EQ(first.act("remove_user", kAda), std::nullopt);
   EXPECT_EQ(second.refusal(), Fault::kRetry);
 }
