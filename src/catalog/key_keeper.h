@@ -20,7 +20,8 @@ struct KeyOptions {
 class KeyKeeper {
  public:
   // Tells a restored catalog what this node knows, so make it before the node enrols. Throws kRetry.
-  KeyKeeper(KeyOptions options, NodeId self, Catalog& catalog, Transport& transport, const Directory& directory);
+  KeyKeeper(KeyOptions options, NodeId self, Catalog& catalog, Transport& transport,
+            const Directory& directory);
 
   // Starts answering other nodes.
   void serve();

@@ -168,7 +168,9 @@ std::optional<Kv::Guard> Membership::tenure() const {
   const std::string key = member_key(context_.self);
   const CatalogView view = context_.catalog.view();
   const Record* record = view.find(key);
-  if (!record || record->as<Member>()->incarnation() != context_.incarnation || is_retired(view, context_.self)) return std::nullopt;
+  if (!record || record->as<Member>()->incarnation() != context_.incarnation ||
+      is_retired(view, context_.self))
+    return std::nullopt;
   return Kv::Guard{key, record->changed()};
 }
 

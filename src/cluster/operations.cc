@@ -194,7 +194,10 @@ void add_node_operations(Context context, Api& api) {
                                   const NodeId node = node_in(request);
                                   const std::string serial = serial_in(request);
                                   bool revoked = false;
-                                  context.catalog.transact([&](Transaction& in) { remove_node(in, node); revoked = revoke_key(in, node, serial); });
+                                  context.catalog.transact([&](Transaction& in) {
+                                    remove_node(in, node);
+                                    revoked = revoke_key(in, node, serial);
+                                  });
                                   return Json{{"revoked", revoked}};
                                 }};
 }

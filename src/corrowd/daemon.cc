@@ -123,7 +123,8 @@ KeyOptions Daemon::key_options() {
 void Daemon::require_admitted() {
   for (const NodeId founder : config_.etcd.founders) {
     const Reply reply = transport_->start_call(founder, kReleaseMethod, {}, kPingTimeout).get();
-    if (!reply && std::string_view(reply.error().what()).contains("certificate revoked")) throw Retired(config_.etcd.self);
+    if (!reply && std::string_view(reply.error().what()).contains("certificate revoked"))
+      throw Retired(config_.etcd.self);
   }
 }
 

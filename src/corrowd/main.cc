@@ -114,7 +114,9 @@ int run(const std::string& file) {
       daemon.emplace(config);
     }
     // Started again by systemd, it would replace its successor.
-    if (replaced) fail(Fault::kInput, "another process has taken over this node, or it has been removed; leave this one stopped");
+    if (replaced)
+      fail(Fault::kInput,
+           "another process has taken over this node, or it has been removed; leave this one stopped");
     spdlog::info("stopping");
     return 0;
   } catch (...) {

@@ -81,7 +81,8 @@ std::string serial_of(const X509& certificate) {
 
 std::string own_serial(const Credentials& credentials) { return serial_of(*certificate_of(credentials)); }
 
-RevocationList::RevocationList(std::filesystem::path file, const Credentials& credentials, const std::set<std::string>& otherwise)
+RevocationList::RevocationList(std::filesystem::path file, const Credentials& credentials,
+                               const std::set<std::string>& otherwise)
     : file_(std::move(file)), credentials_(credentials) {
   try {
     text_ = text_of(file_);

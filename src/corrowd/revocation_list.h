@@ -19,7 +19,8 @@ std::string own_serial(const Credentials& credentials);
 class RevocationList {
  public:
   // It starts with `otherwise` if the file is missing or damaged.
-  RevocationList(std::filesystem::path file, const Credentials& credentials, const std::set<std::string>& otherwise);
+  RevocationList(std::filesystem::path file, const Credentials& credentials,
+                 const std::set<std::string>& otherwise);
 
   bool has(const X509& certificate) const;
   // Also mends the file, without which etcd admits nobody. Throws if it can't be written. Call from one

@@ -53,7 +53,9 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address,
   return grpc::CreateCustomChannel(address, credentials, arguments);
 }
 
-std::string client_address(const NodeAddress& node) { return host_and_port(node.host, node.etcd_client_port); }
+std::string client_address(const NodeAddress& node) {
+  return host_and_port(node.host, node.etcd_client_port);
+}
 
 // Puts `self` first. Other nodes start at different voters, which spreads the load.
 std::vector<NodeId> in_order_of_preference(std::vector<NodeId> voters, NodeId self) {
@@ -198,8 +200,7 @@ Link& Client::best(const std::vector<Link*>& except) {
   std::vector<NodeId> voters = this->voters();
   for (const Link* link : except) std::erase(voters, link->node);
   if (voters.empty())
-    fail(Fault::kRetry,
-         "this node's nodes.toml lists too few of the catalog's voters; give it the new list");
+    fail(Fault::kRetry, "this node's nodes.toml lists too few of the catalog's voters; give it the new list");
   return link(std::ranges::min(voters, {}, [this](NodeId node) { return link(node).failed_at.load(); }));
 }
 
@@ -208,7 +209,8 @@ Link& Client::link(NodeId node) {
   if (auto found = links_.find(node); found != links_.end()) return found->second;
   auto address = directory_.find(node);
   if (!address) fail(Fault::kInput, "node {} is not in the list of nodes", node);
-  return links_.try_emplace(node, node, connect(client_address(*address), credentials_, crowd_)).first->second;
+  return links_.try_emplace(node, node, connect(client_address(*address), credentials_, crowd_))
+      .first->second;
 }
 
 // The directory learns of later nodes from the catalog, and reading that may need them as witnesses.
@@ -217,7 +219,8 @@ std::optional<NodeId> Client::link_to_unlisted(const api::Member& member) {
   const auto url = std::ranges::find_if_not(member.client_urls(), is_declaration_url);
   if (!node || directory_.find(*node) || url == member.client_urls().end()) return std::nullopt;
   std::lock_guard lock(mutex_);
-  if (!links_.contains(*node)) links_.try_emplace(*node, *node, connect(address_in(*url), credentials_, crowd_));
+  if (!links_.contains(*node))
+    links_.try_emplace(*node, *node, connect(address_in(*url), credentials_, crowd_));
   return node;
 }
 
@@ -308,7 +311,8 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
     if (!seat.learner() && seat.node() != kUnknownNode) voters.push_back(seat.node());
   }
   for (const api::Member& member : list.members()) {
-    if (const auto node = member.is_learner() ? std::nullopt : link_to_unlisted(member)) voters.push_back(*node);
+    if (const auto node = member.is_learner() ? std::nullopt : link_to_unlisted(member))
+      voters.push_back(*node);
   }
   std::lock_guard lock(mutex_);
   // The directory may be out of date, say from a restored catalog, and only the catalog can mend it.

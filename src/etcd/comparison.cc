@@ -65,8 +65,9 @@ Comparison compare_databases(Client& client, const std::set<NodeId>& voters, int
 
   const auto values = hashes | std::views::values;
   const auto common = std::ranges::find_if(values, [&](const auto& hash) {
-    return std::cmp_greater_equal(std::ranges::count(values, hash),
-                                  std::max(quorum(voters.size()), std::min<size_t>(2, client.witnesses_needed())));
+    return std::cmp_greater_equal(
+        std::ranges::count(values, hash),
+        std::max(quorum(voters.size()), std::min<size_t>(2, client.witnesses_needed())));
   });
   Comparison comparison;
   if (common == values.end()) return comparison;

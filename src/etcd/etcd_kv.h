@@ -42,7 +42,7 @@ class EtcdKv : public Kv {
   bool still_holds(const std::string& key, const Kept& kept);
 
   Client& client_;
-  std::atomic<Revision> latest_ = 0;    // The highest that any member has shown, unless the witnesses deny it.
+  std::atomic<Revision> latest_ = 0;  // The highest that any member has shown, unless the witnesses deny it.
   std::atomic<Revision> followed_ = 0;  // The highest that a listing or a watch has passed on.
   std::mutex mutex_;
   std::map<std::string, Kept> kept_;

@@ -5,8 +5,9 @@
 namespace corrow::cluster {
 
 Departures::Departures(Catalog& catalog)
-    : subscription_(catalog.subscribe(std::string(kMemberPrefix),
-                                      [this, &catalog](const std::string& key) { note(catalog.view(), key); })) {
+    : subscription_(catalog.subscribe(std::string(kMemberPrefix), [this, &catalog](const std::string& key) {
+        note(catalog.view(), key);
+      })) {
   const CatalogView view = catalog.view();
   view.scan<Member>(kMemberPrefix, [&](const std::string& key, const auto&) { note(view, key); });
 }

@@ -140,9 +140,12 @@ class TlsTransport : public Transport {
     const asio::any_io_executor executor = socket.get_executor();
     auto connection = std::make_shared<Connection>(std::move(socket), tls_, closing_.get_token());
     // The session answers nothing once the connection has closed.
-    Connection::Owner owner = service_.session(executor, std::bind_front(&Connection::send, connection.get()));
-    owner.admit = [this, &caller = *connection, admit = std::move(owner.admit)](Message& message, size_t bytes) {
-      if (is_revoked_(caller.certificate())) fail(Fault::kDenied, "the caller's certificate has been revoked");
+    Connection::Owner owner =
+        service_.session(executor, std::bind_front(&Connection::send, connection.get()));
+    owner.admit = [this, &caller = *connection, admit = std::move(owner.admit)](Message& message,
+                                                                                size_t bytes) {
+      if (is_revoked_(caller.certificate()))
+        fail(Fault::kDenied, "the caller's certificate has been revoked");
       return admit(message, bytes);
     };
     connection->answer(std::move(owner));

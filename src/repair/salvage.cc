@@ -322,7 +322,9 @@ void Salvage::retire(const Findings& findings, const Precondition& precondition)
     const auto is_owed = [&](const CatalogView& view) {
       const Record* saved = view.find(key);
       if (saved && saved->as<Member>()->removed()) return false;
-      return is_retired(view, node) || (!std::ranges::contains(findings.present, node) && (!saved || saved->changed() <= last_restore(view)->restore().revision()));
+      return is_retired(view, node) ||
+             (!std::ranges::contains(findings.present, node) &&
+              (!saved || saved->changed() <= last_restore(view)->restore().revision()));
     };
     if (!is_owed(context_.catalog.view())) continue;
     context_.catalog.transact([&](Transaction& transaction) {

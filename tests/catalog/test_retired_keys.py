@@ -5,8 +5,11 @@ import socket
 import ssl
 import subprocess
 import tomllib
+from contextlib import suppress
 
 import pytest
+from corrow import RetryableError
+from corrow.cli import run
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
@@ -58,16 +61,28 @@ def retire_last(cluster):
     return retired
 
 
-def restore_without_last(cluster, backup):
+def remove_silent_last(cluster):
+    eventually(lambda: nodes_of(cluster)[5]["state"] == "down")
+    eventually(lambda: operate(cluster, "remove-node", 5) == 0)
+
+
+def prepare_restore(cluster, backup, lost="catalog"):
+    """Each node may lose another file too. Before `finalise` it has no memo, and under 0.6.0 no keys."""
     probes.wait_for_memos(cluster)
     probes.kill(cluster)
     for node in cluster.nodes:
         listing = node.folder / "nodes.toml"
         write_toml(listing, read_toml(listing) | {"founders": list(range(5))})
         probes.erase_catalog(node)
+        if lost != "catalog":
+            (node.data / lost).unlink(missing_ok=True)
     for node in cluster.nodes[:5]:
         (node.data / "etcd").mkdir()
-        shutil.copy(backup, node.data / "etcd/restore.db")
+        (node.data / "etcd/restore.db").write_bytes(backup.read_bytes() if backup else b"no backup\n")
+
+
+def restore_without_last(cluster, backup, lost="catalog"):
+    prepare_restore(cluster, backup, lost)
     probes.start(cluster, range(5))
     cluster.wait_ready(cluster.nodes[:5])
 
@@ -75,6 +90,16 @@ def restore_without_last(cluster, backup):
 def recovery_of(cluster):
     with cluster.connect() as db:
         return db.status(counters=False)["restore"]["recovery"]
+
+
+def has_recovered(cluster, doubt=None):
+    """Agrees to that doubt, and to no other."""
+    with cluster.connect() as db:
+        restore = db.status(counters=False)["restore"]
+        doubts = restore["recovery"]["doubts"] if restore["recovery"] else []
+        if agreed := [each for each in doubts if doubt and doubt in each]:
+            db.action("agree_to_restore", id=restore["id"], doubts=agreed)
+    return restore["recovery"] is None
 
 
 def test_a_retired_nodes_key_is_refused_until_that_is_undone(make_cluster):
@@ -93,33 +118,87 @@ def test_a_retired_nodes_key_is_refused_until_that_is_undone(make_cluster):
     assert nodes_of(cluster)[5]["state"] == "up"
 
 
-@pytest.mark.parametrize("was_retired", [True, False])
-def test_retiring_a_node_that_is_already_removed_revokes_its_key(make_cluster, was_retired):
+def test_removing_a_dead_node_revokes_its_key_at_once(make_cluster):
     cluster = make_cluster(6, down_after_seconds=3)
-    gone = cluster.nodes[5]
-    if was_retired:
-        retire_last(cluster)
-        assert operate(cluster, "drain", 5, "--undo") == 0
-    else:
-        gone.stop()
-        eventually(lambda: nodes_of(cluster)[5]["state"] == "down")
-        eventually(lambda: operate(cluster, "remove-node", 5) == 0)
+    cluster.nodes[5].kill()
+    remove_silent_last(cluster)
+    assert not any(ports_open_to(cluster, cluster.nodes[5]).values())
+
+
+@pytest.mark.parametrize("command", ["drain", "remove-node"])
+def test_retiring_a_node_that_is_already_removed_revokes_its_key(make_cluster, command):
+    cluster = make_cluster(6, down_after_seconds=3)
+    gone = retire_last(cluster)
+    assert operate(cluster, "drain", 5, "--undo") == 0
     eventually(lambda: all(ports_open_to(cluster, gone).values()))
 
-    assert operate(cluster, "drain", 5) == 0
-    assert operate(cluster, "remove-node", 5) == 0
+    assert operate(cluster, command, 5) == 0
     eventually(lambda: not any(ports_open_to(cluster, gone).values()))
 
 
-def test_a_key_that_was_retired_after_the_backup_stays_refused(make_cluster, tmp_path):
+def test_a_node_that_was_removed_while_it_hung_stops_when_it_wakes(make_cluster):
+    cluster = make_cluster(6, down_after_seconds=3)
+    hung = cluster.nodes[5]
+    hung.pause()
+    remove_silent_last(cluster)
+    hung.resume()
+    with suppress(RetryableError), cluster.connect(timeout=2) as db, db.through(5) as gateway:
+        gateway.add_user("eve")
+    assert "eve" not in probes.committed(cluster)
+    eventually(lambda: not hung.running)
+
+
+@pytest.mark.parametrize("lost", ["catalog", "memo", "keys"])
+def test_a_key_that_was_retired_after_the_backup_stays_refused(make_cluster, tmp_path, lost):
     cluster = make_cluster(6, down_after_seconds=3)
     probes.command(cluster, "backup", tmp_path / "backup")
     retired = retire_last(cluster)
 
-    restore_without_last(cluster, tmp_path / "backup")
-    eventually(lambda: recovery_of(cluster) is None)
+    prepare_restore(cluster, tmp_path / "backup", lost)
+    probes.start(cluster, range(6))
+    cluster.wait_ready(cluster.nodes[:5])
+    eventually(lambda: has_recovered(cluster, "node 5 does not answer" if lost == "memo" else None))
+    assert nodes_of(cluster).get(5, {}).get("state") == ("down" if lost == "memo" else None)
     eventually(lambda: not any(ports_open_to(cluster, retired).values()))
     assert all(ports_open_to(cluster, cluster.nodes[1]).values())
+
+    assert operate(cluster, "drain", 5, "--undo") == 0
+    retired.stop()
+    retired.start()
+    cluster.wait_ready([retired])
+
+
+def test_an_old_book_of_keys_does_not_lock_out_a_node_that_was_taken_back(make_cluster, tmp_path):
+    cluster = make_cluster(6, down_after_seconds=3)
+    probes.command(cluster, "backup", tmp_path / "backup")
+    back = retire_last(cluster)
+    old_books = {node: (node.data / "keys").read_bytes() for node in cluster.nodes[:4]}
+    assert operate(cluster, "drain", 5, "--undo") == 0
+
+    prepare_restore(cluster, tmp_path / "backup", "memo")
+    for node, book in old_books.items():
+        (node.data / "keys").write_bytes(book)
+    probes.start(cluster, range(6))
+    cluster.wait_ready(cluster.nodes)
+    eventually(lambda: has_recovered(cluster))
+    assert all(ports_open_to(cluster, back).values())
+
+
+@pytest.mark.parametrize("known_from", ["the other nodes", "its certificate", "its next start"])
+def test_the_key_of_a_machine_that_went_with_the_catalog_is_revoked(make_cluster, tmp_path, known_from):
+    cluster = make_cluster(6, down_after_seconds=3)
+    gone = cluster.nodes[5]
+    restore_without_last(cluster, None, "catalog" if known_from == "the other nodes" else "keys")
+    eventually(lambda: has_recovered(cluster, "node 5 does not answer"))
+    config = cluster.config if known_from == "its certificate" else shutil.copy(cluster.config, tmp_path)
+
+    status = run(["remove-node", "5", "--config", str(config)])
+    assert status == (2 if known_from == "its next start" else 0)
+    if known_from == "its next start":
+        gone.start()
+        eventually(lambda: "has been retired" in gone.log.read_text())
+    eventually(lambda: not any(ports_open_to(cluster, gone).values()))
+    assert 5 not in nodes_of(cluster)
 
 
 def test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late(make_cluster, tmp_path):
@@ -143,7 +222,6 @@ def test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late(
     assert all(ports_open_to(cluster, back).values())
 
 
-@pytest.mark.xfail(reason="the removal waits for the retired node to confirm")
 def test_a_retired_machine_does_not_hold_up_the_removal_of_a_user(make_cluster):
     cluster = make_cluster(6, down_after_seconds=3)
     retire_last(cluster)

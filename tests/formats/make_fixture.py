@@ -4,7 +4,7 @@
 
 Run it when a release changes what is stored. An existing fixture is never made again. It holds:
 
-    node-K/data/    each node's objects, memo and marks. etcd's own folder names its ports, so in its place:
+    node-K/data/    each node's objects, memo, keys and marks. etcd's folder names its ports, so in its place:
     catalog.db      a backup of the catalog
     contents.json   the snapshots, tags and users, as they were written and acknowledged
     events/         each version of each run, as it was sent
@@ -196,8 +196,8 @@ def copy_disks(cluster, folder):
     for node in cluster.nodes:
         data = folder / node.folder.name / "data"
         shutil.copytree(node.data / "objects", data / "objects", ignore=shutil.ignore_patterns("*.part"))
-        for memo in node.data.glob("memo"):
-            shutil.copy(memo, data)
+        for kept in [*node.data.glob("memo"), *node.data.glob("keys")]:
+            shutil.copy(kept, data)
         (data / "etcd").mkdir()
         shutil.copy(node.data / "etcd" / "marks", data / "etcd")
 

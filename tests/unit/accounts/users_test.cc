@@ -32,7 +32,8 @@ struct Gateway {
   std::unique_ptr<Transport> transport;
   Directory directory;
   std::optional<Clock::time_point> others_left_at;
-  Users users{"", kTrust, catalog, *transport, directory, [this](NodeId) { return others_left_at.value_or(Clock::now()); }};
+  Users users{"",         kTrust,    catalog,
+              *transport, directory, [this](NodeId) { return others_left_at.value_or(Clock::now()); }};
   Api api;
 };
 

@@ -136,6 +136,7 @@ TEST(Restores, ANodeThatCameBackAfterItsRemovalIsAwaited) {
   site.start({5});
   site[0].act("remove_node", {{"node", 5}});
   const Kv::Listing backup = site.kv.list();
+  site[0].act("drain", {{"node", 5}, {"undo", true}});
   site.stop();
   site.start();
   site[0].load(make_run(1, 20));
