@@ -37,7 +37,7 @@ Duration DiskProbe::sample() {
 
 void DiskProbe::rest() {
   latest_ = {};
-  verdict_ = Report::UNSURE;
+  if (verdict_ != Report::SLOW) verdict_ = Report::UNSURE;
 }
 
 // A disk that hangs ends no sample.

@@ -88,11 +88,17 @@ struct Roll {
   std::vector<NodeId> present;  // The furthest first.
   std::set<NodeId> gone;
   std::multiset<NodeId> absent;  // Several may be unknown.
+  size_t needed = 0;             // For a quorum.
+  std::set<uint64_t> members;
 };
+
+std::set<uint64_t> members_of(const Voters& voters) {
+  return {std::from_range, voters.seats() | std::views::transform(&Seat::member)};
+}
 
 Roll call_roll(const Voters& voters, const Reports& reports, const std::set<NodeId>& lost,
                uint32_t generation) {
-  Roll roll;
+  Roll roll{.needed = quorum(voters.seats_size()), .members = members_of(voters)};
   for (const Seat& seat : voters.seats()) {
     const NodeId node = node_of(seat, reports);
     auto found = reports.find(node);
@@ -125,6 +131,55 @@ std::set<NodeId> choose(std::vector<NodeId> ranked, size_t needed, const Reports
   return chosen;
 }
 
+// Whether each quorum of `chosen` and the absent voters has a member that is sure to have every commit, and
+// one that is sure to know the latest leader's term.
+bool is_safe(const std::set<NodeId>& chosen, const Roll& roll, size_t tolerated, const Reports& reports) {
+  const auto is_safe_by = [&](const auto& rank) {
+    std::vector<NodeId> ranked = roll.present;
+    std::ranges::sort(ranked, std::greater(), rank);
+    for (size_t absent_holders = 0; absent_holders <= roll.absent.size(); ++absent_holders) {
+      const size_t missing = std::max(tolerated, roll.gone.size()) + absent_holders;
+      const auto enough = rank(ranked[roll.needed > missing ? roll.needed - missing - 1 : 0]);
+      const size_t unsure = std::ranges::count_if(
+          ranked, [&](NodeId node) { return chosen.contains(node) && rank(node) < enough; });
+      if (unsure + roll.absent.size() - absent_holders >= roll.needed) return false;
+    }
+    return true;
+  };
+  return is_safe_by([&](NodeId node) { return progress(reports.at(node)); }) &&
+         is_safe_by([&](NodeId node) { return reports.at(node).log().term(); });
+}
+
+// As many as may safely run, or nullopt if those are no quorum. Where only some may, they take turns.
+std::optional<std::set<NodeId>> choose_widely(const std::vector<Roll>& rolls, size_t tolerated, const Reports& reports) {
+  std::set<NodeId> chosen;
+  std::vector<NodeId> others;
+  for (const Roll& roll : rolls) {
+    chosen.insert(roll.present.front());
+    chosen.insert(std::ranges::max(roll.present, {}, [&](NodeId node) { return reports.at(node).log().term(); }));
+    others.append_range(roll.present);
+  }
+  const auto holds = [&] {
+    return std::ranges::all_of(rolls, [&](const Roll& roll) { return is_safe(chosen, roll, tolerated, reports); });
+  };
+  // With an earlier membership, a member would count another quorum.
+  const auto is_current = [&](const Voters& voters) {
+    return std::ranges::contains(rolls, members_of(voters), &Roll::members);
+  };
+  std::erase_if(others, [&](NodeId node) { return !std::ranges::all_of(reports.at(node).log().voters(), is_current); });
+  std::ranges::stable_sort(others, {}, [&](NodeId node) {
+    return std::pair(reports.at(node).disk() == Report::SLOW, reports.at(node).starts());
+  });
+  for (const NodeId node : others) {
+    if (chosen.insert(node).second && !holds()) chosen.erase(node);
+  }
+  const auto has_quorum = [&](const Roll& roll) {
+    const auto is_chosen = [&](NodeId node) { return chosen.contains(node); };
+    return std::cmp_greater_equal(std::ranges::count_if(roll.present, is_chosen), roll.needed);
+  };
+  return holds() && std::ranges::all_of(rolls, has_quorum) ? std::optional(chosen) : std::nullopt;
+}
+
 Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<NodeId>& lost) {
   StartPlan plan{.generation = latest_generation(reports)};
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
@@ -132,9 +187,10 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
     return wait("no node that answers has the catalog's log; start the others, or restore a backup");
 
   // A change of members at the end of the log may or may not have taken effect, so satisfy both sides of it.
+  std::vector<Roll> rolls;
   for (const Voters& voters : furthest.log().voters()) {
-    const size_t needed = quorum(voters.seats_size());
-    const Roll roll = call_roll(voters, reports, lost, plan.generation);
+    const Roll& roll = rolls.emplace_back(call_roll(voters, reports, lost, plan.generation));
+    const size_t needed = roll.needed;
     if (roll.present.size() + roll.absent.size() < needed || roll.gone.size() >= needed) {
       return wait("nodes {} have lost their logs, which leaves no quorum of the {} voters; restore a backup",
                   roll.gone, voters.seats_size());
@@ -151,6 +207,11 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
     auto runs = [&](NodeId node) { return reports.at(node).running(); };
     plan.under_way = std::cmp_greater_equal(std::ranges::count_if(roll.present, runs), needed);
   }
+
+  // A bare quorum can spare no member, so it is tried only once. The second try still keeps all that the
+  // furthest log has, as if any number of disks were old.
+  const uint32_t tries = std::ranges::max(reports | std::views::values | std::views::transform(&Report::starts));
+  if (tries > 0) plan.nodes = choose_widely(rolls, tries == 1 ? reports.size() : tolerated, reports).value_or(plan.nodes);
   return plan;
 }
 

@@ -21,7 +21,7 @@ struct StartPlan {
 // A commit is on a quorum of q disks, of which f may since have been wiped or replaced by old ones. Logs
 // ranked by last term and index put all its holders first. So with fewer than q - f voters absent, the first
 // q that answered include a holder. Even with the absent ones, fewer than q running members lack the commit,
-// so none of those can be elected.
+// so none of those can be elected. If they elect nobody, later tries start as many as that argument allows.
 //
 // The plan is safe only if every member that answered stays stopped from its report until its order.
 std::expected<StartPlan, std::string> plan_start(const std::vector<NodeId>& founders, const Reports& reports,

@@ -92,7 +92,12 @@ void Starter::declare_lost(const std::set<NodeId>& lost) {
 std::string Starter::obstacle() {
   const Reports reports = look_around();
   if (has_leader(reports)) return "a member has a leader, but this node has not reached it yet";
-  return plan_start(options_.founders, reports).error_or("the members are starting");
+  const auto plan = plan_start(options_.founders, reports);
+  if (!plan) return plan.error();
+  std::set<NodeId> slow = plan->nodes;
+  std::erase_if(slow, [&](NodeId node) { return reports.at(node).disk() != Report::SLOW; });
+  if (slow.empty()) return "the members are starting";
+  return std::format("the members are starting, but nodes {} have slow disks; if this lasts, stop those nodes", slow);
 }
 
 bool Starter::has_waited_long() const { return Clock::now() - led_at_.load() > kQuietAtFirst; }

@@ -13,13 +13,18 @@ def _number(encoded):
     return sum((byte & 127) << 7 * place for place, byte in enumerate(encoded))
 
 
-def newest_records(content, key):
-    """The file also has dead copies of a page, which can't be told from the live one."""
-    head = re.escape(bytes([10, len(key)]) + key)
+def newest_records(content, keys):
+    """For each, where its parts lie. The file also has dead copies of a page, which look like the live one."""
     fields = rb"\x10%b\x18(?P<revision>%b)\x20%b\x2a%b(?P<value>.)" % (_NUMBER, _NUMBER, _NUMBER, _NUMBER)
-    found = list(re.finditer(b"(?P<place>.{17})" + head + fields, content, re.DOTALL))
-    newest = max((_number(record["revision"]) for record in found), default=0)
-    return [record for record in found if _number(record["revision"]) == newest]
+    after_key, found = re.compile(fields, re.DOTALL), {key: [] for key in keys}
+    for head in re.finditer(rb"\x0a(?=([\x05-\x7f])[a-z])", content):
+        end = head.end(1) + head[1][0]
+        if (key := content[head.end(1) : end]) in found and (record := after_key.match(content, end)):
+            parts = {"place": head.start() - 17} | {part: record.start(part) for part in ("revision", "value")}
+            found[key].append((_number(record["revision"]), parts))
+    for records in found.values():
+        newest = max((revision for revision, _ in records), default=0)
+        yield from (parts for revision, parts in records if revision == newest)
 
 
 def keys_in(content):
@@ -31,10 +36,9 @@ def flip(node, keys, part):
     """In the `place`, `revision` or `value` of the keys' newest records. The node must not be running."""
     with database_of(node).open("r+b") as file:
         content = file.read()
-        for key in keys:
-            for record in newest_records(content, key):
-                file.seek(record.start(part))
-                file.write(bytes([record[part][0] ^ 1]))
+        for record in newest_records(content, keys):
+            file.seek(record[part])
+            file.write(bytes([content[record[part]] ^ 1]))
 
 
 def times_seated(node):

@@ -16,6 +16,7 @@ from corrow import catalog
 from corrow.config import Config
 from corrow.local import LocalCluster
 from corrow.text_files import read_toml, write_toml
+from cryptography import x509
 
 from tests import reference
 from tests.extents import volume_of
@@ -241,3 +242,20 @@ def test_a_write_off_and_the_removal_of_a_user_remain(tmp_path):
         restored = db.reprocess(events)
         assert restored.runs == {1: 2, 2: 2, 3: 1}
         check_rows_and_records(restored, events)
+
+
+def test_what_only_the_memos_know_comes_back(tmp_path):
+    with Stored(Path(__file__).with_name("memos-5.tar.xz"), tmp_path).running() as stored:
+        db = stored.cluster.connect()
+        *_, (snapshot, _, events) = stored.snapshots("main")
+        assert db.snapshot() == snapshot  # It waits for the recovery.
+        check_rows_and_records(snapshot, events)
+        assert db.tags() == {"paper": snapshot.id}
+        assert set(db.users()) == {"admin", "ana", "daq", "ops"}
+        assert [node["id"] for node in db.status()["nodes"]] == list(range(7))
+
+        def refused():
+            listed = x509.load_pem_x509_crl((stored.cluster.nodes[0].data / "etcd/revoked.pem").read_bytes())
+            return {entry.serial_number for entry in listed}
+
+        eventually(lambda: refused() == {int(serial, 16) for serial in stored.contents["revoked"]})

@@ -64,6 +64,29 @@ TEST(StartPlan, StartsABareQuorumOfTheFurthestAndAllThatTie) {
   EXPECT_THAT(plan_start(kSeven, logs({9, 9, 1, 9, 9, 9, 0}))->nodes, ElementsAre(0, 1, 3, 4, 5));
 }
 
+// The members of the last plan have elected nobody.
+std::set<NodeId> after_a_try(Reports& reports) {
+  const StartPlan tried = plan_start(kSeven, reports).value();
+  for (const NodeId node : tried.nodes) reports[node].set_starts(reports[node].starts() + 1);
+  return plan_start(kSeven, reports).value().nodes;
+}
+
+TEST(StartPlan, DoesNotRestOnABareQuorumTwice) {
+  Reports rack_was_first = logs({8, 8, 8, 9, 9, 9, 9});
+  EXPECT_THAT(after_a_try(rack_was_first), ElementsAre(0, 1, 2, 3, 4, 5, 6));
+
+  *rack_was_first[0].mutable_log()->mutable_voters(0) = voters(5);
+  EXPECT_THAT(after_a_try(rack_was_first), ElementsAre(1, 2, 3, 4, 5, 6));
+
+  Reports all_differ = logs({9, 8, 7, 6, 5, 4, 3});
+  EXPECT_THAT(after_a_try(all_differ), ElementsAre(0, 4, 5, 6));
+  EXPECT_THAT(after_a_try(all_differ), ElementsAre(0, 1, 2, 3, 4));
+
+  Reports five = logs({9, 8, 7, 6, 5});
+  for (const NodeId node : {1, 3}) five[node].set_disk(Report::SLOW);
+  EXPECT_THAT(after_a_try(five), ElementsAre(0, 2, 4));
+}
+
 TEST(StartPlan, ALaterTermOutranksALongerLog) {
   Reports reports = logs({1, 9, 8, 7, 6, 5, 4});
   reports[0].mutable_log()->set_last_term(3);
@@ -200,15 +223,19 @@ TEST(StartPlan, NoQuorumWithoutACommitCanEverRun) {
     std::vector<uint64_t> heard = disks;
     for (int away = random() % 3; away > 0; --away) heard[random() % count] = kAbsent;
 
-    const auto plan = plan_start(kSeven, logs(heard));
+    Reports reports = logs(heard);
+    const auto plan = plan_start(kSeven, reports);
     if (!plan) continue;
     ++plans;
-    ASSERT_GE(plan->nodes.size(), quorum(count));
-    auto may_run_without_it = [&](NodeId node) {
-      return disks[node] < kCommit && (plan->nodes.contains(node) || heard[node] == kAbsent);
-    };
-    ASSERT_LT(std::ranges::count_if(std::views::iota(0UZ, count), may_run_without_it), quorum(count))
-        << std::format("disks {}, heard {}", disks, heard);
+    std::set<NodeId> nodes = plan->nodes;
+    for (int tries = 0; tries < 4; ++tries, nodes = after_a_try(reports)) {
+      ASSERT_GE(nodes.size(), quorum(count));
+      auto may_run_without_it = [&](NodeId node) {
+        return disks[node] < kCommit && (nodes.contains(node) || heard[node] == kAbsent);
+      };
+      ASSERT_LT(std::ranges::count_if(std::views::iota(0UZ, count), may_run_without_it), quorum(count))
+          << std::format("disks {}, heard {}, try {}", disks, heard, tries);
+    }
   }
   EXPECT_GT(plans, 10'000);
 }
