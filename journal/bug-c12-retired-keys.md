@@ -9,10 +9,10 @@
 **Fix.** Each node records its certificate's serial number in the catalog. Removing a drained node revokes it. Every node keeps the revoked numbers in `data/etcd/revoked.pem`,
 which both of etcd's ports read at each handshake, and its own peer port refuses them too. A refused node says why, and `drain --undo` lets it back in.
 
-Revoking at every removal was the first plan. But a machine that dies, is removed and is then mended may come back by just starting, and operators are told so. They can drain it first.
+0.6.0 spared a node that had only died, so that it could come back by just starting, and one that had never recorded its number. Both kept full access after an acknowledged removal.
+Now every removal revokes, and answers only once the nodes in reach refuse the key. For a number that the cluster lacks, `corrow remove-node` reads the certificate in `site`.
+If that is missing too it says so and fails, and the node gives its own number away when it next starts. etcd can refuse a certificate by nothing but its number.
 
-**Left open.** A node that never ran this release has no recorded number. A restore without a memo, from before the removal, forgets the revocation. Connections that are already open stay so.
-
-**Cost.** One more commit at a node's first start, and two new kinds of key in the catalog, which 0.5.0 ignores.
+**Cost.** A machine that was removed as dead needs `corrow drain K --undo` to come back. `drain` and `remove-node` call every node, and wait up to a second for a silent one.
 
 **Test.** `tests/catalog/test_retired_keys.py`.

@@ -15,9 +15,8 @@ A node starts afresh if the revision goes back, or if new witnesses both deny th
 |---|---|
 | Put the revision under the checksum | It is unknown until the commit, and etcd would not check it |
 | A counter in every commit | It shows a shifted history, but not one commit lost and another gained |
-| Three witnesses | It would cover two disks that err alike, but triples the watches, and leaves none to spare with two of five down |
 
-Two members whose damage makes them err alike in the same commit can still mislead the nodes that follow just those two, until the next comparison.
+Two witnesses proved [too few](bug-two-voters-err-alike.md).
 
 **Cost.** Twice the watches, and a second round trip for each `latest`. A node must reach two members. A second witness that is 50 ms late three times in a row is passed over.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A removed member counts as draining, so both commands took their work for done.
 
-**Fix.** Draining a removed member revokes its key. A second `remove-node` alone still does nothing, since it may be a retry for a machine that will be mended.
+**Fix.** Draining a removed member revokes its key. So does a second `remove-node`.
 
 **Cost.** None.
 

@@ -13,4 +13,6 @@ Keeping each node's own list during the recovery was weighed and dropped: an old
 
 **Cost.** A retired machine that is started before the recovery has read the memos (or, without memos, before it ends) is a member again. `drain` now writes a memo before it answers.
 
+The [book of keys](bug-restore-unretires-key.md) has since replaced this, and removed its cost.
+
 **Test.** `test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late`.

@@ -1,15 +1,14 @@
-# The removal of a user waits for a retired node (open)
+# The removal of a user waited for a retired node
 
-**Found by** a tester of the fourth batch.
+**Found by** a tester of the fixes in 0.6.0.
 
-**How it showed.** It took 10 s on a healthy cluster, and failed with a shorter timeout.
+**Showed as** a removal that took 10 s on a healthy cluster, and failed with a shorter timeout.
 
-**Cause.** `Users::remove` waits unless every listed node confirms, and retired nodes stay listed.
+**Cause.** `Users::remove` waited unless every listed node confirmed, and retired nodes stay listed.
 
-**Fix.** None yet.
+**Fix.** It waits for a removed node only until 10 s after that node's removal. Skipping it outright would be wrong: a node that is cut off can be removed while it still trusts its old accounts.
+One that hears from the catalog after its removal [stops](bug-hung-retired-node.md).
 
-**What failed or was turned down.** The wait itself is the fix for nodes that kept trusting a removed token.
+**Cost.** None. A gateway that has just started can't tell when a node was removed, so in its first 10 s it waits for the rest of those.
 
-**Cost.** None.
-
-**Test.** `test_a_retired_machine_does_not_hold_up_the_removal_of_a_user`, expected to fail.
+**Tests.** `test_a_retired_machine_does_not_hold_up_the_removal_of_a_user`; `Accounts.ARemovalWaitsForANodeThatWasCutOffAndHasOnlyJustBeenRemoved`.

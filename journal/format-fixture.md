@@ -42,3 +42,8 @@ That fixture was made before two keys of the same release: `write_off/last` with
 server and client of 0.2.0 (commit 40d2155) wrote.
 
 The tests also hold that the core serves no search in format 1, where the answer must be right without it.
+
+## Format 5
+
+`format-5.tar.xz` was made before 0.6.0 put tags and revoked keys in its memos, and has no retired node. `memos-5.tar.xz`, which the server of 0.6.0 (commit 6653b54) wrote, has those.
+Its backup is older than a tag, whose note is erased, so that only a memo can bring the tag back.

@@ -23,6 +23,8 @@ constexpr Duration kCallTimeout = 4s;
 constexpr Duration kTimePerByte = 200ns;
 constexpr Duration kPauseGrowth = 10ms;  // With each round of all voters.
 constexpr Duration kLongestPause = 250ms;
+constexpr Duration kOutagePause = 50ms;  // For each try, once the catalog has been away for a call's time.
+constexpr Duration kLongestOutagePause = 1500ms;
 constexpr Duration kLocalProbation = 2s;
 constexpr Duration kLate = 50ms;
 constexpr int kMostTimesLate = 3;
@@ -31,6 +33,7 @@ constexpr Duration kPassOverPause =
 constexpr Duration kAskStrangersAfter = 2s;
 constexpr size_t kStrangersPerDiscovery = 8;
 constexpr Duration kStrangersPause = 200ms;
+constexpr int kMostStrangersPauses = 25;  // Unless the crowd is larger still.
 constexpr size_t kNodesInSmallCluster = 10;
 constexpr std::string_view kStartingAfresh = "this node is starting afresh";
 constexpr std::string_view kNoSpace = "database space exceeded";  // Its status code has other uses too.
@@ -42,7 +45,7 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address,
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200 * std::min(crowd, 10));
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200 * std::min(crowd * crowd, 10));
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);  // Despite its name, the time to connect in.
   // Without this, gRPC would dial every former voter for ever. In a crowd it outlasts a round of slow voters,
   // or each try would begin with a handshake.
@@ -106,8 +109,14 @@ Duration Client::patience() const { return std::clamp(4 * usual_latency_.load(),
 
 Duration Client::pause_after(int tries) const {
   const auto [rounds, rest] = std::div(tries, static_cast<int>(options_.founders.size()));
-  return rest == 0 ? std::min(kPauseGrowth * rounds * crowd_ * crowd_, kLongestPause * std::min(crowd_, 5))
-                   : Duration();
+  const Duration after_round =
+      std::min(kPauseGrowth * rounds * crowd_ * crowd_, kLongestPause * std::min(crowd_, 5));
+  return std::max(rest == 0 ? after_round : Duration(), outage_pause());
+}
+
+Duration Client::outage_pause() const {
+  if (failing_since_.load() > Clock::now() - kCallTimeout) return {};
+  return std::min(kOutagePause * (crowd_ * crowd_ - 1), kLongestOutagePause);
 }
 
 void Client::call(const Try& attempt, size_t bytes, const std::vector<Link*>& except) {
@@ -259,11 +268,14 @@ void Client::check_origin(const api::ResponseHeader& header) {
   uint64_t known = 0;
   if (!etcd_cluster_.compare_exchange_strong(known, header.cluster_id()) && known != header.cluster_id())
     fail(Fault::kRetry, "this is not the catalog that the node started with; after a restore, restart it");
+  failing_since_ = Clock::time_point::max();
 }
 
 void Client::blame(Link& link) {
   link.identified = false;
   link.failed_at = Clock::now();
+  auto none = Clock::time_point::max();
+  failing_since_.compare_exchange_strong(none, Clock::now());
 }
 
 void Client::favour_local() {
@@ -339,8 +351,11 @@ std::vector<Seat> Client::discover() {
   if (!seats.empty()) return seats;
   if (!ask_strangers_at_) ask_strangers_at_ = Clock::now() + kAskStrangersAfter;
   if (Clock::now() < *ask_strangers_at_) return seats;
-  ask_strangers_at_ = Clock::now() + crowd_ * kStrangersPause;
-  const std::vector<NodeAddress> nodes = directory_.all();
+  ask_strangers_at_ =
+      Clock::now() + std::max(crowd_, std::min(crowd_ * crowd_, kMostStrangersPauses)) * kStrangersPause;
+  std::vector<NodeAddress> nodes = directory_.all();
+  std::erase_if(
+      nodes, [known = voters()](const NodeAddress& node) { return std::ranges::contains(known, node.id); });
   for (size_t tries = 0; tries < std::min(nodes.size(), kStrangersPerDiscovery) && seats.empty(); ++tries) {
     // Not kept, so that gRPC stops dialling it.
     const NodeAddress& node = nodes[next_stranger_++ % nodes.size()];

@@ -99,6 +99,9 @@ class Client {
   // After so many tries in a row have failed. All nodes lose the catalog together, and their tries must not
   // keep it from coming back.
   Duration pause_after(int tries) const;
+  // The least pause after any try, while no member has answered for some seconds. A crowd that waits must ask
+  // less of its machines than one that works, or it would never come back on them.
+  Duration outage_pause() const;
   Duration election_timeout() const { return options_.election_timeout; }
   void blame(Link& link);
   // The local member works, so calls may return to it.
@@ -129,6 +132,7 @@ class Client {
   std::atomic<uint64_t> etcd_cluster_ = 0;
   std::atomic<bool> outdated_ = false;
   std::atomic<Clock::time_point> passed_over_at_{};
+  std::atomic<Clock::time_point> failing_since_ = Clock::time_point::max();
   std::atomic<Duration> usual_latency_{};
   std::atomic<Clock::time_point> reads_stuck_until_{};
   std::optional<Clock::time_point> ask_strangers_at_;  // Set while the known voters fail.

@@ -19,7 +19,8 @@ class DiskProbe {
   Duration sample();
   // The latest samples must agree, so that a stall which all disks share singles out none.
   Report::Disk verdict() const;
-  // Forgets the samples, for a time in which none are taken, but not that the disk is slow. Call from sample()'s thread.
+  // Forgets the samples, for a time in which none are taken, but not that the disk is slow. Call from
+  // sample()'s thread.
   void rest();
   // As of the last sample.
   int64_t free_bytes() const { return free_bytes_; }

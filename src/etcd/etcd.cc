@@ -80,7 +80,7 @@ struct Etcd::State {
       member.mark_founded();
     }
     if (seats.empty()) {
-      sleep_for(kCalmPeriod, stop);
+      sleep_for(std::max(kCalmPeriod, client.outage_pause()), stop);
     } else if (settled) {
       sleep_for(kDiscoveryPeriod, stop);
     }

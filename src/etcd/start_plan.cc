@@ -151,22 +151,26 @@ bool is_safe(const std::set<NodeId>& chosen, const Roll& roll, size_t tolerated,
 }
 
 // As many as may safely run, or nullopt if those are no quorum. Where only some may, they take turns.
-std::optional<std::set<NodeId>> choose_widely(const std::vector<Roll>& rolls, size_t tolerated, const Reports& reports) {
+std::optional<std::set<NodeId>> choose_widely(const std::vector<Roll>& rolls, size_t tolerated,
+                                              const Reports& reports) {
   std::set<NodeId> chosen;
   std::vector<NodeId> others;
   for (const Roll& roll : rolls) {
     chosen.insert(roll.present.front());
-    chosen.insert(std::ranges::max(roll.present, {}, [&](NodeId node) { return reports.at(node).log().term(); }));
+    chosen.insert(
+        std::ranges::max(roll.present, {}, [&](NodeId node) { return reports.at(node).log().term(); }));
     others.append_range(roll.present);
   }
   const auto holds = [&] {
-    return std::ranges::all_of(rolls, [&](const Roll& roll) { return is_safe(chosen, roll, tolerated, reports); });
+    return std::ranges::all_of(rolls,
+                               [&](const Roll& roll) { return is_safe(chosen, roll, tolerated, reports); });
   };
   // With an earlier membership, a member would count another quorum.
   const auto is_current = [&](const Voters& voters) {
     return std::ranges::contains(rolls, members_of(voters), &Roll::members);
   };
-  std::erase_if(others, [&](NodeId node) { return !std::ranges::all_of(reports.at(node).log().voters(), is_current); });
+  std::erase_if(
+      others, [&](NodeId node) { return !std::ranges::all_of(reports.at(node).log().voters(), is_current); });
   std::ranges::stable_sort(others, {}, [&](NodeId node) {
     return std::pair(reports.at(node).disk() == Report::SLOW, reports.at(node).starts());
   });
@@ -210,8 +214,10 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
 
   // A bare quorum can spare no member, so it is tried only once. The second try still keeps all that the
   // furthest log has, as if any number of disks were old.
-  const uint32_t tries = std::ranges::max(reports | std::views::values | std::views::transform(&Report::starts));
-  if (tries > 0) plan.nodes = choose_widely(rolls, tries == 1 ? reports.size() : tolerated, reports).value_or(plan.nodes);
+  const uint32_t tries =
+      std::ranges::max(reports | std::views::values | std::views::transform(&Report::starts));
+  if (tries > 0)
+    plan.nodes = choose_widely(rolls, tries == 1 ? reports.size() : tolerated, reports).value_or(plan.nodes);
   return plan;
 }
 

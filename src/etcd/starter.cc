@@ -97,7 +97,8 @@ std::string Starter::obstacle() {
   std::set<NodeId> slow = plan->nodes;
   std::erase_if(slow, [&](NodeId node) { return reports.at(node).disk() != Report::SLOW; });
   if (slow.empty()) return "the members are starting";
-  return std::format("the members are starting, but nodes {} have slow disks; if this lasts, stop those nodes", slow);
+  return std::format(
+      "the members are starting, but nodes {} have slow disks; if this lasts, stop those nodes", slow);
 }
 
 bool Starter::has_waited_long() const { return Clock::now() - led_at_.load() > kQuietAtFirst; }

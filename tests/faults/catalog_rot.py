@@ -20,7 +20,9 @@ def newest_records(content, keys):
     for head in re.finditer(rb"\x0a(?=([\x05-\x7f])[a-z])", content):
         end = head.end(1) + head[1][0]
         if (key := content[head.end(1) : end]) in found and (record := after_key.match(content, end)):
-            parts = {"place": head.start() - 17} | {part: record.start(part) for part in ("revision", "value")}
+            parts = {"place": head.start() - 17} | {
+                part: record.start(part) for part in ("revision", "value")
+            }
             found[key].append((_number(record["revision"]), parts))
     for records in found.values():
         newest = max((revision for revision, _ in records), default=0)

@@ -45,8 +45,8 @@ class TlsTransport : public testing::TestWithParam<NodeId> {
   }
 
   void start(NodeId node, size_t bytes_for_method = SIZE_MAX) {
-    nodes[node] =
-        make_tls_transport(node, "127.0.0.1", directory, Credentials(loopback.tls), 2, bytes_for_method);
+    nodes[node] = make_tls_transport(node, "127.0.0.1", directory, Credentials(loopback.tls), 2,
+                                     bytes_for_method, [this](const X509&) { return revoked.load(); });
     nodes[node]->serve("echo", [](Bytes request, const std::stop_token&) { return request; });
     nodes[node]->serve("hang", [this](const Bytes&, const std::stop_token& abandoned) {
       ++hanging;
@@ -70,6 +70,7 @@ class TlsTransport : public testing::TestWithParam<NodeId> {
   Loopback loopback;
   Directory directory;
   std::atomic<int> hanging = 0;
+  std::atomic<bool> revoked = false;
   std::array<std::unique_ptr<Transport>, 2> nodes;
 };
 
@@ -94,6 +95,15 @@ TEST_P(TlsTransport, MessagesOfAnySizeArriveWholeWhileOthersAreCancelled) {
     const Reply reply = future.get();
     EXPECT_TRUE(reply ? reply == patterned(8 << 20) : reply.error().fault() == Fault::kRetry);
   }
+}
+
+TEST_P(TlsTransport, ARevokedCallerLosesItsConnection) {
+  ASSERT_TRUE(ask("echo").get());
+  revoked = true;
+  const bool calls_itself = GetParam() == 0;
+  EXPECT_EQ(ask("echo").get().has_value(), calls_itself);
+  revoked = false;
+  EXPECT_TRUE(eventually([&] { return ask("echo").get().has_value(); }));
 }
 
 // As when many nodes write to one slow disk, give up, and write again.
