@@ -1,10 +1,13 @@
 """Looking at a cluster's catalog from outside. A user is the smallest commit: it touches nothing else."""
 
+import os
 import shutil
 import signal
 import subprocess
 import sys
 import time
+from functools import partial
+from unittest import mock
 
 from corrow import RetryableError
 from corrow.local.node import end_all, start_all
@@ -70,6 +73,21 @@ def kill(cluster, ids=None):
 
 def start(cluster, ids):
     start_all(cluster.nodes[k] for k in ids)
+
+
+def start_with_a_useless_member(node, folder):
+    """Its member runs and never votes, as on a disk whose syncs outlast an election.
+
+    It makes the file `started` in `folder`, and `signalled` if it gets SIGTERM.
+    """
+    (folder / "etcd").write_text(
+        f"#!/bin/sh\ntrap ': > {folder}/signalled' TERM\n: > {folder}/started\n"
+        f"while :; do {shutil.which('sleep')} 0.1; done\n"
+    )
+    (folder / "etcd").chmod(0o755)
+    spawn = partial(subprocess.Popen, env=os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"})
+    with mock.patch("corrow.local.node.subprocess", Popen=spawn, DEVNULL=subprocess.DEVNULL):
+        node.start()
 
 
 def keep_disk(node):

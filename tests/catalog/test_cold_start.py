@@ -1,13 +1,9 @@
 """Starting when no member runs."""
 
 import os
-import shutil
 import signal
-import subprocess
 import threading
 import time
-from functools import partial
-from unittest import mock
 
 from tests.catalog import probes
 from tests.catalog.test_backup import events
@@ -35,22 +31,13 @@ def test_a_commit_on_a_bare_quorum_survives_a_power_cut_and_two_old_disks(make_c
     probes.wait_for_voters(cluster, range(7))
 
 
-def start_with_a_useless_member(node, folder):
-    """Its member runs and never votes, as on a disk whose syncs outlast an election."""
-    (folder / "etcd").write_text(f"#!/bin/sh\nexec {shutil.which('sleep')} 1000\n")
-    (folder / "etcd").chmod(0o755)
-    spawn = partial(subprocess.Popen, env=os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"})
-    with mock.patch("corrow.local.node.subprocess", Popen=spawn, DEVNULL=subprocess.DEVNULL):
-        node.start()
-
-
 def test_a_member_that_cannot_vote_does_not_keep_the_others_from_starting(make_cluster, tmp_path):
     cluster = make_cluster(7)
     probes.kill(cluster, [0, 1, 2])
     probes.commit(cluster, "only-on-four")
     probes.kill(cluster)
 
-    start_with_a_useless_member(cluster.nodes[6], tmp_path)
+    probes.start_with_a_useless_member(cluster.nodes[6], tmp_path)
     probes.start(cluster, range(6))
     probes.wait_for(cluster, lambda status: status["quorum"])
     assert probes.committed(cluster) == {"only-on-four"}

@@ -58,3 +58,16 @@ def test_a_member_that_crashes_rejoins_and_one_whose_node_dies_ends(make_cluster
     assert os.getpgid(member) == node.pid
     os.kill(node.pid, signal.SIGKILL)
     eventually(lambda: not is_alive(member), seconds=30)
+
+
+def test_stopping_a_node_leaves_its_member_to_it(make_cluster, tmp_path):
+    """A member that is signalled closes its port at once, and its node could then not pass the lead on."""
+    cluster = make_cluster(5)
+    probes.kill(cluster)
+    probes.erase_catalog(node := cluster.nodes[4])
+    probes.start_with_a_useless_member(node, tmp_path)
+    probes.start(cluster, range(4))
+    eventually((tmp_path / "started").exists)
+    node.stop()
+    assert node.exit_status == 0
+    assert not (tmp_path / "signalled").exists()

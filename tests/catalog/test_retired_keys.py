@@ -62,7 +62,7 @@ def retire_last(cluster):
 
 
 def remove_silent_last(cluster):
-    eventually(lambda: nodes_of(cluster)[5]["state"] == "down")
+    eventually(lambda: state_of_last(cluster) == "down")
     eventually(lambda: operate(cluster, "remove-node", 5) == 0)
 
 
@@ -92,9 +92,15 @@ def recovery_of(cluster):
         return db.status(counters=False)["restore"]["recovery"]
 
 
+def state_of_last(cluster):
+    """By node 0, since a node that is kept out answers too, and knows no nodes."""
+    with cluster.connect() as any_node, any_node.through(0) as db:
+        return next((node["state"] for node in db.status(counters=False)["nodes"] if node["id"] == 5), None)
+
+
 def has_recovered(cluster, doubt=None):
     """Agrees to that doubt, and to no other."""
-    with cluster.connect() as db:
+    with cluster.connect() as any_node, any_node.through(0) as db:
         restore = db.status(counters=False)["restore"]
         doubts = restore["recovery"]["doubts"] if restore["recovery"] else []
         if agreed := [each for each in doubts if doubt and doubt in each]:
@@ -158,7 +164,7 @@ def test_a_key_that_was_retired_after_the_backup_stays_refused(make_cluster, tmp
     probes.start(cluster, range(6))
     cluster.wait_ready(cluster.nodes[:5])
     eventually(lambda: has_recovered(cluster, "node 5 does not answer" if lost == "memo" else None))
-    assert nodes_of(cluster).get(5, {}).get("state") == ("down" if lost == "memo" else None)
+    eventually(lambda: state_of_last(cluster) == ("down" if lost == "memo" else None))
     eventually(lambda: not any(ports_open_to(cluster, retired).values()))
     assert all(ports_open_to(cluster, cluster.nodes[1]).values())
 
@@ -198,7 +204,7 @@ def test_the_key_of_a_machine_that_went_with_the_catalog_is_revoked(make_cluster
         gone.start()
         eventually(lambda: "has been retired" in gone.log.read_text())
     eventually(lambda: not any(ports_open_to(cluster, gone).values()))
-    assert 5 not in nodes_of(cluster)
+    assert state_of_last(cluster) is None
 
 
 def test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late(make_cluster, tmp_path):

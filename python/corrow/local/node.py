@@ -124,7 +124,10 @@ def end_all(nodes: Iterable[LocalNode], number: signal.Signals, grace_seconds: f
     groups = {
         group for process, group in _processes() if group in by_group and by_group[group]._owns(process)
     }
-    _signal_groups(groups, number)
+    for group in groups:
+        # As under systemd, only `corrowd` is asked to stop. It needs its etcd to pass the catalog's lead on.
+        with suppress(ProcessLookupError):
+            (os.kill if number == signal.SIGTERM and by_group[group].running else os.killpg)(group, number)
     _signal_groups(groups, signal.SIGCONT)
     deadline = time.monotonic() + grace_seconds
     while groups := groups & {group for _, group in _processes()}:
