@@ -98,6 +98,10 @@ bool is_retired(const CatalogView& view, NodeId node) {
   return revocation && !revocation->serial().empty();
 }
 
+Kv::Revision retired_at(const CatalogView& view, NodeId node) {
+  return view.find(revoked_key(node))->changed();
+}
+
 void require_not_retired(Transaction& transaction, NodeId node) {
   transaction.get<Revocation>(revoked_key(node));
   if (is_retired(transaction.unguarded(), node)) throw Retired(node);

@@ -53,6 +53,24 @@ struct DiskNews {
   std::optional<std::string> trouble;
 };
 
+// Release 0.5.0 knows nothing of keys, and lets a retired machine back in. One that serves since then stays.
+void reinstate_serving(Catalog& catalog) {
+  const auto serves = [](const CatalogView& view, NodeId node) {
+    return !pending_recovery(view) &&
+           state_of(view.get<Member>(member_key(node)).get(), view.get<Heartbeat>(alive_key(node)).get())
+               .up &&
+           view.find(member_key(node))->changed() > retired_at(view, node);
+  };
+  const auto revoked = revoked_keys(catalog.view());
+  for (const NodeId node : revoked | std::views::keys) {
+    if (!serves(catalog.view(), node)) continue;
+    catalog.transact([&](Transaction& transaction) {
+      transaction.get<Member>(member_key(node));
+      if (serves(transaction.unguarded(), node)) reinstate_key(transaction, node);
+    });
+  }
+}
+
 }  // namespace
 
 Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
@@ -61,6 +79,7 @@ Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
   is_reached_ = address_leads_here(context_, kPatienceAtStart);
   if (is_reached_ == false) fail(Fault::kRetry, "{}", unreached());
   context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
+  reinstate_serving(context_.catalog);
   enrol();
   context_.catalog.set_precondition(
       [self = context.self, own = context.incarnation](Transaction& transaction) {

@@ -69,11 +69,16 @@ Comparison compare_databases(Client& client, const std::set<NodeId>& voters, int
         std::ranges::count(values, hash),
         std::max(quorum(voters.size()), std::min<size_t>(2, client.witnesses_needed())));
   });
-  Comparison comparison;
+  // Hashes of histories that were compacted at different points can't be compared.
+  const auto differs_from = [&](const auto& hash) {
+    return std::ranges::any_of(values,
+                               [&](const auto& other) { return other.first == hash.first && other != hash; });
+  };
+  Comparison comparison{.disputed = !std::ranges::all_of(after | std::views::keys, is_in_step) ||
+                                    std::ranges::any_of(values, differs_from)};
   if (common == values.end()) return comparison;
   for (const auto& [node, header] : after) {
     const auto own = hashes.find(node);
-    // Hashes of histories that were compacted at different points can't be compared.
     if (is_in_step(node) && (own == hashes.end() || own->second.first != (*common).first)) continue;
     if (is_in_step(node) && own->second == *common) {
       comparison.sound.insert(header.member_id());

@@ -10,6 +10,7 @@ namespace corrow::etcd {
 struct Comparison {
   std::set<uint64_t> sound;     // A majority of those that were asked, and never one alone, hold the same.
   std::set<uint64_t> diverged;  // They hold something else, or are at another revision.
+  bool disputed = false;        // Some differ, whether or not it is known who is right.
 };
 
 // Asks the members on `voters`, whose databases have about `bytes`. etcd never notices rot by itself.

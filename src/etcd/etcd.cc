@@ -33,7 +33,7 @@ struct Etcd::State {
         kv(client),
         member(options, directory, client, kv),
         starter(options, directory, transport),
-        steward(options, directory, transport, client) {}
+        steward(options, directory, transport, client, starter) {}
 
   // Most nodes never run a member, and so never need these threads.
   void start_supervising() {

@@ -89,6 +89,8 @@ void Starter::declare_lost(const std::set<NodeId>& lost) {
   start(plan->kind, reports, lost);
 }
 
+void Starter::start_widely(const Reports& reports) { start(Order::RESUME, reports, {}, /*widely=*/true); }
+
 std::string Starter::obstacle() {
   const Reports reports = look_around();
   if (has_leader(reports)) return "a member has a leader, but this node has not reached it yet";
@@ -133,13 +135,16 @@ bool Starter::is_due(const StartPlan& plan, const Reports& reports) const {
   return Clock::now() - *possible_since_ >= turn * kTurn + (plan.hears_all ? 0s : kWaitForAbsent);
 }
 
-void Starter::start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost) {
+void Starter::start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost, bool widely) {
   Order order;
   order.set_kind(Order::STOP);
   auto is_involved = [&](NodeId node) {
     return kind != Order::FOUND || std::ranges::contains(options_.founders, node);
   };
-  const Reports stopped = send_orders(transport_, addressed(order, reports, is_involved), kOrderTimeout);
+  Reports stopped = send_orders(transport_, addressed(order, reports, is_involved), kOrderTimeout);
+  for (Report& report : stopped | std::views::values) {
+    if (widely) report.set_starts(1);  // As after a try that failed.
+  }
   const auto plan = plan_start(options_.founders, stopped, lost);
   if (!plan || plan->kind != kind)
     fail(Fault::kRetry, "the nodes changed while the catalog was being started");

@@ -25,6 +25,9 @@ class Starter {
   // Starts the catalog now, without these nodes. Throws kConflict if that would not be safe.
   void declare_lost(const std::set<NodeId>& lost);
 
+  // Stops the members on these nodes, which must be all voters, and starts as many of them as is safe.
+  void start_widely(const Reports& reports);
+
   // Why there is no quorum, for an operator.
   std::string obstacle();
 
@@ -32,7 +35,7 @@ class Starter {
   bool has_waited_long() const;
   Reports look_around();
   bool is_due(const StartPlan& plan, const Reports& reports) const;
-  void start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost);
+  void start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost, bool widely = false);
   void give_head_start(std::map<NodeId, Order>& orders);
 
   const EtcdOptions& options_;

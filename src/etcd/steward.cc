@@ -20,6 +20,7 @@ constexpr Duration kComparisonPause = 2s;
 // Commits wait while the databases are hashed, which takes some 3 ns for each byte.
 constexpr Duration kComparisonPausePerByte = 1500ns;
 constexpr int kFailedComparisonsToWarn = 30;
+constexpr int kMostWiderStarts = 2;
 
 // etcd's start waits 10 s for each paused member, and then the database must cross the network.
 Duration catch_up_time(int64_t bytes) { return 30s + bytes * 200ns; }
@@ -41,11 +42,13 @@ api::IdRequest naming(uint64_t member) {
 
 }  // namespace
 
-Steward::Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client)
+Steward::Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client,
+                 Starter& starter)
     : options_(options),
       directory_(directory),
       transport_(transport),
       client_(client),
+      starter_(starter),
       probe_(client, options.election_timeout),
       compactor_(options.history),
       eligible_(directory.all()) {}
@@ -80,6 +83,7 @@ bool Steward::step(const Report& own) {
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
+  if (change && calls_more_witnesses(own, following, reports)) return true;
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
   // A learner copies the leader's database.
   const bool seeding = change && change->kind != MemberChange::Kind::kRemove;
@@ -304,6 +308,28 @@ void Steward::compare_voters(const Report& own, const Reports& following, bool a
   failed_comparisons_ = all_checked() ? 0 : failed_comparisons_ + 1;
   if (failed_comparisons_ % kFailedComparisonsToWarn == kFailedComparisonsToWarn - 1)
     spdlog::warn("catalog: the members' databases can't all be compared, so a damaged one may keep its seat");
+}
+
+// A cold start runs a bare quorum, of which two may be damaged. Then only the other voters' databases can
+// tell who is right, so they are started too before any of them is erased.
+bool Steward::calls_more_witnesses(const Report& own, const Reports& following, const Reports& reports) {
+  const auto is_settled = [this] { return compared_.sound.size() >= client_.witnesses_needed(); };
+  const auto answers = [&](const Seat& seat) { return reports.contains(seat.node()); };
+  const auto could_resume = [&](const Seat& seat) {
+    const Report& report = reports.at(seat.node());
+    return !seat.learner() && !report.running() && report.log().member() == seat.member();
+  };
+  if (is_settled()) wider_starts_ = 0;
+  if (is_settled() || wider_starts_ >= kMostWiderStarts || !std::ranges::all_of(seats_, answers) ||
+      std::ranges::none_of(seats_, could_resume))
+    return false;
+  compare_voters(own, following, /*at_once=*/true);
+  if (is_settled() || !compared_.disputed) return false;
+  spdlog::warn("catalog: the members that run disagree, so it starts again with more of them");
+  ++wider_starts_;
+  starter_.start_widely(reports);
+  rest();
+  return true;
 }
 
 // It then rejoins like one that has restarted. But its log is sound, so it stays while the quorum needs it.

@@ -6,6 +6,7 @@
 #include "etcd/compactor.h"
 #include "etcd/comparison.h"
 #include "etcd/renewal_probe.h"
+#include "etcd/starter.h"
 #include "etcd/upkeep.h"
 
 namespace corrow::etcd {
@@ -14,7 +15,8 @@ namespace corrow::etcd {
 // that the next leader's node would need. Call from one thread.
 class Steward {
  public:
-  Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client);
+  Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client,
+          Starter& starter);
 
   // Makes at most one change. True if another may be due soon. `own` is this node's report.
   bool step(const Report& own);
@@ -43,6 +45,7 @@ class Steward {
   void carry_out(const MemberChange& change, const Seat& seat, const Reports& reports);
   void free_space(const Report& own, const Reports& following);
   void compare_voters(const Report& own, const Reports& following, bool at_once);
+  bool calls_more_witnesses(const Report& own, const Reports& following, const Reports& reports);
   bool stop_diverged(const Reports& following);
   void step_down(const Report& own, const Reports& reports);
 
@@ -50,6 +53,7 @@ class Steward {
   const Directory& directory_;
   Transport& transport_;
   Client& client_;
+  Starter& starter_;
   RenewalProbe probe_;
   Compactor compactor_;
   std::vector<NodeAddress> eligible_;
@@ -63,6 +67,7 @@ class Steward {
   Duration slow_disk_pause_{};
   Clock::time_point compared_at_;
   int failed_comparisons_ = 0;  // In a row.
+  int wider_starts_ = 0;        // Since enough members last agreed.
   Comparison compared_;
 
   mutable std::mutex mutex_;

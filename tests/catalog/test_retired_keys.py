@@ -10,6 +10,7 @@ from contextlib import suppress
 import pytest
 from corrow import RetryableError
 from corrow.cli import run
+from corrow.deploy.authority import serial_of
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
@@ -187,13 +188,15 @@ def test_an_old_book_of_keys_does_not_lock_out_a_node_that_was_taken_back(make_c
     probes.start(cluster, range(6))
     cluster.wait_ready(cluster.nodes)
     eventually(lambda: has_recovered(cluster))
-    assert all(ports_open_to(cluster, back).values())
+    eventually(lambda: all(ports_open_to(cluster, back).values()))
 
 
 @pytest.mark.parametrize("known_from", ["the other nodes", "its certificate", "its next start"])
 def test_the_key_of_a_machine_that_went_with_the_catalog_is_revoked(make_cluster, tmp_path, known_from):
     cluster = make_cluster(6, down_after_seconds=3)
-    gone = cluster.nodes[5]
+    gone, book = cluster.nodes[5], cluster.nodes[0].data / "keys"
+    serial = serial_of(gone.folder / "node.pem", (gone.folder / "authority.pem").read_text())
+    eventually(lambda: book.exists() and serial.encode() in book.read_bytes())
     restore_without_last(cluster, None, "catalog" if known_from == "the other nodes" else "keys")
     eventually(lambda: has_recovered(cluster, "node 5 does not answer"))
     config = cluster.config if known_from == "its certificate" else shutil.copy(cluster.config, tmp_path)

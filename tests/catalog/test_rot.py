@@ -98,6 +98,30 @@ def test_a_rotten_member_of_a_bare_quorum_seeds_no_other(make_cluster):
     assert runs_by_node(cluster, "main") == [[1, 2]] * 5
 
 
+@pytest.mark.parametrize(
+    ("nodes", "part", "keys"),
+    [(7, "revision", ["ada", "bob"]), (7, "value", ["ada", "bob"]), (5, "revision", ["ada", "ada"])],
+)
+def test_two_rotten_members_of_a_cold_starts_bare_quorum_are_replaced(make_cluster, nodes, part, keys):
+    cluster = make_cluster(nodes)
+    for user in "ada", "bob":
+        probes.commit(cluster, user)
+    rotten = [cluster.nodes[-1], cluster.nodes[-3]]
+    settle(cluster, rotten)
+    probes.kill(cluster, range(nodes // 2))
+    probes.commit(cluster, "last")
+    probes.kill(cluster)
+    for node, key in zip(rotten, keys, strict=True):
+        catalog_rot.flip(node, [f"user/{key}".encode()], part)
+    seated = [catalog_rot.times_seated(node) for node in rotten]
+
+    probes.start(cluster, range(nodes))
+    for node, before in zip(rotten, seated, strict=True):
+        eventually(lambda node=node, before=before: catalog_rot.times_seated(node) > before)
+    probes.wait_for(cluster, lambda status: len(status["following"]) == nodes)
+    assert probes.committed(cluster) == {"ada", "bob", "marker", "last"}
+
+
 def test_a_backup_through_a_rotten_member_is_sound(make_cluster, tmp_path):
     cluster = make_cluster(5)
     probes.commit(cluster, "ada")
