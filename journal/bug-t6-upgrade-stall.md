@@ -1,10 +1,22 @@
 # Ingest stalled for over 2 s in the test of an upgrade
 
-Found by runs of `test_upgrade.py` on a busy machine: 2.4 s under 0.5.0, and 2.8 s in this round at a load average near 190. **Only the second is explained and mended.**
+**Found by** runs of `test_upgrade.py` on a busy machine: 2.4 s under 0.5.0, and later 2.8 s. The next longest stalls were 1.85 and 1.70 s, each as a node was stopped.
 
-**Cause of the second.** It lay between the first `open_run` and the first append, with no fault and no call under way. Arrow imports pandas when it makes its first table,
-which took 0.4 s on a calmer machine. The clients now import it before they start. The limit and the workload are the same.
+**Cause of the 2.8 s.** Arrow imports pandas when it makes its first table. The clients now import it before they start.
 
-**What is left.** The next longest stalls of that run were 1.85 and 1.70 s, each as the writer's gateway was stopped. A stopping node closes its connections, and its
-append then tries up to eight times to write to peers that it can no longer call, before the client hears of it and moves on. That took 1.3 s. A write should give up at once when
-its own node has closed. It was not tried, for want of time.
+**Cause of the others.** We had blamed a stopping gateway, whose append tries eight times to write to peers that it can no longer call. It does, but the client has moved on by then.
+The long stalls came when the stopped node led the catalog, whichever the gateway was. A node passes the lead on as it stops, and that call failed: a local cluster sent SIGTERM to the whole process group, so etcd had
+already closed its port. Every commit then waited for an election. A rolling restart meets this again and again, as the new leader may be the next to go. The systemd unit signals only `corrowd`.
+
+**Fix.** A local cluster does the same. The test's limit and workload are unchanged.
+
+| Seven nodes stopped in turn, twice, beside one writer; load average about 130 | Longest stall | Stops with a stall over 0.6 s |
+|---|---|---|
+| Before | 0.99 s | 6 of 14 |
+| After | 0.43 s | 0 of 14 |
+
+The stall of 2.4 s itself was not seen again, so that it had this cause is an inference.
+
+**Cost.** None.
+
+**Test.** `test_stopping_a_node_leaves_its_member_to_it`.

@@ -96,14 +96,16 @@ def test_the_catalog_starts_though_the_first_node_has_an_old_list(make_cluster):
     cluster.start()
     with cluster.connect() as db:
         db.action("drain", node=4)
-    probes.wait_for(cluster, lambda status: status["following"] == [0, 1, 2, 3, 5])
+    probes.wait_for(cluster, lambda status: status["following"] == [0, 1, 2, 3, 5] == status["voters"])
+    probes.commit(cluster, "on-the-new-voters")  # So the logs end with one membership.
+    time.sleep(1)  # They then tie, and a start goes by the first node's.
     probes.kill(cluster)
     listed.unlink()  # It is a hard link.
     listed.write_text(old)
 
     probes.start(cluster, range(6))
     probes.wait_for(cluster, lambda status: status["quorum"])
-    assert probes.committed(cluster) == {"before"}
+    assert probes.committed(cluster) == {"before", "on-the-new-voters"}
 
 
 def test_nodes_that_ran_through_a_declaration_forget_the_commits_that_were_lost(make_cluster):

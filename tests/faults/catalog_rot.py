@@ -14,7 +14,7 @@ def _number(encoded):
 
 
 def newest_records(content, keys):
-    """For each, where its parts lie. The file also has dead copies of a page, which look like the live one."""
+    """For each, where its parts lie. Dead copies of a page can't be told from the live one."""
     fields = rb"\x10%b\x18(?P<revision>%b)\x20%b\x2a%b(?P<value>.)" % (_NUMBER, _NUMBER, _NUMBER, _NUMBER)
     after_key, found = re.compile(fields, re.DOTALL), {key: [] for key in keys}
     for head in re.finditer(rb"\x0a(?=([\x05-\x7f])[a-z])", content):

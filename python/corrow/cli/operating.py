@@ -119,8 +119,8 @@ def remove_node(options: Options) -> None:
     serial = serial_of(certificate, Config.read(options.config).authority)
     if not connect(options).action("remove_node", node=options.node, serial=serial).get("revoked", True):
         raise InputError(
-            f"node {options.node} is removed, but its key still counts, since the cluster never learnt which it"
-            f" is. Put its certificate at {certificate}, and run this again"
+            f"node {options.node} is removed, but its key still counts, since the cluster never learnt"
+            f" which it is. Put its certificate at {certificate}, and run this again"
         )
 
 

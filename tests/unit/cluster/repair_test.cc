@@ -257,6 +257,7 @@ TEST(WriteOff, SettlesTheStatusAndFreesDeadNodesButKeepsWhatIsLeft) {
   }
 
   // A disk turns up after all, and has time to sweep.
+  act(cluster, "drain", {{"node", nodes[0]}, {"undo", true}});
   cluster.start(nodes[0]);
   std::this_thread::sleep_for(3s);
   const Json late = act(cluster, "revision", {});
