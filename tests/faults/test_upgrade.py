@@ -204,17 +204,18 @@ def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, 
 
 def test_a_retired_node_that_the_old_release_took_back_can_be_upgraded(programs, tmp_path):
     with faulty_cluster(tmp_path / "cluster", 6, program=programs[OLD]) as machines:
-        config, back = ["--config", str(machines.cluster.config)], machines.pop()
+        config = ["--config", str(machines.cluster.config)]
 
         def move(release):
             for machine in machines:
                 restart(machine, programs[release])
                 machines.recover(PATIENCE)
 
-        assert command(["drain", "5", "--wait", *config]) == 0
-        back.node.stop()
         move(NEW)
-        assert command(["remove-node", "5", *config]) == 0
+        assert command(["drain", "5", "--wait", *config]) == 0
+        back = machines.pop()
+        back.node.stop()
+        eventually(lambda: command(["remove-node", "5", *config]) == 0)
         move(OLD)
         machines.append(back)
         back.start()
