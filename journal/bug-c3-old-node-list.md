@@ -12,3 +12,4 @@ Two unknown voters counted as one absent.
 **Cost.** None.
 
 **Tests.** `StartPlan.KnowsAVoterThatTheFurthestNodeCannotName`; `test_the_catalog_starts_though_the_first_node_has_an_old_list`.
+The second at first passed on 0.5.0 too: it cut the power before the logs had settled on the new voters. It now fails there.

@@ -4,6 +4,10 @@ import os
 import signal
 import threading
 import time
+from contextlib import suppress
+
+import pytest
+from corrow import RetryableError
 
 from tests.catalog import probes
 from tests.catalog.test_backup import events
@@ -41,6 +45,23 @@ def test_a_member_that_cannot_vote_does_not_keep_the_others_from_starting(make_c
     probes.start(cluster, range(6))
     probes.wait_for(cluster, lambda status: status["quorum"])
     assert probes.committed(cluster) == {"only-on-four"}
+
+
+@pytest.mark.xfail(reason="it alone is sure to hold every commit, so the others wait for it", strict=False)
+def test_five_voters_start_though_the_furthest_cannot_vote(make_cluster, tmp_path):
+    cluster = make_cluster(5, election_timeout_seconds=2)
+    leader = cluster.nodes[probes.catalog(cluster)["leader"]]
+    others = [node.id for node in cluster.nodes if node is not leader]
+    with cluster.connect(timeout=1) as db, db.through(leader.id) as gateway:
+        gateway.add_user("saved")
+        probes.kill(cluster, others)
+        with suppress(RetryableError):
+            gateway.add_user("only-in-the-leaders-log")
+    probes.kill(cluster)
+
+    probes.start_with_a_useless_member(leader, tmp_path)
+    probes.start(cluster, others)
+    assert not probes.refuses_to_answer(cluster, seconds=45)
 
 
 def test_commits_that_only_the_logs_hold_survive_a_power_cut(make_cluster):

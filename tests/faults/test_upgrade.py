@@ -218,7 +218,7 @@ def test_a_retired_node_that_the_old_release_took_back_can_be_upgraded(programs,
         eventually(lambda: command(["remove-node", "5", *config]) == 0)
         move(OLD)
         machines.append(back)
-        back.start()
+        restart(back, programs[OLD])
         machines.recover(PATIENCE)
         move(NEW)
 
