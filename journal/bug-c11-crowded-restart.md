@@ -26,8 +26,32 @@ These runs asked for 30 s of health and had no rest after the loads. The script 
 
 The run with two witnesses also showed that a third read, meant to settle a doubt between them, timed out under load and was reported as damage. It is gone.
 
-**Not shown:** that every cluster which runs on its cores also restarts on them. The experiment needs an idle core, so it is not among the tests.
+## What waiting costs
 
-**Cost.** From 20 nodes on, a call may wait up to 1.25 s longer after an election.
+The experiment needs an idle core, so it can't be among the tests. What can be tested anywhere is the cause: CPU time, against the same cluster at rest as the control.
+By that measure 0.6.0 still asked as much while it waited as while it worked, or twice as much. Most went to dialling, and to the TLS set-up of each try.
 
-**Test.** `KvTest.ANodeOfALargeClusterTriesAFailingCatalogOnlyAFewTimes`.
+Now, once no member has answered for 4 s, a node of a crowd pauses after every try, not only after a round. It also dials and asks strangers less often, and leaves the known voters out of those.
+
+| Cores used by 40 nodes, one run each | 0.6.0 | 0.6.1 |
+|---|---|---|
+| At rest | 0.98 | 1.17 |
+| Three members without a leader | 1.93 | 1.14 |
+| After a power cut, waiting for two voters | 1.04 | 0.48 |
+
+## Still open
+
+That did not make the experiment better. It was run in pairs, each cluster on one core that other work shared, at a load average of 40 to 250.
+
+| Nodes | 0.6.0 | 0.6.1 |
+|---|---|---|
+| 48, and 40 | No verdict | No verdict |
+| 30 | Back after 24 s | All nodes were up after 48 s, but it was not well for 60 s on end within 300 s. The machine's load tripled meanwhile |
+| 30, on other cores | 19 s | 56 s |
+
+So on a saturated core 0.6.1 may be worse. The likely reason is the [third witness](bug-two-voters-err-alike.md), which stays because it prevents a wrong answer.
+Most of the later complaints were statuses that reached no voter within their 500 ms. The changes were not measured singly.
+
+**Cost.** From 20 nodes on, a call may wait up to 1.25 s longer after an election, and some 3 s after a longer outage.
+
+**Tests.** `test_a_crowd_that_waits_for_the_catalog_leaves_it_room_to_start`, which fails on 0.6.0; `KvTest.ANodeOfALargeClusterTriesAFailingCatalogOnlyAFewTimes`.

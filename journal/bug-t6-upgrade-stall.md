@@ -15,7 +15,10 @@ already closed its port. Every commit then waited for an election. A rolling res
 | Before | 0.99 s | 6 of 14 |
 | After | 0.43 s | 0 of 14 |
 
-The stall of 2.4 s itself was not seen again, so that it had this cause is an inference.
+Whether the first stall, of 2.4 s, had this cause is not known.
+
+**What is left.** On a shared machine the test then passed once, with 1.01 s, and failed twice. One stall, of 3.05 s, was the machine's: no node had been stopped, and three other clusters stood
+still in the same three seconds. The record of the other, of 2.32 s, was not kept. So the test still needs a machine that does not stall.
 
 **Cost.** None.
 

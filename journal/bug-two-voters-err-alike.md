@@ -15,6 +15,6 @@ A node with an old `nodes.toml` would now have needed three listed voters. It ta
 
 The comparison of databases still accepts two of three. Asking for three would leave a cluster stuck for good after one damaged and two empty disks.
 
-**Cost.** Half as many watches again, and a third round trip for each `latest` and each append. A node must reach three members. With two of five voters down and a third damaged, calls are refused.
+**Cost.** Half as many watches again, and a third round trip for each `latest` and each append. Forty idle nodes use up to a fifth more CPU, which [tells on a saturated core](bug-c11-crowded-restart.md#still-open). A node must reach three members. With two of five voters down and a third damaged, calls are refused.
 
 **Tests.** `test_two_members_that_fail_a_guard_alike_mislead_nobody_and_are_replaced`; `Members.ServeAsWitnessesThoughANodesListLacksThem`.
