@@ -132,14 +132,8 @@ void Membership::enrol() {
         fail(Fault::kRetry, "a new node needs all its disks; {}: {}", disk.folder, disk.trouble);
     }
     if (before && before->incarnation() == context_.incarnation) return;
-    Member member;
+    Member member = member_at(self);
     enrol_release(transaction, member, /*is_new=*/!before);
-    member.set_host(self.host);
-    member.set_rack(self.rack);
-    member.set_client_port(self.client_port);
-    member.set_peer_port(self.peer_port);
-    member.set_etcd_client_port(self.etcd_client_port);
-    member.set_etcd_peer_port(self.etcd_peer_port);
     member.set_incarnation(context_.incarnation);
     news.update(member);
     member.set_draining(before && before->draining() && !before->removed());

@@ -4,6 +4,17 @@
 
 namespace corrow::cluster {
 
+Member member_at(const NodeAddress& address) {
+  Member member;
+  member.set_host(address.host);
+  member.set_rack(address.rack);
+  member.set_client_port(address.client_port);
+  member.set_peer_port(address.peer_port);
+  member.set_etcd_client_port(address.etcd_client_port);
+  member.set_etcd_peer_port(address.etcd_peer_port);
+  return member;
+}
+
 NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
   if (!member) return {};
   return {.rack = member->rack(),

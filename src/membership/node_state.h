@@ -11,6 +11,9 @@ inline constexpr std::string_view kAlivePrefix = "alive/";
 inline std::string member_key(NodeId node) { return std::format("{}{}", kMemberPrefix, node); }
 inline std::string alive_key(NodeId node) { return std::format("{}{}", kAlivePrefix, node); }
 
+// A record with nothing but the address.
+Member member_at(const NodeAddress& address);
+
 // A node as the catalog shows it.
 struct NodeState {
   std::string rack;

@@ -43,17 +43,6 @@ uint32_t commonest_object(const Findings::Volume& found) {
   return held.back().bounds(0);
 }
 
-Member member_at(const NodeAddress& address) {
-  Member member;
-  member.set_host(address.host);
-  member.set_rack(address.rack);
-  member.set_client_port(address.client_port);
-  member.set_peer_port(address.peer_port);
-  member.set_etcd_client_port(address.etcd_client_port);
-  member.set_etcd_peer_port(address.etcd_peer_port);
-  return member;
-}
-
 // How far one node's listing has got. One that fails is asked again from there, for as long as the survey
 // lasts.
 struct Lister {
