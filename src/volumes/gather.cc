@@ -15,6 +15,8 @@ constexpr Duration kCallTimeout = 4s;
 constexpr Duration kQueuedCallTimeout = 60s;
 // A call that has waited this long is worth a question about the holder's disks, late or not.
 constexpr Duration kWorthAsking = 50ms;
+// A holder can't vouch for a call that is on its way there or back, or passes from one disk to the next.
+constexpr Duration kLongestUnvouched = 500ms;
 constexpr Duration kTick = 2ms;
 constexpr size_t kBulkBytes = 4 << 20;
 // A node that is short of processor time seems stalled for moments, and rebuilding reads k times the bytes.
@@ -206,7 +208,7 @@ void Gather::send() {
   for (const auto& [node, asks] : std::exchange(unsent_, {})) {
     for (auto next = asks.begin(); next != asks.end();) {
       const auto now = Clock::now();
-      Call call{.node = node, .sent = now, .excused_until = now};
+      Call call{.node = node, .sent = now, .in_hand = now, .excused_until = now};
       std::vector<Range> ranges;
       do {
         call.asks.push_back(*next);
@@ -214,7 +216,10 @@ void Gather::send() {
         call.bytes += ranges.back().length + sizeof(Range);
       } while (next != asks.end() && call.bytes + wants_[next->want].range.length <= kCallBytes);
       call.usual = health_.usual(work_, call.bytes);
-      if (waits_for_disk(ranges.front())) call.in_backlog = state_.backlog.add(node, ranges.size());
+      if (waits_for_disk(ranges.front())) {
+        call.in_backlog = state_.backlog.add(node, ranges.size());
+        call.name = checksum(bytes_of(std::span(ranges)));
+      }
       if (!calls_) calls_.emplace(state_.context.peers);
       calls_->start(sent_.size(), node, work_ == Work::kBulkRead ? kBulkReadMethod : kReadMethod,
                     Bytes(bytes_of(std::span(ranges))),
@@ -275,15 +280,17 @@ void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
 }
 
 // If the holder's disks are merely busy, the others' most likely are too, and asking them would only add
-// seeks.
+// seeks. But a call that is lost, or stuck at another disk, is in no queue.
 bool Gather::may_be_queued(Call& call) {
   if (!waits_for_disk(wants_[call.asks.front().want].range)) return false;
-  const std::optional<bool> busy = state_.busy_nodes.is_busy(call.node);
-  if (busy == true) {
-    call.excused_until = Clock::now();
-    manner_.queued();
-  }
-  return busy != false;
+  const BusyNodes::Word word = state_.busy_nodes.word_on(call.node, call.name);
+  if (word == BusyNodes::Word::kAwaited) return true;
+  const auto now = Clock::now();
+  if (word == BusyNodes::Word::kBusyWithIt) call.in_hand = now;
+  if (word == BusyNodes::Word::kNotBusy || now - call.in_hand > kLongestUnvouched) return false;
+  call.excused_until = now;
+  manner_.queued();
+  return true;
 }
 
 void Gather::hedge() {

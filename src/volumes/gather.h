@@ -70,6 +70,8 @@ class Gather {
     std::vector<Ask> asks;
     size_t bytes = 0;
     Clock::time_point sent;
+    ReadName name = 0;
+    Clock::time_point in_hand;  // When the holder last said that it has the call in a queue; or `sent`.
     // Its lateness counts from here: from `sent`, or from when its disk was last found merely busy.
     Clock::time_point excused_until;
     Duration usual{};

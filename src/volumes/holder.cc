@@ -55,10 +55,20 @@ void Holder::serve() {
                          return answer_read(request, Work::kBulkRead, stop);
                        });
   context_.peers.serve(std::string(kIsBusyMethod), [this](const Bytes&, const std::stop_token&) {
-    DiskLoad worst = DiskLoad::kIdle;
-    for (const Disks::Store& store : context_.store.stores()) worst = std::max(worst, store->load());
-    return Bytes(worst == DiskLoad::kBusy ? "busy" : "");
+    return answer_is_busy();
   });
+}
+
+Bytes Holder::answer_is_busy() {
+  DiskLoad worst = DiskLoad::kIdle;
+  for (const Disks::Store& store : context_.store.stores()) worst = std::max(worst, store->load());
+  if (worst != DiskLoad::kBusy) return {};
+  std::vector<ReadName> queued;
+  for (const auto& [name, volume] : in_hand_.all()) {
+    const Disks::Store home = context_.store.find(volume);
+    if (home && home->load() == DiskLoad::kBusy) queued.push_back(name);
+  }
+  return busy_reply(queued);
 }
 
 Bytes Holder::answer_put(std::string_view request, Caching caching) {
@@ -80,13 +90,16 @@ Bytes Holder::answer_read(std::string_view request, Work work, const std::stop_t
   uint64_t size = ranges.size() * sizeof(Outcome);
   for (const Range& range : ranges) size += range.length;
   check(size <= kLargestReply, "a read's reply is of bounded size");
+  const auto in_hand = !ranges.empty() && waits_for_disk(ranges.front())
+                           ? in_hand_.add(checksum(request), ranges.front().id.volume)
+                           : nullptr;
 
   Bytes reply;
   reply.resize_and_overwrite(size, [](char*, size_t whole) { return whole; });
   std::span<char> room = reply;
   std::vector<std::span<char>> out;
   for (const Range& range : ranges) room = room.subspan(out.emplace_back(room.first(range.length)).size());
-  const std::vector<Outcome> outcomes = read(ranges, out, work, abandoned);
+  const std::vector<Outcome> outcomes = read(ranges, out, work, abandoned, in_hand.get());
   for (const auto& [outcome, bytes] : std::views::zip(outcomes, out)) {
     if (outcome == kUnreadable) std::ranges::fill(bytes, 0);
   }
@@ -95,8 +108,9 @@ Bytes Holder::answer_read(std::string_view request, Work work, const std::stop_t
 }
 
 // One after another, each read of a small fetch would queue anew behind the disk's other work.
-void Holder::prefetch(std::span<const Range> ranges) {
+void Holder::prefetch(std::span<const Range> ranges, ReadsInHand::Read* in_hand) {
   for (const Range& range : ranges | std::views::take(kMostPrefetched)) {
+    if (in_hand) in_hand->volume = range.id.volume;
     try {
       context_.store.open(range.id).prefetch(range.offset, range.length);
     } catch (const Error& error) {
@@ -106,8 +120,8 @@ void Holder::prefetch(std::span<const Range> ranges) {
 }
 
 std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const std::span<char>> out,
-                                  Work work, const std::stop_token& stop) {
-  if (ranges.size() > 1 && urgency_of(ranges.front(), work) == Urgency::kAwaited) prefetch(ranges);
+                                  Work work, const std::stop_token& stop, ReadsInHand::Read* in_hand) {
+  if (ranges.size() > 1 && urgency_of(ranges.front(), work) == Urgency::kAwaited) prefetch(ranges, in_hand);
   std::map<ExtentId, std::vector<size_t>> by_extent;
   for (size_t i = 0; i < ranges.size(); ++i)
     by_extent[{ranges[i].id.volume, ranges[i].id.index}].push_back(i);
@@ -120,6 +134,7 @@ std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const
       reads.back().unchecked = ranges[i].purpose == Range::kShare;
       reads.back().from_draft = ranges[i].purpose == Range::kRepair;
     }
+    if (in_hand) in_hand->volume = reads.front().id.volume;
     try {
       context_.store.read(reads, urgency_of(ranges[some.front()], work), stop);
     } catch (const Error& error) {

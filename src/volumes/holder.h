@@ -2,8 +2,8 @@
 
 #include <array>
 
-#include "volumes/busy_nodes.h"
 #include "volumes/context.h"
+#include "volumes/reads_in_hand.h"
 
 namespace corrow::cluster {
 
@@ -60,20 +60,22 @@ class Holder {
 
   // Starts answering other nodes.
   void serve();
-  // Fills `out[i]` with `ranges[i]`, in the order of the disk.
+  // Fills `out[i]` with `ranges[i]`, in the order of the disk. It keeps `in_hand` told where it is.
   std::vector<Outcome> read(std::span<const Range> ranges, std::span<const std::span<char>> out, Work work,
-                            const std::stop_token& stop = {});
+                            const std::stop_token& stop = {}, ReadsInHand::Read* in_hand = nullptr);
   // For a kRecord, from a frame that is open already.
   bool read(const FragmentFile& frame, const Range& range, std::span<char> out);
 
  private:
   Bytes answer_put(std::string_view request, Caching caching);
   Bytes answer_read(std::string_view request, Work work, const std::stop_token& abandoned);
-  void prefetch(std::span<const Range> ranges);
+  Bytes answer_is_busy();
+  void prefetch(std::span<const Range> ranges, ReadsInHand::Read* in_hand);
   void count(const Range& range, bool sound);
 
   Context context_;
   std::function<void(FragmentId)> suspect_;
+  ReadsInHand in_hand_;
   std::array<Counter*, 2> bytes_read_;  // By tier.
   Counter& records_read_;
   Counter& disk_reads_;

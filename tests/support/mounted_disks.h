@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <thread>
 
 #include "support/memory_file_system.h"
 
@@ -12,6 +13,8 @@ class FaultyDisk : public MemoryFileSystem {
   enum State { kSound, kDead, kHanging, kReadsHang, kSyncsHang, kReadOnly };
   enum Access { kLook, kRead, kChange, kSync };
 
+  std::atomic<Duration> read_time{};
+
   void set_state(State state) {
     std::lock_guard lock(mutex_);
     state_ = state;
@@ -19,6 +22,7 @@ class FaultyDisk : public MemoryFileSystem {
   }
   // Comes before each call.
   void reach(Fault fault, Access access = kLook) {
+    if (access == kRead) std::this_thread::sleep_for(read_time.load());
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] {
       return state_ != kHanging && (state_ != kReadsHang || access != kRead) &&

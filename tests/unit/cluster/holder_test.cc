@@ -1,6 +1,7 @@
 #include "volumes/holder.h"
 
 #include "base/plain.h"
+#include "membership/calls.h"
 #include "test_cluster.h"
 
 namespace corrow::cluster {
@@ -95,6 +96,95 @@ TEST(Holder, ALateCallIsHedgedUnlessItsDiskIsMerelyBusy) {
   EXPECT_GT(*questions, 1);
   *busy = false;
   EXPECT_TRUE(rebuilds());
+}
+
+// A coded record, whose holder has one disk for the index and one for raw records. Each read takes 10 ms.
+class BusyHolder : public testing::Test {
+ protected:
+  BusyHolder() {
+    cluster_.options.disk_timeout = cluster_.options.down_after = 1h;
+    for (NodeId node = 0; node < 12; ++node) {
+      cluster_.mounts(node).mount("data", index_disks_[node] = std::make_shared<FaultyDisk>());
+      cluster_.mounts(node).mount("/raw", raw_disks_[node] = std::make_shared<FaultyDisk>());
+      cluster_.listed[node] = std::make_shared<std::vector<std::string>>(1, "/raw");
+      cluster_.start(node);
+    }
+    while (holder_ == reader_) {
+      cluster_.saved.clear();
+      cluster_.fill(0, 1);
+      const auto holders = cluster_.nodes_of(segment().volume);
+      for (const Saved& one : cluster_.saved | std::views::drop(1)) {
+        const auto nodes = cluster_.nodes_of(one.address.volume);
+        const NodeId node = nodes[one.address.fragment];
+        if (nodes.size() < 10 || one.bytes.empty() || node == reader_ || !std::ranges::contains(holders, node))
+          continue;
+        record_ = one;
+        holder_ = node;
+      }
+      cluster_.crash(0);  // It then opens new volumes.
+      cluster_.start(0);
+    }
+    index_disks_[holder_]->read_time = raw_disks_[holder_]->read_time = 10ms;
+  }
+  ~BusyHolder() override { raw_disks_[holder_]->set_state(FaultyDisk::kSound); }
+
+  const Address& segment() const { return cluster_.saved[0].address; }
+
+  // The holder always has this many other reads of the object to make.
+  void keep_busy(const Address& object, Range::Purpose purpose, int reads) {
+    const Range range{{object.volume, object.object, object.fragment}, 0, 1, 0, purpose};
+    work_ = std::jthread([&peers = cluster_[holder_].peers, range, reads](const std::stop_token& stop) {
+      Calls calls(peers);
+      for (size_t due = reads; !stop.stop_requested(); due = calls.wait(10ms).size()) {
+        while (due-- > 0) calls.start(0, peers.self(), kBulkReadMethod, Bytes(bytes_of(std::span(&range, 1))), 1min);
+      }
+    });
+  }
+
+  // For how long a read of the record was taken to be in a queue.
+  Duration time_excused(bool bulk) {
+    Bytes got(record_.bytes.size(), '?');
+    const auto start = Clock::now();
+    auto excused_until = start;
+    cluster_[reader_].storage.reader().read_many({&record_.address, 1}, std::array{std::span(got)},
+                                                 {bulk, [&] { excused_until = Clock::now(); }});
+    EXPECT_EQ(got, record_.bytes);
+    return excused_until - start;
+  }
+
+  // A read may also go round its holder at once, if an answer to a ping or a question is late.
+  void expect_only_a_short_excuse() {
+    Duration excused{};
+    EXPECT_TRUE(eventually([&] { return (excused = time_excused(false)) > 100ms; }));
+    EXPECT_LT(excused, 5s);
+  }
+
+  TestCluster cluster_{0};
+  std::map<NodeId, std::shared_ptr<FaultyDisk>> index_disks_, raw_disks_;
+  Saved record_;
+  const NodeId reader_ = 1;
+  NodeId holder_ = reader_;
+  std::jthread work_;
+};
+
+TEST_F(BusyHolder, DoesNotExcuseACallThatWasLost) {
+  cluster_[holder_].peers.serve(std::string(kReadMethod), [](const Bytes&, const std::stop_token& abandoned) {
+    sleep_for(1min, abandoned);
+    return Bytes();
+  });
+  keep_busy(record_.address, Range::kRebuild, 20);
+  expect_only_a_short_excuse();
+}
+
+TEST_F(BusyHolder, DoesNotExcuseACallThatIsStuckAtAnotherDisk) {
+  keep_busy(segment(), Range::kRepair, 20);
+  raw_disks_[holder_]->set_state(FaultyDisk::kHanging);
+  expect_only_a_short_excuse();
+}
+
+TEST_F(BusyHolder, ExcusesACallForAsLongAsItIsInTheQueue) {
+  keep_busy(record_.address, Range::kRebuild, 300);
+  EXPECT_TRUE(eventually([&] { return time_excused(true) > 1s; }));
 }
 
 }  // namespace

@@ -81,9 +81,8 @@ class TestCluster {
     processes_[node] = std::make_unique<Process>(kv, network, options_of(node), mounts(node));
     sync();
   }
-  void stop(NodeId node) { processes_.erase(node); }
   void crash(NodeId node) {
-    stop(node);
+    processes_.erase(node);
     disks[node].cut_power();
   }
   // A process takes time to end. Meanwhile no repair may copy from those whose turn has not come.
