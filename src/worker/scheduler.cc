@@ -71,7 +71,8 @@ struct Scheduler::Turn {
   Account* account;
   Clock::time_point began;  // Its search.
   Lane lane;                // Where the unit began.
-  Duration charged_until = thread_time();
+  WorkClock work_clock;
+  Duration charged_until = work_clock();
   Clock::time_point lasts_until = Clock::now() + kShortWork;  // At least.
   std::shared_ptr<Loan> loan;                                 // Once it has given way.
 };
@@ -87,9 +88,10 @@ void Scheduler::Usage::add(Duration work, Clock::time_point now) {
   updated_ = now;
 }
 
-Scheduler::Scheduler(unsigned cores, const Admission& calls)
+Scheduler::Scheduler(unsigned cores, const Admission& calls, WorkClock work_clock)
     : cores_(cores),
       calls_(calls),
+      work_clock_(work_clock),
       threads_{ThreadPool(std::max(cores / 2, 1U)), ThreadPool(cores + kSpareThreads),
                ThreadPool(cores + kSpareThreads)} {}
 
@@ -181,7 +183,7 @@ void Scheduler::run_here_if_idle(const std::string& user, Clock::time_point bega
 void Scheduler::run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock) {
   ++running_[lane];
   lock.unlock();
-  Turn turn{.account = queued.account, .began = queued.began, .lane = lane};
+  Turn turn{.account = queued.account, .began = queued.began, .lane = lane, .work_clock = work_clock_};
   own_turn_ = &turn;
   queued.unit();
   own_turn_ = nullptr;
@@ -191,7 +193,7 @@ void Scheduler::run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock
 }
 
 void Scheduler::settle(Turn& turn) {
-  const Duration before = std::exchange(turn.charged_until, thread_time());
+  const Duration before = std::exchange(turn.charged_until, work_clock_());
   turn.account->usage.add(turn.charged_until - before, Clock::now());
   if (turn.loan) return;  // The lender counts as running.
   if (--running_[turn.lane] <= cores_ / 2 && turn.lane == kShort && queues_[kShort].empty())
@@ -204,7 +206,7 @@ bool Scheduler::turn_is_over() {
   Turn& turn = *own_turn_;
   const auto now = Clock::now();
   if (now < turn.lasts_until) return false;
-  if (!turn.loan) turn.lasts_until = now + kShortWork - (thread_time() - turn.charged_until);
+  if (!turn.loan) turn.lasts_until = now + kShortWork - (turn.work_clock() - turn.charged_until);
   return now >= turn.lasts_until;
 }
 

@@ -28,8 +28,11 @@ class Scheduler {
  public:
   using Unit = std::move_only_function<void()>;
 
+  // The work that the calling thread has done.
+  using WorkClock = Duration (*)();
+
   // `calls` are those that the node has in hand, and must outlive this.
-  Scheduler(unsigned cores, const Admission& calls);
+  Scheduler(unsigned cores, const Admission& calls, WorkClock work_clock = [] { return thread_time(); });
 
   unsigned cores() const { return cores_; }
 
@@ -92,6 +95,7 @@ class Scheduler {
 
   const unsigned cores_;
   const Admission& calls_;
+  const WorkClock work_clock_;
   std::mutex mutex_;
   std::array<unsigned, kLanes> running_{};  // Units.
   unsigned long_turns_ = 0;

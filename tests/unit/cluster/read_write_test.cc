@@ -259,25 +259,20 @@ TEST(ReadWrite, OnlyASmallFetchPutsItsReadsInTheDisksQueueAtOnceAndNotTooMany) {
 }
 
 TEST(ReadWrite, PacksStayCodedWhileNodesAreSilentForLessThanAWriteWouldWait) {
-  TestCluster cluster(12);
+  // Node 0 asks others about its address soon after its start, and any answer would rightly end a silence.
+  TestCluster cluster(0);
+  for (NodeId node = 1; node < 12; ++node) cluster.start(node);
+  for (const NodeId node : {1, 2, 3}) cluster.network.isolate(node, true);
+  cluster.start(0);
   Health& health = cluster[0].peers.health();
   for (int part = 0; part < 31; ++part) health.learn(Work::kWrite, 1s);
-  for (const NodeId node : {1, 2, 3})
-    cluster[node].peers.serve("ping", [](const Bytes&, const std::stop_token& abandoned) {
-      sleep_for(1min, abandoned);
-      return Bytes();
-    });
-  // A late answer to a call from the node's start ends a silence, which then begins again.
-  const auto width_while_silent = [&] {
-    for (const NodeId node : {1, 2, 3}) {
-      if (health.standing(node, Work::kWrite).silent) continue;
-      health.call_started(node);
-      health.call_ended(node, 0s, false, false);
-    }
-    return cluster[0].storage.writer().data_fragments();
-  };
-  EXPECT_EQ(width_while_silent(), 7);
-  EXPECT_TRUE(eventually([&] { return width_while_silent() == 1; }));
+  for (const NodeId node : {1, 2, 3}) {
+    health.call_started(node);
+    health.call_ended(node, 0s, false, false);
+    ASSERT_TRUE(health.standing(node, Work::kWrite).silent);
+  }
+  EXPECT_EQ(cluster[0].storage.writer().data_fragments(), 7);
+  EXPECT_TRUE(eventually([&] { return cluster[0].storage.writer().data_fragments() == 1; }));
 }
 
 TEST(ReadWrite, OnlyAnUrgentWriteLeavesASlowNode) {

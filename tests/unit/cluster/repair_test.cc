@@ -139,12 +139,14 @@ void mend_scattered_rot(NodeId cluster_size, bool power_cut) {
   while (cluster.commit(cluster.saved[0].object()) == Commit::kSealed);
   const ObjectId pack = cluster.saved[0].object();
   const auto nodes = cluster.nodes_of(pack.volume);
-  // Not isolated: a repair waits a minute for a lost call to a holder whose disk is busy with its scrub.
-  for (const NodeId node : nodes) power_cut ? cluster.crash(node) : cluster.stop(node);
-  for (const auto [slot, node] : std::views::enumerate(nodes))
+  for (NodeId node = 0; node < cluster_size; ++node) cluster.network.isolate(node, true);
+  if (power_cut) cluster.crash_together(nodes);
+  for (const auto [slot, node] : std::views::enumerate(nodes)) {
     cluster.flip(node, pack, 100 + slot * FragmentFile::kBlock);
-  for (const NodeId node : nodes) cluster.start(node);
+    if (power_cut) cluster.start(node);
+  }
   ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") == std::ssize(nodes); }));
+  for (NodeId node = 0; node < cluster_size; ++node) cluster.network.isolate(node, false);
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
   cluster.crash_together({nodes[0], nodes[1]});
   EXPECT_TRUE(cluster.read_back(nodes[2]));

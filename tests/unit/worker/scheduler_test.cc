@@ -213,27 +213,33 @@ TEST(Scheduler, WaitingDoesNotUseUpTheFirstTurn) {
 TEST(Scheduler, OfManyLongSearchesTheOldestFinishFirstAndNoneStandsStill) {
   constexpr int kUsers = 60;
   constexpr int kUnitsEach = 40;
-  std::mutex mutex;
+  constexpr int kThreads = 3;
+  static thread_local Duration worked;
   std::vector<int> order;
   {
-    std::latch queued(1);
-    Scheduler scheduler(1, no_calls);
+    std::latch held(kThreads), queued(1), finished(kUsers * kUnitsEach);
+    Scheduler scheduler(1, no_calls, [] { return worked; });
+    // One thread runs them all, so that they end in the order in which they are chosen.
+    for (int thread = 0; thread < kThreads; ++thread) {
+      scheduler.post("holder", true, Clock::now(), [&, thread] {
+        held.count_down();
+        (thread == 0 ? queued : finished).wait();
+      });
+    }
+    held.wait();
     const auto start = Clock::now();
     for (int unit = 0; unit < kUsers * kUnitsEach; ++unit) {
       const int user = unit % kUsers;
       scheduler.post(std::to_string(user), true, start + user * 1us, [&, user] {
-        queued.wait();
-        for (const Duration begun = thread_time(); thread_time() - begun < 100us;) {
-        }
-        std::lock_guard lock(mutex);
+        worked += 100us;
         order.push_back(user);
+        finished.count_down();
       });
     }
     queued.count_down();
   }
   const auto first_third = std::span(order).first(order.size() / 3);
-  // Equal turns would give it a third of its units. Measured times vary, so it may not quite have finished.
-  EXPECT_GT(std::ranges::count(first_third, 0), kUnitsEach * 2 / 3);
+  EXPECT_EQ(std::ranges::count(first_third, 0), kUnitsEach);
   for (int user = 0; user < kUsers; ++user) EXPECT_GT(std::ranges::count(first_third, user), 0) << user;
 }
 
