@@ -8,13 +8,47 @@
 namespace corrow::cluster {
 namespace {
 
-// The map may be that of a try which never took effect. It must not then push out copies that hold more.
-bool copies_hold_more(const Findings& findings, const Stripes& stripes) {
-  const auto found = findings.volumes.find(stripes.volume());
-  if (found == findings.volumes.end()) return false;
+// A map that was found, and the objects that it needs.
+struct Candidate {
+  Stripes stripes;
+  Recoding recoding;
+  std::set<ObjectId> objects;
+  size_t lost = 0;  // Of those: too few of their fragments were found.
+};
+
+Candidate candidate_for(Findings& findings, ObjectId map, const Bytes& bytes) {
+  Candidate found{.objects = {map}};
+  check(found.stripes.ParseFromString(bytes), "a map with a sound checksum can be parsed");
+  for (const Stripes::Cell& cell : found.stripes.cells()) {
+    found.objects.insert({cell.volume(), cell.object()});
+    findings.volumes[cell.volume()].data_fragments = found.stripes.data_fragments();
+  }
+  *found.recoding.mutable_map() = to_record(address_of_map(map, bytes));
+  for (const ObjectId& object : found.objects) {
+    note_in(found.recoding, object);
+    found.lost += !findings.has(object);
+  }
+  return found;
+}
+
+// Those of which any fragment was found.
+NumberSet traces_in(const Findings& findings, uint64_t volume) {
   NumberSet held;
-  for (const Findings::Holding& holding : found->second.holdings) held = held | holding.objects;
-  return is_empty(stripes.objects() - held) && !is_empty(held - stripes.objects());
+  if (const auto found = findings.volumes.find(volume); found != findings.volumes.end()) {
+    for (const Findings::Holding& holding : found->second.holdings) held = held | holding.objects;
+  }
+  return held;
+}
+
+// The map may be that of a try which never took effect. It must not then push out copies that hold more. But
+// where the copies are gone, a stripe that is lost must not cost the others.
+bool is_worth_linking(const Findings& findings, const Candidate& map) {
+  const NumberSet copied = traces_in(findings, map.stripes.volume());
+  if (is_empty(map.stripes.objects() - copied))
+    return map.lost == 0 && is_empty(copied - map.stripes.objects());
+  return map.lost == 0 || std::ranges::any_of(map.stripes.cells(), [&](const Stripes::Cell& cell) {
+           return contains(traces_in(findings, cell.volume()), cell.object());
+         });
 }
 
 void put_relinked(Transaction& transaction, const Stripes& stripes, const Recoding& recoding) {
@@ -39,27 +73,17 @@ void put_relinked(Transaction& transaction, const Stripes& stripes, const Recodi
 
 void relink_recodings(Catalog& catalog, const Salvage& salvage, Findings& findings,
                       const std::function<void(Transaction&)>& precondition) {
-  for (const auto& [map, bytes] : findings.maps) {
-    Stripes stripes;
-    check(stripes.ParseFromString(bytes), "a map with a sound checksum can be parsed");
-    if (catalog.view().find(recoded_key(stripes.volume())) || copies_hold_more(findings, stripes)) continue;
-    std::set<ObjectId> objects = {map};
-    for (const Stripes::Cell& cell : stripes.cells()) {
-      objects.insert({cell.volume(), cell.object()});
-      findings.volumes[cell.volume()].data_fragments = stripes.data_fragments();
-    }
-    const auto is_usable = [&](ObjectId object) {
-      return findings.has(object) && !is_released(catalog.view(), object);
-    };
-    if (!std::ranges::all_of(objects, is_usable)) continue;
-    salvage.adopt(findings, objects, precondition);
-
-    Recoding recoding;
-    *recoding.mutable_map() = to_record(address_of_map(map, bytes));
-    for (const ObjectId& object : objects) note_in(recoding, object);
+  std::vector<Candidate> maps;
+  for (const auto& [map, bytes] : findings.maps) maps.push_back(candidate_for(findings, map, bytes));
+  std::ranges::stable_sort(maps, {}, &Candidate::lost);
+  for (const Candidate& map : maps) {
+    const auto is_given_up = [&](ObjectId object) { return is_released(catalog.view(), object); };
+    if (catalog.view().find(recoded_key(map.stripes.volume()))) continue;
+    if (!is_worth_linking(findings, map) || std::ranges::any_of(map.objects, is_given_up)) continue;
+    salvage.adopt(findings, map.objects, precondition);
     catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
-      put_relinked(transaction, stripes, recoding);
+      put_relinked(transaction, map.stripes, map.recoding);
     });
   }
   catalog.view().scan<Volume>(kRecodedPrefix, [&](std::string_view key, const VolumePtr& volume) {

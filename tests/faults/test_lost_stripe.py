@@ -9,6 +9,7 @@ import pytest
 from corrow.cli import run as command
 from corrow.local.node import end_all
 
+from tests.catalog.test_recovery import agree_to_doubts, lose_the_catalog, restore
 from tests.extents import fragments
 from tests.waiting import eventually
 
@@ -98,3 +99,34 @@ def test_only_runs_that_were_hit_are_listed(make_cluster, first_nodes):
     erase(cluster, stripe, range(WIDTH))  # With the rest of the stripe gone, just the listed runs fail.
     with cluster.connect(timeout=PATIENCE) as db:
         assert [number for number in RUNS if not is_whole(db.snapshot(), number)] == listed
+
+
+def test_a_restore_keeps_the_other_stripes_of_its_volume(make_cluster):
+    runs = range(15)
+    settings = {"sweep_grace_seconds": 4, "repair_bytes_per_second": 200 << 20}
+    settings |= {"raw_data_fragments": 2, "raw_parity_fragments": 2}
+    cluster = make_cluster(5, **settings)
+    with cluster.connect(timeout=PATIENCE) as db, db.through(0) as gateway:
+        for number in runs:
+            gateway.load(run(number))
+    copies = raw_fragments(cluster)
+    cluster.configure(6, settings)
+    cluster.start()
+    eventually(lambda: not copies & raw_fragments(cluster), PATIENCE)
+    doomed = run(7)["raw"][0].as_py()[:32]  # A write that was abandoned may have it too.
+    for stripe in {(each.volume, each.object) for each in raw_fragments(cluster) if doomed in each.read()}:
+        erase(cluster, stripe, range(3))
+
+    def whole_after_write_off(db):
+        eventually(lambda: redundancy(db).get("tolerates", 0) < 0, PATIENCE)
+        assert command(["write-off", "--config", str(cluster.config)]) == 0
+        return [number for number in runs if is_whole(db.snapshot(), number)]
+
+    with cluster.connect(timeout=PATIENCE) as db:
+        whole = whole_after_write_off(db)
+    assert 0 < len(whole) < len(runs)
+    lose_the_catalog(cluster)
+    restore(cluster, has_backup=False)
+    with cluster.connect(timeout=PATIENCE) as db:
+        eventually(lambda: agree_to_doubts(db), PATIENCE)
+        assert whole_after_write_off(db) == whole
