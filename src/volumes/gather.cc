@@ -26,6 +26,8 @@ constexpr Duration kLongestSilence = 1s;
 constexpr Duration kSilenceWorthGivingUp = 500ms;
 // Nobody awaits one step of a repair, and a step that is read twice only delays the others.
 constexpr Duration kRepairPatience = 2s;
+// A node that is short of processor time must not turn to the network for what its own sound disk has.
+constexpr Duration kOwnDiskPatience = 1s;
 constexpr uint64_t kOddMixer = 0x9e3779b97f4a7c15;
 
 uint32_t bit(int slot) { return uint32_t{1} << slot; }
@@ -198,8 +200,9 @@ void Gather::enqueue(Ask ask) {
   progress_[ask.want].asked |= bit(ask.slot);
   progress_[ask.want].awaited |= bit(ask.slot);
   const NodeId node = source_of(wants_[ask.want].volume->slots(ask.slot), wants_[ask.want].range.id.object);
-  // A bulk read may wait long for its turn at the disk. This thread must watch the others meanwhile.
-  const bool waits = work_ == Work::kBulkRead && waits_for_disk(wants_[ask.want].range);
+  // It may wait long for its turn at the disk, or be the first to meet a stall. This thread must keep watch.
+  const bool waits =
+      waits_for_disk(wants_[ask.want].range) && (work_ == Work::kBulkRead || !is_repair(wants_));
   (node == state_.context.self && !waits && !own_disk_lags(wants_[ask.want]) ? local_ : unsent_[node])
       .push_back(ask);
 }
@@ -216,6 +219,12 @@ void Gather::send() {
         call.bytes += ranges.back().length + sizeof(Range);
       } while (next != asks.end() && call.bytes + wants_[next->want].range.length <= kCallBytes);
       call.usual = health_.usual(work_, call.bytes);
+      if (is_repair(wants_)) {
+        call.patience = kRepairPatience;
+      } else if (node == state_.context.self && work_ == Work::kRead &&
+                 !own_disk_lags(wants_[call.asks.front().want])) {
+        call.patience = kOwnDiskPatience;
+      }
       if (waits_for_disk(ranges.front())) {
         call.in_backlog = state_.backlog.add(node, ranges.size());
         call.name = checksum(bytes_of(std::span(ranges)));
@@ -307,7 +316,7 @@ void Gather::hedge() {
     const Duration silence =
         std::max(least_silence_, std::min((call.excused_until - call.sent) / 2, kLongestSilence));
     if (!health_.standing(call.node, work_, silence).silent) {
-      if (queued || waited < limit || (is_repair(wants_) && waited < kRepairPatience)) continue;
+      if (queued || waited < std::max(limit, call.patience)) continue;
       size_t cost = 0;
       for (const Ask& ask : call.asks) {
         const Want& want = wants_[ask.want];

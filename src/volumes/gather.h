@@ -75,6 +75,7 @@ class Gather {
     // Its lateness counts from here: from `sent`, or from when its disk was last found merely busy.
     Clock::time_point excused_until;
     Duration usual{};
+    Duration patience{};  // It is not late before this, whatever is usual.
     bool under_way = true;
     bool hedged = false;
     std::shared_ptr<void> in_backlog;

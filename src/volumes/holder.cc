@@ -54,9 +54,8 @@ void Holder::serve() {
                        [this](const Bytes& request, const std::stop_token& stop) {
                          return answer_read(request, Work::kBulkRead, stop);
                        });
-  context_.peers.serve(std::string(kIsBusyMethod), [this](const Bytes&, const std::stop_token&) {
-    return answer_is_busy();
-  });
+  context_.peers.serve(std::string(kIsBusyMethod),
+                       [this](const Bytes&, const std::stop_token&) { return answer_is_busy(); });
 }
 
 Bytes Holder::answer_is_busy() {

@@ -380,6 +380,19 @@ TEST_F(SeveralDisks, ReadsGoRoundTheNodesOwnOneOnceItLags) {
   for (std::future<bool>& read : reads) EXPECT_TRUE(read.get());
 }
 
+TEST_F(SeveralDisks, TheFirstReadToMeetAStallOfTheNodesOwnOneGoesRoundIt) {
+  cluster_.options.disk_timeout = 1h;
+  start();
+  fill();
+  for (const auto state : {FaultyDisk::kHanging, FaultyDisk::kReadsHang}) {
+    for (const auto& disk : disks_) disk->set_state(state);
+    auto read = std::async(std::launch::async, [&] { return cluster_.read_back(0); });
+    EXPECT_EQ(read.wait_for(30s), std::future_status::ready);
+    for (const auto& disk : disks_) disk->set_state(FaultyDisk::kSound);
+    EXPECT_TRUE(read.get());
+  }
+}
+
 TEST_F(SeveralDisks, OneThatIsReadOnlyCanBeRetiredAndStopsNoSweep) {
   cluster_.options.sweep_grace = 1s;
   start(4);

@@ -116,7 +116,8 @@ class BusyHolder : public testing::Test {
       for (const Saved& one : cluster_.saved | std::views::drop(1)) {
         const auto nodes = cluster_.nodes_of(one.address.volume);
         const NodeId node = nodes[one.address.fragment];
-        if (nodes.size() < 10 || one.bytes.empty() || node == reader_ || !std::ranges::contains(holders, node))
+        if (nodes.size() < 10 || one.bytes.empty() || node == reader_ ||
+            !std::ranges::contains(holders, node))
           continue;
         record_ = one;
         holder_ = node;
@@ -136,7 +137,8 @@ class BusyHolder : public testing::Test {
     work_ = std::jthread([&peers = cluster_[holder_].peers, range, reads](const std::stop_token& stop) {
       Calls calls(peers);
       for (size_t due = reads; !stop.stop_requested(); due = calls.wait(10ms).size()) {
-        while (due-- > 0) calls.start(0, peers.self(), kBulkReadMethod, Bytes(bytes_of(std::span(&range, 1))), 1min);
+        while (due-- > 0)
+          calls.start(0, peers.self(), kBulkReadMethod, Bytes(bytes_of(std::span(&range, 1))), 1min);
       }
     });
   }
