@@ -8,6 +8,6 @@
 
 Kin: a disk with such fragments stayed `retiring` for good, even once they had moved, since a write-off deletes nothing. They now stay on it, and it leaves the status.
 
-**Cost.** None. A spare copy on a node that holds no slot is not moved: undo the write-off before retiring a machine that has turned up.
+**Cost.** None. A spare copy on a node that holds no slot was [mended later](bug-last-spare-retired.md).
 
 **Tests.** `WriteOff.WhatIsLeftMovesAwayFromANodeThatIsRetired` and `SeveralDisks.OneWithWhatIsLeftOfAWriteOffCanBeRetired`.

@@ -36,6 +36,7 @@ inline const std::map<std::string_view, std::string_view> kGauges = {
     {"restore_unknown_bytes", "Unknown bytes that this node would delete if a restore were agreed."},
     {"restore_unknown_files", "Unknown files that this node would delete if a restore were agreed."},
     {"segments_to_warm", "Segments whose sketches this node has yet to read ahead of searches."},
+    {"volumes_with_last_spares", "Volumes of which this node has spare files that no holder can replace."},
 };
 
 inline const std::map<std::string_view, std::string_view> kTotals = {

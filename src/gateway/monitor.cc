@@ -62,6 +62,8 @@ void Monitor::add_activity(Json& status) {
     if (reply == replies.end()) continue;
     Json activity = Json::parse(reply->second);
     node["counters"] = std::move(activity["counters"]);
+    // Only the node knows of them, and it must not be retired until they have moved.
+    node["volumes"] = node.value("volumes", 0) + node["counters"].value("volumes_with_last_spares", 0);
     node["disks"] = activity.value("disks", node["disks"]);
     status["searches"].insert(status["searches"].end(), activity["searches"].begin(),
                               activity["searches"].end());

@@ -37,6 +37,7 @@ bool has_able_heir(const Roster& roster, const Slot& slot) {
 bool is_unsettled(const Roster& roster, const Volume& volume) {
   const bool live = has_live_objects(volume);
   return needs_seal(roster, volume) || std::ranges::any_of(volume.slots(), [&](const Slot& slot) {
+           if (is_offered_remains(roster, volume, slot)) return true;
            return (live || roster.has_remains(volume, slot)) &&
                   (!roster.is_whole(volume, slot) || is_leaving(roster, slot) || has_able_heir(roster, slot));
          });
@@ -68,7 +69,7 @@ bool RepairPlanner::needs_successor(const Roster& roster, const Volume& volume, 
   if (is_leaving(roster, slot)) return true;
   if (awaited_.contains(slot.node())) return false;
   if (!holder.up) return now - holder.down_since >= (roster.tolerance(volume) > 0 ? delay_ : delay_ / 4);
-  if (roster.is_whole(volume, slot)) return false;
+  if (roster.is_whole(volume, slot)) return holder.unwritable && is_offered_remains(roster, volume, slot);
   return holder.unwritable ||
          (volume.slot_bytes() > kWorthSpreading && is_empty(live_objects(volume) - slot.missing()));
 }
@@ -88,9 +89,10 @@ std::optional<Job> RepairPlanner::job_for(const Roster& roster, uint64_t id, con
   std::optional<Job> job;
   for (int i = 0; i < volume.slots_size(); ++i) {
     const Slot& slot = volume.slots(i);
-    if (!has_live_objects(volume) && !roster.has_remains(volume, slot)) continue;
-    const bool can_copy =
-        (roster[slot.node()].up && is_leaving(roster, slot)) || has_former_up(roster, volume, slot);
+    const bool offered = is_offered_remains(roster, volume, slot);
+    if (!has_live_objects(volume) && !roster.has_remains(volume, slot) && !offered) continue;
+    const bool can_copy = offered || (roster[slot.node()].up && is_leaving(roster, slot)) ||
+                          has_former_up(roster, volume, slot);
     if (!can_rebuild && !can_copy) continue;  // There is nothing to fetch until a node comes back.
     const bool vacant = needs_successor(roster, volume, slot, now) &&
                         std::ranges::any_of(roster.nodes | std::views::keys,
@@ -99,9 +101,10 @@ std::optional<Job> RepairPlanner::job_for(const Roster& roster, uint64_t id, con
     const Duration waited = vacant ? note_wait(id, i, !claimed) : Duration();
     if (claimed || job) continue;
     if (vacant && is_own_turn(roster, id, volume, i, waited)) job = Job{Job::kTakeOver, id, i, slot.node()};
-    if (slot.node() != self_ || roster.is_whole(volume, slot)) continue;
+    if (slot.node() != self_ || (roster.is_whole(volume, slot) && !offered)) continue;
     // A disk that is back may have all that the slot lacks, and be the only one that does.
-    const bool is_back = is_empty(live_objects(volume) - slot.missing()) && is_here_(id);
+    const bool is_back =
+        !roster.is_whole(volume, slot) && is_empty(live_objects(volume) - slot.missing()) && is_here_(id);
     if (is_back || ((!vacant || waited >= kHoldersWait) && !roster[self_].unwritable))
       job = Job{Job::kMend, id, i, self_};
   }

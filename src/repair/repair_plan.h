@@ -32,6 +32,10 @@ inline bool is_leaving(const Roster& roster, const Slot& slot) {
 inline bool has_former_up(const Roster& roster, const Volume& volume, const Slot& slot) {
   return needs_former(volume, slot) && roster[slot.former()].up;
 }
+// The same, for what is written off. It is fetched all the same, so that the earlier holder is free to leave.
+inline bool is_offered_remains(const Roster& roster, const Volume& volume, const Slot& slot) {
+  return slot.has_former() && roster[slot.former()].up && !is_empty(volume.written_off() & slot.missing());
+}
 // Some slot is not whole, or is on its way to another node. Or the volume is empty but open, and is losing a
 // holder: a paused writer could still commit what that has.
 bool is_unsettled(const Roster& roster, const Volume& volume);

@@ -43,6 +43,12 @@ void Sweeper::Tally::add(const FragmentStore::Entry& entry, bool committed) {
 Sweeper::Sweeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {
   if (context_.store.volumes().empty() && context_.store.stores().size() == context_.store.report().size())
     excuse_empty_disk(context_.catalog, context_.self);
+  // Until the first pass has looked.
+  context_.counters["volumes_with_last_spares"] =
+      std::ranges::count_if(context_.store.volumes(), [&](uint64_t id) {
+        const VolumePtr volume = context_.map.volume(id);
+        return volume && (!part_of(volume.get(), context_.self) || !is_empty(volume->written_off()));
+      });
 }
 
 Duration Sweeper::pause() const { return std::min(kLongestPause, context_.options.sweep_grace / 4); }
@@ -70,6 +76,8 @@ void Sweeper::tick(const std::stop_token& stop) {
       memories_[id].foreign_since.reset();
     }
   }
+  context_.counters["volumes_with_last_spares"] =
+      std::ranges::count_if(memories_ | std::views::values, &Memory::has_last_spare);
   if (on_hold_ ? recovered && memories_.size() == ids.size() : was_on_hold) publish_tally();
 }
 
@@ -103,8 +111,10 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
   if (context_.store.size(id) != memory.size_on_disk) memory.damaged.clear();
 
   const auto slot = part_of(volume.get(), context_.self);
+  memory.has_last_spare = false;
   if (volume) offer_stranded(id, *volume, memory);
-  if (volume && !on_hold_ && is_spent(volume, context_.self)) context_.store.dispense_with(id);
+  if (volume && !on_hold_ && !memory.has_last_spare && is_spent(volume, context_.self))
+    context_.store.dispense_with(id);
   if (!slot) {
     if (!on_hold_) {
       sweep_foreign(id, memory);
@@ -124,28 +134,37 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
 // A holder that is gone reports nothing, so its slot is marked as lacking what is offered.
 void Sweeper::offer_stranded(uint64_t id, const Volume& volume, Memory& memory) {
   const auto roster = context_.map.roster();
-  if (roster->is_whole(volume) || !(*roster)[context_.self].up) return memory.next_offer.reset();
+  if (roster->is_whole(volume)) return memory.next_offer.reset();
   const auto now = Clock::now();
   const auto own = part_of(&volume, context_.self);
   for (const auto& [index, slot] : std::views::enumerate(volume.slots())) {
     const uint32_t fragment = fragment_in_slot(volume, index);
-    const NodeState& holder = (*roster)[slot.node()];
-    const bool is_awaited =
-        !holder.up && !holder.draining && now - holder.down_since < context_.options.repair_delay;
-    if (is_awaited || (own && fragment_in_slot(volume, *own) == fragment) ||
-        (needs_former(volume, slot) && slot.former() == context_.self))
-      continue;
     NumberSet held;
     for (const Disks::Store& store : context_.store.copies_of(id))
       held = held | objects_in(store->extents(id)[fragment]);
+    // Repair looks on a holder's own disks for the rest.
+    if (own && fragment_in_slot(volume, *own) == fragment) held = held & volume.written_off();
     const NumberSet offered = is_empty(held) ? held : held & roster->stranded(volume, slot);
-    if (is_empty(offered)) continue;
-    if (has_former_up(*roster, volume, slot)) {
-      memory.next_offer = memory.next_offer.value_or(now + kFormersTurn);
-      if (now < *memory.next_offer || !has_sound_one(id, fragment, offered, memory)) continue;
+    memory.has_last_spare |= std::ranges::any_of(numbers_in(offered), [&](uint32_t object) {
+      return !memory.damaged.contains({id, object, fragment});
+    });
+    if (!(*roster)[context_.self].up) continue;
+    if (needs_former(volume, slot) && slot.former() == context_.self) {
+      if (now >= memory.next_check) check_offer(id, volume, index, held, memory);
+      continue;
     }
+    const NodeState& holder = (*roster)[slot.node()];
+    const bool is_awaited =
+        !holder.up && !holder.draining && now - holder.down_since < context_.options.repair_delay;
+    if (is_awaited || is_empty(offered)) continue;
+    const bool displaces = has_former_up(*roster, volume, slot);
+    if (displaces) memory.next_offer = memory.next_offer.value_or(now + kFormersTurn);
+    if (displaces && now < *memory.next_offer) continue;
+    if ((displaces || is_empty(offered - volume.written_off())) &&
+        !has_sound_one(id, fragment, offered, memory))
+      continue;
     memory.next_offer.reset();
-    return context_.catalog.transact([&](Transaction& transaction) {
+    context_.catalog.transact([&](Transaction& transaction) {
       edit_volume(transaction, id, [&](Volume& current) {
         Slot& same = *current.mutable_slots(index);
         if (same.node() != slot.node() || same.former() != slot.former()) return false;
@@ -155,7 +174,28 @@ void Sweeper::offer_stranded(uint64_t id, const Volume& volume, Memory& memory) 
         return true;
       });
     });
+    return;
   }
+  if (now >= memory.next_check) memory.next_check = now + kFormersTurn;
+}
+
+// Finds out whether this node has anything sound for the slot. If not, repair must not go on asking it for
+// what is written off. It offers again if a disk comes back.
+void Sweeper::check_offer(uint64_t id, const Volume& volume, int index, const NumberSet& held,
+                          Memory& memory) {
+  const Slot& slot = volume.slots(index);
+  const NumberSet lacking = missing_objects(volume, slot);
+  if (has_sound_one(id, fragment_in_slot(volume, index), held & lacking, memory) ||
+      !is_empty(lacking - volume.written_off()))
+    return;
+  context_.catalog.transact([&](Transaction& transaction) {
+    edit_volume(transaction, id, [&](Volume& current) {
+      Slot& same = *current.mutable_slots(index);
+      if (!same.has_former() || same.former() != context_.self) return false;
+      same.clear_former();
+      return true;
+    });
+  });
 }
 
 bool Sweeper::has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const {

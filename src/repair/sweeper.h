@@ -38,11 +38,14 @@ class Sweeper {
     Tally tally;
     std::optional<Clock::time_point> foreign_since;  // Set while this node has no part in it.
     std::optional<Clock::time_point> next_offer;     // Set while another node has made one.
+    Clock::time_point next_check;                    // Of this node's own offer.
+    bool has_last_spare = false;                     // No holder can copy or rebuild it.
     std::set<FragmentId> damaged;                    // Spare ones that are not worth offering.
   };
 
   void visit(uint64_t id, Memory& memory);
   void offer_stranded(uint64_t id, const Volume& volume, Memory& memory);
+  void check_offer(uint64_t id, const Volume& volume, int slot, const NumberSet& held, Memory& memory);
   bool has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const;
   bool has_nothing_to_add(uint64_t id, const VolumePtr& volume) const;
   Tally tally_foreign(uint64_t id);

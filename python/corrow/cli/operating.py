@@ -78,7 +78,7 @@ def wait(options: Options) -> None:
             return "a silent disk to answer or fail" if silent else "the catalog to have two voters to spare"
         return None
 
-    await_status(connect(options).through(options.node), obstacle, options.timeout, counters=True)
+    await_status(connect(options).through(options.node), obstacle, options.timeout, check_disks=True)
 
 
 def drain(options: Options) -> None:
@@ -87,8 +87,13 @@ def drain(options: Options) -> None:
     db.action("drain", node=options.node, undo=options.undo)
 
     def obstacle(answer: "Json") -> str | None:
-        if volumes := sum(node["volumes"] for node in answer["nodes"] if node["id"] == options.node):
-            return f"{volumes:,} volumes to leave node {options.node}"
+        for node in answer["nodes"]:
+            if node["id"] != options.node:
+                continue
+            if node["volumes"]:
+                return f"{node['volumes']:,} volumes to leave node {options.node}"
+            if node["counters"] is None and node["state"] != "down":
+                return f"node {options.node} to say whether it has spare copies"
         if options.node in answer["catalog"]["voters"] + answer["catalog"]["learners"]:
             return (
                 f"node {options.node} to give up its seat in the catalog. For that all voters must"
@@ -97,7 +102,7 @@ def drain(options: Options) -> None:
         return None
 
     if options.wait:
-        await_status(db, obstacle, options.timeout)
+        await_status(db, obstacle, options.timeout, counters=True)
 
 
 def write_off(options: Options) -> None:

@@ -23,7 +23,7 @@ class _Review:
 
     @classmethod
     def of(cls, db: Database, timeout: float | None) -> Self | None:
-        status = await_status(db, _still_working, timeout, counters=True)
+        status = await_status(db, _still_working, timeout, check_disks=True)
         if not status["restore"]:
             return None
         disks = {

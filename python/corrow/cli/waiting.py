@@ -16,20 +16,25 @@ _REMARK_SECONDS = 5.0
 
 
 def await_status(
-    db: "Database", obstacle: Callable[["Json"], str | None], timeout: float | None, *, counters: bool = False
+    db: "Database",
+    obstacle: Callable[["Json"], str | None],
+    timeout: float | None,
+    *,
+    counters: bool = False,
+    check_disks: bool = False,
 ) -> "Json":
     """The first current status without an obstacle. Gives up on one that stays the same for `timeout`.
 
-    With `counters` it also knows of all that had happened to the nodes' disks before the call.
+    With `check_disks` it has counters, and also knows of all that had happened to the nodes' disks before the call.
     """
     awaited: str | None = None
     told = None
     began = changed_at = told_at = time.monotonic()
-    unchecked = "the nodes to check their disks" if counters else None
+    unchecked = "the nodes to check their disks" if check_disks else None
     while True:
         asked_at = time.monotonic()
         try:
-            answer = db.status(counters=counters)
+            answer = db.status(counters=counters or check_disks)
         except RetryableError as error:
             if timeout is not None:
                 raise

@@ -327,8 +327,18 @@ TEST(WriteOff, WhatIsLeftMovesAwayFromANodeThatIsRetired) {
   EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
+// What `corrow drain --wait` waits for. The node is then wiped.
+void retire(TestCluster& cluster, NodeId node) {
+  act(cluster, "drain", {{"node", node}});
+  ASSERT_TRUE(eventually([&] {
+    return cluster[node].counters["volumes_with_last_spares"] == 0 &&
+           cluster.status()["nodes"][node]["volumes"] == 0;
+  }));
+  cluster.destroy(node);
+}
+
 // As many holders as the code needs are replaced. Then all that hold the volume are destroyed.
-void undo_from_earlier_holders(uint32_t data_fragments) {
+void undo_from_earlier_holders(uint32_t data_fragments, bool retired_first = false) {
   StorageOptions options = prompt_repair();
   options.raw_data_fragments = data_fragments;
   options.raw_parity_fragments = 2;
@@ -345,15 +355,65 @@ void undo_from_earlier_holders(uint32_t data_fragments) {
   gone.append_range(earlier);
   write_off_with(cluster, gone);
 
-  for (const NodeId node : earlier) cluster.start(node);
+  for (const NodeId node : earlier) {
+    cluster.start(node);
+    if (retired_first) retire(cluster, node);
+  }
   act(cluster, "write_off", {{"undo", true}});
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
-  cluster.crash_together(earlier);
+  if (!retired_first) cluster.crash_together(earlier);
   EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
 TEST(WriteOff, AnUndoFindsTheCopyOfAnEarlierHolder) { undo_from_earlier_holders(1); }
 TEST(WriteOff, AnUndoFindsTheCodedFragmentsOfEarlierHolders) { undo_from_earlier_holders(2); }
+TEST(WriteOff, ASpareCopyMovesAwayFromANodeThatIsRetired) { undo_from_earlier_holders(1, true); }
+TEST(WriteOff, SpareFragmentsMoveAwayFromNodesThatAreRetired) { undo_from_earlier_holders(2, true); }
+
+// Its slot says that it has nothing.
+TEST(WriteOff, WhatAHoldersOldDiskHasMovesAwayWhenItIsRetired) {
+  TestCluster cluster(7, prompt_repair());
+  cluster.saved = {cluster.write_segment(0, 100)};
+  cluster.commit(cluster.saved[0].object());
+  const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
+  const auto old_disk = cluster.disks[nodes[0]].image();
+  cluster.crash_together(nodes);
+  for (const NodeId node : nodes) cluster.disks[node].wipe();
+  for (const NodeId node : nodes) cluster.start(node);
+  write_off_with(cluster, {});
+
+  cluster.crash(nodes[0]);
+  cluster.disks[nodes[0]].restore(old_disk);
+  cluster.start(nodes[0]);
+  retire(cluster, nodes[0]);
+  act(cluster, "write_off", {{"undo", true}});
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+TEST(WriteOff, ASpareCopyThatIsDamagedKeepsNeitherItsNodeNorRepairWaiting) {
+  TestCluster cluster(9, prompt_repair());
+  cluster.saved = {cluster.write_segment(0, 100)};
+  const ObjectId segment = cluster.saved[0].object();
+  cluster.commit(segment);
+  const NodeId earlier = cluster.nodes_of(segment.volume)[0];
+  cluster.crash(earlier);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  cluster.start(earlier);
+  const auto nodes = cluster.nodes_of(segment.volume);
+  cluster.blank(earlier, segment);
+  for (const NodeId node : nodes) cluster.blank(node, segment);
+  EXPECT_EQ(fault_of([&] { cluster.read_back(cluster.any()); }), Fault::kRetry);
+  ASSERT_TRUE(eventually([&] { return cluster.total("fragments_lost") >= 3; }));
+  const auto has_former = [&] {
+    return std::ranges::any_of(cluster.volume(segment.volume)->slots(), &Slot::has_former);
+  };
+  ASSERT_TRUE(eventually(has_former));
+
+  write_off_with(cluster, {});
+  EXPECT_TRUE(eventually([&] { return !has_former() && cluster.total("repair_jobs_left") == 0; }));
+  retire(cluster, earlier);
+}
 
 // The slot's former holder is on record, but has nothing to give.
 TEST(Repair, AnEarlierHolderIsHeardThoughAnotherWasAskedInVain) {
