@@ -25,7 +25,7 @@ def await_status(
 ) -> "Json":
     """The first current status without an obstacle. Gives up on one that stays the same for `timeout`.
 
-    With `check_disks` it has counters, and also knows of all that had happened to the nodes' disks before the call.
+    With `check_disks` it has counters, and knows of all that had happened to the disks before the call.
     """
     awaited: str | None = None
     told = None
