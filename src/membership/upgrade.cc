@@ -69,6 +69,7 @@ Levels admit(Transaction& transaction) {
 }
 
 void finalise(Transaction& transaction, const std::string& release) {
+  require_recovered(transaction);  // Until then the catalog may lack members.
   const Release& own = this_release();
   Levels levels = admit(transaction);
   if (release == levels.release()) return;

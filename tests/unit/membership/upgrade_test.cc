@@ -111,6 +111,15 @@ TEST_F(UpgradeTest, FinalisingIsRepeatableButOnlyForTheReleaseThatRuns) {
   EXPECT_EQ(finalise("99.0.0"), Fault::kConflict);
 }
 
+TEST_F(UpgradeTest, NothingIsFinalisedDuringARecovery) {
+  restore();
+  Upgrade upgrade(catalog);
+  Api api;
+  upgrade.add_operations(api, [] {});
+  EXPECT_EQ(fault_of([&] { api.actions["finalise"].run({}, {{"release", own.name}}); }), Fault::kRetry);
+  EXPECT_EQ(level_in_force(catalog.view()), own.oldest);
+}
+
 TEST(NodeState, AMemberWithoutALevelIsNeverUp) {
   Member member;
   const Heartbeat heartbeat;
