@@ -56,7 +56,8 @@ Interval step_of(const LiveBatch& batch, const pb::Version& version, std::span<c
 
 void add_step(pb::Version& version, Interval step, uint64_t process) {
   pb::Version::Live& live = *version.mutable_live();
-  if (!live.has_span()) live.mutable_span()->set_start(step.start);
+  const std::optional<Nanos> before = watermark_of(version);
+  if (!before) live.mutable_span()->set_start(step.start);
   live.mutable_span()->set_end(step.end);
   live.clear_resumed();
   if (!version.recorded().empty() && version.recorded().rbegin()->end() == step.start) {
@@ -71,6 +72,7 @@ void add_step(pb::Version& version, Interval step, uint64_t process) {
     pb::Version::Appender& appender = *live.add_appenders();
     appender.set_process(process);
     appender.set_first_until(step.end);
+    if (before) appender.set_after(*before);
   }
 }
 

@@ -24,6 +24,8 @@ uint64_t process_at(const pb::Version& version, Nanos watermark) {
   uint64_t process = 0;
   for (const pb::Version::Appender& appender : version.live().appenders()) {
     if (appender.first_until() <= watermark) process = appender.process();
+    // Only a history that was lost can have had a watermark within that batch.
+    if (appender.has_after() && appender.after() < watermark && watermark < appender.first_until()) return 0;
   }
   return process;
 }
