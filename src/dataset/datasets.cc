@@ -118,8 +118,13 @@ void Datasets::add_operations(Api& api) {
   api.uploads["append"] = {Role::kWrite,
                            [noted, &state](const Caller&, const Json& request, const Upload& upload) {
                              const auto watch = state.second_tries.watch(request);
+                             const auto start = Clock::now();
                              Json answer = noted(request, [&] { return state.appends.run(request, upload); });
-                             if (watch.is_suspect) state.memos.write();
+                             if (watch.is_suspect) {
+                               state.memos.write();
+                             } else {
+                               state.memos.write_after_append(Clock::now() - start);
+                             }
                              return answer;
                            }};
 }

@@ -10,6 +10,14 @@
 #include "writing/notes.h"
 
 namespace corrow::dataset {
+namespace {
+
+// A memo takes two syncs in a row, and so does an append. One that takes this many times as long, and is not
+// brief either, has met slow disks. Appends go round those, and must not wait for them here.
+constexpr int kSlowBeyond = 3;
+constexpr Duration kBrief = 100ms;
+
+}  // namespace
 
 std::set<std::string> datasets_in(const CatalogView& view) {
   std::set<std::string> names;
@@ -60,7 +68,30 @@ void MemoWriter::write() const {
   if (const auto memo = compose()) salvage_.memos().spread(*memo);
 }
 
+void MemoWriter::write_timed() {
+  const auto memo = compose();
+  if (!memo) return;
+  const auto start = Clock::now();
+  took_ = salvage_.memos().spread(*memo) ? Duration(Clock::now() - start) : Duration::max();
+  timed_revision_ = memo->revision();
+}
+
+void MemoWriter::write_after_append(Duration took) {
+  const Kv::Revision revision = context_.catalog.view().revision();
+  const auto is_slow = [&] { return took_.load() > std::max(kBrief, kSlowBeyond * took); };
+  if (!is_slow()) {
+    std::lock_guard lock(timing_);
+    if (timed_revision_ >= revision) return;
+    if (!is_slow()) return write_timed();
+  }
+  is_owed_ = true;
+}
+
 void MemoWriter::upkeep() {
+  if (is_owed_.exchange(false)) {
+    std::lock_guard lock(timing_);
+    write_timed();
+  }
   if (!salvage_.is_first_node()) return;
   const Kv::Revision revision = context_.catalog.view().revision();
   std::pair now(revision, salvage_.memos().keepers());

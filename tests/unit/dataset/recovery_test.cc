@@ -480,6 +480,16 @@ TEST_F(LastBatches, RivalsAreLeftToTheAdministratorAndNeverComeBackLater) {
   EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
 }
 
+TEST_F(LastBatches, TheIdOfOneThatWasGivenUpIsRefusedWithinALongerBatch) {
+  store_only(writer, other, 30);
+  const std::string id = id_of(writer.append(one, 30));
+  site.restore(backup);
+  site.start();
+  ASSERT_THAT(agree(site, outcome(site)), IsEmpty());
+  writer.append(Events{{35, 1, 2}}, 40);
+  EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
+}
+
 TEST_F(LastBatches, ATryThatHoldsAllOfAnotherComesBack) {
   const Events longer = one + Events{{35, 1, 2, 1, "d"}};
   store_only(writer, one, 30);
@@ -525,6 +535,15 @@ TEST_P(LastBatchesWithMemos, TheTryThatWasAcknowledgedComesBackWithItsIdAndAddre
   recover(site, backup);
   EXPECT_EQ(site[1].latest(), id);
   EXPECT_EQ(site[1].read(), first + one);
+  EXPECT_EQ(last_record(site), record);
+}
+
+TEST_P(LastBatchesWithMemos, ATryThroughAnotherGatewayDoesNotCostTheUsualOnesId) {
+  store_only(Writer{site, 1, "writer", 1 + GetParam()}, one, 30);
+  const std::string id = id_of(writer.append(one, 30));
+  const Address record = last_record(site);
+  recover(site, backup);
+  EXPECT_EQ(site[1].latest(), id);
   EXPECT_EQ(last_record(site), record);
 }
 
