@@ -40,10 +40,10 @@ void note_declaration(Transaction& transaction, uint64_t declaration) {
   restore.clear_progress();
   restore.clear_doubts_agreed();
   restore.clear_unheard();
-  restore.clear_late();
   restore.clear_passed();
   restore.clear_knows_disks();
   restore.clear_heard();
+  restore.clear_unlabelled();
   transaction.put(kKey, std::move(record));
 }
 
@@ -89,10 +89,17 @@ void RestoreReview::agree(const Json& request) {
     Lineage::Restore& restore = *record.mutable_restore();
     if (users) restore.set_users_agreed(true);
     for (const std::string& doubt : doubts) {
-      const auto shown = std::ranges::find(restore.doubts(), doubt);
-      if (shown == restore.doubts().end()) continue;
-      restore.mutable_doubts()->erase(shown);
-      restore.add_doubts_agreed(doubt);
+      for (auto* open : {restore.mutable_doubts(), restore.mutable_late_doubts()}) {
+        const auto shown = std::ranges::find(*open, doubt);
+        if (shown == open->end()) continue;
+        open->erase(shown);
+        restore.add_doubts_agreed(doubt);
+      }
+    }
+    if (!nodes.empty() && !restore.late_doubts().empty()) {
+      fail(Fault::kConflict,
+           "the files hold writes that have not been given up: {}; run `corrow catalog review`",
+           restore.late_doubts(0));
     }
     for (const NodeId node : nodes) {
       if (!is_agreed(restore, node)) restore.add_nodes_agreed(node);
@@ -109,12 +116,14 @@ Json RestoreReview::status(const std::vector<NodeId>& running) const {
   const bool users = !lineage->restore().users_agreed();
   const bool recovered = lineage->restore().recovered();
   const bool late = lineage->restore().late() > 0;
-  if (recovered && !late && !users && nodes.empty()) return nullptr;
+  const std::vector<std::string> late_doubts(std::from_range, lineage->restore().late_doubts());
+  if (recovered && !late && !users && nodes.empty() && late_doubts.empty()) return nullptr;
   const std::string& progress = lineage->restore().progress();
   const Json recovery = {{"doubts", std::vector<std::string>(std::from_range, lineage->restore().doubts())}};
   return {{"id", name_of(*lineage)},
           {"users", users},
           {"nodes", nodes},
+          {"doubts", late_doubts},
           {"recovery", recovered ? Json() : recovery},
           {"progress", recovered && !late ? Json() : Json(progress)}};
 }

@@ -63,6 +63,7 @@ void add_note(Evidence& evidence, const pb::Note& note, ObjectId object, const L
   if (!note.has_batch() || limits.superseded.contains(id)) return;
   FoundBatch& batch = evidence.runs[id].batches[note.batch().id()];
   batch.label = note.batch();
+  batch.dataset = note.dataset();
   if (note.has_segment()) batch.segments[note.segment().first_row()] = own_segment(note, object);
 }
 
@@ -84,6 +85,12 @@ bool is_whole(const FoundBatch& batch, const cluster::Findings& findings) {
          (!findings.is_complete() || std::ranges::all_of(batch.label.packs(), [&](const pb::Object& pack) {
            return findings.has(from_record(pack));
          }));
+}
+
+void mark_whole_batches(Evidence& evidence, const cluster::Findings& findings) {
+  for (RunEvidence& run : evidence.runs | std::views::values) {
+    for (FoundBatch& batch : run.batches | std::views::values) batch.whole = is_whole(batch, findings);
+  }
 }
 
 }  // namespace
@@ -117,9 +124,18 @@ Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch)
     }
   }
   if (findings.memo.epoch() == last_epoch) add_memo(*this, findings.memo);
-  for (RunEvidence& run : runs | std::views::values) {
-    for (FoundBatch& batch : run.batches | std::views::values) batch.whole = is_whole(batch, findings);
+  mark_whole_batches(*this, findings);
+}
+
+std::map<uint32_t, Evidence> evidence_by_epoch(const cluster::Findings& findings,
+                                               const std::function<bool(ObjectId, uint32_t epoch)>& wanted) {
+  std::map<uint32_t, Evidence> epochs;
+  for (const auto& [object, label] : findings.labels) {
+    const pb::Note note = parse_note(label);
+    if (wanted(object, note.epoch())) add_note(epochs[note.epoch()], note, object, {});
   }
+  for (Evidence& evidence : epochs | std::views::values) mark_whole_batches(evidence, findings);
+  return epochs;
 }
 
 }  // namespace corrow::dataset

@@ -9,7 +9,8 @@ namespace corrow::dataset {
 struct FoundBatch {
   pb::Note::Batch label;
   std::map<uint64_t, SegmentInfo> segments;  // By their first row in the batch.
-  bool whole = false;                        // All its segments were found, and its packs may be stored.
+  std::string dataset;
+  bool whole = false;  // All its segments were found, and its packs may be stored.
 };
 
 // What the notes say of one version.
@@ -35,6 +36,7 @@ std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings);
 struct Evidence {
   // The catalog has taken what it wanted from the notes before `epoch`.
   Evidence(const cluster::Findings& findings, uint32_t epoch);
+  Evidence() = default;
 
   uint32_t last_epoch = 0;  // Of any note or memo, or of the catalog.
   uint32_t level = 0;       // The highest of any note.
@@ -43,5 +45,9 @@ struct Evidence {
   std::map<VersionId, RunEvidence> runs;
   std::vector<pb::Note::NamedTag> tags;  // The latest epoch first.
 };
+
+// What the notes that are `wanted` say, for each epoch by itself, whatever a restart has given up.
+std::map<uint32_t, Evidence> evidence_by_epoch(const cluster::Findings& findings,
+                                               const std::function<bool(ObjectId, uint32_t epoch)>& wanted);
 
 }  // namespace corrow::dataset

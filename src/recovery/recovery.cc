@@ -10,11 +10,11 @@
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
+#include "recovery/late_history.h"
 #include "recovery/memo_writer.h"
 #include "recovery/replay.h"
 #include "recovery/supplement.h"
 #include "repair/relink.h"
-#include "snapshots/snapshot_id.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
 
@@ -58,13 +58,22 @@ std::vector<std::string> doubts_about_witnesses(const cluster::Findings& finding
   return doubts;
 }
 
-// Whether the catalog has objects in that map's volume that were not found as copies. Any other map may
+// Whether only nodes are unread whose release can't serve in this cluster. They will not answer by
+// themselves.
+bool lacks_only_kept_out(const CatalogView& view, const cluster::Findings& findings) {
+  return findings.unread.empty() && std::ranges::all_of(findings.absent, [&](NodeId node) {
+           const auto member = view.get<cluster::Member>(cluster::member_key(node));
+           return member && member->level() < level_in_force(view);
+         });
+}
+
+// Whether that map has objects that the catalog lacks, or that were not found as copies. Any other map may
 // belong to a recoding that is under way.
 bool is_needed(const Catalog& catalog, const cluster::Findings& findings, const Bytes& map) {
   cluster::Stripes stripes;
   check(stripes.ParseFromString(map), "a map with a sound checksum can be parsed");
   const auto volume = cluster::find_volume(catalog.view(), stripes.volume());
-  if (!volume) return false;
+  if (!volume || !is_empty(stripes.objects() - volume->committed())) return true;
   const auto is_found = [&](uint32_t number) { return findings.has({stripes.volume(), number}); };
   return volume->code_unknown() ||
          !std::ranges::all_of(numbers_in(live_objects(*volume) & stripes.objects()), is_found);
@@ -79,6 +88,20 @@ void note_unheard(Restore& restore, const cluster::Findings& findings) {
     witness.set_node(node);
     witness.set_folder(folder);
   }
+  for (const NodeId node : findings.unlabelled) {
+    if (!std::ranges::contains(restore.unlabelled(), node)) restore.add_unlabelled(node);
+  }
+}
+
+// Their files may lie on any node, so none deletes any until it has been reviewed again.
+void note_late_doubts(Restore& restore, std::vector<std::string> doubts) {
+  std::erase_if(doubts, [&](const std::string& doubt) {
+    return std::ranges::contains(restore.doubts_agreed(), doubt);
+  });
+  restore.mutable_late_doubts()->Assign(doubts.begin(), doubts.end());
+  if (doubts.empty()) return;
+  restore.clear_all_nodes_agreed();
+  restore.clear_nodes_agreed();
 }
 
 // What the memo says of the keys that it, or the catalog, has as revoked.
@@ -192,20 +215,26 @@ void Recovery::attempt(const Progress& progress) {
     doubts.append_range(replays.emplace_back(context_, findings, evidence, catalog, dataset).save_facts());
   if (!may_go_on(doubts)) return;
   for (Replay& replay : replays) replay.save_last_batches();
-  if (may_go_on(save_tags(catalog, evidence))) finish(catalog, findings, evidence.last_epoch + 1);
+  if (!may_go_on(catalog.put_tags(evidence.tags))) return;
+  // An earlier recovery may have ended without some of these disks.
+  const auto is_older = [&](ObjectId, uint32_t epoch) { return epoch < evidence.last_epoch; };
+  finish(catalog, findings, evidence.last_epoch + 1, bring_back(context_, findings, catalog, is_older));
 }
 
-// Writes have gone on, so the datasets' history stays. But all that it names becomes readable, if it is
-// there.
+// Writes go on meanwhile. All that the catalog names becomes readable, if it is there, and the writes that it
+// lacks come back if they still can.
 void Recovery::hear_late_witnesses(const Progress& progress) {
   const auto lineage = last_restore(context_.catalog.view());
-  if (!lineage || lineage->restore().late() == 0 || !salvage_.is_first_node()) return;
+  if (!lineage || !lineage->restore().recovered() || lineage->restore().late() == 0 ||
+      !salvage_.is_first_node())
+    return;
+  turn_.take_late();
   const auto unchanged = [&](Transaction& transaction) {
-    edit_restore(transaction, [&](const Restore& restore) {
-      if (restore.late() != lineage->restore().late()) fail(Fault::kRetry, "more disks have turned up");
-      return false;
-    });
+    turn_.check_late(transaction);
+    if (last_restore(transaction.unguarded())->restore().late() != lineage->restore().late())
+      fail(Fault::kRetry, "more disks have turned up");
   };
+  const std::set<ObjectId> notes = notes_in(context_.catalog.view());
   const Kv::Revision listed_from = context_.catalog.view().revision();
   cluster::Findings findings = survey(progress);
   const auto maps = findings.maps;
@@ -215,12 +244,25 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
                   [&](const auto& map) { return !is_needed(context_.catalog, findings, map.second); });
     relink_recodings(context_.catalog, salvage_, findings, unchanged);
   };
+  // Old images may have hidden an earlier recovery too, and then this one has used its epoch again.
+  std::set<uint64_t> unknown(std::from_range, findings.volumes | std::views::keys);
+  context_.catalog.sync();
+  std::erase_if(unknown,
+                [&](uint64_t id) { return cluster::find_volume(context_.catalog.view(), id) != nullptr; });
+  const auto is_older = [&](ObjectId note, uint32_t epoch) {
+    return epoch < lineage->epoch() || unknown.contains(note.volume);
+  };
   relink();
   salvage_.reseat(findings, unchanged);
   Reinstatement catalog(context_, salvage_, findings, unchanged, progress);
   catalog.read_unread();
-  catalog.replace_lost_segments(listed_from);
+  const std::vector<std::string> doubts = bring_back(context_, findings, catalog, is_older);
+  catalog.replace_lost_segments(listed_from, !doubts.empty());
   relink();  // The segments have named more packs.
+  // The recovery's own notes may have left with the disks that stood in.
+  const std::set<std::string> datasets = datasets_in(context_.catalog.view());
+  if (findings.absent.empty() && findings.unread.empty()) catalog.forget_lost_notes(notes, datasets);
+  for (const std::string& dataset : datasets) try_to_note_changes(context_, dataset);
   catalog.transact([&](Transaction& transaction) {
     edit_restore(transaction, [&](Restore& restore) {
       // Whatever this survey has missed is still owed. A disk that it has read early still needs its review.
@@ -229,6 +271,7 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
       heard.erase(std::remove_if(heard.begin(), heard.end(),
                                  [&](uint64_t disk) { return !findings.disks.contains(disk); }),
                   heard.end());
+      note_late_doubts(restore, doubts);
       restore.clear_late();
       return true;
     });
@@ -238,8 +281,9 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
 
 // Doubts about witnesses are shown once they have stood for a while.
 bool Recovery::has_witnesses(const cluster::Findings& findings) {
+  const bool after_declaration = last_restore(context_.catalog.view())->restore().after_declaration();
   const bool written_off =
-      findings.is_complete() && last_restore(context_.catalog.view())->restore().after_declaration();
+      findings.is_complete() && (after_declaration || lacks_only_kept_out(context_.catalog.view(), findings));
   const auto unheard = written_off ? std::vector<std::string>() : doubts_about_witnesses(findings);
   if (std::exchange(unheard_, unheard) != unheard) {
     unheard_since_ = Clock::now();
@@ -268,34 +312,12 @@ bool Recovery::may_go_on(const std::vector<std::string>& doubts, bool shows) con
   return open.empty();
 }
 
-// Returns a doubt for each that can't come back.
-std::vector<std::string> Recovery::save_tags(const Reinstatement& catalog, const Evidence& evidence) {
-  std::set<std::string> doubts;
-  for (const pb::Note::NamedTag& named : evidence.tags) {
-    const std::string key = key::tags(named.dataset()) + named.name();
-    if (context_.catalog.view().find(key) != nullptr) continue;
-    const SnapshotId id = SnapshotId::parse(named.snapshot()).value();
-    catalog.transact([&](Transaction& transaction) {
-      const CatalogView& view = transaction.unguarded();
-      if (transaction.get<pb::Tag>(key) || id.revision > latest_revision(view, named.dataset()) ||
-          !holds_snapshot(view, replay(view, named.dataset(), {}, id.revision), id))
-        return;
-      pb::Tag tag;
-      tag.set_snapshot(named.snapshot());
-      transaction.put(key, std::move(tag));
-    });
-    if (context_.catalog.view().find(key) != nullptr) continue;
-    doubts.insert(
-        std::format("dataset '{}': the snapshot of the tag '{}' has not come back; the tag would be dropped",
-                    named.dataset(), named.name()));
-  }
-  return {std::from_range, doubts};
-}
-
 // The notes that it read are not in the catalog, and will be deleted. So it writes them anew.
-void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch) {
+void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch,
+                      const std::vector<std::string>& late_doubts) {
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
-  catalog.forget_lost_notes(datasets);
+  const std::set<ObjectId> notes = notes_in(context_.catalog.view());
+  catalog.forget_lost_notes(notes, datasets);
   salvage_.enter_absent(findings, std::bind_front(&Turn::check, &turn_));
   catalog.transact([&](Transaction& transaction) {
     proto::Lineage lineage = get_recovery(transaction);
@@ -313,6 +335,7 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
       restore.clear_nodes_agreed();
     }
     note_unheard(restore, findings);
+    note_late_doubts(restore, late_doubts);
     restore.set_knows_disks(true);
     restore.mutable_heard()->Assign(findings.disks.begin(), findings.disks.end());
     return true;

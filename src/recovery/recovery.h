@@ -27,8 +27,8 @@ class Recovery {
   void edit(const std::function<bool(proto::Lineage::Restore&)>& change) const;
   bool has_witnesses(const cluster::Findings& findings);
   bool may_go_on(const std::vector<std::string>& doubts, bool shows = true) const;
-  std::vector<std::string> save_tags(const Reinstatement& catalog, const Evidence& evidence);
-  void finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch);
+  void finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch,
+              const std::vector<std::string>& late_doubts);
 
   Context& context_;
   const cluster::Salvage& salvage_;

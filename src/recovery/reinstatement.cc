@@ -4,12 +4,14 @@
 #include <ranges>
 
 #include "base/threads.h"
+#include "catalog/restore.h"
 #include "live/compaction.h"
 #include "live/live_steps.h"
 #include "live/rewrite.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
 #include "snapshots/losses.h"
+#include "snapshots/snapshot_id.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
 #include "writing/writing.h"
@@ -130,6 +132,22 @@ void put_swap(Transaction& transaction, const RunState& run, const Swap& swap) {
     transaction.put(key::segment(run.id, segment.first_row()), segment);
 }
 
+}  // namespace
+
+std::optional<RunState> saved_state(const CatalogView& view, VersionId id) {
+  if (view.find(key::version(id)) == nullptr) return std::nullopt;
+  const pb::Note::Run run = describe_run(view, id);
+  return RunState{id, run.version(), {std::from_range, run.segments()}};
+}
+
+void owe_note(Transaction& transaction, const std::string& dataset) {
+  const auto saved = transaction.get<pb::Noted>(key::noted(dataset));
+  if (!saved) return;
+  pb::Noted noted = *saved;
+  noted.clear_tags();
+  transaction.put(key::noted(dataset), std::move(noted));
+}
+
 void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step) {
   if (transaction.get<pb::Change>(key::change(dataset, step.revision()))) return;
   put_change(transaction, dataset, step.revision(), step.change());
@@ -141,29 +159,23 @@ void put_step(Transaction& transaction, const std::string& dataset, const pb::No
                   published(*staging, std::vector<pb::Change::Run>(std::from_range, step.change().runs())));
 }
 
-// The live index objects that were found on no disk, and that are no segments, no part of a load and no maps.
-std::set<ObjectId> lost_notes(const CatalogView& view, const cluster::Findings& findings) {
-  std::set<ObjectId> lost;
+std::set<ObjectId> notes_in(const CatalogView& view) {
+  std::set<ObjectId> notes;
   cluster::all_volumes(view)([&](uint64_t id, const cluster::VolumePtr& volume) {
     if (cluster::tier_of(id) != cluster::kIndex) return;
-    for (const uint32_t number : numbers_in(live_objects(*volume))) {
-      if (!findings.has({id, number})) lost.insert({id, number});
-    }
+    for (const uint32_t number : numbers_in(live_objects(*volume))) notes.insert({id, number});
   });
-  if (lost.empty()) return lost;
   view.scan<pb::Segment>(key::kSegments, [&](const std::string&, const auto& segment) {
-    lost.erase(object_of(from_record(*segment)));
+    notes.erase(object_of(from_record(*segment)));
   });
   view.scan<pb::Staged>(key::kStaged, [&](const std::string&, const auto& staged) {
-    for (const pb::Object& object : staged->objects()) lost.erase(from_record(object));
+    for (const pb::Object& object : staged->objects()) notes.erase(from_record(object));
   });
   view.scan<cluster::Volume>(cluster::kRecodedPrefix, [&](const std::string&, const auto& volume) {
-    lost.erase({volume->recoding().map().volume(), volume->recoding().map().object()});
+    notes.erase({volume->recoding().map().volume(), volume->recoding().map().object()});
   });
-  return lost;
+  return notes;
 }
-
-}  // namespace
 
 struct Reinstatement::Part {
   const RunState* run;
@@ -237,7 +249,7 @@ void Reinstatement::read_unread() {
 }
 
 // The merged segment itself would not do: it may have more rows than the run has kept.
-void Reinstatement::replace_lost_segments(Kv::Revision listed_from) {
+void Reinstatement::replace_lost_segments(Kv::Revision listed_from, bool may_be_wanted) {
   for (const auto& [dataset, id, source] : rewritten_segments(findings_)) {
     const SegmentInfo stored = from_record(source);
     std::vector<pb::Segment> lost;
@@ -264,8 +276,20 @@ void Reinstatement::replace_lost_segments(Kv::Revision listed_from) {
                          return true;
                        });
     }
-    transact([&](Transaction& transaction) { release_object(transaction, object_of(stored)); });
+    if (!may_be_wanted)
+      transact([&](Transaction& transaction) { release_object(transaction, object_of(stored)); });
   }
+}
+
+bool Reinstatement::is_whole(const pb::Segment& segment) const {
+  const auto is_usable = [&](ObjectId object) {
+    return findings_.has(object) && !is_released(context_.catalog.view(), object);
+  };
+  const SegmentInfo stored = from_record(segment);
+  if (!is_usable(object_of(stored))) return false;
+  progress_("checking the writes that have turned up");
+  adopt({object_of(stored)});
+  return std::ranges::all_of(read_packs(context_.reader, stored) | std::views::keys, is_usable);
 }
 
 // They may be gone from the disks. The recovery ends by writing one that replaces them.
@@ -291,7 +315,8 @@ void Reinstatement::put_parts(const std::string& dataset, std::span<const Part> 
       const RunState& run = *part.run;
       put_swap(transaction, run, part.swap);
       if (watermark_of(run.version) || !part.swap.out.empty()) note_moved_rows(transaction, dataset);
-      if (watermark_of(run.version)) claim_compaction(transaction, dataset, run.id, context_.options.self);
+      if (watermark_of(run.version) && (part.is_last || transaction.get<pb::Version>(key::version(run.id))))
+        claim_compaction(transaction, dataset, run.id, context_.options.self);
       if (!part.is_last) return;
       if (run.version.has_live()) return put_once_live(transaction, dataset, run.id, run.version);
       transaction.put(key::version(run.id), run.version);
@@ -322,6 +347,32 @@ void Reinstatement::put_runs(const std::string& dataset, std::span<const RunStat
   put_parts(dataset, parts);
 }
 
+void Reinstatement::extend_run(const std::string& dataset, const RunState& saved, const RunState& run) {
+  const Swap swap = plan_swaps(saved.segments, run.segments, SIZE_MAX, UINT64_MAX).front();
+  if (2 * swap.out.size() + swap.in.size() > Kv::kMaxOperations - 2 * kKeysBesides) return;
+  adopt_contents({{run.id, {std::from_range, swap.in | std::views::transform([](const pb::Segment& segment) {
+                                               return from_record(segment);
+                                             })}}});
+  transact([&](Transaction& transaction) {
+    // Each write changes the version's record, and each merge the layout's.
+    const RunState now = saved_state(transaction.unguarded(), run.id).value();
+    if (now.version.SerializeAsString() != saved.version.SerializeAsString() ||
+        !std::ranges::equal(now.segments, saved.segments, {}, &pb::Segment::footer, &pb::Segment::footer))
+      fail(Fault::kRetry, "run {} has changed meanwhile", run.id.run);
+    transaction.get<pb::Head>(key::head(dataset));
+    const auto table = context_.tables.latest(transaction.unguarded(), dataset);
+    if (table->find(run.id.run) != nullptr ||
+        (table->is_live(run.id.run) && !watermark_of(saved.version) && watermark_of(run.version) &&
+         !follows(from_record(run.version.live().span()), table->watermark)))
+      return;
+    put_swap(transaction, run, swap);
+    note_moved_rows(transaction, dataset);
+    claim_compaction(transaction, dataset, run.id, context_.options.self);
+    put_once_live(transaction, dataset, run.id, run.version);
+    owe_note(transaction, dataset);
+  });
+}
+
 void Reinstatement::put_steps(const std::string& dataset,
                               std::span<const pb::Note::Step* const> steps) const {
   Commits commits(*this, context_.options.keys_in_recovery_commit);
@@ -332,13 +383,37 @@ void Reinstatement::put_steps(const std::string& dataset,
   commits.flush();
 }
 
-void Reinstatement::forget_lost_notes(const std::set<std::string>& datasets) const {
-  const std::set<ObjectId> lost = lost_notes(context_.catalog.view(), findings_);
-  if (lost.empty()) return;
+std::vector<std::string> Reinstatement::put_tags(std::span<const pb::Note::NamedTag> tags) const {
+  std::set<std::string> doubts;
+  for (const pb::Note::NamedTag& named : tags) {
+    const std::string key = key::tags(named.dataset()) + named.name();
+    if (context_.catalog.view().find(key) != nullptr) continue;
+    const SnapshotId id = SnapshotId::parse(named.snapshot()).value();
+    transact([&](Transaction& transaction) {
+      const CatalogView& view = transaction.unguarded();
+      if (transaction.get<pb::Tag>(key) || id.revision > latest_revision(view, named.dataset()) ||
+          !holds_snapshot(view, replay(view, named.dataset(), {}, id.revision), id))
+        return;
+      pb::Tag tag;
+      tag.set_snapshot(named.snapshot());
+      transaction.put(key, std::move(tag));
+      if (!pending_recovery(view)) owe_note(transaction, named.dataset());
+    });
+    if (context_.catalog.view().find(key) != nullptr) continue;
+    doubts.insert(
+        std::format("dataset '{}': the snapshot of the tag '{}' has not come back; the tag would be dropped",
+                    named.dataset(), named.name()));
+  }
+  return {std::from_range, doubts};
+}
+
+void Reinstatement::forget_lost_notes(std::set<ObjectId> notes, const std::set<std::string>& datasets) const {
+  std::erase_if(notes, [&](ObjectId note) { return findings_.has(note); });
+  if (notes.empty()) return;
   Commits commits(*this, context_.options.keys_in_recovery_commit);
   for (const std::string& dataset : datasets)
     commits.add(1, 0, [&](Transaction& transaction) { transaction.erase(key::noted(dataset)); });
-  for (const ObjectId& note : lost)
+  for (const ObjectId& note : notes)
     commits.add(1, 0, [&](Transaction& transaction) { release_object(transaction, note); });
   commits.flush();
 }

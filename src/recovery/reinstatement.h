@@ -12,8 +12,20 @@ struct RunState {
   std::vector<pb::Segment> segments;
 };
 
+// nullopt if the catalog has no such version.
+std::optional<RunState> saved_state(const CatalogView& view, VersionId id);
+
 // Hears often what a recovery is doing, for a person to read. It may throw to end the try.
 using Progress = std::function<void(const std::string&)>;
+
+// Does nothing if the catalog has a change of that number. Its runs are saved.
+void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step);
+
+// The dataset's tags and live run get a new note with its next write, or from the upkeep.
+void owe_note(Transaction& transaction, const std::string& dataset);
+
+// The live index objects that are no segments, no part of a load and no maps.
+std::set<ObjectId> notes_in(const CatalogView& view);
 
 // Writes to the catalog for one try of a recovery. After each of its commits the catalog is as sound as a
 // later backup would be, so a try may end anywhere.
@@ -37,18 +49,30 @@ class Reinstatement {
   void read_unread();
 
   // For after a recovery, while writes go on. Each segment that the catalog had by `listed_from`, and that
-  // was not found, is written anew if a merged or converted one has its rows.
-  void replace_lost_segments(Kv::Revision listed_from);
+  // was not found, is written anew if a merged or converted one has its rows. That one is then released,
+  // unless its other rows `may_be_wanted`.
+  void replace_lost_segments(Kv::Revision listed_from, bool may_be_wanted);
+
+  // Whether the segment and all its packs were found, and can be adopted. The segment itself then is.
+  bool is_whole(const pb::Segment& segment) const;
 
   // Saves the versions, with the objects that they need. Each has at least the rows that the catalog has of
   // it.
   void put_runs(const std::string& dataset, std::span<const RunState> runs);
 
+  // The same in one commit, for a live run that others may write to. Throws kRetry unless it still is as
+  // `saved`. It stays so if it has been closed, if other runs are in its way, or if one commit can't hold the
+  // difference.
+  void extend_run(const std::string& dataset, const RunState& saved, const RunState& run);
+
+  // Returns a doubt for each that can't come back.
+  std::vector<std::string> put_tags(std::span<const pb::Note::NamedTag> tags) const;
+
   // Their runs are saved, and they follow the dataset's latest change.
   void put_steps(const std::string& dataset, std::span<const pb::Note::Step* const> steps) const;
 
-  // Releases the notes that the backup has and the disks have not. Every change then needs a new one.
-  void forget_lost_notes(const std::set<std::string>& datasets) const;
+  // Releases those of the catalog's notes that the disks have not. Every change then needs a new one.
+  void forget_lost_notes(std::set<ObjectId> notes, const std::set<std::string>& datasets) const;
 
  private:
   using Contents = std::map<VersionId, std::vector<SegmentInfo>>;

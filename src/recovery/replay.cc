@@ -170,15 +170,13 @@ std::vector<std::string> Replay::save_facts() {
                            })};
 }
 
-void Replay::save_last_batches() {
-  if (!live_) return;
-  RunState run = *live_;
-  // From the first batch that may not be the very try that was committed, snapshots get other ids.
-  std::optional<uint64_t> stand_in;
-  for (const auto& [batch, only_try, confirmed] : last_.batches) {
-    if (!confirmed && !checks_.has_new_numbers(run, *batch)) break;
+// From the first batch that may not be the very try that was committed, snapshots get other ids.
+void add_last_batches(RunState& run, const LastBatches& last, const BatchChecks& checks,
+                      const cluster::Findings& findings, std::optional<uint64_t> stand_in) {
+  for (const auto& [batch, only_try, confirmed] : last.batches) {
+    if (!confirmed && !checks.has_new_numbers(run, *batch)) break;
     const bool none_unseen =
-        findings_.is_complete() || (confirmed && batch->label.added().tries_digest() != 0);
+        findings.is_complete() || (confirmed && batch->label.added().tries_digest() != 0);
     if (!stand_in && !(only_try && none_unseen)) stand_in = random_id();
     for (const auto& [first_row, segment] : batch->segments)
       run.segments.push_back(to_record(segment, run.version.rows() + first_row));
@@ -186,6 +184,12 @@ void Replay::save_last_batches() {
     if (stand_in && batch->label.added().tries_digest() != 0)
       run.version.mutable_live()->mutable_appenders()->rbegin()->add_stands_for(run.version.tries_digest());
   }
+}
+
+void Replay::save_last_batches() {
+  if (!live_) return;
+  RunState run = *live_;
+  add_last_batches(run, last_, checks_, findings_);
   // The writer's next batch must not vouch for the time of batches that were given up.
   if (!findings_.is_complete() || !doubts_.empty())
     run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());

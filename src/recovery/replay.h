@@ -5,6 +5,10 @@
 
 namespace corrow::dataset {
 
+// A `stand_in` takes the place of their appenders.
+void add_last_batches(RunState& run, const LastBatches& last, const BatchChecks& checks,
+                      const cluster::Findings& findings, std::optional<uint64_t> stand_in = std::nullopt);
+
 // Brings one dataset from what the catalog has to what the disks show. The arguments outlive it.
 class Replay {
  public:

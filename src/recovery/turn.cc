@@ -76,4 +76,21 @@ void Turn::check(Transaction& transaction) const {
     fail(Fault::kRetry, "another node has taken the recovery over");
 }
 
+void Turn::take_late() const {
+  context_.catalog.transact([&](Transaction& transaction) {
+    require_recovered(transaction);
+    edit_restore(transaction, [&](Restore& restore) {
+      const bool is_news = restore.recoverer() != process_;
+      restore.set_recoverer(process_);
+      return is_news;
+    });
+  });
+}
+
+void Turn::check_late(Transaction& transaction) const {
+  require_recovered(transaction);
+  if (last_restore(transaction.unguarded())->restore().recoverer() != process_)
+    fail(Fault::kRetry, "another node is reading the disks that have turned up");
+}
+
 }  // namespace corrow::dataset

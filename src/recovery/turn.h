@@ -18,6 +18,11 @@ class Turn {
   // Throws kRetry once it is another's, or the recovery has ended.
   void check(Transaction& transaction) const;
 
+  // The same for reading disks that turn up after the recovery. That is the first node's, which just takes
+  // it.
+  void take_late() const;
+  void check_late(Transaction& transaction) const;
+
  private:
   Context& context_;
   const cluster::Salvage& salvage_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/restore.h"
+#include "repair/witness.h"
 
 namespace corrow::cluster {
 namespace {
@@ -148,7 +149,7 @@ void DiskKeeper::settle_copies(uint64_t id, const std::vector<Disks::Store>& cop
   }
   const auto may_go = [&](const VolumePtr& now) {
     return now && context_.map.roster()->is_whole(*now) && context_.store.find(id) == copies.front() &&
-           !disk_awaits_review(context_.catalog.view(), context_.self);
+           !must_keep_files(context_);
   };
   // The catalog may not know yet what the home lacks.
   const NumberSet at_home = objects_in(copies.front()->extents(id)[fragment_in_slot(*volume, *slot)]);

@@ -36,6 +36,7 @@ struct Findings {
   std::set<std::pair<NodeId, std::string>> unread;  // The folders whose disks are out of service.
   std::set<NodeId> with_new_disks;
   std::set<uint64_t> disks;             // The labels of those that were read.
+  std::set<NodeId> unlabelled;          // They were read, but named no label.
   Memo memo;                            // The latest.
   std::set<std::string> removed_users;  // By any memo.
   std::map<uint64_t, Volume> volumes;

@@ -10,6 +10,7 @@
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/calls.h"
+#include "membership/upgrade.h"
 #include "repair/pack_code.h"
 #include "repair/seating.h"
 #include "volumes/holder.h"
@@ -41,6 +42,23 @@ uint32_t commonest_object(const Findings::Volume& found) {
   }
   while (is_empty(held.back())) held.pop_back();
   return held.back().bounds(0);
+}
+
+// Segments have more than three copies only in a cluster that is large enough to code its records. Any other
+// that is found is a spare.
+uint32_t parity_for(const StorageOptions& options, const Findings& findings, uint64_t id) {
+  const Code code{options.raw_data_fragments, options.raw_parity_fragments};
+  const size_t machines = findings.present.size() + findings.absent.size();
+  return tier_of(id) == kRaw || (code.data > 1 && machines >= code.width() + 2) ? code.parity : Code().parity;
+}
+
+// Release 0.5.0 reads no memos, so its recovery would take `finalise` back. Only a finalised cluster has any.
+// This stops that node, and the recovery falls to another.
+void keep_finalised(Catalog& catalog, const Memo& memo) {
+  if (memo.revision() == 0 || may_use(catalog.view(), kLevel6)) return;
+  catalog.transact([](Transaction& transaction) {
+    if (pending_recovery(transaction.unguarded())) finalise_again(transaction, kLevel6);
+  });
 }
 
 // How far one node's listing has got. One that fails is asked again from there, for as long as the survey
@@ -145,8 +163,12 @@ void Salvage::list_volume(FragmentStore& store, uint64_t volume, size_t& room, D
 
 DiskListing Salvage::list_disks(std::string_view request) const {
   const auto first_volume = leading_number<uint64_t>(request);
-  size_t room = request.ends_with(kReadsLabels) ? kCallBytes : SIZE_MAX;
+  const bool is_from_old_release = !request.ends_with(kReadsLabels);
+  if (is_from_old_release) keep_finalised(context_.catalog, memos_.kept());
+  size_t room = is_from_old_release ? SIZE_MAX : kCallBytes;
   const std::vector<Disks::Store> stores = context_.store.stores();
+  // This may be an old image, and the disk itself must not count as read with it.
+  if (pending_recovery(context_.catalog.view())) context_.store.relabel();
   const auto deadline = Clock::now() + kListFor;
   const std::set<uint64_t> volumes(std::from_range, context_.store.volumes());
   DiskListing listing;
@@ -270,6 +292,7 @@ Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
     if (!lister.next) {
       findings.present.push_back(node);
       findings.disks.insert_range(lister.disks);
+      if (lister.disks.empty()) findings.unlabelled.insert(node);
     } else if (!findings.memo.removed_members().contains(node)) {
       findings.absent.push_back(node);
     }
@@ -338,7 +361,6 @@ void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
                     const Precondition& precondition) const {
   std::map<uint64_t, std::vector<uint32_t>> numbers;
   for (const ObjectId& object : objects) numbers[object.volume].push_back(object.number);
-  const uint32_t parity = context_.options.raw_parity_fragments;
   for (const auto some : numbers | std::views::chunk(kVolumesAtOnce)) {
     context_.catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
@@ -347,6 +369,7 @@ void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
         const auto record = transaction.get<Volume>(volume_key(id));
         const NumberSet added = set_of(of_volume) - (record ? record->committed() : NumberSet());
         if (is_empty(added)) continue;
+        const uint32_t parity = parity_for(context_.options, findings, id);
         Volume volume = record ? *record : make_volume(findings, id, added, parity);
         if (record) add_objects(volume, findings, id, added);
         // Its slots were given out for other objects, by a repair or an earlier adoption.
@@ -365,7 +388,7 @@ void Salvage::reseat(const Findings& findings, const Precondition& precondition)
       precondition(transaction);
       edit_volume(transaction, id, [&](Volume& volume) {
         if (!needs_reseating(volume, findings, id)) return false;
-        reseat_volume(volume, findings, id, context_.options.raw_parity_fragments);
+        reseat_volume(volume, findings, id, parity_for(context_.options, findings, id));
         return true;
       });
     });

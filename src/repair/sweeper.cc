@@ -4,6 +4,7 @@
 
 #include "catalog/restore.h"
 #include "repair/repair_plan.h"
+#include "repair/witness.h"
 
 namespace corrow::cluster {
 namespace {
@@ -31,6 +32,12 @@ bool is_spent(const VolumePtr& volume, NodeId node) {
 Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
   const Record* record = view.find(volume_key(id));
   return record ? record->changed() : 0;
+}
+
+// Syncs the catalog. Throws kRetry.
+void confirm_deleting(Context context) {
+  context.catalog.sync();
+  if (must_keep_files(context)) fail(Fault::kRetry, "a disk has turned up that the recovery has not read");
 }
 
 }  // namespace
@@ -233,7 +240,7 @@ void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
     memory.foreign_since = Clock::now();
   } else if (past_grace(*memory.foreign_since)) {
     // A volume is recorded before any file of it is written, so a synced catalog has the last word.
-    context_.catalog.sync();
+    confirm_deleting(context_);
     const VolumePtr volume = context_.map.volume(id);
     if (part_of(volume.get(), context_.self) || (volume && !context_.map.roster()->is_whole(*volume))) {
       if (!part_of(volume.get(), context_.self) && has_nothing_to_add(id, volume))
@@ -284,7 +291,7 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
     if (!on_hold_ && past_grace(since)) abandoned = entry.id;
   }
   // A catalog that is out of reach may be lost, and its backup may need these files.
-  if (!due.empty()) context_.catalog.sync();
+  if (!due.empty()) confirm_deleting(context_);
   try {
     context_.store.remove(due);
     for (const FragmentStore::Entry& entry : due) context_.counters["swept_bytes"] += entry.size;

@@ -32,31 +32,50 @@ std::set<std::string> strike_unheard(Restore& restore, NodeId self, std::span<co
   return folders;
 }
 
-// False if this node has no disk in service that the recovery did not read. Its label tells a disk from an
-// empty one that stood in its place.
+// Its label tells a disk from an empty one or an old image that stood in its place.
+bool is_unknown(const Restore& restore, const Disks::Report& disk) {
+  return restore.knows_disks() && disk.device && !std::ranges::contains(restore.heard(), disk.label);
+}
+
+bool may_have_evidence(const Disks::Report& disk) { return !disk.is_new || !disk.came_empty; }
+
+// False if it was not there.
+bool strike(google::protobuf::RepeatedField<NodeId>& nodes, NodeId node) {
+  const int before = nodes.size();
+  nodes.erase(std::remove(nodes.begin(), nodes.end(), node), nodes.end());
+  return nodes.size() < before;
+}
+
+// False if this node has no disk in service that the recovery did not read. Disks that it may have read
+// without their labels are read again, but their review stands.
 bool note_arrivals(Restore& restore, NodeId self, std::span<const Disks::Report> disks) {
   const std::set<std::string> awaited = strike_unheard(restore, self, disks);
-  bool arrived = false;
+  const bool was_unlabelled = strike(*restore.mutable_unlabelled(), self);
+  bool arrived = was_unlabelled;
   bool has_evidence = false;
   for (const Disks::Report& disk : disks) {
-    const bool is_unknown =
-        restore.knows_disks() && disk.label != 0 && !std::ranges::contains(restore.heard(), disk.label);
-    if (!is_unknown && !awaited.contains(disk.folder)) continue;
-    if (is_unknown) restore.add_heard(disk.label);
+    const bool is_awaited = awaited.contains(disk.folder);
+    if (is_unknown(restore, disk)) {
+      restore.add_heard(disk.label);
+    } else if (!is_awaited) {
+      continue;
+    }
     arrived = true;
-    has_evidence |= !disk.is_new;
+    if (!may_have_evidence(disk)) continue;
+    has_evidence = true;
+    if (is_awaited || !was_unlabelled) strike(*restore.mutable_nodes_agreed(), self);
   }
-  if (has_evidence) {
-    auto& agreed = *restore.mutable_nodes_agreed();
-    agreed.erase(std::remove(agreed.begin(), agreed.end(), self), agreed.end());
-    restore.set_late(restore.late() + 1);
-  }
+  if (has_evidence) restore.set_late(restore.late() + 1);
   return arrived;
 }
 
-void report_arrivals(Context context, Restore seen) {
+void report_arrivals(Context context, const Restore& seen) {
+  if (Restore copy = seen; !note_arrivals(copy, context.self, context.store.report())) return;
+  // What has arrived may itself be an old image.
+  const std::vector<Disks::Store> stores = context.store.stores();
+  context.store.relabel(seen.heard());
   const std::vector<Disks::Report> disks = context.store.report();
-  if (!note_arrivals(seen, context.self, disks)) return;
+  if (stores != context.store.stores()) fail(Fault::kRetry, "a disk came or went while they were labelled");
   context.catalog.transact([&](Transaction& transaction) {
     edit_restore(transaction, [&](Restore& restore) { return note_arrivals(restore, context.self, disks); });
   });
@@ -71,6 +90,16 @@ bool has_caught_up(Context context) {
 }
 
 }  // namespace
+
+bool must_keep_files(Context context) {
+  const std::vector<Disks::Report> disks = context.store.report();
+  const CatalogView view = context.catalog.view();
+  const auto lineage = last_restore(view);
+  const auto is_unread = [&](const Disks::Report& disk) {
+    return is_unknown(lineage->restore(), disk) && may_have_evidence(disk);
+  };
+  return disk_awaits_review(view, context.self) || (lineage && std::ranges::any_of(disks, is_unread));
+}
 
 void Witness::tick() {
   std::vector<Disks::Store> fresh = context_.store.stores();

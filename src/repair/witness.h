@@ -5,6 +5,10 @@
 
 namespace corrow::cluster {
 
+// The node awaits a review, or will once it has reported a disk. Ask right before deleting, since a disk can
+// come at any time.
+bool must_keep_files(Context context);
+
 // Keeps this node's disks good witnesses for a recovery. A disk that came empty counts as one once the node
 // has caught up. If a recovery has ended without a disk that is now in service, it asks for that to be read,
 // and for the node's files to be reviewed again.

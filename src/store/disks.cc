@@ -280,6 +280,15 @@ void Disks::check(Duration patience) {
   for (const auto& look : looks) look.wait_until(deadline);
 }
 
+void Disks::relabel(std::span<const uint64_t> but) {
+  std::unique_lock lock(mutex_);
+  const Mounts mounts = mounts_;
+  lock.unlock();
+  for (const auto& mount : mounts) {
+    if (!mount->ended() && !std::ranges::contains(but, mount->label())) mount->relabel();
+  }
+}
+
 std::vector<Disks::Report> Disks::report() const {
   std::lock_guard lock(mutex_);
   std::map<const Mount*, size_t> homes;
@@ -302,6 +311,7 @@ std::vector<Disks::Report> Disks::report() const {
     reports.back().is_new = mount->store().is_new();
     reports.back().checked = checked;
     reports.back().label = mount->label();
+    reports.back().came_empty = mount->came_empty();
     reports.back().volumes = homes[mount.get()];
   }
   return reports;

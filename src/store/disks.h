@@ -34,6 +34,7 @@ class Disks {
     bool is_new = false;
     Clock::time_point checked;
     uint64_t label = 0;
+    bool came_empty = false;
   };
 
   // Returns once each disk has answered, or a listed one has timed out. Throws kInput if `own` has another
@@ -96,6 +97,8 @@ class Disks {
   // Checks the disks in service now, and waits up to `patience` for that.
   void check(Duration patience);
   std::vector<Report> report() const;
+  // As Mount::relabel, for the disks in service whose labels are not among these.
+  void relabel(std::span<const uint64_t> but = {});
   static FileSystem::Space space_of(const std::vector<Report>& disks);
   // Why the node takes no writes: it has no disk left that takes raw records.
   std::optional<std::string> trouble() const;

@@ -7,6 +7,8 @@
 #include <random>
 #include <utility>
 
+#include "base/text.h"
+
 namespace corrow {
 namespace {
 
@@ -35,7 +37,21 @@ void Mount::begin() {
   } catch (const Error& error) {
     spdlog::debug("{} stays without a full label: {}", objects_, error.what());
   }
+  number_ = leading_number<uint64_t>(label_.value_or(""), 16);
   check();
+}
+
+void Mount::relabel() {
+  std::lock_guard lock(labelling_);
+  if (std::exchange(relabelled_, true)) return;
+  const std::string label = new_label();
+  try {
+    label_ = write_label(label);
+    files_.open_directory(objects_ + "/..")->sync();
+  } catch (const Error& error) {
+    spdlog::debug("{} keeps no new label: {}", objects_, error.what());
+  }
+  number_ = leading_number<uint64_t>(label, 16);
 }
 
 // From the disk itself, since the kernel's cache goes on answering for a dead one.
@@ -84,6 +100,7 @@ std::optional<std::string> Mount::find_label() {
 void Mount::check() {
   files_.require_mounted();
   try {
+    std::lock_guard lock(labelling_);
     if (label_ && read_label() != *label_) fail(Fault::kMissing, "another disk has taken its place");
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;  // kRetry is a shortage in this process.

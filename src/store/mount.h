@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/text.h"
 #include "base/types.h"
 #include "store/disk_files.h"
 #include "store/fragment_store.h"
@@ -31,7 +30,12 @@ class Mount {
   FragmentStore& store() { return store_; }
   const std::string& objects() const { return objects_; }
   // Tells this disk from others. 0 if it has none.
-  uint64_t label() const { return leading_number<uint64_t>(label_.value_or(""), 16); }
+  uint64_t label() const { return number_; }
+  // Tells it from the images that were made of it too, with a new label. Only the first call does anything.
+  // On a disk that takes no writes that label lasts just for this spell.
+  void relabel();
+  // It had no fragment when it was found.
+  bool came_empty() const { return came_empty_; }
   FileSystem::Place place() const { return place_; }
   // As of the last check.
   FileSystem::Space space() const { return {capacity_, available_}; }
@@ -58,6 +62,10 @@ class Mount {
   DiskFiles files_;
   std::optional<std::string> label_;  // A disk that was found full may have none.
   FragmentStore store_;
+  const bool came_empty_ = store_.volumes().empty();
+  std::mutex labelling_;  // Held while the label is read or written, once it has begun.
+  bool relabelled_ = false;
+  std::atomic<uint64_t> number_ = 0;
 };
 
 }  // namespace corrow

@@ -4,6 +4,8 @@ import shutil
 
 import numpy as np
 import pytest
+from corrow import ConflictError
+from corrow.cli import run as command
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
@@ -223,7 +225,6 @@ def test_a_tag_whose_note_is_on_no_disk_comes_back_from_a_memo(make_cluster):
         assert db.snapshot("paper").id == saved.id
 
 
-@pytest.mark.xfail(reason="an old image has its disk's label, so the disk counts as read")
 def test_disks_that_return_after_their_old_images_stood_in_are_read(make_cluster):
     cluster = make_cluster(5)
     with cluster.connect() as db:
@@ -249,3 +250,51 @@ def test_disks_that_return_after_their_old_images_stood_in_are_read(make_cluster
     cluster.start()
     with cluster.connect() as db:
         eventually(lambda: answers(db, "latest")[2] == records, 20)
+
+
+@pytest.mark.parametrize("is_in_the_way", [False, True])
+def test_disks_that_return_under_running_nodes_lose_no_load_unseen(make_cluster, capsys, is_in_the_way):
+    cluster = make_cluster(5, disks=1, sweep_grace_seconds=1)
+    with cluster.connect() as db:
+        db.load({"run": np.full(5, 1), **batch(0)})
+        for node in cluster.nodes:
+            probes.keep_disk(node)
+            shutil.copytree(node.folder / "disk-0", node.folder / "image")
+        db.load({"run": np.full(5, 2), **batch(1)})
+        records = answers(db, "latest")[2]
+    lose_the_catalog(cluster)
+    for node in cluster.nodes:
+        node.data.rename(node.folder / "shelf")
+        (node.folder / "old").rename(node.data)
+        (node.folder / "disk-0").rename(node.folder / "raw-shelf")
+        (node.folder / "image").rename(node.folder / "disk-0")
+        probes.erase_catalog(node)
+    restore(cluster, has_backup=False)
+
+    def mount(shelf):
+        for node in cluster.nodes:
+            config = read_toml(node.folder / "node.toml")
+            write_toml(node.folder / "node.toml", config | {"disks": [*config["disks"], shelf]})
+
+    def review():
+        assert command(["catalog", "review", "--config", str(cluster.config)]) == 0
+        return capsys.readouterr().out
+
+    with cluster.connect() as db:
+        eventually(lambda: agree_to_doubts(db))
+        db.action("agree_to_restore", **db.status()["restore"])
+        later = batch(2)
+        db.load({"run": np.full(5, 2 if is_in_the_way else 3), **later})
+        mount("shelf")
+        eventually(lambda: "writes to runs [2]" in review())
+        mount("raw-shelf")
+        if not is_in_the_way:
+            eventually(lambda: db.snapshot().count() == 15)
+            assert answers(db, "latest")[2] == records + later["raw"]
+            eventually(lambda: "To delete them" in review())
+            return
+        eventually(lambda: all(len(node["disks"]) == 4 for node in db.status()["nodes"]))
+        assert "To delete them" not in review()
+        with pytest.raises(ConflictError, match="not been given up"):
+            db.action("agree_to_restore", id=db.status()["restore"]["id"], nodes=[0])
+        assert answers(db, "latest")[2] == records[:5] + later["raw"]

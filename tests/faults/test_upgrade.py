@@ -228,7 +228,6 @@ def load_one_event(cluster):
         db.load({"time": [1_700_000_000 * 10**9], "run": [1], "event": [1]})
 
 
-@pytest.mark.xfail(reason="a first node of the old release runs the recovery, and reads no memos")
 def test_an_old_first_node_in_a_restore_does_not_take_finalise_back(programs, tmp_path):
     with faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines:
         cluster, backup = machines.cluster, tmp_path / "catalog.db"
@@ -262,7 +261,6 @@ def restore_without_backup(machines):
         (node.data / "etcd/restore.db").write_text("no backup\n")
 
 
-@pytest.mark.xfail(reason="the old release lists no disks, so its disks count as unread once it is upgraded")
 def test_an_upgrade_after_a_restore_does_not_reopen_the_review(programs, tmp_path):
     with faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines:
         load_one_event(machines.cluster)
@@ -278,7 +276,7 @@ def test_an_upgrade_after_a_restore_does_not_reopen_the_review(programs, tmp_pat
             restart(machines[4], programs[NEW])
             machines.recover(PATIENCE)
             time.sleep(4)
-            assert db.status()["restore"] is None
+            eventually(lambda: db.status()["restore"] is None)  # Its disks are read again.
 
 
 def has_agreed_to_all(db):

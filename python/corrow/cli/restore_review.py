@@ -37,7 +37,8 @@ class _Review:
 
     def doubts_request(self) -> Json:
         recovery = self.restore["recovery"]
-        return {"id": self.restore["id"], "doubts": recovery["doubts"] if recovery else []}
+        doubts = recovery["doubts"] if recovery else self.restore.get("doubts", [])
+        return {"id": self.restore["id"], "doubts": doubts}
 
     def disks_request(self) -> Json:
         return {"id": self.restore["id"], "nodes": sorted(self.disks)}
@@ -49,6 +50,8 @@ def report(db: Database, timeout: float | None) -> str:
         return _NOTHING
     if review.restore["recovery"]:
         sections = _doubts(review)
+    elif review.restore.get("doubts"):
+        sections = _late_doubts(review)
     else:
         sections = [
             "The catalog was restored, and has recovered the later runs, batches and tags from the disks."
@@ -84,7 +87,7 @@ def agree_to(db: Database, code: str, timeout: float | None) -> str:
 def _awaiting(status: Json) -> dict[int, Json]:
     """The nodes whose files can be reviewed. None can before the recovery has taken those that it needs."""
     restore = status["restore"]
-    nodes = restore["nodes"] if restore and not restore["recovery"] else []
+    nodes = restore["nodes"] if restore and not restore["recovery"] and not restore.get("doubts") else []
     return {
         node["id"]: node["counters"] for node in status["nodes"] if node["id"] in nodes and node["counters"]
     }
@@ -112,6 +115,17 @@ def _doubts(review: _Review) -> list[str]:
         "Writes and the latest snapshot wait. The recovery goes on by itself once nothing is in doubt.\n"
         "Start those nodes and mount those disks if you can. The disks of any two machines can be spared.\n"
         "To write the missing ones off, and go on as things are:\n"
+        f"    corrow catalog agree {_code(request)}",
+    ]
+
+
+def _late_doubts(review: _Review) -> list[str]:
+    request = review.doubts_request()
+    return [
+        "Disks have turned up that a recovery had not read. It can't recover all that they hold:",
+        "\n".join(f"  - {doubt}" for doubt in request["doubts"]),
+        "Writes go on, and nothing is deleted. Mount any disk that is still away, and this is tried again.\n"
+        "Otherwise make sure that you can load those events again. To give them up:\n"
         f"    corrow catalog agree {_code(request)}",
     ]
 

@@ -63,6 +63,8 @@ def _restore(restore: Json) -> str:
     effects = ["writes wait for the recovery"] if restore["recovery"] else []
     if effects and restore.get("progress") and not restore["recovery"]["doubts"]:
         effects[0] += f" ({restore['progress']})"
+    if restore.get("doubts"):
+        effects.append("late disks hold writes that can't come back")
     if restore["users"]:
         effects.append("its users are suspended")
     if count := len(restore["nodes"]):

@@ -65,6 +65,19 @@ inline void expect_whole(Site& site) {
       << site[0].redundancy();
 }
 
+// What can't come back, once the disks that have turned up are read.
+inline std::vector<std::string> late_doubts(Site& site) {
+  Json status;
+  EXPECT_TRUE(eventually([&] {
+    site[0].catalog.sync();
+    status = site[0].review.status({0});
+    return status["progress"].is_null();
+  }));
+  for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
+  return status["doubts"].is_null() ? std::vector<std::string>()
+                                    : status["doubts"].get<std::vector<std::string>>();
+}
+
 // Once the disks that have turned up are read.
 inline void agree_to_delete(Site& site) {
   const std::vector nodes(std::from_range,

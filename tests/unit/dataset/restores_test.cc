@@ -292,6 +292,39 @@ TEST(Restores, ALoadThatOnlyThreeOldDisksHadIsMissed) {
   recover(site, {});
 }
 
+TEST(Restores, ALastBatchThatOnlyThreeOldDisksHadIsMissed) {
+  Site site(kOptions, 5);
+  const Writer writer{site, 1};
+  const Events live = make_run(1, 6);
+  writer.open();
+  writer.append(part(live, 0, 2), live[0].time + 1);
+  const std::vector old(std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image));
+  writer.append(part(live, 2, 4), live[2].time + 1);
+  const auto label = cluster::find_volume(site[0].catalog.view(), site[0].writer.written().back().volume);
+  site.restore({});
+  for (const cluster::Slot& slot : label->slots()) site.disks[slot.node()].restore(old[slot.node()]);
+  site.start();
+  auto doubts = outcome(site);
+  if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("a batch is missing from the disks")));
+}
+
+TEST(Restores, SpareCopiesDoNotWidenAVolume) {
+  Site site(kOptions, 6);
+  site[0].load(make_run(1, 20));
+  const ObjectId note = site[0].writer.written().back();
+  cluster::Findings findings = survey(site);
+  auto& holdings = findings.volumes.at(note.volume).holdings;
+  const cluster::Findings::Holding copy = holdings.front();
+  holdings.assign(4, copy);
+  for (NodeId node = 0; node < 4; ++node) holdings[node].node = node;
+  site.restore({});
+  site.start({}, [&] {
+    site[0].salvage().adopt(findings, {note}, [](Transaction&) {});
+    EXPECT_EQ(cluster::find_volume(site[0].catalog.view(), note.volume)->slots_size(), 3);
+  });
+}
+
 TEST(Restores, TheIdOfAnAppendOutlivesALoadThatWasCutShortBeforeItsNote) {
   Site site;
   const Writer writer{site, 9};

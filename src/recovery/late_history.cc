@@ -1,0 +1,301 @@
+#include "recovery/late_history.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "live/live_steps.h"
+#include "recovery/late_runs.h"
+
+namespace corrow::dataset {
+namespace {
+
+using Step = pb::Note::Step;
+using Entry = pb::Change::Run;
+
+constexpr size_t kMostRunsNamed = 100;
+constexpr VersionId kNoVersion;
+
+VersionId id_of(const Entry& entry) { return {entry.write(), entry.run()}; }
+
+// Null unless the version has been a closed run's.
+const Entry* find_in(const History& history, VersionId id) {
+  const auto run = history.find(id.run);
+  if (run == history.end()) return nullptr;
+  const auto entry = std::ranges::find(run->second, id, id_of);
+  return entry == run->second.end() ? nullptr : &*entry;
+}
+
+// What the notes of one earlier epoch have of one dataset beyond the catalog.
+class LateHistory {
+ public:
+  LateHistory(Context& context, const Evidence& evidence, Reinstatement& catalog, LateRuns& runs,
+              std::string dataset)
+      : context_(context),
+        evidence_(evidence),
+        catalog_(catalog),
+        runs_(runs),
+        dataset_(std::move(dataset)) {}
+
+  // Returns the runs that still lack some of it.
+  std::set<uint32_t> bring_back();
+
+ private:
+  std::shared_ptr<const RunTable> latest() const {
+    return context_.tables.latest(context_.catalog.view(), dataset_);
+  }
+  History history() const;
+  bool has_secret(uint64_t revision, uint64_t secret) const;
+  void save_runs(std::span<const Entry> entries, Nanos closed_until);
+  bool is_saved(Transaction& transaction, const Entry& entry) const;
+  bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const;
+  void commit(const std::function<Step(const RunTable&)>& plan);
+  bool follow(const Step& step);
+  void make_anew(std::span<const Step* const> steps);
+  void put_anew(std::span<const Entry> entries, const std::function<bool(const RunTable&, Entry&)>& adapt);
+  std::set<uint32_t> lacking(std::span<const Step* const> steps) const;
+
+  Context& context_;
+  const Evidence& evidence_;
+  Reinstatement& catalog_;
+  LateRuns& runs_;
+  const std::string dataset_;
+};
+
+History LateHistory::history() const {
+  const CatalogView view = context_.catalog.view();
+  return read_history(view, dataset_, latest_revision(view, dataset_));
+}
+
+bool LateHistory::has_secret(uint64_t revision, uint64_t secret) const {
+  const auto change = context_.catalog.view().read<pb::Change>(key::change(dataset_, revision));
+  return revision == 0 || (change && change->secret() == secret);
+}
+
+void LateHistory::save_runs(std::span<const Entry> entries, Nanos closed_until) {
+  for (const Entry& entry : entries) {
+    if (entry.version() == 0) continue;
+    // An earlier try may have saved a part. Had the run been closed since, the table would have it.
+    if (const auto table = latest(); table->find(entry.run()) == nullptr)
+      runs_.extend(dataset_, id_of(entry), closed_until);
+    runs_.save(dataset_, id_of(entry), closed_until);
+  }
+}
+
+// A load that was under way at the backup may have been reclaimed since.
+bool LateHistory::is_saved(Transaction& transaction, const Entry& entry) const {
+  if (entry.version() == 0) return true;
+  const auto staging = transaction.get<pb::Staging>(key::staging(entry.write()));
+  if (staging && staging->state() != pb::Staging::OPEN &&
+      !std::ranges::contains(staging->published(), entry.run()))
+    return false;
+  const auto version = transaction.unguarded().read<pb::Version>(key::version(id_of(entry)));
+  return version &&
+         (!entry.has_span() || !version->has_live() || watermark_of(*version) == entry.span().end());
+}
+
+// Whether the change would have passed the checks of the write that made it.
+bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const {
+  std::vector<Entry> placed;
+  for (const Entry& entry : change.runs()) {
+    if (!is_saved(transaction, entry)) return false;
+    if (table.is_live(entry.run())) {
+      const auto live = transaction.get<pb::Version>(key::version(table.live->id));
+      if (!runs_.is_untouched(table.live->id, *live) ||
+          (entry.has_span() ? id_of(entry) != table.live->id : live->live().has_span()))
+        return false;
+    } else if (entry.has_span()) {
+      placed.push_back(entry);
+    } else if (entry.version() != 0) {
+      const pb::Version::Live live = version_of(transaction.unguarded(), id_of(entry))->live();
+      if (table.live || table.find(entry.run()) != nullptr ||
+          (live.has_span() && !follows(from_record(live.span()), table.watermark)))
+        return false;
+    }
+  }
+  try {
+    check_placement(transaction, table, placed);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kConflict) throw;
+    return false;
+  }
+  return true;
+}
+
+// Does nothing unless the step has runs, follows the table, and fits.
+void LateHistory::commit(const std::function<Step(const RunTable&)>& plan) {
+  catalog_.transact([&](Transaction& transaction) {
+    transaction.get<pb::Head>(key::head(dataset_));
+    const auto table = context_.tables.latest(transaction.unguarded(), dataset_);
+    const Step step = plan(*table);
+    if (step.change().runs().empty() || step.revision() != table->revision + 1 ||
+        step.parent() != table->secret || !fits(transaction, *table, step.change()))
+      return;
+    // Appends are guarded by this record, so writing it stops those under way.
+    if (table->is_live(step.change().runs(0).run())) {
+      const std::string key = key::version(table->live->id);
+      transaction.put(key, *transaction.get<pb::Version>(key));
+    }
+    put_step(transaction, dataset_, step);
+  });
+}
+
+// With its secret, so that its snapshots have their ids again. False if that can't be, or not yet.
+bool LateHistory::follow(const Step& step) {
+  const auto table = latest();
+  if (step.revision() != table->revision + 1 || step.parent() != table->secret) return false;
+  save_runs(std::vector<Entry>(std::from_range, step.change().runs()),
+            step.change().has_watermark() ? step.change().watermark() : table->watermark);
+  commit([&](const RunTable&) { return step; });
+  return has_secret(step.revision(), step.change().secret());
+}
+
+// `adapt` is false of an entry that is not to be made.
+void LateHistory::put_anew(std::span<const Entry> entries,
+                           const std::function<bool(const RunTable&, Entry&)>& adapt) {
+  commit([&](const RunTable& table) {
+    Step step;
+    step.set_revision(table.revision + 1);
+    step.set_parent(table.secret);
+    step.mutable_change()->set_secret(random_id());
+    for (Entry entry : entries) {
+      if (adapt(table, entry)) *step.mutable_change()->add_runs() = std::move(entry);
+    }
+    return step;
+  });
+}
+
+// The dataset has gone another way. Each run that it has left alone gets its last version by a new change.
+void LateHistory::make_anew(std::span<const Step* const> steps) {
+  const uint64_t before = steps.front()->revision() - 1;
+  const uint64_t shared = has_secret(before, steps.front()->parent()) ? before : 0;
+  const History known = history();
+  std::map<uint32_t, const Entry*> last;
+  std::set<VersionId> made;
+  for (const Step* step : steps) {
+    for (const Entry& entry : step->change().runs()) {
+      last[entry.run()] = &entry;
+      made.insert(id_of(entry));
+    }
+  }
+  const auto is_owed = [&](const RunTable& table, const Entry& entry) {
+    if (table.is_live(entry.run())) return entry.has_span() && table.live->id == id_of(entry);
+    const RunTable::Entry* saved = table.find(entry.run());
+    return saved == nullptr || (saved->id != id_of(entry) && entry.has_span() &&
+                                (saved->changed <= shared ||
+                                 (made.contains(saved->id) && find_in(known, id_of(entry)) == nullptr)));
+  };
+  const auto adapt = [&](const RunTable& table, Entry& entry) {
+    const RunTable::Entry* saved = table.find(entry.run());
+    const Entry* earlier = find_in(known, id_of(entry));
+    entry.set_version(earlier != nullptr ? earlier->version() : saved != nullptr ? saved->versions + 1 : 1);
+    return is_owed(table, entry);
+  };
+  std::optional<Entry> open;
+  for (const Step* step : steps) {
+    std::vector<Entry> entries;
+    for (const Entry& entry : step->change().runs()) {
+      if (last.at(entry.run()) == &entry && entry.version() != 0 && is_owed(*latest(), entry))
+        entries.push_back(entry);
+    }
+    save_runs(entries, kNoWatermark);
+    if (entries.empty()) continue;
+    if (!entries.front().has_span()) {
+      open = entries.front();
+      continue;
+    }
+    put_anew(entries, adapt);
+    // One that is in the way must not keep the others out.
+    for (const Entry& entry : entries) {
+      if (entries.size() > 1 && is_owed(*latest(), entry)) put_anew({&entry, 1}, adapt);
+    }
+  }
+  // The live run is live again, or else closed where it ended.
+  const auto version = open ? context_.catalog.view().read<pb::Version>(key::version(id_of(*open))) : nullptr;
+  if (!version || !version->live().has_span()) return;
+  put_anew({&*open, 1}, adapt);
+  if (latest()->is_live(open->run()) || !runs_.has_all_of(id_of(*open), id_of(*open), kNoWatermark)) return;
+  *open->mutable_span() = version->live().span();
+  put_anew({&*open, 1}, adapt);
+}
+
+std::set<uint32_t> LateHistory::lacking(std::span<const Step* const> steps) const {
+  std::map<uint32_t, VersionId> last;
+  for (const Step* step : steps) {
+    for (const Entry& entry : step->change().runs()) {
+      if (entry.version() != 0) last[entry.run()] = id_of(entry);
+    }
+  }
+  std::set ids(std::from_range, last | std::views::values);
+  for (const auto& [id, run] : evidence_.runs) {
+    const bool was_live = std::ranges::any_of(run.states, &pb::Version::has_live);
+    if (run.batches.empty() ? was_live && run.dataset == dataset_
+                            : run.batches.begin()->second.dataset == dataset_)
+      ids.insert(id);
+  }
+  const History known = history();
+  const auto table = latest();
+  std::set<uint32_t> runs;
+  for (const VersionId id : ids) {
+    const bool is_live = table->is_live(id.run);
+    const RunTable::Entry* now = is_live ? &*table->live : table->find(id.run);
+    const VersionId saved = find_in(known, id) != nullptr ? id : now != nullptr ? now->id : kNoVersion;
+    if (!runs_.has_all_of(id, saved, is_live ? table->watermark : kNoWatermark)) runs.insert(id.run);
+  }
+  return runs;
+}
+
+std::set<uint32_t> LateHistory::bring_back() {
+  const auto table = latest();
+  if (table->live) runs_.extend(dataset_, table->live->id, table->watermark);
+  std::vector<const Step*> steps;
+  if (evidence_.steps.contains(dataset_)) {
+    for (const auto& [revision, step] : evidence_.steps.at(dataset_)) {
+      if (!steps.empty() && steps.back()->change().secret() == step.change().secret()) continue;
+      if (!has_secret(revision, step.change().secret()) && !follow(step)) steps.push_back(&step);
+    }
+  }
+  // While nobody has written, the rest waits for more disks, and so keeps its ids.
+  const auto now = latest();
+  const auto live = now->live ? version_of(context_.catalog.view(), now->live->id) : nullptr;
+  if (!steps.empty() &&
+      (steps.front()->revision() <= now->revision || (live && !runs_.is_untouched(now->live->id, *live)) ||
+       (steps.front()->revision() == now->revision + 1 && steps.front()->parent() != now->secret)))
+    make_anew(steps);
+  return lacking(steps);
+}
+
+std::set<std::string> datasets_in(const Evidence& evidence) {
+  std::set datasets(std::from_range, evidence.steps | std::views::keys);
+  for (const RunEvidence& run : evidence.runs | std::views::values)
+    datasets.insert(run.batches.empty() ? run.dataset : run.batches.begin()->second.dataset);
+  datasets.erase("");
+  return datasets;
+}
+
+}  // namespace
+
+std::vector<std::string> bring_back(Context& context, const cluster::Findings& findings,
+                                    Reinstatement& catalog,
+                                    const std::function<bool(ObjectId note, uint32_t epoch)>& is_older) {
+  std::map<std::string, std::set<uint32_t>> lacking;
+  std::vector<pb::Note::NamedTag> tags;
+  for (const Evidence& evidence : evidence_by_epoch(findings, is_older) | std::views::values) {
+    LateRuns runs(context, findings, evidence, catalog);
+    for (const std::string& dataset : datasets_in(evidence))
+      lacking[dataset].merge(LateHistory(context, evidence, catalog, runs, dataset).bring_back());
+    tags.append_range(evidence.tags);
+  }
+  std::vector<std::string> doubts = catalog.put_tags(tags);
+  for (const auto& [dataset, runs] : lacking) {
+    if (runs.empty()) continue;
+    doubts.push_back(std::format(
+        "dataset '{}': the disks show writes to runs {}{} that can't come back, since later writes are in "
+        "their way or "
+        "a part of them is on no disk; they would be given up",
+        dataset, std::vector(std::from_range, runs | std::views::take(kMostRunsNamed)),
+        runs.size() > kMostRunsNamed ? std::format(" and {} more", runs.size() - kMostRunsNamed) : ""));
+  }
+  return doubts;
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,178 @@
+#include "recovery/late_runs.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "live/live_steps.h"
+#include "recovery/replay.h"
+#include "recovery/tiling.h"
+#include "snapshots/bulk_read.h"
+#include "snapshots/events.h"
+
+namespace corrow::dataset {
+namespace {
+
+using Appender = pb::Version::Appender;
+
+bool is_stand_in(const Appender& appender) { return !appender.stands_for().empty(); }
+
+// The appender that a recovery made up for the run's last batch.
+std::optional<uint64_t> stand_in_of(const pb::Version& version) {
+  const auto& appenders = version.live().appenders();
+  if (appenders.empty() || !is_stand_in(*appenders.rbegin())) return std::nullopt;
+  return appenders.rbegin()->process();
+}
+
+// Of two at one watermark, the one with the later writer is further.
+auto progress_of(const pb::Version* state) {
+  return std::pair(watermark_of(*state), state->live().fenced_size());
+}
+
+// Those in the labels of batches lack their earlier intervals.
+std::vector<const pb::Version*> committed_states(const RunEvidence& evidence) {
+  std::vector<const pb::Version*> states;
+  for (const pb::Version& state : evidence.states) states.push_back(&state);
+  for (const FoundBatch& batch : evidence.batches | std::views::values) states.push_back(&batch.label.seen());
+  return states;
+}
+
+// Null if there is none.
+const pb::Version* furthest_state(const RunEvidence& evidence) {
+  const auto states = committed_states(evidence);
+  return states.empty() ? nullptr : std::ranges::max(states, {}, progress_of);
+}
+
+bool has_same_rows(const pb::Version& a, const pb::Version& b) {
+  return a.rows() == b.rows() && a.fields_digest() == b.fields_digest() && a.raw_digest() == b.raw_digest();
+}
+
+}  // namespace
+
+const RunEvidence& LateRuns::evidence_of(VersionId id) const {
+  static const RunEvidence kNone;
+  return evidence_.runs.contains(id) ? evidence_.runs.at(id) : kNone;
+}
+
+// Every process is new after a restore, so any later batch has brought an appender that the notes lack.
+bool LateRuns::is_untouched(VersionId id, const pb::Version& saved) const {
+  std::set<uint64_t> processes;
+  std::set<uint64_t> writers;
+  for (const pb::Version* state : committed_states(evidence_of(id))) {
+    if (watermark_of(*state) == watermark_of(saved) && state->tries_digest() != saved.tries_digest())
+      return false;
+    processes.insert_range(state->live().appenders() | std::views::transform(&Appender::process));
+    writers.insert(state->live().writer());
+    writers.insert_range(state->live().fenced());
+  }
+  for (const FoundBatch& batch : evidence_of(id).batches | std::views::values)
+    processes.insert(batch.label.process());
+  return writers.contains(saved.live().writer()) &&
+         std::ranges::all_of(saved.live().appenders(), [&](const Appender& appender) {
+           return is_stand_in(appender) || processes.contains(appender.process());
+         });
+}
+
+// The furthest of which all is there. Ids have been made from a stand-in, so no state takes the place of one.
+std::optional<RunState> LateRuns::whole_state(VersionId id, const std::optional<RunState>& saved) const {
+  if (saved && stand_in_of(saved->version)) return saved;
+  std::vector<const pb::Version*> states;
+  for (const pb::Version& state : evidence_of(id).states) {
+    if (!saved || (progress_of(&state) > progress_of(&saved->version) && same_history(saved->version, state)))
+      states.push_back(&state);
+  }
+  std::ranges::sort(states, std::greater(), progress_of);
+
+  std::vector<Tile> tiles;
+  std::set<Bytes> whole;  // Footers.
+  for (const pb::Segment& segment : saved ? saved->segments : std::vector<pb::Segment>()) {
+    tiles.push_back({segment, findings_.has(object_of(from_record(segment))), true});
+    whole.insert(segment.footer());
+  }
+  for (const pb::Segment& segment : evidence_of(id).segments | std::views::values) {
+    if (findings_.has(object_of(from_record(segment)))) tiles.push_back({segment, true, false});
+  }
+  const auto is_whole = [&](const pb::Segment& segment) {
+    return whole.contains(segment.footer()) ||
+           (catalog_.is_whole(segment) && whole.insert(segment.footer()).second);
+  };
+  for (const pb::Version* state : states) {
+    while (auto segments = choose_tiles(tiles, state->rows())) {
+      const auto broken = std::ranges::find_if_not(*segments, is_whole);
+      if (broken == segments->end()) return RunState{id, *state, *std::move(segments)};
+      std::erase_if(tiles, [&](const Tile& tile) { return tile.segment.footer() == broken->footer(); });
+    }
+  }
+  return saved;
+}
+
+void LateRuns::add_batches(RunState& run, Nanos closed_until) const {
+  RunEvidence evidence = evidence_of(run.id);
+  const pb::Version* furthest = furthest_state(evidence);
+  if (furthest == nullptr) return;
+  evidence.reached = *furthest;
+  // The notes know of no stand-in. Their digests show whether it stands for the tries that were committed.
+  pb::Version probe = run.version;
+  *probe.mutable_live()->mutable_appenders() = furthest->live().appenders();
+  LastBatches last =
+      find_last_batches(probe, evidence, closed_until, std::bind_front(&BatchChecks::holds, &checks_));
+  const auto is_whole = [&](const LastBatches::Entry& entry) {
+    return std::ranges::all_of(entry.batch->segments | std::views::values, [&](const SegmentInfo& segment) {
+      return catalog_.is_whole(to_record(segment, 0));
+    });
+  };
+  last.batches.erase(std::ranges::find_if_not(last.batches, is_whole), last.batches.end());
+  add_last_batches(run, last, checks_, findings_, stand_in_of(run.version));
+  // The writer's next batch must not vouch for the time of batches that are still missing.
+  if (!findings_.is_complete() || watermark_of(run.version) < watermark_of(*furthest))
+    run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());
+}
+
+void LateRuns::save(const std::string& dataset, VersionId id, Nanos closed_until) {
+  if (context_.catalog.view().find(key::version(id)) != nullptr) return;
+  std::optional<RunState> run = whole_state(id, std::nullopt);
+  if (!run) return;
+  if (run->version.has_live()) add_batches(*run, closed_until);
+  catalog_.put_runs(dataset, {&*run, 1});
+}
+
+void LateRuns::extend(const std::string& dataset, VersionId id, Nanos closed_until) {
+  const std::optional<RunState> saved = saved_state(context_.catalog.view(), id);
+  if (!saved || !saved->version.has_live() || !is_untouched(id, saved->version)) return;
+  RunState run = whole_state(id, saved).value();
+  add_batches(run, closed_until);
+  if (progress_of(&run.version) > progress_of(&saved->version)) catalog_.extend_run(dataset, *saved, run);
+}
+
+// A segment that can't be read counts in full: nothing shows that it lacks a row.
+uint64_t LateRuns::rows_before(const RunState& run, Nanos end) const {
+  uint64_t rows = 0;
+  for (const pb::Segment& segment : run.segments) {
+    if (segment.first_time() >= end) break;
+    rows += segment.rows();
+    if (segment.last_time() < end) continue;
+    try {
+      const Table events = read_rows_in_bulk(context_.reader, from_record(segment), 0, segment.rows());
+      rows -= times_of(events).end() - std::ranges::lower_bound(times_of(events), end);
+    } catch (const Error&) {
+      if (findings_.has(object_of(from_record(segment)))) throw;
+    }
+  }
+  return rows;
+}
+
+// A writer may have sent a live run's events again, in other batches.
+bool LateRuns::has_all_of(VersionId id, VersionId saved, Nanos closed_until) const {
+  const RunEvidence& evidence = evidence_of(id);
+  const pb::Version* furthest = furthest_state(evidence);
+  if (furthest == nullptr) return id == saved;
+  const RunState run = saved_state(context_.catalog.view(), saved).value_or(RunState());
+  if (!furthest->has_live()) return has_same_rows(*furthest, run.version);
+  // Of rivals the longest stands for all.
+  pb::Version last = *furthest;
+  const auto any = [](const FoundBatch&, const FoundBatch&) { return true; };
+  for (const LastBatches::Entry& entry : find_last_batches(*furthest, evidence, closed_until, any).batches)
+    add_batch(last, entry.batch->label, entry.batch->label.process());
+  return last.rows() == 0 || rows_before(run, watermark_of(last).value()) >= last.rows();
+}
+
+}  // namespace corrow::dataset

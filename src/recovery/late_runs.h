@@ -1,0 +1,39 @@
+#pragma once
+
+#include "recovery/batch_checks.h"
+
+namespace corrow::dataset {
+
+// Saves the versions that the notes of one earlier epoch describe. That shows nobody a new one: only a change
+// of the run table does. The arguments outlive it.
+class LateRuns {
+ public:
+  LateRuns(Context& context, const cluster::Findings& findings, const Evidence& evidence,
+           Reinstatement& catalog)
+      : context_(context), findings_(findings), evidence_(evidence), catalog_(catalog) {}
+
+  // Saves a version that the catalog lacks, if the disks have all of it; of a live run, as much as they have.
+  // Its first batch must follow `closed_until`.
+  void save(const std::string& dataset, VersionId id, Nanos closed_until);
+  // Gives a live run its further batches, if it is untouched.
+  void extend(const std::string& dataset, VersionId id, Nanos closed_until);
+
+  // Whether a run that is or was live has had no writer and no batch that the notes don't know.
+  bool is_untouched(VersionId id, const pb::Version& saved) const;
+  // Whether `saved` has the events that the notes show of `id`.
+  bool has_all_of(VersionId id, VersionId saved, Nanos closed_until) const;
+
+ private:
+  const RunEvidence& evidence_of(VersionId id) const;
+  std::optional<RunState> whole_state(VersionId id, const std::optional<RunState>& saved) const;
+  void add_batches(RunState& run, Nanos closed_until) const;
+  uint64_t rows_before(const RunState& run, Nanos end) const;
+
+  Context& context_;
+  const cluster::Findings& findings_;
+  const Evidence& evidence_;
+  Reinstatement& catalog_;
+  const BatchChecks checks_{context_, findings_, catalog_};
+};
+
+}  // namespace corrow::dataset

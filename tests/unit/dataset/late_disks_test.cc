@@ -1,0 +1,193 @@
+// Disks that turn up after a recovery has read old images of them, with writes that it never saw.
+#include "membership/node_state.h"
+#include "recovering.h"
+#include "snapshots/records.h"
+
+namespace corrow::dataset {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Machines 0 to 2 have all the data. The others join with the restore, and take the later writes.
+class TrueDisks : public testing::Test {
+ protected:
+  using Images = std::vector<MemoryFileSystem::Image>;
+
+  TrueDisks() {
+    site.stop();
+    for (const NodeId node : {3, 4, 5})
+      site.kv.MemoryKv::commit({}, {{cluster::alive_key(node), std::nullopt}});
+    site.start({3, 4, 5});
+    site[0].load(first);
+  }
+
+  Images images() {
+    return {std::from_range,
+            site.disks | std::views::take(3) | std::views::transform(&MemoryFileSystem::image)};
+  }
+  void mount(const Images& disks) {
+    site.stop();
+    for (size_t node = 0; node < disks.size(); ++node) site.disks[node].restore(disks[node]);
+  }
+  void agree_to_all_doubts() {
+    for (auto doubts = outcome(site); !doubts.empty();) doubts = agree(site, doubts);
+  }
+  void restore_on_old_images() {
+    site.restore({});
+    shelf = images();
+    mount(old);
+    site.start();
+    agree_to_all_doubts();
+  }
+  // What is written next outlasts the images.
+  void write_elsewhere() {
+    site.stop();
+    for (const NodeId node : {0, 1, 2})
+      site.kv.MemoryKv::commit({}, {{cluster::alive_key(node), std::nullopt}});
+    site.start({0, 1, 2});
+  }
+  std::vector<std::string> put_back() {
+    mount(shelf);
+    site.start();
+    return late_doubts(site);
+  }
+  Json append(const Writer& writer, size_t batch) const {
+    return writer.append(part(live, 2 * batch, 2 * batch + 2), live[2 * batch].time + 1);
+  }
+
+  Site site{{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms}, 6};
+  const Events first = make_run(1, 20);
+  const Events live = make_run(5, 60);
+  Images old;
+  Images shelf;
+};
+
+TEST_F(TrueDisks, AllComesBackWithItsIdsAndOutlivesTheNextRestore) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  std::vector<std::string> ids{id_of(site[0].load(make_run(2, 120)))};
+  for (size_t batch = 1; batch < 30; ++batch) ids.push_back(id_of(append(writer, batch)));
+  site[0].act("tag", {{"name", "paper"}});
+  writer.close();
+  const Writer next{site, 6};
+  const Events last = make_run(6, 2);
+  next.open();
+  ids.push_back(id_of(next.append(last, last[0].time + 1)));
+  const Answers answers(site, ids);
+  const Events all = site[0].read();
+  restore_on_old_images();
+  ASSERT_EQ(site[0].read(), first + part(live, 0, 2));
+  agree_to_delete(site);
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_THAT(site[0].review.status({0, 1, 2, 3})["nodes"], ElementsAre(0, 1, 2));
+  EXPECT_EQ(site[0].read(), all);
+
+  EXPECT_EQ(site[0].read(ids.front()), first + make_run(2, 120) + part(live, 0, 2));
+  answers.expect_in(site, ids);
+  expect_whole(site);
+  site.restore({});
+  site.start();
+  agree_to_all_doubts();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  answers.expect_in(site, ids);
+}
+
+TEST_F(TrueDisks, RunsComeBackBesideLaterOnesAndNeverInTheirPlace) {
+  old = images();
+  const std::string lost = id_of(site[0].load(make_run(2, 20) + make_run(3, 20) + make_run(4, 20)));
+  site[0].send("reprocess", upload_of(make_batches(make_run(1, 20, 2), 7)));
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  restore_on_old_images();
+  agree_to_delete(site);
+  write_elsewhere();
+  const std::string later = id_of(site[0].load(make_run(3, 10) + make_run(4, 20) + make_run(7, 20)));
+
+  const auto doubts = put_back();
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("writes to runs [3]")));
+  const Events all = make_run(1, 20, 2) + make_run(2, 20) + make_run(3, 10) + make_run(4, 20) +
+                     part(live, 0, 2) + make_run(7, 20);
+  EXPECT_EQ(site[0].read(), all);
+  EXPECT_EQ(site[0].read(later), first + make_run(3, 10) + make_run(4, 20) + make_run(7, 20));
+  EXPECT_THAT([&] { site[0].read(lost); }, Fails(Fault::kInput, "lost"));
+  EXPECT_TRUE(disk_awaits_review(site[0].catalog.view(), 5));
+  EXPECT_THAT([&] { agree_to_delete(site); }, Fails(Fault::kConflict, "not been given up"));
+  agree(site, doubts);
+  agree_to_delete(site);
+}
+
+TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  append(writer, 1);
+  site[0].load(make_run(2, 20));
+  restore_on_old_images();
+  write_elsewhere();
+  append(writer, 2);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + part(live, 0, 2) + part(live, 4, 6));
+}
+
+TEST_F(TrueDisks, EventsThatWereSentAgainAreNotMissed) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  append(writer, 1);
+  restore_on_old_images();
+  write_elsewhere();
+  writer.append(part(live, 2, 6), live[4].time + 1);
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 6));
+}
+
+TEST_F(TrueDisks, TheyAreReadAfterImagesThatCameLateThemselves) {
+  old = images();
+  const std::string id = id_of(site[0].load(make_run(2, 20)));
+  site.restore({});
+  shelf = images();
+  site.start({0, 1, 2});
+  agree_to_all_doubts();
+  mount(old);
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  EXPECT_EQ(site[0].read(), first);
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_EQ(site[0].latest(), id);
+}
+
+TEST_F(TrueDisks, ASecondRestoreReadsWhatTheFirstHadToDoWithout) {
+  old = images();
+  const std::string id = id_of(site[0].load(make_run(2, 20)));
+  site.restore({});
+  site.start({0, 1, 2});
+  agree_to_all_doubts();
+  site.restore({});
+  site.start();
+  agree_to_all_doubts();
+  EXPECT_EQ(site[0].read(id), first + make_run(2, 20));
+}
+
+TEST_F(TrueDisks, ARestartIsNoReturn) {
+  old = images();
+  restore_on_old_images();
+  agree_to_delete(site);
+  site.stop();
+  for (MemoryFileSystem& disk : site.disks) disk.cut_power();
+  site.start();
+  EXPECT_FALSE(disk_awaits_review(site[0].catalog.view(), 0));
+}
+
+}  // namespace
+}  // namespace corrow::dataset
