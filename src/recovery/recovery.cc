@@ -14,6 +14,7 @@
 #include "recovery/memo_writer.h"
 #include "recovery/replay.h"
 #include "recovery/supplement.h"
+#include "recovery/unread_packs.h"
 #include "repair/relink.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
@@ -218,7 +219,9 @@ void Recovery::attempt(const Progress& progress) {
   if (!may_go_on(catalog.put_tags(evidence.tags))) return;
   // An earlier recovery may have ended without some of these disks.
   const auto is_older = [&](ObjectId, uint32_t epoch) { return epoch < evidence.last_epoch; };
-  finish(catalog, findings, evidence.last_epoch + 1, bring_back(context_, findings, catalog, is_older));
+  const std::vector<std::string> late_doubts = bring_back(context_, findings, catalog, is_older);
+  keep_unread_packs(context_, salvage_, findings, catalog, progress);
+  finish(catalog, findings, evidence.last_epoch + 1, late_doubts);
 }
 
 // Writes go on meanwhile. All that the catalog names becomes readable, if it is there, and the writes that it
@@ -259,6 +262,7 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   const std::vector<std::string> doubts = bring_back(context_, findings, catalog, is_older);
   catalog.replace_lost_segments(listed_from, !doubts.empty());
   relink();  // The segments have named more packs.
+  keep_unread_packs(context_, salvage_, findings, catalog, progress);
   // The recovery's own notes may have left with the disks that stood in.
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
   if (findings.absent.empty() && findings.unread.empty()) catalog.forget_lost_notes(notes, datasets);

@@ -207,7 +207,6 @@ bool Salvage::is_first_node() const {
   return up.empty() || up.front() >= context_.self;
 }
 
-// nullopt if the node can't read it. Throws kRetry if it does not answer.
 std::optional<Bytes> Salvage::read_from(NodeId node, FragmentId id, uint32_t offset, uint32_t length) const {
   const Range range{.id = id, .offset = offset, .length = length, .purpose = Range::kRepair};
   const Reply reply =

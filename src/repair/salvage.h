@@ -46,10 +46,13 @@ class Salvage {
   // Lays out anew each volume whose code has become known, or that has objects out of reach that were found.
   void reseat(const Findings& findings, const Precondition& precondition) const;
 
+  // The catalog need not know the fragment. nullopt if the node can't read it. Throws kRetry if it does not
+  // answer.
+  std::optional<Bytes> read_from(NodeId node, FragmentId id, uint32_t offset, uint32_t length) const;
+
  private:
   DiskListing list_disks(std::string_view request) const;
   void list_volume(FragmentStore& store, uint64_t volume, size_t& room, DiskListing& listing) const;
-  std::optional<Bytes> read_from(NodeId node, FragmentId id, uint32_t offset, uint32_t length) const;
   Bytes fetch_label(ObjectId object, const std::map<NodeId, DiskListing::Span>& holders) const;
   uint32_t find_code(uint64_t id, const Findings::Volume& found) const;
 
