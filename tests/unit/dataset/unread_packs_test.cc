@@ -1,4 +1,6 @@
 // Restores of runs whose index is lost, and whose raw records are sound.
+#include <gtest/gtest-spi.h>
+
 #include "recovering.h"
 #include "repair/salvage.h"
 #include "snapshots/losses.h"
@@ -55,6 +57,12 @@ void restore_without(Site& site, const std::vector<ObjectId>& segments, const Kv
   recover(site, backup);
   EXPECT_GT(site[0].count_keys("unread/"), 0);
   write_off(site, segments);
+}
+
+// All of one length have the same checksum.
+Events with_own_checksum(std::string record) {
+  const uint32_t sum = checksum(record);
+  return {{25, 1, 1, 1, record.append(reinterpret_cast<const char*>(&sum), sizeof(sum))}};
 }
 
 void expect_inherited(Site& site, const Events& events) {
@@ -160,6 +168,19 @@ TEST(UnreadLatePacks, AreKeptWhenTheirMachineReturns) {
   expect_inherited(site, make_run(1, 130, 7));
 }
 
+// A known issue, expected to fail: see journal/bug-restore-forgets-packs.md.
+TEST(UnreadLostPacks, AreNotTakenForThoseOfTheVersionBefore) {
+  Site site;
+  site[0].load(with_own_checksum("a"));
+  site[0].reprocess(with_own_checksum("b"));
+  const std::vector<ObjectId> index = index_of(site);
+  const Address record = last_record(site);
+  lose(site, {{record.volume, record.object}});
+  restore_without(site, index);
+  const auto reprocess = [&] { site[0].reprocess(with_own_checksum("b"), {}, false); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reprocess, Fails(Fault::kConflict, "include 'raw'")), "not throw");
+}
+
 // A live run, with tries that stored their packs and were never committed.
 class UnreadLivePacks : public testing::Test {
  protected:
@@ -211,10 +232,6 @@ TEST_F(UnreadLivePacks, ATryDoesNotStandInForOneThatIsLost) {
 }
 
 TEST_F(UnreadLivePacks, TriesThatOnlyHaveEqualChecksumsAreNotHandedOn) {
-  const auto with_own_checksum = [](std::string record) {
-    const uint32_t sum = checksum(record);
-    return Events{{25, 1, 1, 1, record.append(reinterpret_cast<const char*>(&sum), sizeof(sum))}};
-  };
   store_only(with_own_checksum("b"), 30);
   writer.append(with_own_checksum("c"), 30);
   close_and_lose_the_index();
