@@ -332,10 +332,7 @@ namespace corrow::expr {
 
 HWY_EXPORT(target_kernels);
 
-const Kernels& Kernels::best() {
-  static const Kernels* const kernels = HWY_DYNAMIC_DISPATCH(target_kernels)();
-  return *kernels;
-}
+const Kernels& Kernels::best() { return *HWY_DYNAMIC_DISPATCH(target_kernels)(); }
 
 }  // namespace corrow::expr
 #endif

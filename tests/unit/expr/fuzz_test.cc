@@ -1,9 +1,14 @@
 // Seeded, so a failure repeats.
+#include <hwy/targets.h>
+
 #include <cmath>
+#include <set>
 
 #include "expr/analysis.h"
 #include "expr/derive.h"
 #include "expr/estimate.h"
+#include "expr/kernels.h"
+#include "expr/lookup.h"
 #include "fixtures.h"
 #include "support/dice.h"
 
@@ -247,6 +252,50 @@ TEST(Fuzz, IntegerArithmeticMatches128Bits) {
       if (expected[row] == wanted) rows.push_back(row);
     ASSERT_EQ(passing(cut(std::format("{} == {}", text, wanted)), table), rows) << text;
   }
+}
+
+// The bits of each row's value, with all NaNs alike, and then the rows at which it is positive.
+std::vector<uint64_t> outcome_of(const Expression& value, const Table& table) {
+  const Schema schema = table.schema();
+  const Program program(value, Layout::of(schema));
+  std::vector<Values> inputs;
+  for (const Input& input : program.inputs()) inputs.push_back({table.find(input.name)->data.data()});
+  std::vector<double> values(table.rows);
+  program.evaluate(inputs, values);
+  std::vector<uint64_t> all;
+  for (const double each : values) all.push_back(std::isnan(each) ? 1 : std::bit_cast<uint64_t>(each));
+  all.append_range(passing(Expression::of(Op::kLess, {Expression::of(Number::of(0.0)), value}), table));
+  return all;
+}
+
+TEST(Fuzz, EveryInstructionSetGivesTheSameBits) {
+  Draws dice;
+  const Table table = dice.table();
+  const auto map = std::make_shared<const Lookup>("k", std::vector<Keys>(),
+                                                  std::vector{Edges{.real = {-3, 0, 0.5, 1, 64, 1e19}}},
+                                                  Cells{{1, -2, NAN, 4, 5}});
+  std::set<const Kernels*> tried;
+  std::vector<std::vector<uint64_t>> first;
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    if (!tried.insert(&Kernels::best()).second) continue;
+    Draws same;
+    size_t done = 0;
+    for (int round = 0; round < 4000; ++round) {
+      const std::string text = round % 3 == 0 ? same.condition(1) : same.value(3);
+      std::vector<uint64_t> found;
+      if (refusal([&] {
+            const Expression value = parse_value({"value", text}, {});
+            found = outcome_of(round % 3 == 1 ? look_up(map, {value}, {}) : value, table);
+          }) != "(accepted)")
+        continue;
+      if (tried.size() == 1) first.push_back(found);
+      EXPECT_EQ(found, first.at(done++)) << text << " with " << hwy::TargetName(target);
+    }
+    EXPECT_GT(done, 1500);
+  }
+  hwy::SetSupportedTargetsForTest(0);
+  EXPECT_GE(tried.size(), hwy::SupportedTargets() & HWY_AVX2 ? 2 : 1);
 }
 
 TEST(Fuzz, DamagedTextIsRunOrRefused) {
