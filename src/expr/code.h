@@ -76,6 +76,7 @@ struct Code {
   std::vector<Input> inputs;
   std::vector<Step> steps;
   std::vector<std::shared_ptr<const Lookup>> tables;  // That the steps read.
+  std::vector<Conversion> conversions;
   size_t chunk = 0;
   std::vector<CacheLine> constants;
   size_t scratch_lines = 0;

@@ -39,6 +39,7 @@ class Compiler {
                 : needs_unsigned           ? Type::kUInt64
                                            : Type::kInt64;
     code.span = root.span;
+    code.conversions = std::move(conversions_);
     return code;
   }
 
@@ -49,7 +50,18 @@ class Compiler {
     if (auto known = values_.find(&node); known != values_.end()) return known->second;
     std::vector<Operand> operands;
     for (const NodePtr& operand : node.operands) operands.push_back(value(*operand));
-    return values_[&node] = apply(node, operands);
+    const Operand& result = values_[&node] = apply(node, operands);
+    if (needs_every_digit(node.op) && operands[0].real() != operands[1].real())
+      note_conversion(node, operands);
+    return result;
+  }
+
+  void note_conversion(const Node& node, const std::vector<Operand>& operands) {
+    const size_t side = operands[0].real() ? 1 : 0;
+    const Operand& integer = operands[side];
+    // A constant limit, as in `min(energy, 2**63 - 1)`, stands for none.
+    if (is_small(integer) || (integer.constant && (node.op == Op::kMin || node.op == Op::kMax))) return;
+    conversions_.push_back({Expression(node.operands[side]), node.span});
   }
 
   Operand apply(const Node& node, const std::vector<Operand>& operands) {
@@ -217,7 +229,8 @@ class Compiler {
     return on_reals(op, {left, right});
   }
 
-  // A date stays one until another time, which may be as large, is taken from it.
+  // A date stays one until what may be another is taken from it. From there on only the values can tell: see
+  // Program::conversions().
   Operand sum(const Node& node, const Operand& left, const Operand& right) {
     Operand result = arithmetic(node.op, left, right);
     if (result.real() && (left.is_date || right.is_date))
@@ -297,6 +310,7 @@ class Compiler {
   const Kernels& kernels_ = Kernels::best();
   Emitter emitter_;
   std::map<const Node*, Operand> values_;
+  std::vector<Conversion> conversions_;
 };
 
 }  // namespace

@@ -176,4 +176,15 @@ Expression Expression::relaxed(const std::function<bool(const Expression&)>& kee
   return Expression(relax(root_, true, keep));
 }
 
+Expression with_parts_replaced(const Expression& whole,
+                               const std::function<std::optional<Expression>(const Expression&)>& replace) {
+  if (std::optional<Expression> other = replace(whole)) return *std::move(other);
+  if (whole.root().op == Op::kBracketed)
+    return with_parts_replaced(Expression(whole.root().operands[0]), replace);
+  auto copy = std::make_shared<Node>(whole.root());
+  for (NodePtr& operand : copy->operands)
+    operand = with_parts_replaced(Expression(operand), replace).shared_root();
+  return Expression(copy);
+}
+
 }  // namespace corrow::expr

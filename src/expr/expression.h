@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -148,6 +149,10 @@ class Expression {
  private:
   NodePtr root_;
 };
+
+// The same expression with what `replace` gives for each outermost part for which it gives anything.
+Expression with_parts_replaced(
+    const Expression& whole, const std::function<std::optional<Expression>(const Expression& part)>& replace);
 
 // Where an expression stands, which decides what its names can mean.
 enum class Context : uint8_t {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "expr/kernels.h"
+#include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
@@ -39,12 +40,23 @@ void for_each_value(const Code& code, std::span<const Values> inputs, size_t row
 
 }  // namespace
 
+void Conversion::refuse(std::string_view value) const {
+  whole.refuse(std::format(
+      "{0} is {1}, and beside a float this would round it, as it would a time since 1970 to hundreds of "
+      "nanoseconds. Take the difference of two times first, as in `dt + delayed.delay - prompt.delay`, or "
+      "keep "
+      "to integers. If rounding will do, write `({2}) * 1.0`.",
+      quote(integer.text()), value, integer.text()));
+}
+
 Program::Program(const Expression& expression, const Layout& layout)
     : code_(std::make_shared<Code>(compile(expression, layout))) {}
 
 const std::vector<Input>& Program::inputs() const { return code_->inputs; }
 
 Type Program::type() const { return code_->type; }
+
+const std::vector<Conversion>& Program::conversions() const { return code_->conversions; }
 
 void Program::test(std::span<const Values> inputs, std::span<uint8_t> out) const {
   check(code_->rep == Rep::kBool, "only a cut is tested");
@@ -93,7 +105,9 @@ Column Program::evaluate(std::span<const Values> inputs, size_t rows) const {
 
 Number Program::constant(const Expression& expression) {
   Number number = Number::of(double{NAN});
-  for_each_value(compile(expression, {}), {}, 1, [&]<class T>(size_t, T value) {
+  const Code code = compile(expression, {});
+  if (!code.conversions.empty()) code.conversions.front().refuse("too large for a float");
+  for_each_value(code, {}, 1, [&]<class T>(size_t, T value) {
     number = Number::of(static_cast<std::conditional_t<std::is_same_v<T, double>, double, Wide>>(value));
   });
   return number;

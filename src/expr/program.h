@@ -31,6 +31,21 @@ struct Values {
   const uint8_t* valid = nullptr;  // Near outputs only: indexed like `data`, 0 for null. A null acts as NaN.
 };
 
+// An operator that takes an integer as a float64, although its type allows values that this would round.
+struct Conversion {
+  Expression integer;
+  Span whole;  // The operator, with its operands.
+
+  // Throws kInput. `value` is one of the integer's that is beyond kExactInFloat, in words.
+  [[noreturn]] void refuse(std::string_view value) const;
+};
+
+// Whether `op` can have a small result that needs every digit of a large operand, as a product can't.
+inline bool needs_every_digit(Op op) {
+  using enum Op;
+  return op == kAdd || op == kSubtract || op == kModulo || op == kFloorDivide || op == kMin || op == kMax;
+}
+
 struct Code;
 
 // An expression compiled for some column types. Works a column at a time, so give it many rows at once.
@@ -44,6 +59,9 @@ class Program {
   const std::vector<Input>& inputs() const;
   // kBool, kInt64, kUInt64 or kFloat64.
   Type type() const;
+  // Those of operators that need every digit. Evaluating does not look at what they round: only the caller
+  // knows which rows count.
+  const std::vector<Conversion>& conversions() const;
 
   // For a cut: sets out[i] to 1 where row i passes, else to 0.
   void test(std::span<const Values> inputs, std::span<uint8_t> out) const;
@@ -56,7 +74,7 @@ class Program {
   // An unnamed column of type(). Throws kInput if an integer doesn't fit it.
   Column evaluate(std::span<const Values> inputs, size_t rows) const;
 
-  // The value of an expression that has no inputs; NaN for null.
+  // The value of an expression that has no inputs; NaN for null. Throws kInput if a conversion rounds.
   static Number constant(const Expression& expression);
 
  private:

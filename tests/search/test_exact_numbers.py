@@ -20,6 +20,7 @@ PAIRS = {"prompt": "module == 0", "delayed": "module == 1", "window": ["0 ns", "
 def snapshot(cluster):
     events = {"time": TIMES, "run": ROWS * 0 + 1, "event": 2**60 + ROWS, "module": ROWS % 2, "tof": ROWS / 7}
     events |= {"signed": 2**60 + ROWS, "high": ROWS.astype(np.uint64) + np.uint64(2**63)}
+    events |= {"start": ROWS * 0 + EPOCH, "seconds": TIMES // 10**9}
     return cluster.connect("exact-numbers").load(events)
 
 
@@ -117,7 +118,61 @@ def test_bare_edges_that_suit_centimetres_are_refused(db):
             assert snapshot.count(**search) == 2000
 
 
-@pytest.mark.xfail(strict=True, reason="any int64 column is taken for a second time since 1970")
-def test_a_float_is_not_added_to_a_time_less_a_small_integer(snapshot):
-    with pytest.raises(InputError, match="would round"):
-        snapshot.count(prompt="time - module + tof > time")
+ROUNDED = [
+    "time - module + tof",
+    "tof + (module - time)",
+    "time - (signed - event) - tof",
+    "-time + tof",
+    "abs(time) + tof",
+    "2 * time + tof",
+    "time // 16 * 16 + tof",
+    "max(time, start) + tof",
+    "max(time - module, tof)",
+    "time % 12.5 ns",
+    "time // 12.5 ns",
+    "start + tof",
+    "seconds * 1 s + tof",
+    f"{EPOCH + 1} ns + tof",
+    f"{EPOCH + 1} ns + 0.5 ns + module",
+]
+
+
+@pytest.mark.parametrize("expression", ROUNDED)
+def test_no_form_of_a_time_is_rounded_beside_a_float(snapshot, expression):
+    for skims in [True, False]:
+        with pytest.raises(InputError, match=r"would round it.* \* 1.0`"):
+            snapshot.count(prompt=f"{expression} > 0", skims=skims)
+
+
+def test_no_part_of_a_search_rounds_a_time_beside_a_float(snapshot):
+    late = "delayed.time - prompt.module + prompt.tof"
+    look = {"window": ["prompt - 2 ms", "prompt"]}
+    own = "time - module + tof"
+    for search in [
+        {"where": f"{late} > prompt.time"},
+        {"define": {"t": own}},
+        {"vetoes": [look | {"where": f"{own} > prompt.time"}]},
+        {"classes": {"c": {"with": f"{own} > 0", "window": [0, 9]}}, "delayed": "c"},
+        {"near": {"mu": look | {"sums": {"t": own}}}},
+        {"near": {"mu": look | {"columns": {"t": "time"}}}, "where": "mu_t + prompt.tof > 0"},
+        {"tables": {"k": {"by": own, "edges": [0, 1e30], "values": [1]}}, "prompt": "k > 0"},
+    ]:
+        with pytest.raises(InputError, match="would round it"):
+            snapshot.search(**PAIRS | search)
+    for call in [
+        lambda: snapshot.histogram({"of": late, "edges": [0, 1e30]}, **PAIRS),
+        lambda: snapshot.live_time(prompt=f"{own} > 0"),
+        lambda: snapshot.sweep([{"prompt": f"time - {ns} ns - module + tof > 0"} for ns in (EPOCH, 2**54)]),
+    ]:
+        with pytest.raises(InputError, match="would round it"):
+            call()
+
+
+def test_a_float_is_added_to_any_difference_of_times(snapshot):
+    assert values_of(snapshot, "time - start + tof") == (TIMES - EPOCH + ROWS / 7).tolist()
+    assert values_of(snapshot, "(time - module) * 1.0 + tof") == (TIMES - ROWS % 2 + ROWS / 7).tolist()
+    assert values_of(snapshot, f"min(module + tof, {2**63 - 1})") == (ROWS % 2 + ROWS / 7).tolist()
+    near = {"next": {"window": ["prompt", "delayed"], "columns": {"t": "time"}}}
+    for gap in ["(delayed.time - delayed.module) - prompt.time", "dt - delayed.module"]:
+        where = f"{gap} + prompt.tof < 99 ns and not next_t - prompt.start + prompt.tof < 0"
+        assert snapshot.count(**PAIRS, near=near, where=where) == (GAPS - 1 + ROWS[::2] / 7 < 99).sum()

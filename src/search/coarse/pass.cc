@@ -59,6 +59,23 @@ expr::Estimate Pass::estimate(const Formula& formula, const Subjects& subjects,
 }
 
 Verdicts Pass::in_class(size_t index, const Entries& events, Indices among) {
+  if (!exact_.classes[index].is_nested) return judge_class(index, events, std::move(among));
+  spend(1 + among.size() / kSiftedPerTest);
+  std::vector<uint64_t> rows(among.size());
+  for (size_t at = 0; at < among.size(); ++at) rows[at] = events[among[at]].row();
+  const std::vector<uint8_t> known = class_memo_.verdicts(index, rows, [&](Indices unknown) {
+    for (uint32_t& at : unknown) at = among[at];
+    const Verdicts all = judge_class(index, events, unknown);
+    std::vector<uint8_t> judged(unknown.size());
+    for (size_t at = 0; at < unknown.size(); ++at) judged[at] = all[unknown[at]];
+    return judged;
+  });
+  Verdicts verdicts(events.size(), kNo);
+  for (size_t at = 0; at < among.size(); ++at) verdicts[among[at]] = static_cast<Verdict>(known[at]);
+  return verdicts;
+}
+
+Verdicts Pass::judge_class(size_t index, const Entries& events, Indices among) {
   const Class& plan = plan_.classes[index];
   Verdicts verdicts(events.size(), kNo);
   if (among.empty()) return verdicts;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/time_set.h"
+#include "search/class_memo.h"
 #include "search/coarse/sieve.h"
 
 namespace corrow::coarse {
@@ -92,6 +93,7 @@ class Pass {
   void sift(const Sieve& sieve, const Entries& events, Indices& among, Verdicts& verdicts);
   // The verdicts of those at `among`; the others' are no.
   Verdicts in_class(size_t index, const Entries& events, Indices among);
+  Verdicts judge_class(size_t index, const Entries& events, Indices among);
   std::optional<TimeSet> narrowed_by_class(size_t filter, std::span<const Interval> times);
 
   const corrow::Plan& exact_;
@@ -103,6 +105,7 @@ class Pass {
   Moment alone_{kAllTime.start, kAllTime.end};
   std::vector<std::optional<Sieve>> sieves_;
   std::vector<std::unique_ptr<Selection>> selections_;
+  ClassMemo class_memo_;  // By the segment's rows.
   size_t unpaused_ = 0;
 };
 

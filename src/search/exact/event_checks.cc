@@ -1,9 +1,11 @@
 #include "search/exact/event_checks.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "search/exact/name_check.h"
+#include "search/spec/implication.h"
 
 namespace corrow {
 namespace {
@@ -21,6 +23,50 @@ Expression may_not_fit(const Field& field) {
   const double low = is_float(field.type) ? -high : -1;
   return Expression::any_of({Expression::of(Op::kLessEqual, {value, Expression::of(Number::of(low))}),
                              Expression::of(Op::kLessEqual, {Expression::of(Number::of(high)), value})});
+}
+
+// A value of several events, as it would be if they were one. They lie within a window of each other, so a
+// time since 1970 stays one, and so does a difference of times.
+Expression of_one_event(const Expression& value, const SearchSpec& search) {
+  const Expression zero = Expression::of(Number::of(expr::Wide{0}));
+  return with_parts_replaced(value, [&](const Expression& part) -> std::optional<Expression> {
+    if (part.root().op != Op::kInput) return std::nullopt;
+    expr::Node own = part.root();
+    if (own.input.source == expr::Source::kDt) return zero;
+    if (own.input.source != expr::Source::kNear) {
+      own.input.subject = own.input.from = Subject::kEvent;
+      return Expression(std::make_shared<expr::Node>(std::move(own)));
+    }
+    for (const NearSpec& near : search.near)
+      for (const NamedValue& output : near.outputs)
+        if (output.name == own.input.name) return of_one_event(output.value, search);
+    return zero;  // A count, or a float within a comparison.
+  });
+}
+
+void plan_conversion_checks(Plan& plan) {
+  std::set<const expr::Node*> compiled;
+  std::multimap<std::string_view, Expression> checked;  // By their text.
+  for (const Expression& sum : plan.needs.sums) {
+    if (!compiled.insert(&sum.root()).second) continue;
+    for (expr::Conversion conversion : std::vector(plan.compile(sum).conversions())) {
+      const Expression integer = of_one_event(conversion.integer, plan.search());
+      const auto [first, end] = checked.equal_range(conversion.integer.text());
+      if (std::any_of(first, end, [&](const auto& other) { return is_same(integer, other.second); }))
+        continue;
+      checked.emplace(conversion.integer.text(), integer);
+      const Expression rounds =
+          Expression::of(Op::kLess, {Expression::of(Number::of(static_cast<expr::Wide>(expr::kExactInFloat))),
+                                     Expression::of(Op::kAbs, {integer})});
+      if (!expr::can_pass(rounds)) continue;
+      expr::Node named = integer.root();
+      named.span = conversion.integer.root().span;
+      conversion.integer = Expression(std::make_shared<expr::Node>(std::move(named)));
+      plan.event_checks.push_back(
+          {.role = plan.roles.size(), .reach = plan.needs.reach, .conversion = std::move(conversion)});
+      plan.roles.emplace_back("digits of " + std::string(integer.text()), rounds, plan);
+    }
+  }
 }
 
 [[noreturn]] void refuse_keys(const expr::Node& lookup, const Tuples& event, const Plan& plan) {
@@ -47,13 +93,16 @@ void refuse_any(const EventCheck& check, const TimeSet& times, Reader& reader,
   for (Scan scan(reader, check.role, times); !scan.done();) {
     const Reader::Scope scope(reader);
     const Events suspects = scan.next(kWindowChunk);
-    if (!check.table) suspects.load({&check.column, 1});
+    if (check.column) suspects.load({&*check.column, 1});
     for (const auto [index, time] : std::views::enumerate(suspects.times())) {
       const Place place = suspects.place(index);
-      if (!holds(times, time) || (!check.table && reader.fits(place, check.column)) || !matters(time))
+      if (!holds(times, time) || (check.column && reader.fits(place, *check.column)) || !matters(time))
         continue;
-      if (!check.table) reader.refuse_misfit(place, check.column);
-      refuse_keys(check.table->root(), {Subject::kEvent, suspects.part(index, 1)}, reader.plan());
+      if (check.column) reader.refuse_misfit(place, *check.column);
+      const Tuples event(Subject::kEvent, suspects.part(index, 1));
+      if (check.table) refuse_keys(check.table->root(), event, reader.plan());
+      const double value = event.evaluate(reader.plan().compile(check.conversion->integer)).front();
+      check.conversion->refuse(std::format("{:.3g} for the event at {} ns", value, time));
     }
   }
 }
@@ -100,6 +149,7 @@ void plan_event_checks(Plan& plan) {
     plan.event_checks.push_back({.role = plan.roles.size(), .reach = plan.needs.reach, .column = column});
     plan.roles.emplace_back("values of " + field.name, may_not_fit(field), plan);
   }
+  plan_conversion_checks(plan);
 }
 
 // The times of blocks say where to look, so a search that is not refused reads no row's time for this.

@@ -2,9 +2,10 @@
 
 #include "search/exact/scan.h"
 
-// A search is refused if an event in its reach has a key that a table lacks, or a value that its column's
-// common type can't hold. The verdict depends on the snapshot alone: not on the cuts, on what happens to be
-// read, or on how the rows are cut into segments and pages.
+// A search is refused if an event in its reach has a key that a table lacks, a value that its column's
+// common type can't hold, or an integer that a float beside it would round. The verdict depends on the
+// snapshot alone: not on the cuts, on what happens to be read, or on how the rows are cut into segments and
+// pages.
 namespace corrow {
 
 // Gives the plan its `event_checks`, and their roles.

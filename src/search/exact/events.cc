@@ -107,10 +107,7 @@ const void* Events::stored(size_t column) const {
 const uint8_t* Events::in_class(size_t index) const {
   auto make = [&] {
     Buffer flags(size());
-    std::ranges::fill(flags.as<uint8_t>(), 0);
-    Tuples all(expr::Subject::kEvent, {*reader_, places_});
-    for (uint32_t member : class_members(all, reader_->plan().classes[index]))
-      flags.as<uint8_t>()[member] = 1;
+    std::ranges::copy(class_flags({*reader_, places_}, index), flags.as<uint8_t>().begin());
     return flags;
   };
   return remembered(Kind::kClass, index, make).as<uint8_t>().data();

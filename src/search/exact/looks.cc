@@ -62,11 +62,22 @@ Indices matched_anchors(const Tuples& anchors, const Look& look) {
   return indices_where(scores.size(), [&](uint32_t anchor) { return scores[anchor] == needed; });
 }
 
-Indices class_members(const Tuples& events, const ClassPlan& plan) {
-  Indices candidates = events.select(plan.events);
-  Indices members = matched_anchors(events.take(candidates), plan.look);
-  for (uint32_t& member : members) member = candidates[member];
-  return members;
+std::vector<uint8_t> class_flags(Events events, size_t index) {
+  Reader& reader = events.reader();
+  const ClassPlan& plan = reader.plan().classes[index];
+  auto judge = [&](Events some) {
+    std::vector<uint8_t> flags(some.size());
+    const Tuples all(expr::Subject::kEvent, std::move(some));
+    const Indices candidates = all.select(plan.events);
+    for (const uint32_t member : matched_anchors(all.take(candidates), plan.look))
+      flags[candidates[member]] = 1;
+    return flags;
+  };
+  if (!plan.is_nested) return judge(std::move(events));
+  std::vector<uint64_t> rows(events.size());
+  for (size_t at = 0; at < rows.size(); ++at) rows[at] = events.row(at);
+  return reader.class_memo.verdicts(index, rows,
+                                    [&](const Indices& unknown) { return judge(events.take(unknown)); });
 }
 
 }  // namespace corrow

@@ -8,7 +8,7 @@ namespace corrow {
 // The anchors that enough events match. Ascending.
 Indices matched_anchors(const Tuples& anchors, const Look& look);
 
-// The indices of those of `events` (the subject kEvent) that are in the class.
-Indices class_members(const Tuples& events, const ClassPlan& plan);
+// For each of `events`, 1 if it is in the plan's class `index`, and otherwise 0.
+std::vector<uint8_t> class_flags(Events events, size_t index);
 
 }  // namespace corrow

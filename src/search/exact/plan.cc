@@ -210,6 +210,9 @@ class Planner {
          look(add_role("with of " + spec.name, spec.with), {Subject::kEvent, spec.window.low},
               {Subject::kEvent, spec.window.high}, spec.where, Subject::kOther)});
     plan_.classes.back().look.at_least = spec.at_least;
+    for (const expr::Input& input : Expression::all_of({spec.events, spec.with, spec.where}).inputs())
+      if (input.source == expr::Source::kClass)
+        plan_.classes[index_of(plan_.classes, input.name)].is_nested = true;
   }
 
   std::vector<Look> looks_of(const LookSpec& spec, size_t role) const {

@@ -46,6 +46,7 @@ struct ClassPlan {
   std::string name;
   expr::Program events;
   Look look;
+  bool is_nested = false;  // Another class uses it.
 };
 
 struct VetoPlan {
@@ -74,8 +75,9 @@ struct NearPlan {
 struct EventCheck {
   size_t role = 0;  // Has them all.
   Offsets reach;
-  std::optional<expr::Expression> table;  // That lacks their keys.
-  size_t column = 0;                      // Or else, whose common type may not hold their values.
+  std::optional<expr::Expression> table;       // That lacks their keys.
+  std::optional<expr::Conversion> conversion;  // Or that would round their values. It is about kEvent.
+  std::optional<size_t> column;                // Or whose common type may not hold their values.
 };
 
 namespace coarse {

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "search/class_memo.h"
 #include "search/exact/page_reads.h"
 #include "search/exact/plan.h"
 #include "search/search.h"
@@ -67,6 +68,7 @@ class Reader {
   void pause_point() const;
   // Spent so far on crowded windows that a whole batch of pairs shared. A larger batch would take no more.
   Duration shared_work{};
+  ClassMemo class_memo;  // By the snapshot's rows.
 
   // The segment that holds `row`.
   const Timeline::Segment& segment_at(uint64_t row);

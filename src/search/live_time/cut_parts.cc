@@ -70,6 +70,16 @@ std::vector<Expression> tests_in(const Expression& cut) {
   return tests;
 }
 
+Expression own_cut(const Expression& cut, expr::Subject member) {
+  return cut
+      .relaxed([&](const Expression& test) {
+        return std::ranges::all_of(test.inputs(), [&](const Input& input) {
+          return input.source == Source::kColumn && input.subject == member;
+        });
+      })
+      .with_subject(member, expr::Subject::kEvent);
+}
+
 bool depends_on_when(const Expression& test) {
   std::vector<Input> inputs = test.inputs();
   std::erase_if(inputs, std::not_fn(is_run_or_time));
@@ -92,17 +102,6 @@ Expression at_one_point(const Expression& whole, double gap) {
                             {expression_of(Input::column("#order")), Expression::of(expr::Number::of(0.0))});
     return std::nullopt;
   });
-}
-
-Expression with_parts_replaced(const Expression& whole,
-                               const std::function<std::optional<Expression>(const Expression&)>& replace) {
-  if (std::optional<Expression> other = replace(whole)) return *std::move(other);
-  if (whole.root().op == Op::kBracketed)
-    return with_parts_replaced(Expression(whole.root().operands[0]), replace);
-  auto copy = std::make_shared<Node>(whole.root());
-  for (expr::NodePtr& operand : copy->operands)
-    operand = with_parts_replaced(Expression(operand), replace).shared_root();
-  return Expression(copy);
 }
 
 }  // namespace corrow

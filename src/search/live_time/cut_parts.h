@@ -16,6 +16,9 @@ std::vector<expr::Expression> clauses_of(const expr::Expression& cut);
 // The operands of its `and`, `or` and `not` that are none of them.
 std::vector<expr::Expression> tests_in(const expr::Expression& cut);
 
+// What a cut on pairs asks of one member's own columns, as a cut on one event.
+expr::Expression own_cut(const expr::Expression& cut, expr::Subject member);
+
 // Whether it depends on the run or the time at which a pair lies. How far apart its members are is neither.
 bool depends_on_when(const expr::Expression& test);
 
@@ -23,10 +26,5 @@ bool depends_on_when(const expr::Expression& test);
 bool reads_place(const expr::Expression& part);
 // The same expression for a pair whose members lie at one point, or `gap` apart in every way.
 expr::Expression at_one_point(const expr::Expression& whole, double gap = 0);
-
-// The same expression with what `replace` gives for each outermost part for which it gives anything.
-expr::Expression with_parts_replaced(
-    const expr::Expression& whole,
-    const std::function<std::optional<expr::Expression>(const expr::Expression& part)>& replace);
 
 }  // namespace corrow

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "expr/program.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -47,6 +48,12 @@ bool looks_beyond(const expr::NodePtr& node, const expr::Lookup& table) {
                                [](const expr::Input& input) { return input.subject != Subject::kPrompt; });
   return std::ranges::any_of(node->operands,
                              [&](const expr::NodePtr& operand) { return looks_beyond(operand, table); });
+}
+
+void add_sums(const expr::NodePtr& node, std::vector<expr::Expression>& sums) {
+  if (node->op == expr::Op::kBracketed) return add_sums(node->operands[0], sums);
+  if (expr::needs_every_digit(node->op)) return sums.push_back(expr::Expression(node));
+  for (const expr::NodePtr& operand : node->operands) add_sums(operand, sums);
 }
 
 // All that the search works out, but for what is about its prompt alone.
@@ -111,10 +118,12 @@ Needs needs_of(const SearchRequest& request, const SearchSpec& search) {
     });
     needs.table_reaches.push_back(beyond ? needs.reach : Offsets{});
   }
-  used.append_range(search.tables);
-  used.insert(used.end(), {search.prompt, request.probes.volume, request.by.value_or(expr::Expression())});
+  used.insert(used.end(), {search.prompt, request.by.value_or(expr::Expression())});
   if (request.output == SearchOutput::kRows)
     for (const NamedValue& defined : search.defined) used.push_back(defined.value);
+  for (const expr::Expression& each : used) add_sums(each.shared_root(), needs.sums);
+  used.append_range(search.tables);
+  used.push_back(request.probes.volume);
   for (const expr::Input& input : expr::Expression::all_of(used).inputs())
     if (input.source == expr::Source::kColumn) needs.columns.insert(input.name);
   return needs;
@@ -124,6 +133,7 @@ void Needs::join(const Needs& other) {
   reach = hull(reach, other.reach);
   std::ranges::transform(table_reaches, other.table_reaches, table_reaches.begin(), hull);
   columns.insert_range(other.columns);
+  sums.append_range(other.sums);
 }
 
 }  // namespace corrow

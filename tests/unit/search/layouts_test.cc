@@ -30,6 +30,11 @@ class Draw {
     set_column<uint64_t>(runs[1], {"module", Type::kUInt64}, [](size_t row) { return row % 3; });
     set_column<uint8_t>(runs[2], {"module", Type::kUInt8}, [](size_t row) { return row % 3; });
     set_column<uint8_t>(runs[2], {"psd", Type::kUInt8}, [](size_t) { return 1; });
+    for (size_t first = 0; Table& run : runs) {
+      set_column<int64_t>(run, {"start", Type::kInt64},
+                          [&](size_t row) { return events_[first + row].flags == 0 ? kStart : 0; });
+      first += run.rows;
+    }
   }
 
   Nanos watermark() const { return events_[visible()].time; }
@@ -57,6 +62,28 @@ class Draw {
     return {{"search", search}, {"output", output}, {"options", {{"dt", 0}}}};
   }
 
+  // One that rounds the time of the odd events, and may be a histogram.
+  Json rounding_request() {
+    Json drawn = request();
+    Json& search = drawn["search"];
+    search.erase("tables");
+    search.erase("vetoes");
+    search["prompt"] = "energy > 2";
+    if (drawn["output"] == "rows" && dice_.one_in(2)) {
+      drawn["output"] = "histogram";
+      drawn["options"] = {{"axes",
+                           {{{"of", "prompt.time - prompt.start + prompt.energy * 1 ns / 1 MeV"},
+                             {"edges", {"0 s", "0.3 s", "9 s"}}}}}};
+    } else if (dice_.one_in(2)) {
+      search["prompt"] = "energy > 2 and time - start + energy * 1 ns / 1 MeV > 0";
+    } else {
+      search["vetoes"] = {{{"events", "energy > 4"},
+                           {"window", {"prompt - 5 ms", "prompt"}},
+                           {"where", "prompt.time - start + energy * 1 ns / 1 MeV > 0"}}};
+    }
+    return drawn;
+  }
+
   std::vector<Table> runs;
 
  private:
@@ -76,7 +103,8 @@ class Draw {
 };
 
 // Returns how many of the searches were refused.
-int expect_layouts_to_agree(uint64_t seed, size_t run_rows, size_t small_segment, int searches) {
+int expect_layouts_to_agree(uint64_t seed, size_t run_rows, size_t small_segment, int searches,
+                            Json (Draw::*next)() = &Draw::request) {
   Draw draw(seed, run_rows);
   Dice dice(seed);
   TestSnapshot whole(draw.runs, [&] { return run_rows; }, draw.watermark());
@@ -84,7 +112,7 @@ int expect_layouts_to_agree(uint64_t seed, size_t run_rows, size_t small_segment
   TestSnapshot mixed(draw.runs, [&] { return 1 + dice.below(run_rows); }, draw.watermark());
   int refused = 0;
   for (; searches > 0 && !testing::Test::HasFailure(); --searches) {
-    Json request = draw.request();
+    Json request = (draw.*next)();
     SCOPED_TRACE(std::format("seed {}: {}", seed, request.dump()));
     Answer want;
     const bool is_refused = fault_of([&] { want = small.search(request); }).has_value();
@@ -113,6 +141,14 @@ TEST(Layouts, AgreeInSegmentsOfManyBlocks) {
   for (const uint64_t seed : seeds(1))
     EXPECT_THAT(expect_layouts_to_agree(seed, 20'000, 5000, 30),
                 testing::AllOf(testing::Gt(3), testing::Lt(27)));
+}
+
+TEST(Layouts, AgreeOnWhetherATimeIsRounded) {
+  for (const uint64_t seed : seeds(4))
+    EXPECT_THAT(expect_layouts_to_agree(seed, 120, 10, 40, &Draw::rounding_request),
+                testing::AllOf(testing::Gt(8), testing::Lt(36)));
+  for (const uint64_t seed : seeds(1))
+    EXPECT_THAT(expect_layouts_to_agree(seed, 20'000, 5000, 16, &Draw::rounding_request), testing::Gt(0));
 }
 
 class MissingKey : public testing::Test {

@@ -45,6 +45,36 @@ TEST_F(NestedClasses, AChainIsWorkedOutOnceForEachLink) {
   }
 }
 
+TEST_F(NestedClasses, AnEventIsJudgedOnceHoweverManyPathsLeadToIt) {
+  constexpr int kLinks = 24;
+  constexpr Nanos kWindow = 6'000'000;
+  for (const bool by_where : {false, true}) {
+    Json search = {{"prompt", std::format("c{}", kLinks)}, {"classes", {{"c0", "energy > 0.2"}}}};
+    std::vector<uint8_t> members(std::from_range, events | std::views::transform([](const TestEvent& event) {
+                                                    return event.energy > 0.2;
+                                                  }));
+    for (int link = 1; link <= kLinks; ++link) {
+      const std::string last = std::format("c{}", link - 1);
+      Json& own = search["classes"][std::format("c{}", link)];
+      own = {{"events", last}, {"with", last}, {"window", {-kWindow, kWindow}}, {"at_least", 4}};
+      if (by_where)
+        own.update({{"events", "true"}, {"with", "true"}, {"where", last + " and other." + last}});
+      std::vector<uint8_t> next(events.size());
+      for (size_t at = 0; at < events.size(); ++at) {
+        int others = 0;
+        for (size_t other = at - std::min<size_t>(at, 40); other < std::min(at + 40, events.size()); ++other)
+          others +=
+              other != at && members[other] && std::abs(events[other].time - events[at].time) <= kWindow;
+        next[at] = members[at] && others >= 4;
+      }
+      members = next;
+    }
+    const int64_t expected = std::ranges::count(members, 1);
+    EXPECT_GT(expected, 100);
+    for (const bool skims : {false, true}) EXPECT_EQ(count(search, skims, 100'000), expected);
+  }
+}
+
 TEST_F(NestedClasses, WorkThatMultipliesCanBeAbandoned) {
   const Json around = {{"with", "true"}, {"window", {"-300 ms", "300 ms"}}};
   Json by_where = {{"prompt", "c5"}}, by_with = {{"prompt", "c30"}, {"classes", {{"c0", "energy > 0.2"}}}};
