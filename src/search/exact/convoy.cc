@@ -11,12 +11,16 @@ void Convoy::note(const Tuples& pairs) {
     owners_.push_back(pairs[expr::Subject::kPrompt].row(pair));
 }
 
+void Convoy::make_room(size_t most_bytes) {
+  if (size_ > 1 && !owners_.empty() && page_.rows.bytes() > 2 * most_bytes)
+    drop_rows_beyond(owners_.size() / 2);
+}
+
 void Convoy::thin_out(size_t anchor, size_t most_bytes, Spans& spans) {
-  if (size_ == 1) return;
   const auto now = Clock::now();
   if (!closes_) closes_ = now + kWorkPerLoad * (now - began_);
   if (in_first_chunk_ && now > *closes_) size_ = std::min(size_, anchor / stretches_ + 1);
-  if (!owners_.empty() && page_.rows.bytes() > 2 * most_bytes) drop_rows_beyond(owners_.size() / 2);
+  make_room(most_bytes);
   std::ranges::fill(std::span(spans.end).subspan(anchors()), 0);
 }
 

@@ -32,6 +32,10 @@ class Convoy {
 
   // After `pairs` were given to the output.
   void note(const Tuples& pairs);
+  // Whether the prompt in this row has not dropped out.
+  bool holds(uint64_t prompt) const { return prompt <= prompts_.row(size_ - 1); }
+  // Drops the last prompts, with their rows, if the page is far beyond its bytes.
+  void make_room(size_t most_bytes);
   // After each batch of matches, with the matcher's next `anchor`. Empties the spans of those that drop out.
   void thin_out(size_t anchor, size_t most_bytes, Spans& spans);
   // From then on every prompt has pairs in the tally, so none drops out for lack of time.

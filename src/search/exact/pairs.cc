@@ -36,6 +36,9 @@ constexpr size_t kMostCandidates = 1 << 13;
 // The exact engine gets this many rows of a crowd, and twice as many each time that the crowd goes on.
 constexpr uint64_t kFirstCrowdRows = 1 << 12;
 
+// Looking up the window of a shift costs less than making so many pairs and dropping them.
+constexpr size_t kPairsPerLookup = 256;
+
 // The delayed events in some windows, from `first_row` on, a chunk at a time.
 struct Chunks {
   Chunks(Reader& reader, const Windows& windows, uint64_t first_row)
@@ -66,11 +69,10 @@ class PairFinder {
         thirds_(thirds),
         segment_(reader.segment_at(slice.from.prompt)),
         pass_(reader.coarse(segment_)),
+        stretches_(plan_.stretches),
         cursor_(slice.from) {
     page_.rows = Table::zeros(output.schema());
-    size_t row_bytes = 0;
-    for (const Column& column : page_.rows.columns) row_bytes += width(column.field.type);
-    if (row_bytes > 0) largest_batch_ = std::min(limits.bytes / row_bytes + 1, kLargestBatch);
+    largest_batch_ = std::min(rows_that_fill(output.schema(), limits.bytes), kLargestBatch);
     if (const SearchSpec& search = plan_.search(); search.shifts)
       largest_batch_ =
           largest_batch_ / search.shifts->most_within(search.window->high - search.window->low) + 1;
@@ -178,9 +180,9 @@ class PairFinder {
     for (size_t first = 0; first < prompts.size();) {
       size_t size = plan_.search().window ? group_ : batch_;
       Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
-      size_t finished = !plan_.search().window       ? take_singles(std::move(group))
-                        : plan_.stretches.size() > 1 ? pair_up_by_stretches(group)
-                                                     : pair_up(group);
+      size_t finished = !plan_.search().window  ? take_singles(std::move(group))
+                        : stretches_.size() > 1 ? pair_up_by_stretches(group)
+                                                : pair_up(group);
       if (finished == 0) return;
       first += finished;
       if (first == prompts.size()) break;
@@ -208,6 +210,7 @@ class PairFinder {
     const Windows windows =
         Windows::of(prompts, {Subject::kPrompt, window.low}, {Subject::kPrompt, window.high});
     Chunks delayed(reader_, windows, std::max(events.row(0) + 1, cursor_.delayed));
+    if (part_stretches(delayed.events)) return pair_up_by_stretches(prompts);
 
     // The prompts whose whole window is in the chunk.
     const size_t covered = delayed.scan.done() ? prompts.size()
@@ -226,10 +229,10 @@ class PairFinder {
   // as large as lets one chunk hold all their windows, if it holds those of one.
   size_t pair_up_by_stretches(const Tuples& prompts) {
     const auto began = Clock::now();
-    const size_t stretches = plan_.stretches.size(), most = kLargestBatch / stretches + 1;
+    const size_t stretches = stretches_.size(), most = kLargestBatch / stretches + 1;
     const Events& events = prompts[Subject::kPrompt];
     const size_t in_convoy =
-        std::min(convoy_size(events, shifted(events.times()[0], plan_.stretches[0].high + 1)), most);
+        std::min(convoy_size(events, shifted(events.times()[0], stretches_[0].high + 1)), most);
     for (bool one_exceeds = false;; group_ = (std::min(group_, events.size()) + 1) / 2) {
       group_ = std::min(group_, most);
       const size_t count = one_exceeds ? in_convoy : std::min(group_, events.size());
@@ -237,12 +240,13 @@ class PairFinder {
       Windows windows;
       for (uint32_t prompt = 0; const Nanos time : events.times().first(count)) {
         repeated.insert(repeated.end(), stretches, prompt++);
-        for (const auto& [low, high] : plan_.stretches) {
+        for (const auto& [low, high] : stretches_) {
           windows.start.push_back(shifted(time, low));
           windows.end.push_back(shifted(time, high + 1));
         }
       }
       Chunks delayed(reader_, windows, std::max(events.row(0) + 1, cursor_.delayed));
+      if (part_stretches(delayed.events)) return pair_up_by_stretches(prompts);
       if (!delayed.scan.done()) {
         one_exceeds |= count == 1;
         if (!one_exceeds || count != in_convoy) continue;
@@ -257,10 +261,28 @@ class PairFinder {
     }
   }
 
-  // Those whose windows start `before` then. Rows with third events have an order of their own, so there the
-  // first prompt goes alone.
+  // Without a limit on distance, each event between the windows of two shifts makes a pair that is then
+  // dropped. Where `delayed` shows that these are most of the work, this parts the stretches there, once.
+  bool part_stretches(const Events& delayed) {
+    const SearchSpec& search = plan_.search();
+    if (!search.shifts || plan_.pair_condition.sphere || !finer_stretches_.empty() ||
+        delayed.size() <= kPairsPerLookup)
+      return false;
+    const std::span<const Nanos> times = delayed.times();
+    const size_t middle = (times.size() - kPairsPerLookup) / 2;
+    finer_stretches_ =
+        search.shifts->stretches(*search.window, times[middle + kPairsPerLookup] - times[middle]);
+    auto length_of = [](std::span<const Offsets> all) {
+      return std::ranges::fold_left(all, Nanos{0},
+                                    [](Nanos sum, Offsets each) { return sum + (each.high - each.low); });
+    };
+    if (length_of(finer_stretches_) >= length_of(stretches_) / 2) return false;
+    stretches_ = finer_stretches_;
+    return true;
+  }
+
+  // Those whose windows start `before` then.
   size_t convoy_size(const Events& prompts, Nanos before) const {
-    if (thirds_ != nullptr && !output_.schema().empty()) return 1;
     const std::span<const Nanos> times = prompts.times();
     return std::clamp<size_t>(
         std::ranges::lower_bound(times, shifted(before, -plan_.span().low)) - times.begin(), 1,
@@ -350,9 +372,9 @@ class PairFinder {
 
     // Start after the prompt's time, and go back only for a tie with an event other than the prompt itself.
     std::vector<Nanos> after(std::from_range, std::span(windows.start).first(count));
-    for (size_t i = 0; i < count; i += plan_.stretches.size()) ++after[i];
+    for (size_t i = 0; i < count; i += stretches_.size()) ++after[i];
     Indices first = locate(times, after);
-    for (size_t i = 0; i < count; i += plan_.stretches.size()) {
+    for (size_t i = 0; i < count; i += stretches_.size()) {
       if (first[i] == 0) continue;
       if (times[first[i] - 1] == windows.start[i] && delayed.row(first[i] - 1) > prompts.row(i)) [[unlikely]]
         first[i] = delayed.first_after(prompts.row(i), first[i]);
@@ -364,7 +386,7 @@ class PairFinder {
     shared_before_ = reader_.shared_work;
     if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page_);
     if (found.pairs.size() == 0) return;
-    if (thirds_ != nullptr) return thirds_->add(std::move(found), page_);
+    if (thirds_ != nullptr) return thirds_->add(std::move(found), page_, convoy);
     if (plan_.request.stands_for_several) return output_.add_unvetoed(found, page_);
     if (plan_.near_where) {
       found.pairs.near = near_columns(found.pairs, plan_);
@@ -387,6 +409,8 @@ class PairFinder {
   ThirdEvents* const thirds_;
   const Timeline::Segment& segment_;
   coarse::Pass* const pass_;
+  std::span<const Offsets> stretches_;  // The plan's, or else these.
+  std::vector<Offsets> finer_stretches_;
   std::optional<coarse::Join> join_;
   uint64_t exact_until_ = 0;
   uint64_t crowd_rows_ = kFirstCrowdRows;

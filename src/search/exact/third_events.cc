@@ -14,8 +14,7 @@ using expr::Subject;
 
 constexpr int kHalfBits = 32;
 constexpr uint64_t kLargestHalf = (uint64_t{1} << kHalfBits) - 1;
-// Pairs are expanded together while they have this many rows in all.
-constexpr int64_t kRowsAtOnce = 1 << 13;
+constexpr size_t kMostRowsAtOnce = 1 << 13;
 
 Cursor cursor_of(const Tuples& pairs, size_t pair) {
   return {pairs[Subject::kPrompt].row(pair),
@@ -39,6 +38,7 @@ ThirdEvents::ThirdEvents(const Slice& slice, const PageLimits& limits, Reader& r
       near_(plan_.near[plan_.search().every_third.value()]),
       output_(output),
       gives_rows_(plan_.request.output == SearchOutput::kRows),
+      rows_at_once_(std::min(rows_that_fill(output.schema(), limits.bytes), kMostRowsAtOnce)),
       pairs_(slice) {
   if (!gives_rows_) return;
   const uint64_t later = slice.from.delayed >> kHalfBits;
@@ -46,8 +46,9 @@ ThirdEvents::ThirdEvents(const Slice& slice, const PageLimits& limits, Reader& r
   from_ = {pairs_.from, slice.from.delayed & kLargestHalf};
 }
 
-void ThirdEvents::add(Candidates found, Page& page) {
+void ThirdEvents::add(Candidates found, Page& page, Convoy* convoy) {
   if (stopped_) return;
+  convoy_ = convoy;
   // A cut flow counts rows at each veto. Otherwise the vetoes need see each pair only once.
   Tuples pairs = plan_.request.output == SearchOutput::kCutFlow ? std::move(found.pairs)
                                                                 : apply_vetoes(std::move(found), page);
@@ -67,11 +68,11 @@ void ThirdEvents::add(Candidates found, Page& page) {
     size_t size = 1;
     for (int64_t rows = counts[rest[0]]; skipped == 0 && size < rest.size(); ++size) {
       rows += counts[rest[size]];
-      if (rows > kRowsAtOnce) break;
+      if (std::cmp_greater(rows, rows_at_once_) || has_left(cursor_of(pairs, rest[size]).prompt)) break;
     }
     const uint64_t before = next_.thirds;
     expand(pairs.take(rest.first(size)), skipped, page);
-    if (stopped_) return;
+    if (stopped_ || has_left(next_.pair.prompt)) return;
     next_.thirds = before;
     for (const uint32_t pair : rest.first(size)) {
       move_to(pair);
@@ -95,15 +96,18 @@ void ThirdEvents::expand(const Tuples& pairs, uint64_t skipped, Page& page) {
         owners.append_range(all.anchors);
         return near.append(near_columns_of(anchors, events, all, pairs.near));
       }
-      if (stopped_ || stops(page)) return;
+      if (stopped_) return;
       const size_t passed = std::min<uint64_t>(skipped, all.size());
       skipped -= passed;
-      next_.thirds += all.size();
-      if (passed == all.size()) return;
-      const Matches matches = all.take(indices_where(all.size(), [&](uint32_t at) { return at >= passed; }));
-      deliver(pairs, matches.anchors, near_columns_of(anchors, events, matches, pairs.near), page);
+      next_.thirds += passed;
+      for (const auto some : std::views::iota(passed, all.size()) | std::views::chunk(rows_at_once_)) {
+        if (stops(page)) return;
+        next_.thirds += some.size();
+        const Matches matches = all.take({std::from_range, some});
+        deliver(pairs, matches.anchors, near_columns_of(anchors, events, matches, pairs.near), page);
+      }
     });
-    return !stopped_;
+    return !stopped_ && !has_left(next_.pair.prompt);
   });
   if (owners.empty()) return;
   if (!std::ranges::is_sorted(owners)) {  // They came in several chunks.
@@ -158,6 +162,7 @@ void ThirdEvents::deliver(const Tuples& pairs, const Indices& anchors, Table nea
   page.count(kCountKey, rows.size());
   if (plan_.request.output == SearchOutput::kRates) number_rows(rows);
   output_.add(rows, page);
+  if (convoy_ != nullptr) convoy_->note(rows);
 }
 
 void ThirdEvents::number_rows(Tuples& rows) {
@@ -171,7 +176,13 @@ void ThirdEvents::number_rows(Tuples& rows) {
   }
 }
 
+// A convoy's rows are out of order, so the page can end among them only once its first prompt is alone.
 bool ThirdEvents::stops(const Page& page) {
+  if (convoy_ != nullptr) {
+    convoy_->make_room(limits_.bytes);
+    if (has_left(next_.pair.prompt)) return true;
+    if (convoy_->size() > 1) return false;
+  }
   stopped_ = page.rows.rows > 0 && page.rows.bytes() >= limits_.bytes;
   return stopped_;
 }

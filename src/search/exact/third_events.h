@@ -1,5 +1,6 @@
 #pragma once
 
+#include "search/exact/convoy.h"
 #include "search/exact/vetoes.h"
 #include "search/outputs/output.h"
 
@@ -17,7 +18,8 @@ class ThirdEvents {
   // The slice in which to look for pairs.
   const Slice& pairs() const { return pairs_; }
   // Takes the next of them through the nears, `where` and the vetoes, and gives the output their rows.
-  void add(Candidates found, Page& page);
+  // `convoy` is that of their prompts, if they are in one.
+  void add(Candidates found, Page& page, Convoy* convoy);
   // `page` is what the search for pairs made. It ends where the rows do.
   Page finish(Page page) const;
 
@@ -36,8 +38,9 @@ class ThirdEvents {
   void deliver(const Tuples& pairs, const Indices& anchors, Table near, Page& page);
   // For the error of a rate, puts each row's number among its pair's, from 1, in place of the near's count.
   void number_rows(Tuples& rows);
-  // Whether the page ends at `next_`.
+  // Whether to give no more rows from `next_` on: the page ends there, or that prompt has left the convoy.
   bool stops(const Page& page);
+  bool has_left(uint64_t prompt) const { return convoy_ != nullptr && !convoy_->holds(prompt); }
 
   const PageLimits& limits_;
   Reader& reader_;
@@ -45,9 +48,11 @@ class ThirdEvents {
   const NearPlan& near_;
   const Output& output_;
   const bool gives_rows_;
+  const size_t rows_at_once_;  // Pairs are expanded together while they have no more in all.
   Position from_;
   Slice pairs_;
   Position next_;
+  Convoy* convoy_ = nullptr;  // During add().
   bool stopped_ = false;
   std::pair<Cursor, Nanos> numbered_;  // The last row's pair and shift.
   int64_t rows_of_pair_ = 0;

@@ -28,6 +28,12 @@ class CutFlow : public Output {
 
 }  // namespace
 
+size_t rows_that_fill(const Schema& schema, size_t bytes) {
+  size_t row_bytes = 0;
+  for (const Field& field : schema) row_bytes += width(field.type);
+  return row_bytes == 0 ? SIZE_MAX : bytes / row_bytes + 1;
+}
+
 const Schema& Output::schema() const {
   static const Schema kNone;
   return kNone;

@@ -25,6 +25,9 @@ inline uint64_t window_step_key(const SearchSpec& search) {
   return search.shifts ? kShiftedWindowStepKey : kWindowStepKey;
 }
 
+// The fewest that take more than `bytes`; SIZE_MAX if they have no columns.
+size_t rows_that_fill(const Schema& schema, size_t bytes);
+
 // The part of a search's scope that lies in one run, between two times.
 struct ScopePart {
   uint32_t run;

@@ -12,8 +12,6 @@ using expr::Expression;
 using expr::Subject;
 
 constexpr size_t kMostShifts = 100'000;
-// Trying the events in a shorter gap between two windows costs less than looking up the second.
-constexpr Nanos kShortestGap = 10'000'000'000;
 
 Nanos read_shift(const SpecEntry& entry) {
   const Nanos shift = entry.offset();
@@ -86,10 +84,10 @@ size_t Shifts::most_within(Nanos length) const {
   return most;
 }
 
-std::vector<Offsets> Shifts::stretches(Offsets window) const {
+std::vector<Offsets> Shifts::stretches(Offsets window, Nanos gap) const {
   std::vector<Offsets> stretches;
   for (Nanos shift : all_) {
-    if (stretches.empty() || shift + window.low - stretches.back().high > kShortestGap)
+    if (stretches.empty() || shift + window.low - stretches.back().high > gap)
       stretches.push_back({shift + window.low});
     stretches.back().high = shift + window.high;
   }

@@ -21,8 +21,10 @@ class Shifts {
   size_t first_from(Nanos time) const;
   // The most that lie within `length` of each other.
   size_t most_within(Nanos length) const;
-  // Ascending and disjoint, and together they hold `window` under every shift. Only long gaps part them.
-  std::vector<Offsets> stretches(Offsets window) const;
+  // Ascending and disjoint, and together they hold `window` under every shift. Only a gap longer than
+  // `gap` parts them. By default that is one whose events take longer to try by their distance than a second
+  // window takes to look up.
+  std::vector<Offsets> stretches(Offsets window, Nanos gap = 10'000'000'000) const;
   // The sum of those from index `first` to before `end`, which may wrap.
   uint64_t sum(size_t first, size_t end) const { return sums_[end] - sums_[first]; }
   // The form of them that is quickest to read.
