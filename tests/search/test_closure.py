@@ -234,6 +234,78 @@ def test_count_over_live_time_is_the_rate(make_cluster, flaw):
             assert_closes(snapshot, TRUE_PAIRS, 0.8 * PAIRS, SELECTED, pairs, flawed, shut_out, veto)
 
 
+def by_radius(inner, outer):
+    return {"tables": {"m": {"by": "r", "edges": ["0 m", "2 m", "4 m"], "values": [inner, outer]}}}
+
+
+CORE = (2 / 3) ** 3
+MIDPOINT = " + ".join(f"(prompt.{axis} + delayed.{axis})**2" for axis in "xyz")
+SHUTTING_LIMIT = Part(by_radius(0, 9), ("energy > m", "r < 2 m"), CORE)
+PLACES = [
+    Part(),
+    Part({"where": "max(prompt.r, delayed.r) < 2 m"}, share=CORE),
+    Part({"where": f"sqrt({MIDPOINT}) / 2 < 2 m"}, share=CORE),
+    Part({"where": "prompt.r + delayed.r < 4 m"}, share=CORE),
+    Part(by_radius(1, 0), ("energy * m > 0.5",), CORE),
+    Part(by_radius(1, None), ("0.5 < energy / m < 9",), CORE),
+    Part(by_radius(1, -1), ("not energy * m < 0.5",), CORE),
+    Part(SHUTTING_LIMIT.keys, ("energy > m",), refusal="stands for a place", way_on=SHUTTING_LIMIT),
+]
+SELECTIONS = [Part(), Part(cuts=("psd < 0.8",), share=0.8), Part(cuts=("psd < 0.1",), share=0.1)]
+MOMENTS = [start(1) + second * SECOND for second in range(0, 301, 20)]
+TIMES = [
+    Part(),
+    Part({"tables": {"t": {"by": "run", "values": {1: 0, "2-3": 1.01}}}}, ("energy * t > 0.5",)),
+    Part({"tables": {"t": {"by": "time", "edges": MOMENTS, "values": [1, 0, 1] * 5}}}, ("energy * t > 0.5",)),
+]
+INTERVALS = [None, "500 ms", "7 s", [MOMENTS[k : k + 3 : 2] for k in range(14)]]
+
+
+def assert_rates_close(snapshot, options, parts):
+    """For each value of `by`, the rows add up to the rate, and each lies within its error of that."""
+    search = search_of(TRUE_PAIRS, *parts)
+    search["tables"] = {name: table for part in parts for name, table in part.keys.get("tables", {}).items()}
+    context = json.dumps(search | options)
+    try:
+        found = snapshot.rates(**search, **options).to_pandas()
+    except InputError as error:
+        blamed = [part for part in parts if part.refusal and re.search(part.refusal, str(error))]
+        assert blamed, f"{error}\n{context}"
+        parts = [part.way_on if part is blamed[0] else part for part in parts]
+        return assert_rates_close(snapshot, options, parts)
+    assert not any(part.refusal for part in parts), context
+    rate = PAIRS * np.prod([part.share for part in parts]) * (1 if options["by"] in ("module", "side") else 2)
+    groups = found.groupby(options["by"] or (lambda _: 0))[["count", "live"]].sum()
+    groups = groups[(groups["count"] > 0) | (groups["live"] > SECOND)]
+    assert len(groups) >= (2 if options["by"] in ("module", "side") else 1), context
+    counted_twice = 2 if isinstance(options["per"], list) else 1
+    for rows_, spread in [(groups, counted_twice**0.5), (found[found["live"] > 5 * SECOND], 1)]:
+        if options["by"] == "run" and rows_ is not groups:
+            rows_ = rows_[rows_["count"] > 0]
+        due = rate * rows_["live"] / SECOND
+        slack = 0.01 if rows_ is groups else 0.04
+        assert (abs(rows_["count"] - due) <= slack * due + 4.5 * spread * due**0.5).all(), context
+
+
+@pytest.mark.parametrize("flaw", ["none", "NaN column", "module off"])
+def test_drawn_rates_are_true_in_every_row(db, flaw):
+    snapshot, flawed = store(db, np.random.default_rng(FLAWS.index(flaw)), flaw)
+    if flaw == "module off":
+        flawed.refusal = "no event of run 2|module 2 seems to be off in run 2"
+    veto = {"events": MUON, "window": ["prompt - 0.5 s", "prompt"], "where": "distance(prompt) < 3 m"}
+    keys = {"window": [0, LATEST], "where": f"{SAME_POINT} and prompt.module == delayed.module"}
+    pairs = Part(keys | {"vetoes": [veto], "define": {"side": "module % 2"}}, (INSIDE, "psd >= 0"))
+    # By run, each is asked for apart, which is the way to say that its rate is truly another.
+    by = [None, "module", "side", "run" if flaw == "none" else None]
+    for seed in seeds(2):
+        rng = np.random.default_rng([seed, FLAWS.index(flaw)])
+        for place in PLACES:
+            options = {"by": pick(rng, by)}
+            options["per"] = pick(rng, INTERVALS[options["by"] == "run" :])
+            parts = [pairs, flawed, place, pick(rng, SELECTIONS), pick(rng, TIMES)]
+            assert_rates_close(snapshot, options, parts)
+
+
 @pytest.fixture
 def sound(db):
     return store(db, np.random.default_rng(0), "none")[0]

@@ -77,6 +77,36 @@ def test_a_correction_of_the_energy_is_an_efficiency_unless_the_events_say_other
         snapshot.live_time(prompt=f"{SINGLES} and energy * gain > 1", tables=gain(0.01), vetoes=[NEAR])
 
 
+@pytest.mark.parametrize(
+    ("cut", "values"),
+    [
+        ("energy > k", [0, 9999]),
+        ("energy > k", [1, 9]),
+        ("energy > k", [-9999, 9999]),
+        ("energy > k", [1, 7.9]),
+        ("energy < k", [9999, 0]),
+        ("energy - k > 2", [0, 7]),
+        ("energy * k > 5", [1, 0.5]),
+        ("energy > 1 + 8 * (r > 3.5 m)", [1, 1]),
+        ("energy > (r / 2.2 m)**4", [1, 1]),
+    ],
+)
+def test_a_limit_or_offset_by_place_that_shuts_a_place_is_noticed(snapshot, cut, values):
+    table = {"by": "r", "edges": ["0 m", "3.5 m", "6 m"], "values": values}
+    search = {"prompt": f"{SINGLES} and {cut}", "tables": {"k": table}}
+    with pytest.raises(InputError, match="stands for a place"):
+        snapshot.rates(**search, vetoes=[NEAR])
+    if "k" in cut:
+        inner = search | {"prompt": f"r < 3.5 m and {search['prompt']}"}
+        assert_true_rate(snapshot, inner)
+
+
+@pytest.mark.parametrize("cut", ["energy > k", "energy - k > 2", "4 < energy * k < 4.2"])
+def test_a_mild_limit_or_offset_by_place_is_an_efficiency(snapshot, cut):
+    table = {"by": "r", "edges": ["0 m", "2 m", "3.5 m", "6 m"], "values": [0.9, 1, 1.1]}
+    assert len(snapshot.live_time(prompt=f"{SINGLES} and {cut}", tables={"k": table}, vetoes=[NEAR])) == 6
+
+
 def test_a_calibrated_energy_may_keep_to_the_walls_as_a_plain_one_may(db):
     events = drawn()
     events["energy"] += 10 * (np.hypot(events["x"], events["y"]) > 4000)

@@ -10,19 +10,32 @@ RUN, EVENTS = 100 * SECOND, 600_000
 EDGES = [EPOCH + run * RUN for run in range(5)]
 
 
-@pytest.fixture(scope="module")
-def snapshot(cluster):
-    """Four runs. Module 1 is off in run 2, `psd` is NaN in run 3, and a pulser fires each second."""
+def four_runs():
+    """`psd` is NaN in run 3, and a pulser fires each second."""
     rng = np.random.default_rng(3)
     time = np.r_[np.arange(400) * SECOND, rng.integers(4 * RUN, size=EVENTS - 400)]
     events = {"time": EPOCH + time, "run": time // RUN + 1, "event": np.arange(EVENTS)}
     events |= {"energy": rng.exponential(0.6, EVENTS), "z": rng.uniform(-5000, 5000, EVENTS)}
     events |= {"module": rng.integers(0, 4, EVENTS), "pulser": events["event"] < 400}
     events["psd"] = np.where(events["run"] == 3, np.nan, rng.random(EVENTS))
-    kept = events["pulser"] | (events["run"] != 2) | (events["module"] != 1)
     events["module"][:400] = 0
-    table = {name: column[kept] for name, column in events.items()}
-    return cluster.connect("live-time-runs").load(table, live=[[EDGES[0], EDGES[-1]]])
+    return events
+
+
+def load(db, events, kept=slice(None)):
+    return db.load({name: column[kept] for name, column in events.items()}, live=[[EDGES[0], EDGES[-1]]])
+
+
+@pytest.fixture(scope="module")
+def snapshot(cluster):
+    return load(cluster.connect("live-time-runs"), four_runs())
+
+
+@pytest.fixture(scope="module")
+def module_off(cluster):
+    """Module 1 is off in run 2."""
+    events = four_runs()
+    return load(cluster.connect("module-off"), events, (events["run"] != 2) | (events["module"] != 1))
 
 
 def live_seconds(snapshot, **search):
@@ -30,11 +43,12 @@ def live_seconds(snapshot, **search):
 
 
 @pytest.mark.parametrize(("cut", "run"), [("module == 1 and energy * scale > 3", 2), ("psd > 0.998", 3)])
-def test_a_barren_run_is_noticed_however_rare_the_selection(snapshot, cut, run):
+def test_a_barren_run_is_noticed_however_rare_the_selection(module_off, cut, run):
     search = {"prompt": cut, "tables": {"scale": {"by": "run", "values": {"1-2": 1.01, "3-4": 0.99}}}}
     with pytest.raises(InputError, match=f"no event of run {run} "):
-        snapshot.live_time(**search)
-    assert live_seconds(snapshot, **search, runs=sorted({1, 2, 3, 4} - {run})) == 300
+        module_off.live_time(**search)
+    kept = sorted({1, 3, 4} - {run})
+    assert live_seconds(module_off, **search, runs=kept) == 100 * len(kept)
 
 
 @pytest.mark.parametrize("bad", [0, float("nan")])
@@ -51,6 +65,38 @@ def test_a_table_leaves_out_its_bad_runs_or_times(snapshot, bad, cut, by):
 @pytest.mark.parametrize("by", [{"by": "run", "runs": [1, 2, 3, 4]}, {"by": "time", "edges": EDGES}])
 def test_a_table_shuts_however_the_cut_uses_it(snapshot, cut, bad, by):
     assert live_seconds(snapshot, prompt=cut, tables={"gain": by | {"values": [1, 1.1, 1, bad]}}) == 300
+
+
+@pytest.mark.parametrize("member", ["prompt", "delayed"])
+@pytest.mark.parametrize(
+    "cut",
+    [
+        "0.9 * peak <= energy <= 1.1 * peak",
+        "abs(energy - peak) <= 0.1 * peak",
+        "energy > 0.7 and abs(energy - peak) < 0.3",
+        "energy * (peak + 1e-6) > 1",
+        "0.9 <= energy <= 1.1 and (run != 2 or energy > 3)",
+        "0.9 <= energy <= 1.1 and energy > 3 * (run == 2)",
+        f"0.9 <= energy <= 1.1 and (time < {EPOCH + 350 * SECOND} ns or energy > 3)",
+    ],
+)
+def test_a_cut_that_lets_nothing_pass_for_a_while_is_noticed(snapshot, member, cut):
+    edges = [EPOCH + seconds * SECOND for seconds in (0, 130, 170, 400)]
+    search = {
+        member: cut,
+        "window": [0, "1 us"],
+        "tables": {"peak": {"by": "time", "edges": edges, "values": [1, 0, 1]}},
+    }
+    with pytest.raises(InputError, match=r"seem to let no event pass in run [24]|no event of run 2"):
+        snapshot.live_time(**search)
+    assert live_seconds(snapshot, **search, runs=[1, 3]) == pytest.approx(200)
+
+
+def test_a_calibrated_selection_may_truly_come_and_go(db):
+    events = four_runs()
+    events["energy"] += 20 * ((events["time"] - EPOCH) % RUN < RUN / 2)
+    scale = {"by": "run", "values": {"1-2": 0.98, "3-4": 1.02}}
+    assert live_seconds(load(db, events), prompt="energy * scale > 15", tables={"scale": scale}) == 400
 
 
 def test_zeros_by_run_and_place_are_refused_if_they_move(snapshot):
@@ -140,10 +186,50 @@ def test_the_error_allows_for_the_rows_that_one_pair_has(snapshot):
         assert np.std(inner["rate"]) == pytest.approx(error, rel=0.2)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing says that `module` is a part of the detector")
-def test_a_module_that_is_off_is_noticed_in_a_search_of_all(snapshot):
+def test_a_module_that_is_off_is_noticed_in_a_search_of_all(module_off):
+    same = {"window": [0, "1 ms"], "where": "prompt.module == delayed.module"}
+    for search in [{"prompt": "energy > 1"}, {"prompt": "energy > 5", "per": "1 s", "skims": False}, same]:
+        for call in [module_off.rates, module_off.live_time]:
+            with pytest.raises(InputError, match="module 1 seems to be off in run 2"):
+                call(**search)
+    with pytest.raises(InputError, match="module 1 seems to be off in run 2"):
+        module_off.sweep([{"prompt": "energy > 1"}, {"prompt": "energy > 2"}], output="live_time")
+    assert [live_seconds(module_off, runs=runs) for runs in ([1, 3, 4], [2])] == [300, 100]
+    for search in [
+        {"prompt": "module != 1"},
+        {"prompt": "module // 2 == 1"},
+        same | {"delayed": "module > 1"},
+    ]:
+        assert live_seconds(module_off, **search) == pytest.approx(400, abs=0.01)
+
+
+@pytest.mark.parametrize(("start", "end", "named"), [(170, 200, "run 2"), (0, 300, "the runs from 1 to 3")])
+def test_a_module_is_missed_in_part_of_a_run_or_in_most_runs(db, start, end, named):
+    events = four_runs()
+    seconds = (events["time"] - EPOCH) / SECOND
+    snapshot = load(db, events, (events["module"] != 3) | (seconds < start) | (seconds >= end))
+    for search in [{}, {"prompt": "module >= 2"}]:
+        with pytest.raises(InputError, match=f"module 3 seems to be off in {named}"):
+            snapshot.rates(**search)
+    assert live_seconds(snapshot, times=[[EPOCH + end * SECOND, EDGES[-1]]]) == 400 - end
+
+
+def test_a_source_a_threshold_or_a_stray_number_is_no_module_that_is_off(db):
+    events = four_runs()
+    events["module"][400:410] = -1
+    is_source = events["run"] == 1
+    events["module"][is_source & (events["event"] % 500 > 0)] = 0
+    is_high = events["run"] == 3
+    snapshot = load(db, events, is_source | (events["event"] % np.where(is_high, 5000, 100) == 1))
+    assert live_seconds(snapshot) == 400
+
+
+@pytest.mark.xfail(strict=True, reason="only its name says that a column is a part of the detector")
+def test_a_module_is_missed_under_any_name(db):
+    events = four_runs()
+    events["tank"] = events.pop("module")
     with pytest.raises(InputError):
-        snapshot.rates(prompt="energy > 1")
+        load(db, events, (events["run"] != 2) | (events["tank"] != 1)).rates(prompt="energy > 1")
 
 
 def test_two_ranges_of_runs_skip_the_one_that_they_share(snapshot, cli, tmp_path):

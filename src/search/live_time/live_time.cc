@@ -16,6 +16,7 @@
 #include "search/live_time/dead_time.h"
 #include "search/live_time/exposure.h"
 #include "search/live_time/live_cells.h"
+#include "search/live_time/module_check.h"
 #include "search/live_time/place_check.h"
 #include "search/live_time/probe_times.h"
 #include "search/live_time/probes.h"
@@ -23,6 +24,7 @@
 #include "search/live_time/run_check.h"
 #include "search/live_time/run_cuts.h"
 #include "search/live_time/silences.h"
+#include "search/live_time/switch_check.h"
 #include "search/live_time/vetoes.h"
 #include "search/outputs/output.h"
 #include "search/spec/reach.h"
@@ -41,11 +43,14 @@ constexpr size_t kProbesAtOnce = 1 << 15;
 // What is tallied for each cell.
 enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 
-// Where the keys of the trial with the greatest `dt` start, those of the RunCheck, and those of the trials
-// between.
+// Where the keys of the trial with the greatest `dt` start, those of the RunCheck, those of the trials
+// between, and those of the other checks.
 constexpr uint64_t kFirstFarKey = 2 * kFirstOutputKey;
 constexpr uint64_t kFirstRunCheckKey = 3 * kFirstOutputKey;
 constexpr uint64_t kFirstInnerKey = 4 * kFirstOutputKey;
+constexpr uint64_t kFirstModuleCheckKey = 8 * kFirstOutputKey;
+constexpr uint64_t kFirstMapCheckKey = 9 * kFirstOutputKey;
+constexpr uint64_t kFirstSwitchCheckKey = 10 * kFirstOutputKey;
 
 // By this share the live times of the least and the greatest `dt` may differ. Pairs that are spread evenly
 // between them then have their rate within half of it.
@@ -154,7 +159,8 @@ class LiveTime : public Output {
     if (!probed_.empty() && !plan.request.probes.scope_time) cells_.require_enough_probes();
     if (!needs_position) return;
     volume_.emplace(volume_cut(plan.request));
-    place_check_.emplace(plan, *volume_, cells_, kFirstOutputKey + cells_.indices() * kSums);
+    place_check_.emplace(plan, *volume_, cells_, kFirstOutputKey + cells_.indices() * kSums,
+                         kFirstMapCheckKey);
   }
 
   size_t bins() const override { return cells_.all().size() * kSums * trials_.size() + cells_.rows(); }
@@ -196,6 +202,8 @@ class LiveTime : public Output {
 
   void report(const Tally& total, Json& report) const override {
     run_check_->conclude(total);
+    module_check_->conclude(total);
+    switch_check_->conclude(total);
     if (place_check_) place_check_->conclude(total);
     const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
     require_cuts_to_ignore_dt();
@@ -253,6 +261,8 @@ class LiveTime : public Output {
     refuse_changing_parts(plan_, with_fixed_columns(plan_.search().pair_cut(), plan_.search()), runs);
     refuse_shifts_out_of_scope(plan_, cells_, trials_.front().delayed_times);
     run_check_.emplace(plan_, cells_, kFirstRunCheckKey);
+    module_check_.emplace(plan_, cells_, kFirstModuleCheckKey);
+    switch_check_.emplace(plan_, cells_, kFirstSwitchCheckKey);
   }
 
   std::vector<LiveCells::Figures> figures_of(const Trial& trial, const Tally& total) const {
@@ -393,6 +403,7 @@ class LiveTime : public Output {
     run_check_->count(rows, Subject::kPrompt, events, reader, page);
     run_check_->count(rows, Subject::kDelayed, common_times(events, trials_.front().delayed_times), reader,
                       page);
+    sample_live_events(rows, events, reader, page);
     if (times.empty()) return;
     check_events_around(times, reader);
     refuse_unrecorded_delayed(reader, times, unrecorded_);
@@ -405,6 +416,18 @@ class LiveTime : public Output {
       if (shifts_) all.append_range(common_times(reached, trial.delayed_times));
     const std::vector<TimeSet> dead = dead_time_.answers(reader, united(std::move(all)));
     for (const Trial& trial : trials_) measure(trial, owned, times, reached, dead, reader, page);
+  }
+
+  // `times` are the cells'. A delayed event's own time lies `dt` after its probe's.
+  void sample_live_events(RowRange rows, const TimeSet& times, Reader& reader, Page& page) const {
+    const Trial& trial = trials_.front();
+    const TimeSet prompts = shifts_ ? times : common_times(times, trial.delayed_times);
+    module_check_->count(rows, prompts, reader, page);
+    if (switch_check_->is_idle()) return;
+    switch_check_->count(rows, Subject::kPrompt, prompts, reader, page);
+    switch_check_->count(rows, Subject::kDelayed,
+                         moved(common_times(moved(times, -trial.dt), trial.delayed_times), trial.dt), reader,
+                         page);
   }
 
   // `reached` holds `times` under every shift, and `dead` has the answers for both.
@@ -525,6 +548,8 @@ class LiveTime : public Output {
   std::vector<Trial> trials_;  // For the least `dt`, and for any others.
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
   std::optional<RunCheck> run_check_;
+  std::optional<ModuleCheck> module_check_;
+  std::optional<SwitchCheck> switch_check_;
   DeadTime dead_time_;
   std::vector<PlacedLook> probed_;
   std::optional<ProbeVolume> volume_;

@@ -89,6 +89,21 @@ double edge(const Expression& cut, const std::string& axis, double direction) {
   return direction * without;
 }
 
+using Coordinates = std::array<std::vector<double>, 3>;
+
+// The inputs of `program` at these points. They lie in `columns`.
+std::vector<expr::Values> inputs_at(const expr::Program& program, std::span<const ProbeVolume::Point> points,
+                                    Coordinates& columns) {
+  std::vector<expr::Values> inputs;
+  for (const Input& input : program.inputs()) {
+    size_t axis = input.name[0] - 'x';
+    columns[axis].resize(points.size());
+    for (size_t i = 0; i < points.size(); ++i) columns[axis][i] = points[i][axis];
+    inputs.push_back({columns[axis].data()});
+  }
+  return inputs;
+}
+
 }  // namespace
 
 // SplitMix64 (Steele, Lea and Flood, 2014), whose state is a counter.
@@ -187,17 +202,19 @@ ProbeVolume::Point ProbeVolume::in_box(uint64_t seed) const {
 }
 
 std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
-  std::array<std::vector<double>, 3> columns;
-  std::vector<expr::Values> inputs;
-  for (const Input& input : cut_.inputs()) {
-    size_t axis = input.name[0] - 'x';
-    columns[axis].resize(points.size());
-    for (size_t i = 0; i < points.size(); ++i) columns[axis][i] = points[i][axis];
-    inputs.push_back({columns[axis].data()});
-  }
+  Coordinates columns;
   std::vector<uint8_t> passed(points.size());
-  cut_.test(inputs, passed);
+  cut_.test(inputs_at(cut_, points, columns), passed);
   return passed;
+}
+
+std::vector<double> ProbeVolume::sample_of(const Expression& value, size_t count) const {
+  const expr::Program program(value, expr::Layout::of(kPosition));
+  const std::vector<uint64_t> seeds(std::from_range, std::views::iota(size_t{0}, count));
+  Coordinates columns;
+  std::vector<double> values(count);
+  program.evaluate(inputs_at(program, draw(seeds), columns), values);
+  return values;
 }
 
 }  // namespace corrow

@@ -26,6 +26,8 @@ class ProbeVolume {
 
   // For each seed a point, uniform in the volume, that depends on that seed alone.
   std::vector<Point> draw(std::span<const uint64_t> seeds) const;
+  // An expression of position alone, at so many points that are spread over the volume.
+  std::vector<double> sample_of(const expr::Expression& value, size_t count) const;
   const std::array<expr::Range, 3>& box() const { return box_; }
   // Which part of a grid over the volume holds a point of it.
   size_t cell_of(const Point& point) const;

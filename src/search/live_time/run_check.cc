@@ -25,13 +25,7 @@ bool is_measured(const Input& input) { return input.name == "energy" || is_posit
 
 // Passes what the member's cut does, and what fails it only by a number's plain limit.
 Expression near_misses(const SearchSpec& search, Subject member) {
-  const Expression own = search.pair_cut()
-                             .relaxed([&](const Expression& test) {
-                               return std::ranges::all_of(test.inputs(), [&](const Input& input) {
-                                 return input.source == expr::Source::kColumn && input.subject == member;
-                               });
-                             })
-                             .with_subject(member, Subject::kEvent);
+  const Expression own = own_cut(search.pair_cut(), member);
   std::vector parts{
       own.relaxed([](const Expression& test) { return !std::ranges::all_of(test.inputs(), is_measured); })};
   for (const Input& input : own.inputs())
