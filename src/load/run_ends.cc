@@ -9,6 +9,18 @@
 #include "snapshots/run_table.h"
 
 namespace corrow::dataset {
+namespace {
+
+// Keeps the columns that both have. What stands in for a lost segment has no selection fields.
+void append_shared(Table& to, Table rows) {
+  if (to.rows > 0) {
+    std::erase_if(to.columns, [&](const Column& own) { return rows.find(own.field.name) == nullptr; });
+    std::erase_if(rows.columns, [&](const Column& own) { return to.find(own.field.name) == nullptr; });
+  }
+  append_to(to, std::move(rows));
+}
+
+}  // namespace
 
 void RunEnds::add(const Table& events, std::span<const Nanos> stored) {
   const auto is_known = [](Nanos time) { return time != kNoWatermark; };
@@ -49,7 +61,7 @@ Table RunEnds::stored_around(Nanos time, size_t rows) const {
   for (uint64_t start = 0; const SegmentInfo& segment : version_) {
     const uint64_t from = std::max(first, start);
     const uint64_t to = std::min(end, start + segment.rows);
-    if (from < to) append_to(around, read_rows_in_bulk(reader_, segment, from - start, to - from));
+    if (from < to) append_shared(around, read_rows_in_bulk(reader_, segment, from - start, to - from));
     start += segment.rows;
   }
   return around;

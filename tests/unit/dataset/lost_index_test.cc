@@ -69,6 +69,21 @@ TEST(LostIndex, AVersionWithoutPacksHandsOnThoseOfTheOneThatItWasMadeFrom) {
   EXPECT_EQ(site[0].read(), edition('b', 30));
 }
 
+TEST(LostIndex, TheTimesOfARunThatLostOneOfItsSegmentsCanBeCorrected) {
+  Site site;
+  Events events = make_run(1, 120);
+  for (Event& event : events) {
+    event.time = kEpoch + static_cast<Nanos>(event.event * event.event * 1000);
+    event.raw = std::to_string(event.event);
+  }
+  const Stored stored = stored_by(site[0], site[0].load(events));
+  ASSERT_GT(stored.index.size(), 1U);
+  write_off(site[0], std::span(stored.index).first(1));
+  for (Event& event : events) event.time += 3;
+  site[0].reprocess(events, {}, false);
+  EXPECT_EQ(site[0].read(), events);
+}
+
 TEST(LostIndex, AnEarlierVersionThatIsLostMattersOnlyForEventsThatItMayHaveHad) {
   Site site;
   const Stored first = stored_by(site[0], site[0].load(edition('a', 1)));
