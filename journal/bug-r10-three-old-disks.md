@@ -16,4 +16,4 @@ A time stamp on each disk was weighed and dropped: it can't tell an old disk fro
 
 **Cost.** Two syncs in a row, on seven nodes at once, before the answer to each write, and every 5 s while the catalog changes. A new file, `data/memo`.
 
-**Test.** `Restores.ALoadThatOnlyThreeOldDisksHadIsMissed` and `ALastBatchThatOnlyThreeOldDisksHadIsMissed`.
+**Test.** `Restores.ALoadThatOnlyThreeOldDisksHadIsMissed` and `ALastBatchThatOnlyThreeOldDisksHadIsMissed`. `ALastBatchThatOnlyThreeMachinesSawIsMissed` is expected to fail.

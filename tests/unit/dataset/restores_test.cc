@@ -1,4 +1,6 @@
 // Restores of a cluster that has changed since its backup, or that does so meanwhile.
+#include <gtest/gtest-spi.h>
+
 #include "recovering.h"
 #include "repair/salvage.h"
 #include "snapshots/records.h"
@@ -307,6 +309,25 @@ TEST(Restores, ALastBatchThatOnlyThreeOldDisksHadIsMissed) {
   auto doubts = outcome(site);
   if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
   EXPECT_THAT(doubts, ElementsAre(HasSubstr("a batch is missing from the disks")));
+}
+
+// A known issue, expected to fail: see journal/bug-r10-three-old-disks.md.
+TEST(Restores, ALastBatchThatOnlyThreeMachinesSawIsMissed) {
+  Site site(kOptions, 5);
+  const Writer writer{site, 1};
+  const Events live = make_run(1, 6);
+  writer.open();
+  writer.append(part(live, 0, 2), live[0].time + 1);
+  site.stop();
+  site.start({3, 4});
+  const std::vector old(std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image));
+  writer.append(part(live, 2, 4), live[2].time + 1);
+  site.restore({});
+  for (const NodeId node : {0, 1, 2}) site.disks[node].restore(old[node]);
+  site.start();
+  auto doubts = outcome(site);
+  if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, Contains(HasSubstr("a batch is missing"))), "is missing");
 }
 
 TEST(Restores, SpareCopiesDoNotWidenAVolume) {
