@@ -9,7 +9,7 @@
 **Fix.** The leader's node stops a member before it takes its seat. A member whose node does not answer can't be stopped, and may still end that way, harmlessly.
 
 The member that died during a repair in [raw-limits.md](raw-limits.md) also left a Go stack trace, and came back by itself. A voter that loses its seat does just that, so it may have been this.
-Its log is gone, so that can't be shown.
+Its log is gone, so that can't be shown. No log had a stack trace after six rounds on twelve local nodes under load, in each of which the leader and one more were silent for 15 s.
 
 **Cost.** One more call for each removal.
 
