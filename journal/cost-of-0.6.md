@@ -12,3 +12,19 @@
 
 The ranges overlap, so these runs show no cost. They are small, and on one machine, where a further call to the catalog is cheap.
 The other paths that the changelog lists as slower were not timed.
+
+## 0.6.1
+
+0.6.0 (`6653b54`) and `c96c18b` took turns in the same way, on another such machine.
+
+| Command | Figure | 0.6.0 | 0.6.1 |
+|---|---|---|---|
+| `search`, as above | Median, ms | 12.2 (10.3-13.1) | 11.6 (10.8-12.6) |
+| `fetch --records 10000 --small-turns 20` | Median for 40 records, ms | 14.9 (14.1-16.4) | 14.0 (13.3-16.7) |
+| | Their p99 with a node paused, ms | 329 (260-522) | 202 (189-424) |
+| `ingest --seconds 10` | Median delay at 90 MB/s, ms | 68 (66-77) | 74 (69-84) |
+| | Its p99, ms | 154 (144-157) | 151 (141-189) |
+| | Median delay at 100 kHz, ms | 90 (82-94) | 81 (77-83) |
+
+The ranges overlap. But the append at 90 MB/s was 3 to 7 ms slower in each of the three turns, which fits its wait for a memo and a third member of the catalog.
+The rate of a large fetch was not recorded. Live time's samples and the check of sums were not timed.

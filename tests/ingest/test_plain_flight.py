@@ -1,6 +1,7 @@
 """What a node takes from clients other than Corrow's own, and how much memory that costs it."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
@@ -129,6 +130,17 @@ def test_a_column_with_a_dictionary_is_named(cluster, dataset):
     table = make_run(1, 2, raw=False).append_column("kind", pa.array(["a", "b"]).dictionary_encode())
     with pytest.raises(flight.FlightServerError, match="column 'kind' has the type dictionary"):
         load(cluster, dataset, table)
+
+
+@pytest.mark.xfail(strict=False, reason="each call builds its whole answer, and nothing limits how many do")
+def test_many_calls_for_the_runs_take_no_more_memory_than_a_few(small, dataset, request):
+    runs = np.arange(300)
+    columns = {f"{number}".rjust(128, "c"): runs for number in range(400)}
+    with small.connect(dataset) as db, ThreadPoolExecutor(40) as pool:
+        db.through(1).load({"time": EPOCH + runs, "run": runs, "event": runs} | columns)
+        growth = request.getfixturevalue("growth")
+        assert set(pool.map(lambda _: len(db.through(0).runs()), range(40))) == {300}
+    assert growth() < 300 * MIB
 
 
 def test_a_removed_users_idle_upload_gives_up_its_slot(small, dataset):

@@ -88,6 +88,20 @@ def test_a_slip_that_keeps_the_count_shows_in_a_recalibrated_column(db):
         db.reprocess(pulses(np.r_[charge * 1.02, 0.5], PULSES + 1))
 
 
+@pytest.mark.xfail(reason="the ends are compared only where they have just the saved numbers", strict=True)
+@pytest.mark.parametrize("gap", ["a threshold", "a trim"])
+def test_a_slip_is_refused_beside_other_gaps_in_the_numbers(db, gap):
+    charge = VALUES["a charge"]
+    load(db, charge)
+    slipped = pulses(charge * 1.02, np.delete(PULSES, 1000), 1234)
+    if gap == "a trim":
+        db.trim(1, EPOCH + 2500 * 10**6)
+    else:
+        slipped = {name: column[slipped["value"] > 0.05] for name, column in slipped.items()}
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(slipped)
+
+
 @pytest.mark.xfail(reason="a correction of the clock by one pulse sends the very same rows", strict=True)
 def test_a_slip_that_keeps_the_count_and_that_no_column_shows_is_refused(db):
     load(db, NOTHING)

@@ -168,6 +168,14 @@ def test_no_part_of_a_search_rounds_a_time_beside_a_float(snapshot):
             call()
 
 
+@pytest.mark.xfail(strict=True, reason="the check takes a pair's members for one event, so the product is 0")
+def test_a_time_that_is_multiplied_by_a_condition_on_the_pair_is_not_rounded(snapshot):
+    with pytest.raises(InputError, match="would round it"):
+        snapshot.count(
+            **PAIRS, where="(delayed.time - delayed.module) * (dt > 0) + delayed.tof > prompt.time"
+        )
+
+
 def test_a_float_is_added_to_any_difference_of_times(snapshot):
     assert values_of(snapshot, "time - start + tof") == (TIMES - EPOCH + ROWS / 7).tolist()
     assert values_of(snapshot, "(time - module) * 1.0 + tof") == (TIMES - ROWS % 2 + ROWS / 7).tolist()
