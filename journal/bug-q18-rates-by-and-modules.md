@@ -21,6 +21,7 @@ Counting every event's module would make live time read the whole column.
 
 **Cost.** `by` reads that column of every event. The volume's check reads up to a million events. With a column `module`, live time reads up to 16,000 events of each run or
 interval, and a scope in which modules come and go must be asked for in parts. A node of 0.6.0 takes no samples, which can only hide a module.
+A calibration trigger with a `module` of its own is refused too, though a cut on `flags` drops it, until a cut on `module` does.
 
 **Test.** tests/search/test_live_time_runs.py: `test_rates_go_by_a_quantity_and_have_every_value_that_the_cut_allows`, `test_a_module_that_is_off_is_noticed_in_a_search_of_all`
 and the two after it; `test_a_module_is_missed_under_any_name` is expected to fail. tests/search/test_live_time_places.py: `test_a_cut_that_comes_to_stand_for_a_place_is_noticed`.
