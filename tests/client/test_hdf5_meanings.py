@@ -138,3 +138,21 @@ def test_a_tables_units_hold_for_its_members(tmp_path, attributes):
 def test_a_table_marks_and_packs_its_values_as_an_array_does(tmp_path):
     assert read(write(tmp_path, "events", ROWS, _FillValue=-999.0))["energy"].to_pylist() == [700, None]
     assert refused_columns(write(tmp_path, "events", ROWS, scale_factor=0.1)) == ["event", "energy"]
+
+
+@pytest.mark.parametrize(
+    "units",
+    [np.array([(b"keV",)], [("energy", "S4")]), ",keV", ["ns", "mm", "keV"], "10 keV", "kiloelectronvolt"],
+)
+def test_a_tables_units_hold_in_any_form(tmp_path, units):
+    assert refused_columns(write(tmp_path, "events", ROWS, units=units)) == ["energy"]
+
+
+@pytest.mark.parametrize("units", ["ns, MeV, mm", ["MeV"], "cm"])
+def test_a_tables_units_refuse_no_member_that_they_leave_right(tmp_path, units):
+    assert read(write(tmp_path, "events", ROWS, units=units))["energy"].to_pylist() == [700, -999]
+
+
+def test_a_tables_fill_value_may_be_one_of_its_rows(tmp_path):
+    path = write(tmp_path, "events", ROWS, _FillValue=np.array([(700, -999.0)], ROWS.dtype))
+    assert read(path).to_pydict() == {"event": [1, 2], "energy": [700, None]}

@@ -13,7 +13,7 @@ from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
-from corrow.sources.units import may_measure, unconverted
+from corrow.sources.units import may_need_converting, unconverted
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
@@ -145,13 +145,11 @@ class _Table:
         return column
 
     def _unit(self, name: str) -> str:
-        """From the member's own attribute, a list for all members, or one unit for all that it suits."""
-        if own := self._table.texts(rf"{re.escape(name)}_units?"):
-            return own[0]
-        units, members = self._table.texts("units?"), self._table.members
-        if len(units) == len(members):
-            return units[members.index(name)]
-        return units[0] if len(units) == 1 and may_measure(units[0], identifier(name)) else ""
+        """The member's own, or its place in a list. Units that can't be placed hold for all they suit."""
+        units = self._table.texts(rf"{re.escape(name)}_units?", name)
+        if not units and len(units := self._table.texts("units?", name)) == len(self._table.members):
+            return units[self._table.members.index(name)]
+        return next((unit for unit in units if may_need_converting(unit, identifier(name))), "")
 
 
 class _Group:

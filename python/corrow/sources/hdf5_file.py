@@ -64,14 +64,12 @@ class Node:
         value = self._node.attrs.get(name)
         return value.decode(errors="replace") if isinstance(value, bytes) else value
 
-    def texts(self, pattern: str) -> list[str]:
-        """The values of the first attribute whose name matches in any case, if there is one."""
+    def texts(self, pattern: str, member: str) -> list[str]:
+        """The values of the first attribute whose name matches in any case, split at commas."""
         name = next((name for name in self._node.attrs if re.fullmatch(pattern, name, re.I)), None)
-        values = np.ravel(self._node.attrs[name]).tolist() if name else []
-        return [
-            (each.decode(errors="replace") if isinstance(each, bytes) else str(each)).strip()
-            for each in values
-        ]
+        values = _for_member(self._node.attrs[name], member).tolist() if name else []
+        texts = [each.decode(errors="replace") if isinstance(each, bytes) else str(each) for each in values]
+        return [part.strip() for text in texts for part in text.split(",")]
 
     def of_values(self, name: str) -> Any:
         """An attribute that says what the values mean. A view that has none goes by its sources'."""
@@ -100,16 +98,16 @@ class Node:
             self._refuse_fill(values, np.ma.getmaskarray(marked), start)
         return self._to_arrow(marked, self._type)
 
-    def _masked(self, values: NDArray[Any]) -> NDArray[Any]:
-        if values.dtype.kind not in "iuf" or not len(marks := self._missing_values(values.dtype)):
+    def _masked(self, values: NDArray[Any], member: str = "") -> NDArray[Any]:
+        if values.dtype.kind not in "iuf" or not len(marks := self._missing_values(values.dtype, member)):
             return values
         missing = np.isin(values, marks)
         return np.ma.array(values, mask=missing) if missing.any() else values
 
-    def _missing_values(self, dtype: np.dtype[Any]) -> NDArray[Any]:
+    def _missing_values(self, dtype: np.dtype[Any], member: str) -> NDArray[Any]:
         """As netCDF marks them. The attribute may have another type, and so another rounding."""
         marks = [self.of_values(name) for name in ("_FillValue", "missing_value")]
-        given = [mark for each in marks if each is not None for mark in np.ravel(each)]
+        given = [mark for each in marks if each is not None for mark in _for_member(each, member)]
         given = [mark for mark in given if re.match(r"[-+]?(\.?[0-9]|inf$|nan$)", str(mark))]
         if dtype.kind == "f":
             with np.errstate(over="ignore"):
@@ -142,7 +140,7 @@ class Node:
         def column(name: str) -> pa.Array:
             if name in causes:
                 raise InputError(causes[name])
-            return self._to_arrow(self._masked(rows[name]), members[name])
+            return self._to_arrow(self._masked(rows[name], name), members[name])
 
         return column
 
@@ -180,6 +178,14 @@ class Node:
         if kind == h5t.UNIX_D64LE:  # PyTables packs seconds and microseconds into it.
             return from_numpy((values >> 32) + values.astype("<i4") * 1e-6)
         return from_numpy(values)
+
+
+def _for_member(attribute: Any, member: str) -> NDArray[Any]:
+    """Its values. One that is a record, like a table's rows, has each member's own."""
+    values = np.ravel(attribute)
+    if not values.dtype.names:
+        return values
+    return np.ravel(values[member] if member in values.dtype.names else [])
 
 
 def _members(kind: Any) -> dict[str, Any]:

@@ -38,10 +38,11 @@ def is_of_the_index(unit: str) -> bool:
     return _UNITS[unit][1] == 1
 
 
-def may_measure(stated: str, column: str) -> bool:
-    """Whether it is a known unit, and not of another kind than that standard column."""
-    unit = known_unit(stated)
-    return unit is not None and _KINDS.get(column) in (None, _UNITS[unit][0])
+def may_need_converting(stated: str, column: str) -> bool:
+    """Unless it is the index's own unit, or of another kind than that standard column."""
+    if not (unit := known_unit(stated)):
+        return bool(stated)
+    return not is_of_the_index(unit) and _KINDS.get(column) in (None, _UNITS[unit][0])
 
 
 def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> dict[str, str]:
