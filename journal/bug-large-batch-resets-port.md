@@ -8,7 +8,7 @@
 The quota is a sixteenth of the memory, and at least 640 MiB. So the tester's cases pass on a machine of 125 GB, while four batches of 250 MiB still fail on one of 4 GiB.
 
 **Fix.** The node chooses whom to turn away, before gRPC does. gRPC tells no message's size, but the kernel counts each connection's bytes. Every 5 ms `Arrivals` takes what has come while a call waits, less what was delivered.
-Beyond the budget it keeps the furthest message and the smallest, and ends the others' calls as unavailable. gRPC's quota is now half as large again, and only a last resort.
+Beyond the budget it keeps the furthest message and the smallest, and ends the others' calls as unavailable. gRPC's quota is now [larger](bug-lone-upload-reset.md), and only a last resort.
 
 **Turned down.** No bound at all lets the uploads exhaust the node. If reads took turns, an idle upload would keep the others out. A server of our own on HTTP/2 would know each size, but replaces too much.
 

@@ -24,6 +24,7 @@ namespace {
 constexpr unsigned kMostCompressingThreads = 4;
 constexpr unsigned kMostLanes = 4;
 constexpr unsigned kLeastCoresForLanes = 4;
+constexpr int kBytesAhead = 4 << 20;  // Of each call. Linux lets TCP have about as much under way.
 
 void expect_ok(const arrow::Status& status) {
   if (!status.ok()) fail(Fault::kInternal, "{}", status.ToString());
@@ -293,7 +294,11 @@ FlightServer::FlightServer(const std::string& listen, uint16_t port, const Crede
           .RegisterService(server_.get())
           .SetMaxReceiveMessageSize(kMaxBatchBytes)
           // For what Arrivals can't see, such as what is sent ahead to calls that are not reading.
-          .SetResourceQuota(grpc::ResourceQuota().Resize(limits.arriving_bytes * 3 / 2))
+          .SetResourceQuota(grpc::ResourceQuota().Resize(limits.arriving_bytes * 7 / 4))
+          // gRPC would widen that to hundreds of MiB on a quick link.
+          .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
+          .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kBytesAhead)
+          .AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kBytesAhead)
           // It would inflate a message without a limit.
           .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false)
           .SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false)

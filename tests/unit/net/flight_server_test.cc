@@ -33,18 +33,28 @@ arrow::Status act(flight::FlightClient& client, const std::string& action) {
 }
 
 // Sends the batch that many times to the operation "count", and returns the answer.
-std::string count_in_upload(flight::FlightClient& client, const arrow::RecordBatch& batch, int times) {
+std::string count_in_upload(
+    flight::FlightClient& client, const arrow::RecordBatch& batch, int times,
+    const std::function<void()>& after_each = [] {}) {
   flight::FlightCallOptions options;
   options.headers = {{"authorization", "Bearer token"}};
   const auto [writer, reader] =
       client.DoPut(options, flight::FlightDescriptor::Command(R"({"op": "count"})"), batch.schema())
           .ValueOrDie();
-  for (int i = 0; i < times; ++i) EXPECT_TRUE(writer->WriteRecordBatch(batch).ok());
+  for (int i = 0; i < times; ++i) {
+    EXPECT_TRUE(writer->WriteRecordBatch(batch).ok());
+    after_each();
+  }
   EXPECT_TRUE(writer->WriteMetadata(arrow::Buffer::FromString(R"({"end": true})")).ok());
   std::shared_ptr<arrow::Buffer> answer;
   EXPECT_TRUE(reader->ReadMetadata(&answer).ok());
   EXPECT_EQ(writer->Close().ToString(), "OK");
   return answer ? answer->ToString() : "";
+}
+
+std::shared_ptr<arrow::RecordBatch> null_floats(int64_t rows) {
+  return arrow::RecordBatch::Make(arrow::schema({arrow::field("x", arrow::float64())}), rows,
+                                  {*arrow::MakeArrayOfNull(arrow::float64(), rows)});
 }
 
 // A load's writes each ask on a thread of their own, while its batches go on arriving.
@@ -173,9 +183,33 @@ TEST(FlightServer, AnUploadGoesOnThroughManyChangesOfKey) {
   const uint16_t port = loopback.claim_port();
   const FlightServer server("127.0.0.1", port, credentials, std::move(service),
                             {.bytes_for_each_key = 50'000});
-  const auto batch = arrow::RecordBatch::Make(arrow::schema({arrow::field("x", arrow::float64())}), kRows,
-                                              {*arrow::MakeArrayOfNull(arrow::float64(), kRows)});
-  EXPECT_EQ(count_in_upload(*connect(port, credentials), *batch, kBatches), std::to_string(kBatches * kRows));
+  EXPECT_EQ(count_in_upload(*connect(port, credentials), *null_floats(kRows), kBatches),
+            std::to_string(kBatches * kRows));
+}
+
+// No budget counts a message before its call asks for it.
+TEST(FlightServer, AClientCannotSendALargeBatchAheadOfItsTurn) {
+  constexpr int kBatches = 20;
+  constexpr int64_t kRows = 2 << 20;  // 16 MiB. gRPC may grant a window twice.
+  std::atomic<int> sent = 0;
+  Service service{.complete = true};
+  service.authenticate = [](std::string_view) { return Caller{"ada", Role::kWrite}; };
+  service.api.uploads["count"] = {Role::kWrite, [&](const Caller&, const Json&, const Upload& next) {
+                                    int64_t rows = 0;
+                                    while (const auto part = next()) {
+                                      rows += static_cast<int64_t>(part->table.rows);
+                                      if (rows % (10 * kRows) == 5 * kRows)
+                                        std::this_thread::sleep_for(500ms);
+                                      EXPECT_LE(sent, (rows + kRows - 1) / kRows);
+                                    }
+                                    return Json(rows / kRows);
+                                  }};
+  Loopback loopback;
+  const Credentials credentials(loopback.tls);
+  const uint16_t port = loopback.claim_port();
+  const FlightServer server("127.0.0.1", port, credentials, std::move(service));
+  EXPECT_EQ(count_in_upload(*connect(port, credentials), *null_floats(kRows), kBatches, [&] { ++sent; }),
+            std::to_string(kBatches));
 }
 
 }  // namespace
