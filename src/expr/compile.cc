@@ -51,9 +51,28 @@ class Compiler {
     std::vector<Operand> operands;
     for (const NodePtr& operand : node.operands) operands.push_back(value(*operand));
     const Operand& result = values_[&node] = apply(node, operands);
-    if (needs_every_digit(node.op) && operands[0].real() != operands[1].real())
-      note_conversion(node, operands);
+    if (!needs_every_digit(node.op)) return result;
+    if (operands[0].real() != operands[1].real()) note_conversion(node, operands);
+    for (const NodePtr& operand : node.operands)
+      if (values_.at(operand.get()).real()) note_factors(node, operand);
     return result;
+  }
+
+  // A product of integers is a float if their types let it pass 128 bits, even if it is just a time times 1.
+  void note_factors(const Node& sum, const NodePtr& product) {
+    std::vector<Conversion> factors;
+    for (std::vector parts{product}; !parts.empty();) {
+      const NodePtr part = std::move(parts.back());
+      parts.pop_back();
+      if (const Operand& own = values_.at(part.get()); !own.real()) {
+        if (!is_small(own)) factors.push_back({Expression(part), sum.span});
+      } else if (part->op == Op::kMultiply || part->op == Op::kNegate) {
+        parts.append_range(part->operands);
+      } else {
+        return;
+      }
+    }
+    conversions_.append_range(factors);
   }
 
   void note_conversion(const Node& node, const std::vector<Operand>& operands) {

@@ -125,6 +125,7 @@ ROUNDED = [
     "-time + tof",
     "abs(time) + tof",
     "2 * time + tof",
+    "(time - module) * (1 - module) - start",
     "time // 16 * 16 + tof",
     "max(time, start) + tof",
     "max(time - module, tof)",
@@ -168,12 +169,41 @@ def test_no_part_of_a_search_rounds_a_time_beside_a_float(snapshot):
             call()
 
 
-@pytest.mark.xfail(strict=True, reason="the check takes a pair's members for one event, so the product is 0")
-def test_a_time_that_is_multiplied_by_a_condition_on_the_pair_is_not_rounded(snapshot):
+NEXT = {"next": {"window": ["prompt", "prompt + 2 ms"]}}
+
+
+@pytest.mark.parametrize(
+    "factor",
+    [
+        "(dt > 0)",
+        "(dt > 0) * (prompt.module != delayed.module)",
+        "(prompt.module == 0) * (delayed.module == 1)",
+        "(delayed.module - prompt.module)",
+        "min(dt // 1 ns, 1)",
+        "min(next_count, 1)",
+        "dt // dt",
+        "1 - prompt.time * (dt == 0)",
+        "(dt > 0) - prompt.time * (dt > 1 ms)",
+    ],
+)
+def test_a_time_that_is_multiplied_by_a_condition_on_the_pair_is_not_rounded(snapshot, factor):
+    late = f"(delayed.time - delayed.module) * {factor} + delayed.tof"
     with pytest.raises(InputError, match="would round it"):
-        snapshot.count(
-            **PAIRS, where="(delayed.time - delayed.module) * (dt > 0) + delayed.tof > prompt.time"
-        )
+        snapshot.count(**PAIRS, near=NEXT, where=f"{late} > prompt.time")
+
+
+@pytest.mark.parametrize(
+    "gap",
+    [
+        "dt * (dt > 99 ns)",
+        "(delayed.time - prompt.time) * (delayed.module - prompt.module) * (dt > 99 ns)",
+        "delayed.time * (dt > 99 ns) + prompt.time * (dt <= 99 ns) - prompt.time",
+        "delayed.time * (dt > 99 ns) + prompt.time * (1 - (dt > 99 ns)) - prompt.time",
+    ],
+)
+def test_a_float_is_added_to_a_choice_between_differences_of_times(snapshot, gap):
+    count = snapshot.count(**PAIRS, where=f"{gap} + prompt.tof > 150 ns")
+    assert count == (GAPS * (GAPS > 99) + ROWS[::2] / 7 > 150).sum()
 
 
 def test_a_float_is_added_to_any_difference_of_times(snapshot):

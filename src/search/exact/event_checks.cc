@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "search/exact/name_check.h"
+#include "search/exact/one_event.h"
 #include "search/spec/implication.h"
 
 namespace corrow {
@@ -25,23 +26,17 @@ Expression may_not_fit(const Field& field) {
                              Expression::of(Op::kLessEqual, {Expression::of(Number::of(high)), value})});
 }
 
-// A value of several events, as it would be if they were one. They lie within a window of each other, so a
-// time since 1970 stays one, and so does a difference of times.
-Expression of_one_event(const Expression& value, const SearchSpec& search) {
-  const Expression zero = Expression::of(Number::of(expr::Wide{0}));
-  return with_parts_replaced(value, [&](const Expression& part) -> std::optional<Expression> {
-    if (part.root().op != Op::kInput) return std::nullopt;
-    expr::Node own = part.root();
-    if (own.input.source == expr::Source::kDt) return zero;
-    if (own.input.source != expr::Source::kNear) {
-      own.input.subject = own.input.from = Subject::kEvent;
-      return Expression(std::make_shared<expr::Node>(std::move(own)));
-    }
-    for (const NearSpec& near : search.near)
-      for (const NamedValue& output : near.outputs)
-        if (output.name == own.input.name) return of_one_event(output.value, search);
-    return zero;  // A count, or a float within a comparison.
-  });
+void plan_conversion_check(Plan& plan, const Expression& integer, expr::Conversion conversion) {
+  const Expression rounds =
+      Expression::of(Op::kLess, {Expression::of(Number::of(static_cast<expr::Wide>(expr::kExactInFloat))),
+                                 Expression::of(Op::kAbs, {integer})});
+  if (!expr::can_pass(rounds)) return;
+  expr::Node named = integer.root();
+  named.span = conversion.integer.root().span;
+  conversion.integer = Expression(std::make_shared<expr::Node>(std::move(named)));
+  plan.event_checks.push_back(
+      {.role = plan.roles.size(), .reach = plan.needs.reach, .conversion = std::move(conversion)});
+  plan.roles.emplace_back("digits of " + std::string(integer.text()), rounds, plan);
 }
 
 void plan_conversion_checks(Plan& plan) {
@@ -49,22 +44,14 @@ void plan_conversion_checks(Plan& plan) {
   std::multimap<std::string_view, Expression> checked;  // By their text.
   for (const Expression& sum : plan.needs.sums) {
     if (!compiled.insert(&sum.root()).second) continue;
-    for (expr::Conversion conversion : std::vector(plan.compile(sum).conversions())) {
-      const Expression integer = of_one_event(conversion.integer, plan.search());
-      const auto [first, end] = checked.equal_range(conversion.integer.text());
-      if (std::any_of(first, end, [&](const auto& other) { return is_same(integer, other.second); }))
-        continue;
-      checked.emplace(conversion.integer.text(), integer);
-      const Expression rounds =
-          Expression::of(Op::kLess, {Expression::of(Number::of(static_cast<expr::Wide>(expr::kExactInFloat))),
-                                     Expression::of(Op::kAbs, {integer})});
-      if (!expr::can_pass(rounds)) continue;
-      expr::Node named = integer.root();
-      named.span = conversion.integer.root().span;
-      conversion.integer = Expression(std::make_shared<expr::Node>(std::move(named)));
-      plan.event_checks.push_back(
-          {.role = plan.roles.size(), .reach = plan.needs.reach, .conversion = std::move(conversion)});
-      plan.roles.emplace_back("digits of " + std::string(integer.text()), rounds, plan);
+    for (const expr::Conversion& conversion : std::vector(plan.compile(sum).conversions())) {
+      for (const Expression& integer : as_of_one_event(conversion.integer, plan)) {
+        const auto [first, end] = checked.equal_range(conversion.integer.text());
+        if (std::any_of(first, end, [&](const auto& other) { return is_same(integer, other.second); }))
+          continue;
+        checked.emplace(conversion.integer.text(), integer);
+        plan_conversion_check(plan, integer, conversion);
+      }
     }
   }
 }
