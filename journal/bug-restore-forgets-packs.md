@@ -16,7 +16,6 @@ if no other try has the same checksums and other bytes. If it finds no such choi
 **Left.**
 
 - The search for strays is bounded: any number of plain copies, any of the first 20 packs that overlap in time, and one more. Beyond that the packs are kept, but `raw` is asked for.
-- A version that lost its index and every trace of its own packs before the restore looks like one that stored none. If all its records have the lengths and checksums of the version before, it takes those. No note says which it was, and refusing both would refuse every inherited version. A flag in `Version` would settle it for new data. `UnreadLostPacks` shows it, and is expected to fail.
 - 0.6.0 does not choose. After going back to it, a reprocessing of such a live run may take the record of a try that differed from the committed one.
 
 **Cost.** Only when a segment is lost: three small reads for each pack since the backup. Stray and unlabelled packs then stay for good, and if more than two machines are lacking, so do the remains of

@@ -5,6 +5,7 @@
 
 #include "load/own_packs.h"
 #include "snapshots/events.h"
+#include "snapshots/losses.h"
 
 namespace corrow::dataset {
 namespace {
@@ -40,15 +41,27 @@ Sequence make_stand_ins(Context& context, Staging& scratch, VersionId id, std::s
 
 VersionId id_of(const pb::Change::Run& change) { return {change.write(), change.run()}; }
 
-// For a version that stored no packs: the one that it was made from, if it took all of that one's records.
-std::optional<VersionId> same_records_as(const CatalogView& view, VersionId id,
+// For a version from before 0.6.1, which does not say so itself. That no packs of its own are found proves
+// nothing if a recovery had only their labels to go by: they may have been lost with its segments.
+bool has_inherited(Context& context, VersionId id, const OwnPacks& own, std::span<const SegmentInfo> left) {
+  if (!own.stored_none) return false;
+  if (context.catalog.view().find(key::unread(id)) == nullptr) return true;
+  return std::ranges::any_of(
+      left, [&](const SegmentInfo& segment) { return !records_by_pack(context.reader, segment).empty(); });
+}
+
+// The version that it was made from, if it is known to have taken all of that one's records.
+std::optional<VersionId> same_records_as(Context& context, VersionId id, const OwnPacks& own,
+                                         std::span<const SegmentInfo> left,
                                          std::span<const pb::Change::Run> history) {
+  const auto version = version_of(context.catalog.view(), id);
   const auto made = std::ranges::find(history, id, id_of);
-  if (made == history.begin()) return std::nullopt;
+  if (made == history.begin() || version->raw_digest() == 0) return std::nullopt;
   const VersionId parent = id_of(*std::prev(made));
-  const uint64_t digest = version_of(view, id)->raw_digest();
-  if (digest == 0 || digest != version_of(view, parent)->raw_digest()) return std::nullopt;
-  return parent;
+  if (version->raw_digest() != version_of(context.catalog.view(), parent)->raw_digest()) return std::nullopt;
+  const bool is_heir = version->has_inherits_from() ? version->inherits_from() == parent.write
+                                                    : has_inherited(context, id, own, left);
+  return is_heir ? std::optional(parent) : std::nullopt;
 }
 
 Ancestor ancestor_of(Context& context, Staging& scratch, VersionId id,
@@ -61,7 +74,7 @@ Ancestor ancestor_of(Context& context, Staging& scratch, VersionId id,
   }
   if (ancestor.lost.empty()) return ancestor;
   const OwnPacks own = own_packs_of(context, id);
-  if (const auto parent = same_records_as(context.catalog.view(), id, history); parent && own.stored_none)
+  if (const auto parent = same_records_as(context, id, own, ancestor.segments, history))
     return ancestor_of(context, scratch, *parent, history);
   ancestor.segments.append_range(make_stand_ins(context, scratch, id, own.packs, ancestor.lost));
   ancestor.has_all_records = own.has_all_records;

@@ -11,7 +11,7 @@ struct OwnPacks {
   std::vector<ObjectId> packs;  // Their records are the version's.
   uint64_t records = 0;
   bool has_all_records = false;
-  bool stored_none = false;  // Any records that it has are inherited.
+  bool stored_none = false;  // As far as the catalog knows its volumes.
 };
 
 // Throws kRetry if a pack that may matter is out of reach.

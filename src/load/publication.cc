@@ -123,6 +123,7 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
       version.set_carried_over(!is_vouched(*replaced) || !fits);
     version.set_fields_digest(run.fields_digest);
     version.set_raw_digest(run.raw_digest);
+    version.set_inherits_from(old != nullptr && !has_raw_ ? old->id.write : 0);
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
     candidates_.push_back({run, std::move(version), recorded, span});

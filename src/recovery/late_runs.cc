@@ -131,7 +131,11 @@ void LateRuns::save(const std::string& dataset, VersionId id, Nanos closed_until
   if (context_.catalog.view().find(key::version(id)) != nullptr) return;
   std::optional<RunState> run = whole_state(id, std::nullopt);
   if (!run) return;
-  if (run->version.has_live()) add_batches(*run, closed_until);
+  if (run->version.has_live()) {
+    add_batches(*run, closed_until);
+  } else if (!run->version.has_inherits_from()) {
+    run->version.set_inherits_from(0);  // It may come back without the version that it was made from.
+  }
   catalog_.put_runs(dataset, {&*run, 1});
 }
 

@@ -122,6 +122,29 @@ TEST_F(TrueDisks, RunsComeBackBesideLaterOnesAndNeverInTheirPlace) {
   agree_to_delete(site);
 }
 
+class TrueDisksOfEachRelease : public TrueDisks, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ThisOrEarlier, TrueDisksOfEachRelease, testing::Bool());
+
+TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneDoesNotTakeTheRecordsOfTheOneNowBeforeIt) {
+  Events events = with_own_checksum("a");
+  events[0].run = 0;
+  site[0].load(events);
+  old = images();
+  events[0].raw = with_own_checksum("b")[0].raw;
+  site[0].reprocess(events);
+  events[0].energy = 2;
+  site[0].reprocess(events, Json::object(), false);
+  if (GetParam()) note_as_before_0_6_1(site);
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(2, 20));
+  EXPECT_THAT(put_back(), IsEmpty());
+  ASSERT_EQ(site[0].read(), events + first + make_run(2, 20));
+
+  write_off(site, {index_of(site).front()});
+  EXPECT_THAT([&] { site[0].reprocess(events, {}, false); }, Fails(Fault::kConflict, "include 'raw'"));
+}
+
 TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {
   const Writer writer{site, 5};
   writer.open();

@@ -1,7 +1,6 @@
-#include "cluster.pb.h"
+#include "recovering.h"
 #include "snapshots/records.h"
 #include "volumes/volume.h"
-#include "writer.h"
 
 namespace corrow::dataset {
 namespace {
@@ -25,18 +24,6 @@ Stored stored_by(Gateway& gateway, const Json& answer) {
   return stored;
 }
 
-void write_off(Gateway& gateway, std::span<const ObjectId> objects) {
-  gateway.catalog.transact([&](Transaction& transaction) {
-    for (const ObjectId& object : objects) {
-      cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
-        *volume.mutable_written_off() = volume.written_off() | cluster::set_of({object.number});
-        return true;
-      });
-    }
-    transaction.put("write_off/last", cluster::Mark());
-  });
-}
-
 // Each record ends in its own CRC-32, so all editions have the same lengths and checksums.
 Events edition(char name, float energy) {
   Events events = make_run(1, 120, energy);
@@ -52,8 +39,8 @@ TEST(LostIndex, AVersionWithItsOwnPacksHandsOnThoseAndNotAnEarlierVersions) {
   Site site;
   const Stored first = stored_by(site[0], site[0].load(edition('a', 1)));
   const Stored second = stored_by(site[0], site[0].reprocess(edition('b', 20)));
-  write_off(site[0], first.packs);
-  write_off(site[0], second.index);
+  write_off(site, first.packs);
+  write_off(site, second.index);
   site[0].reprocess(edition('b', 20), {}, false);
   EXPECT_EQ(site[0].read(), edition('b', 20));
 }
@@ -64,7 +51,7 @@ TEST(LostIndex, AVersionWithoutPacksHandsOnThoseOfTheOneThatItWasMadeFrom) {
   site[0].reprocess(edition('b', 20));
   const Stored third = stored_by(site[0], site[0].reprocess(edition('b', 30), {}, false));
   for (const int version : {1, 3}) site[0].act("revert", {{"run", 1}, {"version", version}});
-  write_off(site[0], third.index);
+  write_off(site, third.index);
   site[0].reprocess(edition('b', 30), {}, false);
   EXPECT_EQ(site[0].read(), edition('b', 30));
 }
@@ -78,7 +65,7 @@ TEST(LostIndex, TheTimesOfARunThatLostOneOfItsSegmentsCanBeCorrected) {
   }
   const Stored stored = stored_by(site[0], site[0].load(events));
   ASSERT_GT(stored.index.size(), 1U);
-  write_off(site[0], std::span(stored.index).first(1));
+  write_off(site, {stored.index.front()});
   for (Event& event : events) event.time += 3;
   site[0].reprocess(events, {}, false);
   EXPECT_EQ(site[0].read(), events);
@@ -87,8 +74,8 @@ TEST(LostIndex, TheTimesOfARunThatLostOneOfItsSegmentsCanBeCorrected) {
 TEST(LostIndex, AnEarlierVersionThatIsLostMattersOnlyForEventsThatItMayHaveHad) {
   Site site;
   const Stored first = stored_by(site[0], site[0].load(edition('a', 1)));
-  write_off(site[0], first.index);
-  write_off(site[0], first.packs);
+  write_off(site, first.index);
+  write_off(site, first.packs);
   const auto refused = Fails(Fault::kConflict, "include 'raw'");
   EXPECT_THAT([&] { site[0].reprocess(edition('a', 20), {}, false); }, refused);
 

@@ -1,6 +1,10 @@
 #pragma once
 
 #include "membership/upgrade.h"
+#include "recovery/reinstatement.h"
+#include "snapshots/records.h"
+#include "store/fragment_store.h"
+#include "volumes/volume.h"
 #include "writer.h"
 
 // What the tests of restores share.
@@ -84,6 +88,68 @@ inline void agree_to_delete(Site& site) {
                           std::views::iota(NodeId{0}, static_cast<NodeId>(site.disks.size())));
   const Json request = {{"id", site[0].review.status({0})["id"]}, {"nodes", nodes}};
   until_answered([&] { return site[0].act("agree_to_restore", request); });
+}
+
+inline std::vector<ObjectId> index_of(Site& site) {
+  const auto timeline = site[0].timeline();
+  return {std::from_range, timeline->segments | std::views::transform([](const Timeline::Segment& segment) {
+                             return object_of(segment.stored);
+                           })};
+}
+
+inline void write_off(Site& site, const std::vector<ObjectId>& objects) {
+  site[0].catalog.transact([&](Transaction& transaction) {
+    transaction.put("write_off/last", cluster::Mark());
+    for (const ObjectId& object : objects) {
+      cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
+        *volume.mutable_written_off() = volume.written_off() | cluster::set_of({object.number});
+        return true;
+      });
+    }
+  });
+}
+
+// Stops the nodes, and deletes the fragments from their disks.
+inline void lose_if(Site& site, const std::function<bool(FragmentId)>& is_lost, size_t first_node = 0) {
+  site.stop();
+  for (size_t node = first_node; node < site.disks.size(); ++node) {
+    FragmentStore store(site.disks[node], "objects/objects", std::format("cluster-test-node-{}", node),
+                        [](uint64_t, int64_t) {});
+    for (const uint64_t volume : store.volumes()) {
+      std::vector<FragmentStore::Entry> entries = store.list(volume);
+      std::erase_if(entries, [&](const FragmentStore::Entry& entry) { return !is_lost(entry.id); });
+      if (!entries.empty()) store.remove(entries);
+    }
+    store.save_summary();
+  }
+}
+
+inline void lose(Site& site, const std::vector<ObjectId>& objects) {
+  lose_if(site,
+          [&](FragmentId id) { return std::ranges::contains(objects, ObjectId{id.volume, id.object}); });
+}
+
+// Leaves the catalog and the disks with versions that don't say whose records they have.
+inline void note_as_before_0_6_1(Site& site) {
+  ASSERT_TRUE(site.settle());
+  const std::vector notes(std::from_range, notes_in(site[0].catalog.view()));
+  site[0].catalog.transact([&](Transaction& transaction) {
+    transaction.unguarded().scan<pb::Version>("version/", [&](const std::string& key, const auto& saved) {
+      pb::Version version = *saved;
+      version.clear_inherits_from();
+      transaction.put(key, std::move(version));
+    });
+    transaction.erase(key::noted("main"));
+  });
+  const Timeline::Run run = site[0].timeline()->runs[0];
+  site[0].act("revert", {{"run", run.number}, {"version", run.version}});  // It only writes the notes.
+  lose(site, notes);
+}
+
+// All of one length have the same checksum.
+inline Events with_own_checksum(std::string record) {
+  const uint32_t sum = checksum(record);
+  return {{25, 1, 1, 1, record.append(reinterpret_cast<const char*>(&sum), sizeof(sum))}};
 }
 
 inline Address last_record(Site& site) {

@@ -1,11 +1,8 @@
 // Restores of runs whose index is lost, and whose raw records are sound.
-#include <gtest/gtest-spi.h>
-
 #include "recovering.h"
 #include "repair/salvage.h"
 #include "snapshots/losses.h"
 #include "snapshots/records.h"
-#include "store/fragment_store.h"
 #include "volumes/volume.h"
 
 namespace corrow::dataset {
@@ -13,56 +10,11 @@ namespace {
 
 const DatasetOptions kOptions{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms};
 
-std::vector<ObjectId> index_of(Site& site) {
-  const auto timeline = site[0].timeline();
-  return {std::from_range, timeline->segments | std::views::transform([](const Timeline::Segment& segment) {
-                             return object_of(segment.stored);
-                           })};
-}
-
-// Stops the nodes, and deletes the fragments from their disks.
-void lose_if(Site& site, const std::function<bool(FragmentId)>& is_lost, size_t first_node = 0) {
-  site.stop();
-  for (size_t node = first_node; node < site.disks.size(); ++node) {
-    FragmentStore store(site.disks[node], "objects/objects", std::format("cluster-test-node-{}", node),
-                        [](uint64_t, int64_t) {});
-    for (const uint64_t volume : store.volumes()) {
-      std::vector<FragmentStore::Entry> entries = store.list(volume);
-      std::erase_if(entries, [&](const FragmentStore::Entry& entry) { return !is_lost(entry.id); });
-      if (!entries.empty()) store.remove(entries);
-    }
-    store.save_summary();
-  }
-}
-
-void lose(Site& site, const std::vector<ObjectId>& objects) {
-  lose_if(site,
-          [&](FragmentId id) { return std::ranges::contains(objects, ObjectId{id.volume, id.object}); });
-}
-
-void write_off(Site& site, const std::vector<ObjectId>& objects) {
-  site[0].catalog.transact([&](Transaction& transaction) {
-    transaction.put("write_off/last", cluster::Mark());
-    for (const ObjectId& object : objects) {
-      cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
-        *volume.mutable_written_off() = volume.written_off() | cluster::set_of({object.number});
-        return true;
-      });
-    }
-  });
-}
-
 void restore_without(Site& site, const std::vector<ObjectId>& segments, const Kv::Listing& backup = {}) {
   lose(site, segments);
   recover(site, backup);
   EXPECT_GT(site[0].count_keys("unread/"), 0);
   write_off(site, segments);
-}
-
-// All of one length have the same checksum.
-Events with_own_checksum(std::string record) {
-  const uint32_t sum = checksum(record);
-  return {{25, 1, 1, 1, record.append(reinterpret_cast<const char*>(&sum), sizeof(sum))}};
 }
 
 void expect_inherited(Site& site, const Events& events) {
@@ -104,6 +56,24 @@ TEST_P(UnreadPacks, ThoseThatWereInheritedBeforeARestoreAreHandedOn) {
   expect_inherited(site, make_run(1, 130, 5));
   recover(site, {});
   write_off(site, index_of(site));
+  expect_inherited(site, make_run(1, 130, 7));
+}
+
+TEST_P(UnreadPacks, ThoseThatAnEarlierReleaseInheritedAreHandedOnIfTheRestoreHasReadTheIndex) {
+  site[0].load(make_run(1, 130));
+  expect_inherited(site, make_run(1, 130, 5));
+  note_as_before_0_6_1(site);
+  recover(site, {});
+  write_off(site, index_of(site));
+  expect_inherited(site, make_run(1, 130, 7));
+}
+
+TEST_P(UnreadPacks, ThoseThatAnEarlierReleaseInheritedAreHandedOnIfSomeOfTheIndexIsLeft) {
+  site[0].load(make_run(1, 130));
+  expect_inherited(site, make_run(1, 130, 5));
+  const ObjectId middle = index_of(site)[1];
+  note_as_before_0_6_1(site);
+  restore_without(site, {middle});
   expect_inherited(site, make_run(1, 130, 7));
 }
 
@@ -168,17 +138,33 @@ TEST(UnreadLatePacks, AreKeptWhenTheirMachineReturns) {
   expect_inherited(site, make_run(1, 130, 7));
 }
 
-// A known issue, expected to fail: see journal/bug-restore-forgets-packs.md.
-TEST(UnreadLostPacks, AreNotTakenForThoseOfTheVersionBefore) {
+// A run that was reprocessed with other records, of the same lengths and checksums.
+class UnreadLostPacks : public testing::Test {
+ protected:
+  UnreadLostPacks() {
+    site[0].load(with_own_checksum("a"));
+    site[0].reprocess(with_own_checksum("b"));
+    index = index_of(site);
+    record = last_record(site);
+  }
+
+  void expect_refusal_once_all_is_lost() {
+    lose(site, {{record.volume, record.object}});
+    restore_without(site, index);
+    EXPECT_THAT([&] { site[0].reprocess(with_own_checksum("b"), {}, false); },
+                Fails(Fault::kConflict, "include 'raw'"));
+  }
+
   Site site;
-  site[0].load(with_own_checksum("a"));
-  site[0].reprocess(with_own_checksum("b"));
-  const std::vector<ObjectId> index = index_of(site);
-  const Address record = last_record(site);
-  lose(site, {{record.volume, record.object}});
-  restore_without(site, index);
-  const auto reprocess = [&] { site[0].reprocess(with_own_checksum("b"), {}, false); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reprocess, Fails(Fault::kConflict, "include 'raw'")), "not throw");
+  std::vector<ObjectId> index;
+  Address record;
+};
+
+TEST_F(UnreadLostPacks, AreNotTakenForThoseOfTheVersionBefore) { expect_refusal_once_all_is_lost(); }
+
+TEST_F(UnreadLostPacks, AreNotTakenForThoseOfTheVersionBeforeIfAnEarlierReleaseStoredThem) {
+  note_as_before_0_6_1(site);
+  expect_refusal_once_all_is_lost();
 }
 
 // A live run, with tries that stored their packs and were never committed.
