@@ -1,19 +1,34 @@
-# Hedged searches set cold spares thrashing: reproduced, and open
+# Hedged searches set cold spares thrashing
 
 **Found by** the [runs on 240 machines](cluster-runs.md), where searches took 25 to 45 s. A longer wait before a hedge was the cure, and was unproven.
 
-**Tried.** 24 local nodes with `cores = 1` and a cache of 14 MiB, of which their own sketches fill 8. They held 72 segments of 250,000 rows, and got two counted searches a second, on a busy machine.
+**Showed as** searches of up to 301 s on 24 local nodes whose disks all took 40 ms for a read, with nine calls in ten hedged.
+Each node had one core and a cache of 14 MiB, of which its own sketches fill 8. `experiments/gateway/cold_spares.py` repeats that.
 
-| | Median | Calls | Hedged | Read |
-|---|---|---|---|---|
-| 20 searches | 0.02 s | 480 | 0 | 45 MB |
-| 30 more, with all nodes on four cores, and every disk at 40 ms a read | 301 s | 11,269 | 10,159 | 1,419 MB |
+**Cause.** Both the cost of a move and the test for a busy disk assumed that the spare's disk is sound. So a call that waited for its disk was hedged, also when every other disk was as slow.
+The spare read a sketch, which kept its own calls waiting and pushed its own sketches out. Later searches then avoided both nodes, which moved more work without any hedge.
 
-The caches filled, and no search failed. It ran once, and the cores and the disks were not slowed apart.
+**Fix.** Each node measures how many times slower than a sound disk it reads, and says so in its replies. Work leaves a node that answers only for a disk that can help:
 
-**Cause.** Inferred from the code. A node whose reads take much over 15 ms does not count as busy, so a call that waits for its disk is hedged, also when every other disk is as slow.
-The spare reads a sketch, which keeps its own calls waiting and pushes its own sketches out. Nothing bounds the share of calls that are hedged, as a budget does for fetches.
+- A spare that is N times as slow is worth a move only after N times the wait, or after 4 s.
+- It is not worth one while the first node's disk delivers at 40% of the spare's pace.
+- A later search goes round a slow node only to a sound disk.
 
-**Not fixed.** No fix was tried, for lack of time. The first to try is such a budget for calls to nodes that answer pings.
+The call carries that limit and the spare checks it, so it holds for a gateway that has never heard from that spare. A silent node's work moves as before, to any disk.
 
-**Test.** None yet. Seven nodes with no cache, small segments and reads of 60 ms did not show it in four searches.
+Two searches a second, all nodes on four cores, one run each at load averages of 50 to 150:
+
+| Disks | Searches | Before: median, hedged, read | Now |
+|---|---|---|---|
+| All at 40 ms | 60 | 7.3 s, 633, 1,230 MB | 0.28 s, 16, 32 MB |
+| Those, and two that hang | 30 | 5.2 s, 451, 708 MB | 0.9 s, 56, 14 MB |
+| All at 150 ms | 30 | 43 s, 1,631, 546 MB | 41 s, 12, 28 MB |
+
+A build that never moves work took 0.27 s at 40 ms. At 150 ms it took 6.5 s, on another placement of the segments. There a log of the fixed build showed no moves after the first searches,
+and three disks with more reads of their own than they could do. A call that has queued for 15 s still moves to any disk. At 200 ms that set off no storm: 60 searches took a median of 24 s and read 76 MB.
+
+**Not built.** A budget of hedges, as fetches have. Each of 240 gateways would have its own, and must allow a burst for two failed nodes, so together they would bound little. Nor would it count the moves of later searches.
+
+**Cost.** A disk that was slow in the last 10 s, and has not read since, relieves a hung one only after up to 4 s. Calls and replies have new fields, which 0.6.0 ignores: such a node takes every move, as it did.
+
+**Tests.** `SlowDisksTest` in `scatter_test.cc`, of which three fail without the fix; `Attention.WhereAllDisksAreSlowOnlyOneThatFallsBehindThemStandsOut`.

@@ -65,7 +65,7 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"skim_rows_searched", "Rows that searches tested in skims."},
     {"skims_built", "Skims that searches made."},
     {"slice_calls", "Calls from gateways to work on a search."},
-    {"slice_calls_hedged", "Calls that this gateway also sent to other holders."},
+    {"slice_calls_hedged", "Calls that this gateway also offered to other holders."},
     {"swept_bytes", "Deleted from this node's disks."},
     {"writes_moved", "Writes that were begun again on other nodes."},
 };

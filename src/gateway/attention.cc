@@ -11,6 +11,14 @@ constexpr double kPoorPart = 0.25;
 // Eight bytes, at the 50 MB/s that a machine of one core reads and checks. See journal/cluster-runs.md.
 constexpr Duration kSketchOfRow = 160ns;
 
+// The median, but better than those in trouble.
+template <class T, class Worse>
+T usual_of(std::vector<T> values, Worse worse) {
+  const auto middle = values.begin() + std::max(values.size() / 2, kMostInTrouble);
+  std::ranges::nth_element(values, middle, worse);
+  return *middle;
+}
+
 }  // namespace
 
 Duration worth_a_move(uint32_t segment_rows) { return std::max(kWorthAMove, segment_rows * kSketchOfRow); }
@@ -19,8 +27,16 @@ double Attention::share() const {
   return std::chrono::duration<double>(work + kOverhead) / std::max(took, work + kOverhead);
 }
 
+float Attention::slowest_relief(Duration patience) const {
+  const std::chrono::duration<float> waited = took;
+  float most = took > kOverdue ? kAnySlowness : waited / patience;
+  if (disk.delivered > 0s) most = std::min<float>(most, kBusyShare * waited / disk.delivered);
+  return std::max(most, 1.0F);
+}
+
 bool Attention::is_poor(const Norm& norm) const {
-  return !busy && took > norm.patience && share() < kPoorPart * norm.share;
+  return !busy && took > norm.patience && share() < kPoorPart * norm.share &&
+         norm.slowness <= slowest_relief(norm.patience);
 }
 
 bool Attention::may_be_poor() const { return is_poor({1, kWorthAMove}); }
@@ -29,9 +45,11 @@ Norm norm_of(std::vector<double> shares, size_t nodes, Duration patience) {
   // With too few nodes to compare, it lets a healthy disk seek a dozen times.
   if (nodes <= kMostInTrouble) return {.share = 0.5, .patience = patience + kWorthAMove, .presumed = true};
   if (shares.size() <= kMostInTrouble) return {};
-  const auto middle = shares.begin() + std::max(shares.size() / 2, kMostInTrouble);
-  std::ranges::nth_element(shares, middle);
-  return {*middle, patience};
+  return {usual_of(std::move(shares), std::less()), patience};
+}
+
+float usual_slowness(std::vector<float> slownesses) {
+  return slownesses.size() <= kMostInTrouble ? 1 : usual_of(std::move(slownesses), std::greater());
 }
 
 }  // namespace corrow

@@ -12,9 +12,8 @@ namespace {
 
 // How often a search looks for nodes in trouble, once it is old enough that moving work could pay.
 constexpr Duration kReviewPeriod = kWorthAMove / 4;
-// A call that has had no work for this long is hedged, whatever the other nodes do, and later given up.
-// One that is being worked on may take far longer: a page can't be handed over half done.
-constexpr Duration kOverdue = 8 * kSliceWorkTime;
+// A call that has had no work for this long is given up. One that is being worked on may take far longer: a
+// page can't be handed over half done.
 constexpr Duration kLost = 15s;
 // Between questions about a call that does not stand out.
 constexpr Duration kFirstEffortPeriod = 3 * kWorthAMove;
@@ -95,18 +94,20 @@ void Scatter::dispatch(size_t window_bytes) {
     const bool whole = !idle || density * (slice.end - slice.from.prompt - 1) < 2 * kPieceBytes;
     if (!whole) wait_again(ledger_.split(part, std::max(1.0, kPieceBytes / density)));
 
-    const std::optional<NodeId> node = choose(part, /*by_rank=*/whole || density < kCrowdDensity);
-    if (!node) continue;
-    Worker& chosen = worker(*node);
-    if (!chosen.forming) chosen.forming = &calls_[chosen.forming_id = next_call_++];
-    Call& call = *chosen.forming;
+    const std::optional<Choice> choice = choose(part, /*by_rank=*/whole || density < kCrowdDensity);
+    if (!choice) continue;
+    Worker& chosen = worker(choice->node);
+    std::optional<uint32_t>& forming = chosen.forming[choice->most_slowness < kAnySlowness];
+    if (!forming) forming = next_call_++;
+    Call& call = calls_[*forming];
     const uint64_t rows = slice.end - slice.from.prompt;
     const size_t bytes = density * rows;
-    call.node = *node;
+    call.node = choice->node;
+    call.most_slowness = std::min(call.most_slowness, choice->most_slowness);
     call.parts.push_back(part);
     call.rows += rows;
     call.expected_bytes += bytes;
-    part->calls.push_back(chosen.forming_id);
+    part->calls.push_back(*forming);
     chosen.rows += rows;
     expected_bytes_ += bytes;
   }
@@ -129,28 +130,45 @@ void Scatter::look_up_health(NodeId node, Worker& worker) const {
 
 // Of the sound holders that have not failed the part and are not at work on it, the first. That is the
 // segment's home on every gateway, so just one node need keep its sketch in memory. Otherwise the least busy.
-std::optional<NodeId> Scatter::choose(Part part, bool by_rank) {
-  std::optional<NodeId> best;
+//
+// Work leaves a node that answers only for a disk that is quick enough. If all are slow, a spare would be
+// later still, and its reads would hold up its own slices until those moved too. See
+// journal/bug-k19-cold-spares.md.
+std::optional<Scatter::Choice> Scatter::choose(Part part, bool by_rank) {
+  std::optional<Choice> best;
   std::tuple<bool, bool, bool, uint64_t> least;
+  auto answers = [&](uint32_t call) { return !worker(calls_.at(call).node).stalled; };
+  const bool is_attended = std::ranges::any_of(part->calls, answers);
+  float most_slowness = slowest_relief(part);
   for (NodeId node : holders_[part->origin]) {
     auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
     if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
+    if (holder.slowness.value_or(1) > most_slowness) continue;
     const std::tuple cost(holder.stalled, holder.slow(), holder.warming, by_rank ? 0 : holder.rows);
-    if (!best || cost < least) std::tie(best, least) = std::tie(node, cost);
+    if (!best || cost < least) std::tie(best, least) = std::tuple(Choice{node, most_slowness}, cost);
+    if (!is_attended && holder.slow() && !holder.stalled) most_slowness = 1;
   }
   // A slow node is no help to one that at least answers, and a cold read would slow it further.
-  auto answers = [&](uint32_t call) { return !worker(calls_.at(call).node).stalled; };
-  if (best && worker(*best).slow() && std::ranges::any_of(part->calls, answers)) return std::nullopt;
+  if (best && worker(best->node).slow() && is_attended) return std::nullopt;
   if (!part->calls.empty()) return best;
   // Any node can read any segment, and this one will look up afresh where it lies.
-  return best ? best : peers_.self();
+  return best.value_or(Choice{peers_.self()});
+}
+
+float Scatter::slowest_relief(Part part) {
+  float most = kAnySlowness;
+  for (const uint32_t id : part->calls) {
+    const Call& call = calls_.at(id);
+    if (!worker(call.node).stalled) most = std::min(most, call.known.slowest_relief(patience_));
+  }
+  return most;
 }
 
 void Scatter::send(uint32_t id, size_t least_bytes) {
   Call& call = calls_.at(id);
   Worker& callee = worker(call.node);
-  callee.forming = nullptr;
+  callee.forming = {};
   callee.called = true;
   call.sent = Clock::now();
   SliceCall request{.query = query_,
@@ -158,7 +176,8 @@ void Scatter::send(uint32_t id, size_t least_bytes) {
                     .began = started_,
                     .long_running = callee.work > kShortWork || callee.out_of_time,
                     .may_decline = !callee.warming,
-                    .byte_budget = std::max(2 * call.expected_bytes, least_bytes)};
+                    .byte_budget = std::max(2 * call.expected_bytes, least_bytes),
+                    .most_slowness = call.most_slowness};
   request.slices.reserve(call.parts.size());
   for (const Part part : call.parts) request.slices.push_back(part->slice);
   if (query_.request_for) request.query.request = query_.request_for(request.slices);
@@ -201,7 +220,8 @@ void Scatter::receive(Clock::time_point until) {
   for (auto& [id, reply, arrived] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
     if (reply)
-      judge(calls_.at(id).node, {arrived - calls_.at(id).sent, reply->work, reply->busy, reply->backlog});
+      judge(calls_.at(id).node,
+            {arrived - calls_.at(id).sent, reply->work, reply->busy, reply->backlog, reply->disk});
     reply ? accept(id, *std::move(reply)) : give_up(id, reply.error());
   }
   for (const auto& [id, known] : efforts) {
@@ -210,6 +230,7 @@ void Scatter::receive(Clock::time_point until) {
     // Any call takes a little work to get to its first read.
     if (known.busy || (call.known.took > 0s && known.work > call.last_worked.work)) last_work_ = Clock::now();
     call.known = known;
+    worker(call.node).slowness = known.disk.slowness;
     pass_on_backlog(call.node, known);
     if (known.work > call.last_worked.work) call.last_worked = known;
     call.asking = false;
@@ -232,6 +253,7 @@ void Scatter::judge(NodeId node, Attention attention) {
   Worker& judged = worker(node);
   judged.share = attention.standard();
   judged.work += attention.work;
+  judged.slowness = attention.disk.slowness;
   judged.suspect = false;
   const Norm norm = attention.may_be_poor() ? norm_of_replies() : Norm();
   if (attention.is_poor(norm)) return blame(node, attention.took, norm);
@@ -248,6 +270,16 @@ void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
   worker(node).lagging = true;
 }
 
+Norm Scatter::norm_among(std::vector<double> shares, size_t nodes) const {
+  Norm norm = norm_of(std::move(shares), nodes, patience_);
+  std::vector<float> slownesses;
+  for (const Worker& each : workers_ | std::views::values) {
+    if (each.slowness) slownesses.push_back(*each.slowness);
+  }
+  norm.slowness = usual_slowness(std::move(slownesses));
+  return norm;
+}
+
 Norm Scatter::norm_of_replies() const {
   std::vector<double> shares;
   size_t called = 0;
@@ -255,7 +287,7 @@ Norm Scatter::norm_of_replies() const {
     called += each.called;
     if (each.share) shares.push_back(*each.share);
   }
-  return norm_of(std::move(shares), called, patience_);
+  return norm_among(std::move(shares), called);
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
@@ -341,12 +373,14 @@ void Scatter::review() {
         now - call.sent - call.known.took > std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod))
       ask_effort(id);
     if (call.hedged) {
-      // Its other holders may have been slow then.
-      if (std::exchange(call.told, false)) requeue(call);
+      // Its other holders may have been slow then, or their disks too slow to relieve a node that answered.
+      if (std::exchange(call.told, false) || worker(call.node).stalled) requeue(call);
       continue;
     }
     const bool neglected = call.known.is_poor(norm);
-    if (worker(call.node).stalled || (call.idle() > kOverdue && !call.known.busy) || neglected) {
+    const bool overdue =
+        call.idle() > kOverdue && !call.known.busy && norm.slowness <= call.known.slowest_relief(patience_);
+    if (worker(call.node).stalled || overdue || neglected) {
       if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
       hedge(call);
     } else if (!call.asking && call.at_least(now).is_poor(norm) && call.word_is_old(now)) {
@@ -363,7 +397,7 @@ Norm Scatter::norm_at(Clock::time_point now) const {
   }
   for (const Call& call : calls_ | std::views::values)
     shares[call.node] = std::min(shares[call.node], call.known.busy ? 1 : call.at_least(now).share());
-  return norm_of(shares | std::views::values | std::ranges::to<std::vector>(), shares.size(), patience_);
+  return norm_among(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
 }
 
 void Scatter::ask_effort(uint32_t id) {
@@ -373,12 +407,9 @@ void Scatter::ask_effort(uint32_t id) {
   // No answer counts as no work.
   peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), kSliceWorkTime,
               call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](const Reply& reply) {
-                Attention known{Clock::now() - sent};
-                if (reply) reply->copy(room_in(std::span(&known.work, 1)).data(), sizeof known.work);
-                known.busy = reply && reply->size() > sizeof known.work && reply->back() == kBusyMark;
-                if (known.busy && reply->size() > sizeof known.work + sizeof known.backlog)
-                  reply->copy(room_in(std::span(&known.backlog, 1)).data(), sizeof known.backlog,
-                              sizeof known.work);
+                const EffortReply effort = reply ? decode_effort(*reply) : EffortReply();
+                const Attention known{Clock::now() - sent, effort.work, effort.busy, effort.backlog,
+                                      effort.disk};
                 std::lock_guard lock(inbox->mutex);
                 inbox->efforts.emplace_back(id, known);
               });

@@ -41,6 +41,7 @@ class Scatter {
     std::vector<Part> parts;
     uint64_t rows = 0;
     size_t expected_bytes = 0;
+    float most_slowness = kAnySlowness;
     Clock::time_point sent;
     Attention known;        // By the node's last word on it.
     Attention last_worked;  // Its last word that showed more work.
@@ -49,7 +50,9 @@ class Scatter {
     bool hedged = false;
     std::stop_source cancel;
 
-    Attention at_least(Clock::time_point now) const { return {now - sent, known.work}; }
+    Attention at_least(Clock::time_point now) const {
+      return {.took = now - sent, .work = known.work, .disk = known.disk};
+    }
     // Asking only as a call's age doubles keeps a long queue from being asked about without end.
     bool word_is_old(Clock::time_point now) const { return now - sent >= 2 * known.took; }
     Duration idle() const { return known.took - last_worked.took; }
@@ -80,14 +83,20 @@ class Scatter {
     std::optional<double> share;  // Of a core, in its last reply.
     Duration work{};              // In all its replies.
     bool out_of_time = false;     // In one of them.
-    Call* forming = nullptr;      // The call to it that dispatch() is putting together.
-    uint32_t forming_id = 0;
+    std::optional<float> slowness;  // Of its disk, by its last word.
+    // The calls to it that dispatch() is putting together: of what it must do, and of what it may hand back.
+    std::array<std::optional<uint32_t>, 2> forming;
 
     bool slow() const { return lagging || suspect; }
   };
+  struct Choice {
+    NodeId node = 0;
+    float most_slowness = kAnySlowness;
+  };
 
   void dispatch(size_t window_bytes);
-  std::optional<NodeId> choose(Part part, bool by_rank);
+  std::optional<Choice> choose(Part part, bool by_rank);
+  float slowest_relief(Part part);
   Worker& worker(NodeId node);
   void look_up_health(NodeId node, Worker& worker) const;
   void send(uint32_t id, size_t least_bytes);
@@ -105,6 +114,7 @@ class Scatter {
   void judge(NodeId node, Attention attention);
   void pass_on_backlog(NodeId node, const Attention& attention) const;
   void review();
+  Norm norm_among(std::vector<double> shares, size_t nodes) const;
   Norm norm_of_replies() const;
   Norm norm_at(Clock::time_point now) const;
   void ask_effort(uint32_t id);

@@ -57,8 +57,8 @@ class Node {
   KeyKeeper keys_;
   Storage storage_;
   Datasets datasets_;
-  Counter sound_read_ns_ = 0;
-  TimedSource index_source_{storage_.reader(), sound_read_ns_};
+  DiskPace disk_pace_;
+  TimedSource index_source_{storage_.reader(), disk_pace_};
   SegmentCache cache_;
   Warming warming_;
   Worker worker_;

@@ -26,10 +26,9 @@ void Effort::end() {
 }
 
 bool Effort::is_amid_work(unsigned cores) const {
-  constexpr double kBusyShare = 0.4;  // The kernel and a member of the catalog may take the rest.
   const std::chrono::duration<double> since = Clock::now() - arrival_;
   return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >= kBusyShare * cores * since ||
-         (sound_ns_ - read_before_) * 1ns >= kBusyShare * since;
+         disk_work().delivered >= kBusyShare * since;
 }
 
 Duration Effort::spent() const {

@@ -4,8 +4,9 @@
 #include <map>
 #include <mutex>
 
-#include "base/counters.h"
 #include "base/threads.h"
+#include "worker/disk_pace.h"
+#include "worker/slice_call.h"
 
 namespace corrow {
 
@@ -13,14 +14,14 @@ namespace corrow {
 // threads.
 class Effort {
  public:
-  // `sound_ns` is of the node's TimedSource.
-  explicit Effort(const Counter& sound_ns) : sound_ns_(sound_ns) {}
+  explicit Effort(const DiskPace& pace) : pace_(pace) {}
 
   // The calling thread works for the call between these.
   void begin();
   void end();
 
   Duration spent() const;
+  DiskWork disk_work() const { return {pace_.delivered() - delivered_before_, pace_.slowness()}; }
   // Whether this node's cores or its disk have been at work since the call came. The call then waits for its
   // turn, and not for a disk that is failing.
   bool is_amid_work(unsigned cores) const;
@@ -29,8 +30,8 @@ class Effort {
   mutable std::mutex mutex_;
   std::map<clockid_t, Duration> begun_;  // By each thread's own clock.
   Duration ended_{};
-  const Counter& sound_ns_;
-  const int64_t read_before_ = sound_ns_;
+  const DiskPace& pace_;
+  const Duration delivered_before_ = pace_.delivered();
   const Clock::time_point arrival_ = Clock::now();
   const Duration process_time_ = thread_time(CLOCK_PROCESS_CPUTIME_ID);
 };

@@ -1,6 +1,7 @@
 #include "worker/slice_call.h"
 
 #include "base/error.h"
+#include "base/plain.h"
 #include "index/column_codec.h"
 #include "worker.pb.h"
 
@@ -9,6 +10,21 @@ namespace {
 
 // Far above any call's budget. Packed rows may take no bytes at all, so a reply's length is no bound.
 constexpr size_t kMostRowsBytes = 1 << 30;
+// An EffortReply is the bytes of its work and its backlog, a DiskWork, and one of these. Earlier releases
+// send only the work if they are not busy, and never a DiskWork.
+constexpr char kBusyMark = 'B';
+constexpr char kIdleMark = 'I';
+
+proto::DiskWork to_message(DiskWork disk) {
+  proto::DiskWork message;
+  message.set_delivered_ns(disk.delivered / 1ns);
+  message.set_slowness(disk.slowness);
+  return message;
+}
+
+DiskWork from_message(const proto::DiskWork& message) {
+  return {message.delivered_ns() * 1ns, std::max(1.0F, message.slowness())};
+}
 
 Bytes unpacked(Bytes piece, Type type, size_t rows) {
   if (piece.size() == rows * width(type)) return piece;
@@ -19,6 +35,12 @@ Bytes unpacked(Bytes piece, Type type, size_t rows) {
 }
 
 }  // namespace
+
+SliceReply handed_back(const SliceCall& call, DiskWork disk) {
+  SliceReply reply{.disk = disk};
+  for (const Slice& slice : call.slices) reply.spans.push_back({slice.from});
+  return reply;
+}
 
 Bytes encode(const SliceCall& call) {
   proto::SliceCall message;
@@ -32,6 +54,7 @@ Bytes encode(const SliceCall& call) {
   message.set_long_running(call.long_running);
   message.set_may_decline(call.may_decline);
   message.set_byte_budget(call.byte_budget);
+  if (call.most_slowness < kAnySlowness) message.set_most_slowness(call.most_slowness);
   for (const Slice& slice : call.slices) {
     for (uint64_t number : {slice.from.prompt, slice.from.delayed, slice.end}) message.add_slices(number);
   }
@@ -50,6 +73,7 @@ SliceCall decode_call(const Bytes& bytes) {
                  .long_running = message.long_running(),
                  .may_decline = message.may_decline(),
                  .byte_budget = message.byte_budget()};
+  if (message.has_most_slowness()) call.most_slowness = message.most_slowness();
   for (int i = 0; i < message.slices_size(); i += 3) {
     call.slices.push_back({{message.slices(i), message.slices(i + 1)}, message.slices(i + 2)});
   }
@@ -62,6 +86,7 @@ Bytes encode(SliceReply reply) {
   message.set_busy(reply.busy);
   message.set_declined(reply.declined);
   message.set_backlog(reply.backlog);
+  *message.mutable_disk() = to_message(reply.disk);
   for (const Span& span : reply.spans) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
       message.add_spans(number);
@@ -86,7 +111,8 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
                    .work = message.work_ns() * 1ns,
                    .busy = message.busy(),
                    .backlog = message.backlog(),
-                   .declined = message.declined()};
+                   .declined = message.declined(),
+                   .disk = from_message(message.disk())};
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);
@@ -108,6 +134,26 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
     column.valid = std::move(*message.mutable_columns(c)->mutable_valid());
     check(column.valid.empty() || column.valid.size() == reply.rows.rows, "a column's nulls match its rows");
   }
+  return reply;
+}
+
+Bytes encode(const EffortReply& reply) {
+  return Bytes(bytes_of(std::span(&reply.work, 1))) + Bytes(bytes_of(std::span(&reply.backlog, 1))) +
+         to_message(reply.disk).SerializeAsString() + (reply.busy ? kBusyMark : kIdleMark);
+}
+
+EffortReply decode_effort(std::string_view bytes) {
+  EffortReply reply;
+  const auto take = [&](auto& field) {
+    if (bytes.size() >= sizeof field)
+      bytes.remove_prefix(bytes.copy(room_in(std::span(&field, 1)).data(), sizeof field));
+  };
+  take(reply.work);
+  if (bytes.empty()) return reply;
+  reply.busy = bytes.back() == kBusyMark;
+  bytes.remove_suffix(1);
+  take(reply.backlog);
+  if (proto::DiskWork disk; disk.ParseFromString(bytes)) reply.disk = from_message(disk);
   return reply;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 
 #include "base/release.h"
 #include "search/search.h"
@@ -9,10 +10,13 @@ namespace corrow {
 
 // The call by which a gateway has another node work on a search, and its reply.
 inline constexpr std::string_view kSliceMethod = "slices";
-// Given the bytes of a call's id, answers with those of the processor time that it has had so far. A node
-// that is busy, as in SliceReply, adds those of its backlog (from 0.5.0 on), and then kBusyMark.
-inline constexpr char kBusyMark = 'B';
+// Given the bytes of a call's id, answers with an EffortReply.
 inline constexpr std::string_view kEffortMethod = "effort";
+
+// A node is busy from this share of its cores or its disk on. The kernel and a member of the catalog may take
+// the rest.
+inline constexpr double kBusyShare = 0.4;
+inline constexpr float kAnySlowness = std::numeric_limits<float>::infinity();
 
 // A search as it travels between nodes.
 struct Query {
@@ -31,15 +35,22 @@ struct SliceCall {
   uint64_t id = 0;                         // Random.
   Clock::time_point began = Clock::now();  // The search. It travels as an age.
   bool long_running = false;
-  bool may_decline = false;   // Slices for which the node is not warm yet.
-  size_t byte_budget = 0;     // The node starts no more pages once it has this many bytes of rows.
-  std::vector<Slice> slices;  // Disjoint and in order.
+  bool may_decline = false;            // Slices for which the node is not warm yet.
+  size_t byte_budget = 0;              // The node starts no more pages once it has this many bytes of rows.
+  std::vector<Slice> slices;           // Disjoint and in order.
+  float most_slowness = kAnySlowness;  // A node whose disk is slower hands all slices back.
 };
 
 // A part of a slice, which ends where the next span starts or where the slice does.
 struct Span {
   Cursor from;
   std::optional<uint64_t> rows;  // Unset if the span is still to do.
+};
+
+// As DiskPace gives them. A node of 0.6.0 tells neither.
+struct DiskWork {
+  Duration delivered{};  // Since the call came, for any search.
+  float slowness = 1;
 };
 
 struct SliceReply {
@@ -50,13 +61,27 @@ struct SliceReply {
   bool busy = false;        // The node's cores, or its disk, were at work meanwhile.
   uint32_t backlog = 0;     // The calls that it has in hand.
   bool declined = false;    // Some spans are still to do because the node is not warm yet.
+  DiskWork disk;
 };
+
+// What a SliceReply would say so far.
+struct EffortReply {
+  Duration work{};
+  bool busy = false;
+  uint32_t backlog = 0;
+  DiskWork disk;
+};
+
+// A reply with all slices still to do.
+SliceReply handed_back(const SliceCall& call, DiskWork disk = {});
 
 Bytes encode(const SliceCall& call);
 Bytes encode(SliceReply reply);
+Bytes encode(const EffortReply& reply);
 // Throws kRetry if this release can't plan at the call's level.
 SliceCall decode_call(const Bytes& bytes);
 SliceReply decode_reply(const Bytes& bytes, const Schema& schema);
+EffortReply decode_effort(std::string_view bytes);
 
 inline void add(Tally& total, const Tally& part) {
   for (const auto& [key, count] : part) total[key] += count;

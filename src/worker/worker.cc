@@ -7,14 +7,14 @@
 
 namespace corrow {
 
-Worker::Worker(Datasets& datasets, SegmentCache& cache, const Counter& sound_ns, const Warming& warming,
+Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
                Transport& transport, Seal seal, unsigned cores, Counters& counters)
     : datasets_(datasets),
       cache_(cache),
       warming_(warming),
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
-      sound_ns_(sound_ns),
+      pace_(pace),
       budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
@@ -26,22 +26,25 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   SliceCall call = decode_call(request);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
+  const auto effort = new_effort(call.id);
+  if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
+    return encode(handed_back(call, disk));
   const std::vector<Slice> declined =
       call.may_decline ? warming_.take_cold(call.slices, *timeline) : std::vector<Slice>();
-  const auto effort = new_effort(call.id);
   SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned);
   reply.declined = !declined.empty();
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);
   reply.busy = effort->is_amid_work(cores());
   reply.backlog = backlog_.count();
+  reply.disk = effort->disk_work();
   seal_.apply(reply.rows);
   return encode(std::move(reply));
 }
 
 std::shared_ptr<Effort> Worker::new_effort(uint64_t call) {
   std::lock_guard lock(mutex_);
-  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tie(sound_ns_));
+  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tie(pace_));
   return {&entry->second, [this, entry](Effort*) {
             std::lock_guard lock(mutex_);
             efforts_.erase(entry);
@@ -53,11 +56,10 @@ Bytes Worker::tell_effort(const Bytes& request, const std::stop_token&) {
   request.copy(room_in(std::span(&call, 1)).data(), sizeof call);
   std::lock_guard lock(mutex_);
   const auto found = efforts_.find(call);
-  const Duration spent = found == efforts_.end() ? Duration() : found->second.spent();
-  const bool busy = found != efforts_.end() && found->second.is_amid_work(cores());
-  const uint32_t backlog = backlog_.count();
-  return Bytes(bytes_of(std::span(&spent, 1))) +
-         (busy ? Bytes(bytes_of(std::span(&backlog, 1))) + kBusyMark : "");
+  if (found == efforts_.end()) return encode(EffortReply());
+  const Effort& effort = found->second;
+  return encode(EffortReply{effort.spent(), effort.is_amid_work(cores()),
+                            static_cast<uint32_t>(backlog_.count()), effort.disk_work()});
 }
 
 }  // namespace corrow

@@ -16,8 +16,8 @@ class SegmentCache;
 // Serves every gateway's calls for slices. Close `transport` before destroying it.
 class Worker {
  public:
-  // `sound_ns` is of the TimedSource that `cache` reads from.
-  Worker(Datasets& datasets, SegmentCache& cache, const Counter& sound_ns, const Warming& warming,
+  // `pace` is of the TimedSource that `cache` reads from.
+  Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
          Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
   unsigned cores() const { return scheduler_.cores(); }
@@ -36,7 +36,7 @@ class Worker {
   const Warming& warming_;
   const Seal seal_;
   Counter& slice_calls_;
-  const Counter& sound_ns_;
+  const DiskPace& pace_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
   SearchBudget budget_;
   std::mutex mutex_;

@@ -37,6 +37,18 @@ TEST(Attention, WhereAllWaitForDisksOnlyAFarSlowerOneStandsOut) {
   EXPECT_TRUE(Attention(500ms, 3ms).is_poor(norm));
 }
 
+TEST(Attention, WhereAllDisksAreSlowOnlyOneThatFallsBehindThemStandsOut) {
+  const Norm norm{.share = 1, .patience = kWorthAMove, .slowness = usual_slowness({3, 1, 3, 3, 3})};
+  const auto is_poor = [&](Duration took, Duration delivered) {
+    return Attention{.took = took, .disk = {delivered}}.is_poor(norm);
+  };
+  EXPECT_FALSE(is_poor(200ms, 0s));  // A move takes three times as long too.
+  EXPECT_TRUE(is_poor(400ms, 0s));
+  EXPECT_FALSE(is_poor(9s, 3s));
+  EXPECT_TRUE(is_poor(9s, 450ms));
+  EXPECT_EQ(usual_slowness({20, 1, 20}), 1);
+}
+
 TEST(Attention, TheFirstOfManyToAnswerAreNotJudged) {
   EXPECT_FALSE(kHung.is_poor(norm_of({1, 1}, 12, kWorthAMove)));
 }

@@ -38,26 +38,32 @@ struct Ring : ObjectReader {
 class ScatterTest : public testing::Test {
  protected:
   ScatterTest() {
-    for (uint32_t row = 0; row < kSegments; ++row) {
-      timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row}}});
-      slices.push_back({{row}, row + 1});
-    }
+    set_homes(std::identity());
+    for (uint32_t row = 0; row < kSegments; ++row) slices.push_back({{row}, row + 1});
     timeline->add({.number = 7, .rows = kSegments});
     for (NodeId node = 0; node < kNodes; ++node) {
       peers.emplace_back(node, *transports.emplace_back(network.attach(node)))
           .serve(std::string(kSliceMethod), std::bind_front(&ScatterTest::work, this, node));
-      peers.back().serve(std::string(kEffortMethod), [this](const Bytes&, const std::stop_token&) {
-        const Duration spent = effort + (effort > 0s ? Clock::now() - started : 0s);
-        return Bytes(bytes_of(std::span(&spent, 1)));
+      peers.back().serve(std::string(kEffortMethod), [this, node](const Bytes&, const std::stop_token&) {
+        return encode(
+            EffortReply{.work = effort + (effort > 0s ? Clock::now() - started : 0s), .disk = disk_of(node)});
       });
     }
   }
 
+  void set_homes(const std::function<uint32_t(uint32_t row)>& home) {
+    timeline->segments = {};
+    for (uint32_t row = 0; row < kSegments; ++row)
+      timeline->segments.push_back(
+          {.first_row = row, .rows = 1, .stored = {.footer = {.volume = home(row)}}});
+  }
+
   Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
     const SliceCall call = decode_call(request);
+    if (disk_of(node).slowness > call.most_slowness) return encode(handed_back(call, disk_of(node)));
     if (call.may_decline && cold.contains(node)) {
-      SliceReply reply{.declined = true};
-      for (const Slice& slice : call.slices) reply.spans.push_back({slice.from});
+      SliceReply reply = handed_back(call);
+      reply.declined = true;
       return encode(std::move(reply));
     }
     for (const Slice& slice : call.slices) ++asked[slice.from.prompt][node];
@@ -67,7 +73,8 @@ class ScatterTest : public testing::Test {
     SliceReply reply{.tally = {{0, done}},
                      .rows = Table::zeros(kSchema, done),
                      .work = node == crawler ? crawler_work : work_of_others,
-                     .busy = busy};
+                     .busy = busy,
+                     .disk = disk_of(node)};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
@@ -88,6 +95,7 @@ class ScatterTest : public testing::Test {
   }
 
   std::function<void(NodeId, const std::stop_token&)> trouble;
+  std::function<DiskWork(NodeId)> disk_of = [](NodeId) { return DiskWork(); };
   std::array<std::array<std::atomic<int>, kNodes>, kSegments> asked{};
   std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
@@ -116,9 +124,7 @@ TEST_F(ScatterTest, ANodeThatAnswersPingsButNotItsCallIsGoneAround) {
 
 TEST_F(ScatterTest, EachSegmentGoesToItsHomeHoweverUnevenThatIs) {
   trouble = [](NodeId, const std::stop_token&) {};
-  timeline->segments = {};
-  for (uint32_t row = 0; row < kSegments; ++row)
-    timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row % 2}}});
+  set_homes([](uint32_t row) { return row % 2; });
   expect_each_pair_once();
   for (uint32_t row = 0; row < kSegments; ++row) EXPECT_GE(asked[row][row % 2], 1);
 }
@@ -160,6 +166,63 @@ TEST_F(ScatterTest, BusyNodesDoNotHideOneThatIsHung) {
   const auto start = Clock::now();
   expect_each_pair_once();
   EXPECT_LT(Clock::now() - start, 4s);
+}
+
+// Node 0 is the gateway, so it never seems silent, and the home of all slices. All disks are slow, and at
+// work.
+class SlowDisksTest : public ScatterTest {
+ protected:
+  static constexpr int kSlowness = 50;
+
+  SlowDisksTest() {
+    set_homes([](uint32_t) { return 0; });
+    disk_of = [this](NodeId) { return DiskWork{(Clock::now() - started) / kSlowness, kSlowness}; };
+  }
+
+  void home_takes(Duration time) {
+    trouble = [time](NodeId node, const std::stop_token& abandoned) {
+      if (node == 0) sleep_for(time, abandoned);
+    };
+  }
+  int slices_of(NodeId node) const {
+    return std::ranges::count_if(asked, [&](const auto& nodes) { return nodes[node] > 0; });
+  }
+};
+
+TEST_F(SlowDisksTest, NothingMovesToSparesThatAreAsSlow) {
+  home_takes(1s);
+  expect_each_pair_once();
+  EXPECT_EQ(slices_of(1) + slices_of(2), 0);
+}
+
+TEST_F(SlowDisksTest, NorDoLaterSearchesStartThere) {
+  home_takes(0s);
+  peers.front().health().overdue(0, Work::kSearch, 1h);
+  expect_each_pair_once();
+  EXPECT_EQ(slices_of(1) + slices_of(2), 0);
+}
+
+TEST_F(SlowDisksTest, ASpareWithASoundDiskStillHelps) {
+  disk_of = [slow = disk_of](NodeId node) { return node == 2 ? DiskWork() : slow(node); };
+  home_takes(1h);
+  expect_each_pair_once();
+  EXPECT_EQ(slices_of(2), kSegments);
+}
+
+TEST_F(SlowDisksTest, ADiskThatHangsIsStillGoneAround) {
+  disk_of = [slow = disk_of](NodeId node) { return node == 0 ? DiskWork() : slow(node); };
+  home_takes(1h);
+  expect_each_pair_once();
+  EXPECT_LT(Clock::now() - started, 14s);  // It was not given up.
+}
+
+TEST_F(SlowDisksTest, AndSoIsANodeThatIsSilent) {
+  set_homes([](uint32_t) { return 5; });
+  disk_of = [](NodeId) { return DiskWork{.slowness = 1000}; };
+  home_takes(0s);
+  network.isolate(5, true);
+  expect_each_pair_once();
+  EXPECT_LT(Clock::now() - started, kOverdue);
 }
 
 TEST_F(ScatterTest, WhatASlowDiskHandsBackGoesElsewhere) {

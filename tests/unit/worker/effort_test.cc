@@ -12,11 +12,12 @@ namespace {
 
 TEST(Effort, ANodeIsAmidWorkWhileItsDiskDelivers) {
   constexpr unsigned kManyCores = 1'000'000;
-  Counter sound_ns = int64_t{1} << 50;
-  const Effort effort(sound_ns);
+  DiskPace pace;
+  pace.note_read(size_t{1} << 50, 1000h);
+  const Effort effort(pace);
   std::this_thread::sleep_for(5ms);
   EXPECT_FALSE(effort.is_amid_work(kManyCores));
-  sound_ns += int64_t{1} << 40;
+  pace.note_read(size_t{1} << 50, 1h);
   EXPECT_TRUE(effort.is_amid_work(kManyCores));
 }
 
@@ -28,17 +29,32 @@ TEST(Effort, ReadsCountForTheirTimeButNoLongerThanASoundDiskNeeds) {
     Duration delay;
   };
   Disk disk(100ms);
-  Counter sound_ns = 0;
-  TimedSource source(disk, sound_ns);
+  DiskPace pace;
+  TimedSource source(disk, pace);
   source.read({.length = 4096}, {});
-  EXPECT_LT(sound_ns.exchange(0) * 1ns, 16ms);
+  const Duration first = pace.delivered();
+  EXPECT_LT(first, 16ms);
   source.session()->read({.length = 8 << 20}, {});
-  EXPECT_GE(sound_ns.load() * 1ns, 100ms);
+  EXPECT_GE(pace.delivered() - first, 100ms);
+}
+
+TEST(DiskPace, SlownessFollowsTheLatestReadsAndIsForgotten) {
+  DiskPace pace;
+  const auto now = Clock::now();
+  const auto read = [&](int times, Duration took) {
+    for (int each = 0; each < times; ++each) pace.note_read(0, took, now);
+  };
+  read(1, 1h);
+  read(12, 5ms);
+  EXPECT_EQ(pace.slowness(now), 1);
+  read(30, 45ms);
+  EXPECT_NEAR(pace.slowness(now), 3, 0.01);
+  EXPECT_EQ(pace.slowness(now + 1min), 1);
 }
 
 TEST(Effort, CountsAThreadThatIsStillAtItButNotItsWaiting) {
-  const Counter sound_ns = 0;
-  Effort effort(sound_ns);
+  const DiskPace pace;
+  Effort effort(pace);
   std::latch worked(1);
   std::latch release(1);
   std::jthread thread([&] {

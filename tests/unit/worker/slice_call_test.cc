@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/plain.h"
 #include "support/errors.h"
 
 namespace corrow {
@@ -23,6 +24,25 @@ Table result_rows(uint32_t rows) {
     table.columns[3].values<Address>()[row] = {.volume = 7, .offset = 100 * row, .length = 50, .seal = row};
   }
   return table;
+}
+
+TEST(SliceCall, EffortsAreUnderstoodAcrossReleases) {
+  const Duration work = 7ms;
+  const uint32_t backlog = 9;
+  const Bytes idle(bytes_of(std::span(&work, 1)));
+  const Bytes counted = idle + Bytes(bytes_of(std::span(&backlog, 1)));
+  EXPECT_EQ(decode_effort(idle).work, work);
+  EXPECT_FALSE(decode_effort(idle).busy);
+  EXPECT_TRUE(decode_effort(counted + 'B').busy);
+  EXPECT_EQ(decode_effort(counted + 'B').backlog, backlog);
+  EXPECT_EQ(decode_effort(counted + 'B').disk.slowness, 1);
+  for (const bool busy : {false, true}) {
+    const Bytes sent = encode(EffortReply{work, busy, backlog, {30ms, 2.5}});
+    EXPECT_TRUE(sent.starts_with(counted));
+    EXPECT_EQ(sent.back() == 'B', busy);
+    EXPECT_EQ(decode_effort(sent).disk.delivered, 30ms);
+    EXPECT_EQ(decode_effort(sent).disk.slowness, 2.5);
+  }
 }
 
 TEST(SliceCall, OneThatWasPlannedAtAnotherLevelIsRefused) {

@@ -19,9 +19,8 @@ class WideWindows : public testing::Test {
     Tally total;
     for (std::vector<Slice> left = search.slices(); !left.empty();) {
       call.slices = std::exchange(left, {});
-      const SliceReply reply =
-          run_slices(call, snapshot.timeline(), snapshot.cache(), scheduler, budget,
-                     std::make_shared<Effort>(snapshot.counters["index_bytes_searched"]), abandoned);
+      const SliceReply reply = run_slices(call, snapshot.timeline(), snapshot.cache(), scheduler, budget,
+                                          std::make_shared<Effort>(pace), abandoned);
       add(total, reply.tally);
       for (auto span = reply.spans.begin(); span != reply.spans.end(); ++span) {
         if (span->rows) continue;
@@ -62,6 +61,7 @@ class WideWindows : public testing::Test {
         {"where", "n_count > 30000"}}}};
   Admission calls{"calls", {}};
   SearchBudget budget{kCores};
+  DiskPace pace;
   Scheduler scheduler{kCores, calls};
 };
 
