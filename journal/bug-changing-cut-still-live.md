@@ -1,15 +1,28 @@
-# Three forms of a changing cut still leave shut time live (open)
+# Many forms of a changing cut left shut time or places live
 
-**Found by** the tester of the fixes to searches. 0.6.0 has it too, and the fix of [the earlier forms](bug-cut-shuts-time.md) leaves these.
+**Found by** the tester of the fixes to searches, and by its fixer for places. 0.6.0 has it too, and the fixes of [earlier forms](bug-cut-shuts-time.md) and [of maps](bug-map-shuts-place.md) left these.
 
-**How it showed.** Rates of 50 and 75 Hz for 100.
+**How it showed.** Rates of 50 and 75 Hz for 100, under `prompt.energy + delayed.energy > prompt.least` with 99 in one run, `lo <= energy <= hi` where `lo` rises while `hi` falls,
+and `abs(energy - 2.2) < 0.3 - (time - T0) // 300 s`. Limits on `dt` or `distance` by run, a table within a tag, and the same forms by place went unnoticed too.
 
-| The cut | Cause |
-|---|---|
-| `prompt.energy + delayed.energy > prompt.least`, with 99 in one run | `own_cut` drops every test that reads both members |
-| `lo <= energy <= hi`, where `lo` rises while `hi` falls | `at_any_time` sets all tables to the same rank of their levels, and never tries the pairs that occur |
-| `abs(energy - 2.2) < 0.3 - (time - T0) // 300 s` | It knows lookups and conditions on the time, but no arithmetic |
+**Cause.** Both checks took the cut apart. They saw one member at a time, and guessed the cut's other states by setting the parts that they knew to some of their values.
 
-**Fix.** **None has been tried yet.** For the last two, the cut could be tried on each sample's events at the other samples' times, whatever its form. The first needs pairs of sampled events.
+**Fix.** Nothing looks into the cut any more, beyond which clauses read the time or the place (src/search/live_time/shut_check.h). At about 1,000 moments a node runs the real search, without vetoes, until its first pair.
+The pair's values go to the gateway in the tally. That moves the pairs to the other times and places, and evaluates the real cut. A part is shut if next to none passes there, and the waits there found next to none.
+The same is done for each member's own cuts, since pairs may be rare. It replaces both earlier checks. In a sweep, each search is judged with its own limits: the first one's had served for all.
 
-**Test.** tests/search/test_live_time_runs.py: `test_a_rate_under_any_cut_that_shuts_for_a_while_is_right_or_refused` is expected to fail.
+A class or near can't be moved with its pair. If a pair needs one whose cuts read the time, a long stretch without pairs is enough.
+
+**What failed or was turned down.**
+
+- Trying each sample's events at a few other times misses a cut that is open for only a short while, and a node with a narrowed scope doesn't know the other times.
+- Pairs mixed from sampled events have no true `dt`, distance or correlation.
+- Asking that no pair at all passes lets one stray muon hide a shut run. With the limit at a thousandth of the moved pairs, two strays in 10,000 still did, so it is a hundredth.
+- A pair must not vouch for its own moment, or `abs(time - spill) < 1 us` seems to shut all others.
+
+**Still open.** A stretch that holds none of the moments, or in which under about 20 pairs are due, is not noticed. The data can't tell the second from chance.
+
+**Cost.** Such a live time took 70 ms for 41 ms on 6 million events, and 210 ms for 35 ms without skims. If pairs are rare it costs up to a count, on at most 500,000 events for each moment.
+`find_pairs` asks its output once for each batch whether it has enough. A threshold by run that costs over 99.9% of the pairs is now refused. Nodes of 0.6.0 do no waits, and their part is not judged.
+
+**Test.** tests/search/test_shut_cuts.py. The tests of the two earlier fixes pass unchanged.

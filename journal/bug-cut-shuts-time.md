@@ -7,7 +7,7 @@
 **Cause.** Such time was left out only where that could be proved one test at a time, and the events were asked only about whole runs, with the limits on energy left out.
 
 **Fix.** The events are asked about every cut that has a table by run or time, or a test of those beside other columns. Live time is refused if none passes in a stretch of samples where 50 should,
-judged both by all events and by those that would pass at the table's other values (src/search/live_time/switch_check.h).
+judged both by all events and by those that would pass at the table's other values. [A later fix](bug-changing-cut-still-live.md) replaced this check.
 
 **What was turned down.** More proofs. `0.9 * 0 <= energy <= 1.1 * 0` can pass, so no proof covers it. And a proof changes the live time's cells, on which nodes of 0.6.0 must agree during an upgrade.
 

@@ -7,7 +7,7 @@
 **Cause.** The events were asked only about tables whose values differ tenfold, which means nothing for a limit or an offset. Formulas by place were never checked.
 
 **Fix.** For each table or formula by place in a member's cut, the sampled events are sorted by its value. Live time is refused if, for over 3% of them, ten times fewer pass than
-would at its other values (src/search/live_time/map_check.h).
+would at its other values. [A later fix](bug-changing-cut-still-live.md) replaced this check.
 
 **What failed or was turned down.** Giving every such cut to the check by cells refuses an energy that truly keeps to the walls. It would also renumber that check's counts,
 which nodes of 0.6.0 share during an upgrade.

@@ -1,7 +1,5 @@
 """Live time follows what tables and cuts say of runs and times, for every `dt`, or it is refused."""
 
-from contextlib import suppress
-
 import numpy as np
 import pytest
 from corrow import InputError
@@ -232,37 +230,6 @@ def test_a_module_is_missed_under_any_name(db):
     events["tank"] = events.pop("module")
     with pytest.raises(InputError):
         load(db, events, (events["run"] != 2) | (events["tank"] != 1)).rates(prompt="energy > 1")
-
-
-def by_run(usual, in_second):
-    return {"by": "run", "values": {1: usual, 2: in_second}}
-
-
-def by_time(usual, for_a_while):
-    edges = [EPOCH + seconds * SECOND for seconds in (0, 50, 150, 401)]
-    return {"by": "time", "edges": edges, "values": [usual, for_a_while, usual]}
-
-
-@pytest.mark.xfail(strict=True, reason="the samples are not asked about these forms of a changing cut")
-@pytest.mark.parametrize(
-    "cuts",
-    [
-        {"where": "prompt.energy + delayed.energy > prompt.least", "tables": {"least": by_run(1, 99)}},
-        {"delayed": "lo <= energy <= hi", "tables": {"lo": by_time(1.9, 9), "hi": by_time(2.5, 0)}},
-        {"delayed": f"abs(energy - 2.2) < 0.3 - (time - {EPOCH} ns) // 300 s"},
-    ],
-    ids=["on both members", "two tables", "a formula"],
-)
-def test_a_rate_under_any_cut_that_shuts_for_a_while_is_right_or_refused(db, cuts):
-    rng, pairs = np.random.default_rng(1), 40_000
-    prompts = EPOCH + rng.integers(0, 400 * SECOND - 2000, pairs)
-    times = np.r_[prompts, prompts + 1000]
-    events = {"time": times, "run": 1 + (times - EPOCH) // (200 * SECOND), "event": np.arange(2 * pairs)}
-    snapshot = db.load(events | {"energy": np.r_[rng.uniform(3, 8, pairs), rng.normal(2.2, 0.03, pairs)]})
-    search = {"prompt": "3 <= energy <= 8", "delayed": "1.9 <= energy <= 2.5", "window": [0, 2000]}
-    with suppress(InputError):
-        rates = snapshot.rates(**search | cuts).to_pydict()
-        assert sum(rates["count"]) / sum(rates["live"]) * SECOND == pytest.approx(100, rel=0.05)
 
 
 def test_two_ranges_of_runs_skip_the_one_that_they_share(snapshot, cli, tmp_path):

@@ -107,6 +107,10 @@ Variants variants_among(const Variants& runs) {
 
 }  // namespace
 
+std::vector<uint32_t> CommonSchema::variant_runs() const {
+  return {std::from_range, variants | std::views::transform(&Timeline::Run::number)};
+}
+
 std::vector<size_t> CommonSchema::narrowed_columns() const {
   std::vector<size_t> columns;
   for (size_t column = 0; variants.size() > 1 && column < schema.size(); ++column) {

@@ -10,6 +10,8 @@ struct CommonSchema {
   Schema schema;  // Every column of any run in reach, in the type that best holds its values.
   std::vector<const Timeline::Run*> variants;  // The first of those runs with each distinct schema.
 
+  // What names them to another plan.
+  std::vector<uint32_t> variant_runs() const;
   // Those whose type can't hold every value of some run's type.
   std::vector<size_t> narrowed_columns() const;
 };

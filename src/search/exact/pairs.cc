@@ -107,8 +107,9 @@ class PairFinder {
     bool has_rows = page_.rows.rows > 0;
     // A sketch that the cache can't keep must be read again for the next page.
     const Duration loading = pass_ && started_ < limits_.until ? pass_->sketch().loading : Duration();
-    return cursor_ > slice_.from && ((has_rows && page_.rows.bytes() >= limits_.bytes) ||
-                                     Clock::now() - (1 + kWorkPerLoad) * loading >= limits_.until);
+    return cursor_ > slice_.from &&
+           (output_.has_enough() || (has_rows && page_.rows.bytes() >= limits_.bytes) ||
+            Clock::now() - (1 + kWorkPerLoad) * loading >= limits_.until);
   }
 
   // After a batch that left more to do.

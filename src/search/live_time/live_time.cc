@@ -23,8 +23,8 @@
 #include "search/live_time/recorded_check.h"
 #include "search/live_time/run_check.h"
 #include "search/live_time/run_cuts.h"
+#include "search/live_time/shut_check.h"
 #include "search/live_time/silences.h"
-#include "search/live_time/switch_check.h"
 #include "search/live_time/vetoes.h"
 #include "search/outputs/output.h"
 #include "search/spec/reach.h"
@@ -49,8 +49,7 @@ constexpr uint64_t kFirstFarKey = 2 * kFirstOutputKey;
 constexpr uint64_t kFirstRunCheckKey = 3 * kFirstOutputKey;
 constexpr uint64_t kFirstInnerKey = 4 * kFirstOutputKey;
 constexpr uint64_t kFirstModuleCheckKey = 8 * kFirstOutputKey;
-constexpr uint64_t kFirstMapCheckKey = 9 * kFirstOutputKey;
-constexpr uint64_t kFirstSwitchCheckKey = 10 * kFirstOutputKey;
+constexpr uint64_t kFirstShutCheckKey = 16 * kFirstOutputKey;
 
 // By this share the live times of the least and the greatest `dt` may differ. Pairs that are spread evenly
 // between them then have their rate within half of it.
@@ -121,7 +120,8 @@ class LiveTime : public Output {
   LiveTime(const Plan& plan, std::span<const SearchSpec> variants)
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
-        cells_(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low)),
+        prompt_times_(probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low)),
+        cells_(plan, prompt_times_),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     if (plan.search().events)
@@ -157,10 +157,12 @@ class LiveTime : public Output {
     }
     std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
     if (!probed_.empty() && !plan.request.probes.scope_time) cells_.require_enough_probes();
-    if (!needs_position) return;
-    volume_.emplace(volume_cut(plan.request));
-    place_check_.emplace(plan, *volume_, cells_, kFirstOutputKey + cells_.indices() * kSums,
-                         kFirstMapCheckKey);
+    if (needs_position) {
+      volume_.emplace(volume_cut(plan.request));
+      place_check_.emplace(plan, *volume_, cells_, kFirstOutputKey + cells_.indices() * kSums);
+    }
+    shut_check_.emplace(plan, variants, cells_, member_times(), volume_ ? &*volume_ : nullptr,
+                        kFirstShutCheckKey);
   }
 
   size_t bins() const override { return cells_.all().size() * kSums * trials_.size() + cells_.rows(); }
@@ -203,12 +205,12 @@ class LiveTime : public Output {
   void report(const Tally& total, Json& report) const override {
     run_check_->conclude(total);
     module_check_->conclude(total);
-    switch_check_->conclude(total);
     if (place_check_) place_check_->conclude(total);
     const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
     require_cuts_to_ignore_dt();
     for (const Trial& trial : trials_ | std::views::drop(1))
       require_alike(figures, trial, figures_of(trial, total));
+    shut_check_->conclude(total);
     report["live_time"] = cells_.report(figures);
   }
 
@@ -262,7 +264,13 @@ class LiveTime : public Output {
     refuse_shifts_out_of_scope(plan_, cells_, trials_.front().delayed_times);
     run_check_.emplace(plan_, cells_, kFirstRunCheckKey);
     module_check_.emplace(plan_, cells_, kFirstModuleCheckKey);
-    switch_check_.emplace(plan_, cells_, kFirstSwitchCheckKey);
+  }
+
+  // A delayed event's own time lies `dt` after its probe's.
+  ShutCheck::Times member_times() const {
+    const Trial& trial = trials_.front();
+    if (shifts_) return {{kAllTime}, moved(trial.delayed_times, trial.dt)};
+    return {trial.delayed_times, moved(common_times(trial.delayed_times, prompt_times_), trial.dt)};
   }
 
   std::vector<LiveCells::Figures> figures_of(const Trial& trial, const Tally& total) const {
@@ -403,9 +411,11 @@ class LiveTime : public Output {
     run_check_->count(rows, Subject::kPrompt, events, reader, page);
     run_check_->count(rows, Subject::kDelayed, common_times(events, trials_.front().delayed_times), reader,
                       page);
-    sample_live_events(rows, events, reader, page);
+    module_check_->count(rows, shifts_ ? events : common_times(events, trials_.front().delayed_times), reader,
+                         page);
     if (times.empty()) return;
     check_events_around(times, reader);
+    shut_check_->count(owned, reader, page);
     refuse_unrecorded_delayed(reader, times, unrecorded_);
     if (!plan_.request.probes.max_silence) refuse_silences(reader, rows, owned, cells);
     if (place_check_) place_check_->count(times, reader, page);
@@ -416,18 +426,6 @@ class LiveTime : public Output {
       if (shifts_) all.append_range(common_times(reached, trial.delayed_times));
     const std::vector<TimeSet> dead = dead_time_.answers(reader, united(std::move(all)));
     for (const Trial& trial : trials_) measure(trial, owned, times, reached, dead, reader, page);
-  }
-
-  // `times` are the cells'. A delayed event's own time lies `dt` after its probe's.
-  void sample_live_events(RowRange rows, const TimeSet& times, Reader& reader, Page& page) const {
-    const Trial& trial = trials_.front();
-    const TimeSet prompts = shifts_ ? times : common_times(times, trial.delayed_times);
-    module_check_->count(rows, prompts, reader, page);
-    if (switch_check_->is_idle()) return;
-    switch_check_->count(rows, Subject::kPrompt, prompts, reader, page);
-    switch_check_->count(rows, Subject::kDelayed,
-                         moved(common_times(moved(times, -trial.dt), trial.delayed_times), trial.dt), reader,
-                         page);
   }
 
   // `reached` holds `times` under every shift, and `dead` has the answers for both.
@@ -542,6 +540,7 @@ class LiveTime : public Output {
 
   const Plan& plan_;
   const Shifts* shifts_;
+  const TimeSet prompt_times_;  // At which a probe of the least `dt` could pass, scope and vetoes aside.
   const LiveCells cells_;
   const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
@@ -549,11 +548,11 @@ class LiveTime : public Output {
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
   std::optional<RunCheck> run_check_;
   std::optional<ModuleCheck> module_check_;
-  std::optional<SwitchCheck> switch_check_;
   DeadTime dead_time_;
   std::vector<PlacedLook> probed_;
   std::optional<ProbeVolume> volume_;
   std::optional<PlaceCheck> place_check_;
+  std::optional<ShutCheck> shut_check_;
 };
 
 }  // namespace

@@ -110,13 +110,12 @@ std::vector<Interval> samples_of(const Plan& plan, const LiveCells& cells) {
 }  // namespace
 
 PlaceCheck::PlaceCheck(const Plan& plan, const ProbeVolume& volume, const LiveCells& cells,
-                       uint64_t first_key, uint64_t first_map_key)
+                       uint64_t first_key)
     : volume_(volume),
       volume_is_given_(!plan.request.probes.volume.passes_everything()),
       extents_(volume),
       first_key_(first_key),
-      samples_(samples_of(plan, cells)),
-      map_check_(plan, volume, first_map_key) {
+      samples_(samples_of(plan, cells)) {
   const Expression inside = volume_cut(plan.request);
   for (const Expression& part : plan.search().pair_cut().conjuncts()) {
     if (part.uses(Subject::kPrompt) && part.uses(Subject::kDelayed)) continue;
@@ -164,7 +163,6 @@ void PlaceCheck::count(const TimeSet& times, Reader& reader, Page& page) const {
 
 void PlaceCheck::conclude(const Tally& total) const {
   for (size_t index = 0; index < samples_.size(); ++index) conclude(keys_of(index), total);
-  map_check_.conclude(total);
 }
 
 void PlaceCheck::count(const Keys& keys, const TimeSet& times, Reader& reader, Page& page) const {
@@ -195,7 +193,6 @@ void PlaceCheck::count(const Keys& keys, const TimeSet& times, Reader& reader, P
       for (size_t i = 0; i < counts.size(); ++i)
         if (counts[i] > 0) page.count(keys.of(index, i / 2, i % 2), counts[i]);
       extents_.count(positions, passing, keys.extent(index), page);
-      if (!suspect.written && !map_check_.is_idle()) map_check_.count(events.take(passing), page);
     }
   }
 }

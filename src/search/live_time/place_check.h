@@ -2,7 +2,7 @@
 
 #include "search/live_time/extents.h"
 #include "search/live_time/live_cells.h"
-#include "search/live_time/map_check.h"
+#include "search/live_time/probe_volume.h"
 #include "search/outputs/output.h"
 
 namespace corrow {
@@ -13,10 +13,8 @@ namespace corrow {
 // none, or in which none passes one of the cuts that probes can't follow.
 class PlaceCheck {
  public:
-  // Takes the keys of a Tally from `first_key` on, and for its MapCheck from `first_map_key` on. `volume`
-  // must outlive it.
-  PlaceCheck(const Plan& plan, const ProbeVolume& volume, const LiveCells& cells, uint64_t first_key,
-             uint64_t first_map_key);
+  // Takes the keys of a Tally from `first_key` on. `volume` must outlive it.
+  PlaceCheck(const Plan& plan, const ProbeVolume& volume, const LiveCells& cells, uint64_t first_key);
 
   // Adds those of the events in `times` that lie in a sample.
   void count(const TimeSet& times, Reader& reader, Page& page) const;
@@ -65,7 +63,6 @@ class PlaceCheck {
   std::vector<Interval> samples_;  // The first starts with the scope.
   std::vector<Suspect> suspects_;
   std::vector<expr::Program> axes_;
-  const MapCheck map_check_;
 };
 
 }  // namespace corrow

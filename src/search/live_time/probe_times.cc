@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "search/live_time/run_cuts.h"
+#include "search/live_time/run_starts.h"
 #include "search/live_time/vetoes.h"
 
 namespace corrow {
@@ -41,11 +42,9 @@ class Stretches {
   Stretches(const Plan& plan, const Expression& cut, Nanos dt)
       : dt_(dt), cut_(cut.relaxed(std::bind_front(&Stretches::keep, this))) {
     if (!reads(cut_, "run")) return;
-    for (const Timeline::Run& run : plan.timeline->runs) {
-      if (run.recorded.empty()) continue;
-      runs_.emplace_back(run.recorded.front().start, run.number);
-      starts_.insert(starts_.end(), {runs_.back().first, shifted(runs_.back().first, -dt_)});
-    }
+    runs_ = RunStarts(*plan.timeline);
+    for (const Nanos start : runs_.all() | std::views::keys)
+      starts_.insert(starts_.end(), {start, shifted(start, -dt_)});
   }
 
   TimeSet passing() && {
@@ -147,7 +146,8 @@ class Stretches {
         times[delayed].assign_range(own);
         inputs.push_back({times[delayed].data()});
       } else {
-        runs[delayed].assign_range(own | std::views::transform([&](Nanos time) { return run_at(time); }));
+        runs[delayed].assign_range(own |
+                                   std::views::transform([&](Nanos time) { return runs_.run_at(time); }));
         inputs.push_back({runs[delayed].data()});
       }
     }
@@ -156,16 +156,10 @@ class Stretches {
     return passed;
   }
 
-  // The last to have started.
-  uint32_t run_at(Nanos time) const {
-    auto next = std::ranges::upper_bound(runs_, time, {}, &std::pair<Nanos, uint32_t>::first);
-    return next == runs_.begin() ? 0 : std::prev(next)->second;
-  }
-
   const Nanos dt_;
-  std::vector<Nanos> starts_{kAllTime.start};     // Of the stretches.
-  std::vector<std::pair<Nanos, uint32_t>> runs_;  // The start and number of each.
-  const Expression cut_;                          // Last, since making it fills `starts_`.
+  std::vector<Nanos> starts_{kAllTime.start};  // Of the stretches.
+  RunStarts runs_;
+  const Expression cut_;  // Last, since making it fills `starts_`.
 };
 
 TimeSet times_passing(const Plan& plan, const Expression& written, Nanos dt) {

@@ -208,13 +208,4 @@ std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
   return passed;
 }
 
-std::vector<double> ProbeVolume::sample_of(const Expression& value, size_t count) const {
-  const expr::Program program(value, expr::Layout::of(kPosition));
-  const std::vector<uint64_t> seeds(std::from_range, std::views::iota(size_t{0}, count));
-  Coordinates columns;
-  std::vector<double> values(count);
-  program.evaluate(inputs_at(program, draw(seeds), columns), values);
-  return values;
-}
-
 }  // namespace corrow

@@ -26,15 +26,14 @@ class ProbeVolume {
 
   // For each seed a point, uniform in the volume, that depends on that seed alone.
   std::vector<Point> draw(std::span<const uint64_t> seeds) const;
-  // An expression of position alone, at so many points that are spread over the volume.
-  std::vector<double> sample_of(const expr::Expression& value, size_t count) const;
+  // For each point, whether it lies in the volume.
+  std::vector<uint8_t> inside(std::span<const Point> points) const;
   const std::array<expr::Range, 3>& box() const { return box_; }
   // Which part of a grid over the volume holds a point of it.
   size_t cell_of(const Point& point) const;
 
  private:
   Point in_box(uint64_t seed) const;
-  std::vector<uint8_t> inside(std::span<const Point> points) const;
 
   expr::Program cut_;
   std::array<expr::Range, 3> box_;

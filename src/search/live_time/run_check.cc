@@ -21,8 +21,6 @@ constexpr size_t kFirstChunk = 1024;
 constexpr int64_t kEnoughPasses = 16;  // To tell a share that the sample is too small for.
 constexpr size_t kStretches = 16;
 
-bool is_measured(const Input& input) { return input.name == "energy" || is_position(input); }
-
 // Passes what the member's cut does, and what fails it only by a number's plain limit.
 Expression near_misses(const SearchSpec& search, Subject member) {
   const Expression own = own_cut(search.pair_cut(), member);

@@ -197,23 +197,6 @@ void spell_out_tables(SearchSpec& search, Level level) {
   }
 }
 
-std::vector<double> levels_of(std::vector<double> values, size_t count) {
-  std::erase_if(values, [](double value) { return !std::isfinite(value); });
-  std::ranges::sort(values);
-  std::vector<double> levels;
-  for (size_t level = 0; level < count && !values.empty(); ++level)
-    levels.push_back(values[level * (values.size() - 1) / (count - 1)]);
-  levels.erase(std::ranges::unique(levels).begin(), levels.end());
-  return levels;
-}
-
-std::vector<double> levels_of(const expr::Lookup& table, size_t count) {
-  constexpr size_t kEnoughCells = 4096;
-  std::vector values{table.range.low, table.range.high};
-  values.append_range(table.values | std::views::stride(table.values.size() / kEnoughCells | 1));
-  return levels_of(std::move(values), count);
-}
-
 bool is_about_place_and_time(const Expression& test) {
   const std::vector<expr::Input> inputs = test.inputs();
   auto count = [&](std::initializer_list<std::string_view> names) {

@@ -19,11 +19,6 @@ struct ShuttingTable {
 };
 std::vector<ShuttingTable> tables_that_shut(const expr::Expression& cut);
 
-// At most `count` of the finite values, ascending and distinct: the least, the greatest, and some that have
-// evenly many between them.
-std::vector<double> levels_of(std::vector<double> values, size_t count);
-std::vector<double> levels_of(const expr::Lookup& table, size_t count);
-
 // Whether a test depends on both where and when an event lies, and on nothing else.
 bool is_about_place_and_time(const expr::Expression& test);
 

@@ -11,15 +11,6 @@ constexpr size_t kSamplesPerCell = 8;
 constexpr size_t kMostSamples = 1 << 16;  // But each cell has one.
 constexpr double kMissing = 50;
 
-// The moment before which so much of `times` lies.
-Nanos moment_after(const TimeSet& times, Nanos length) {
-  for (const auto& [start, end] : times) {
-    if (length < end - start) return start + length;
-    length -= end - start;
-  }
-  return times.back().end;
-}
-
 // For each sample and for the end, the sum of those before it.
 std::vector<double> sums_before(std::span<const TimeSamples::Sample> samples,
                                 const TimeSamples::Measure& of) {
@@ -30,6 +21,14 @@ std::vector<double> sums_before(std::span<const TimeSamples::Sample> samples,
 }
 
 }  // namespace
+
+Nanos moment_after(const TimeSet& times, Nanos length) {
+  for (const auto& [start, end] : times) {
+    if (length < end - start) return start + length;
+    length -= end - start;
+  }
+  return times.back().end;
+}
 
 TimeSamples::TimeSamples(const Plan& plan, const LiveCells& cells)
     : plan_(plan),

@@ -7,6 +7,9 @@
 
 namespace corrow {
 
+// The moment before which so much of `times` lies.
+Nanos moment_after(const TimeSet& times, Nanos length);
+
 // Short samples of the events, several in each cell. They show whether some kind of event is missing for a
 // stretch of the time that counts as live.
 class TimeSamples {

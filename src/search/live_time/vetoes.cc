@@ -88,6 +88,15 @@ Sight sight_of(const NearSpec& spec) {
   return sight;
 }
 
+std::vector<Sight> sights_of(const SearchSpec& search) {
+  std::vector<Sight> sights;
+  for (const ClassSpec& spec : search.classes)
+    for (Subject member : {Subject::kPrompt, Subject::kDelayed})
+      sights.push_back(sight_of(spec, member, search.shifts ? member : Subject::kPrompt));
+  for (const NearSpec& spec : search.near) sights.push_back(sight_of(spec));
+  return sights;
+}
+
 // The look that drops just the pairs that `cut` drops by this sight, if there is one.
 std::optional<LookSpec> as_veto(const Expression& cut, const Sight& sight, const Assumptions& known) {
   Assumptions seen = with(known, sight.some);
@@ -109,12 +118,8 @@ std::optional<LookSpec> as_veto(const Expression& cut, const Sight& sight, const
 
 class CutReader {
  public:
-  CutReader(SearchSpec& search, Assumptions known) : search_(search), known_(std::move(known)) {
-    for (const ClassSpec& spec : search.classes)
-      for (Subject member : {Subject::kPrompt, Subject::kDelayed})
-        sights_.push_back(sight_of(spec, member, search.shifts ? member : Subject::kPrompt));
-    for (const NearSpec& spec : search.near) sights_.push_back(sight_of(spec));
-  }
+  CutReader(SearchSpec& search, Assumptions known)
+      : search_(search), known_(std::move(known)), sights_(sights_of(search)) {}
 
   void read(const Expression& cut) {
     const std::vector<Input> inputs = cut.inputs();
@@ -234,6 +239,15 @@ void spell_out_vetoes(SearchSpec& search) {
     for (const Input& input : veto.where.inputs())
       if (std::optional<expr::Number> value = only_value(input, members))
         veto.where = veto.where.with_value(input, *value);
+}
+
+std::vector<LookSpec> tags_of(const SearchSpec& search) {
+  const Expression cut = search.pair_cut();
+  const std::vector<Input> inputs = cut.inputs();
+  std::vector<LookSpec> tags;
+  for (const Sight& sight : sights_of(search))
+    if (sight.read_by(inputs) && !expr::can_pass(cut, sight.none)) tags.push_back(sight.look);
+  return tags;
 }
 
 Expression with_fixed_columns(Expression cut, const SearchSpec& search) {

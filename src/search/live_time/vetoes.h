@@ -12,6 +12,9 @@ namespace corrow {
 // With shifts it also does so for one that would not hold in both places.
 void spell_out_vetoes(SearchSpec& search);
 
+// The looks of the classes and nears that must see some event for a pair to pass.
+std::vector<LookSpec> tags_of(const SearchSpec& search);
+
 // A cut on the search's pairs, with a number for each column of the user's whose value the search fixes.
 expr::Expression with_fixed_columns(expr::Expression cut, const SearchSpec& search);
 

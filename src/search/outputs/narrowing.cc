@@ -55,9 +55,7 @@ Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> sli
   }
 
   // A narrower scope may reach fewer runs, and must not change the columns.
-  Json variants = Json::array();
-  for (const Timeline::Run* run : plan.columns.variants) variants.push_back(run->number);
-  Json request = {{"search", std::move(scope)}, {kVariantsKey, std::move(variants)}};
+  Json request = {{"search", std::move(scope)}, {kVariantsKey, plan.columns.variant_runs()}};
   output.complete_narrowed(request);
   return request;
 }

@@ -44,6 +44,9 @@ class Output {
   // Whether add() reads the pairs' near columns.
   virtual bool needs_near() const { return false; }
 
+  // Whether find_pairs() may end its page, whatever the limits.
+  virtual bool has_enough() const { return false; }
+
   // Search::bins().
   virtual size_t bins() const { return 1; }
 

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+
+#include "search/live_time/first_pairs.h"
+#include "search/live_time/shut_parts.h"
+#include "search/live_time/waits.h"
+
+namespace corrow {
+
+// A cut may change with the run, the time or the place. That is an efficiency, unless it shuts some time or
+// place out. Where that is plain, probes follow it. Otherwise only the events can tell: this runs the search
+// until its first pair at many times, and then tries those pairs at all the other times and places.
+//
+// Pairs may be too rare to tell, so it does the same for the events that pass each member's own cuts.
+class ShutCheck {
+ public:
+  // When each member of a probe may lie, scope and vetoes aside.
+  struct Times {
+    TimeSet prompt;
+    TimeSet delayed;
+  };
+
+  // Takes the keys of a Tally's slot from `first_key` on. `volume` is null unless places matter. Keeps
+  // references to it, to `plan` and to `cells`.
+  ShutCheck(const Plan& plan, std::span<const SearchSpec> variants, const LiveCells& cells, Times times,
+            const ProbeVolume* volume, uint64_t first_key);
+
+  // Does the waits that start in `owned`.
+  void count(Interval owned, Reader& reader, Page& page) const;
+  // Throws kInput if some time or place is shut.
+  void conclude(const Tally& total) const;
+
+ private:
+  // The pairs, or the events that pass one member's cuts.
+  struct Selection {
+    std::optional<expr::Subject> member;
+    std::optional<expr::Span> by_time;   // A test that changes so, if there is one.
+    std::optional<expr::Span> by_place;  // Likewise.
+    bool has_changing_tag = false;
+    std::deque<FirstPairs> searches;  // One for all variants, or one for each.
+    std::optional<Witnesses> witnesses;
+    uint64_t first_key = 0;
+
+    // Of the wait's outcome. Its witness has the keys that follow.
+    uint64_t key(size_t wait) const { return first_key + wait * (1 + witnesses->record_size()); }
+  };
+
+  void add(std::optional<expr::Subject> member, std::span<const SearchSpec> variants);
+  TimeSet times_of(const Waits::Wait& wait, const Selection& selection) const;
+  std::vector<Waited> waited(const Selection& selection, const Tally& total) const;
+
+  const Plan& plan_;
+  const Waits waits_;
+  const Times times_;
+  const ProbeVolume* volume_;
+  uint64_t next_key_;
+  std::deque<Selection> selections_;
+};
+
+}  // namespace corrow

@@ -1,0 +1,130 @@
+#include "search/live_time/witnesses.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "search/live_time/cut_parts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Input;
+using expr::Subject;
+
+size_t bits_at(size_t value) { return 2 * value; }
+size_t is_null_at(size_t value) { return 2 * value + 1; }
+
+Input own_time(Subject member) { return {.subject = member, .name = "time", .unshifted = true}; }
+Input axis_of(Subject member, size_t axis) { return Input::column(std::string(1, "xyz"[axis]), member); }
+
+template <class T>
+T stored_as(double value) {
+  if constexpr (std::is_integral_v<T>)
+    value = std::isnan(value) ? 0
+                              : std::clamp<double>(value, std::numeric_limits<T>::min(),
+                                                   std::nextafter(std::numeric_limits<T>::max() + 1.0, 0));
+  return static_cast<T>(value);
+}
+
+}  // namespace
+
+Witnesses::Witnesses(const Plan& plan, const expr::Expression& cut, bool with_places)
+    : cut_(plan.compile(cut)) {
+  for (const Input& input : cut_.inputs()) carry(input, plan);
+  for (const Subject member : {Subject::kPrompt, Subject::kDelayed}) {
+    if (member == Subject::kDelayed && !plan.search().window) break;
+    carry(own_time(member), plan);
+    for (size_t axis = 0; with_places && axis < 3; ++axis) carry(axis_of(member, axis), plan);
+  }
+}
+
+void Witnesses::carry(const Input& input, const Plan& plan) {
+  if (index_of_value(input) < values_.size()) return;
+  expr::Program program = plan.compile(expression_of(input));
+  const Schema& schema = input.source == expr::Source::kNear ? plan.near_schema : plan.schema();
+  const Type type =
+      input.source == expr::Source::kClass ? Type::kBool : schema[index_of(schema, input.name)].type;
+  values_.push_back({input, type, std::move(program)});
+}
+
+size_t Witnesses::index_of_value(const Input& input) const {
+  return std::ranges::find(values_, input, &Value::input) - values_.begin();
+}
+
+Witnesses::Record Witnesses::record_of(const Tuples& pair) const {
+  Record record(record_size());
+  for (size_t index = 0; index < values_.size(); ++index) {
+    const expr::Values bound = pair.bind(values_[index].program).front();
+    std::memcpy(&record[bits_at(index)], bound.data, width(values_[index].type));
+    record[is_null_at(index)] = bound.valid != nullptr && *bound.valid == 0;
+  }
+  return record;
+}
+
+template <class T>
+T Witnesses::value_of(const Record& witness, const Input& input) const {
+  const size_t index = index_of_value(input);
+  return visit_type(values_[index].type, [&]<class Stored>(Stored value) {
+    if constexpr (std::is_arithmetic_v<Stored>) {
+      std::memcpy(&value, &witness[bits_at(index)], sizeof(value));
+      return static_cast<T>(value);
+    } else {
+      return T{};
+    }
+  });
+}
+
+Nanos Witnesses::time_of(const Record& witness) const {
+  return value_of<Nanos>(witness, own_time(Subject::kPrompt));
+}
+
+ProbeVolume::Point Witnesses::place_of(const Record& witness, Subject member) const {
+  ProbeVolume::Point place;
+  for (size_t axis = 0; axis < place.size(); ++axis)
+    place[axis] = value_of<double>(witness, axis_of(member, axis));
+  return place;
+}
+
+Bytes Witnesses::moved(const Record& witness, const Value& value, std::span<const Move> moves,
+                       std::optional<Subject> placed, const RunStarts& runs) const {
+  const Input& input = value.input;
+  Bytes bytes;
+  auto append = [&](auto each) { bytes.append(reinterpret_cast<const char*>(&each), sizeof(each)); };
+  if (is_run_or_time(input)) {
+    const bool is_run = input.name == "run";
+    const Nanos later = value_of<Nanos>(witness, is_run ? own_time(input.subject) : input) - time_of(witness);
+    for (const Move& move : moves) {
+      const Nanos time = shifted(move.time, later);
+      is_run ? append(runs.run_at(time)) : append(time);
+    }
+  } else if (placed && is_position(input)) {
+    const size_t axis = input.name[0] - 'x';
+    const double way = value_of<double>(witness, input) - place_of(witness, *placed)[axis];
+    visit_type(value.type, [&]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T>)
+        for (const Move& move : moves) append(stored_as<T>(move.place[axis] + way));
+    });
+  }
+  return bytes;
+}
+
+Indices Witnesses::passing(const Record& witness, std::span<const Move> moves, std::optional<Subject> placed,
+                           const RunStarts& runs) const {
+  static constexpr uint8_t kNull = 0;
+  std::vector<Bytes> columns(cut_.inputs().size());
+  std::vector<expr::Values> inputs;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    columns[index] = moved(witness, values_[index], moves, placed, runs);
+    if (columns[index].empty())
+      inputs.push_back({.data = &witness[bits_at(index)],
+                        .repeated = true,
+                        .valid = witness[is_null_at(index)] != 0 ? &kNull : nullptr});
+    else
+      inputs.push_back({columns[index].data()});
+  }
+  Indices passed;
+  if (!moves.empty()) cut_.select(inputs, moves.size(), passed);
+  return passed;
+}
+
+}  // namespace corrow

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "search/live_time/probe_volume.h"
+#include "search/live_time/run_starts.h"
+#include "search/outputs/output.h"
+
+namespace corrow {
+
+// A witness is a real pair that passes a search's cuts. Its values travel in a Tally. Moved to another time
+// or place, it shows whether such a pair would pass there.
+class Witnesses {
+ public:
+  // What a Tally holds of one: the bits of each value, and whether it is null.
+  using Record = std::vector<int64_t>;
+  struct Move {
+    Nanos time = 0;            // Of the prompt.
+    ProbeVolume::Point place;  // Of `placed`, if that is given. The other member keeps its way from it.
+  };
+
+  // `cut` is on the pairs of `plan`, which must outlive this. Only if `with_places` can they change place.
+  Witnesses(const Plan& plan, const expr::Expression& cut, bool with_places);
+
+  size_t record_size() const { return 2 * values_.size(); }
+  // Of a single pair.
+  Record record_of(const Tuples& pair) const;
+
+  Nanos time_of(const Record& witness) const;
+  ProbeVolume::Point place_of(const Record& witness, expr::Subject member) const;
+
+  // Those of `moves` after which the witness passes the cut.
+  Indices passing(const Record& witness, std::span<const Move> moves, std::optional<expr::Subject> placed,
+                  const RunStarts& runs) const;
+
+ private:
+  struct Value {
+    expr::Input input;
+    Type type;
+    expr::Program program;
+  };
+
+  void carry(const expr::Input& input, const Plan& plan);
+  size_t index_of_value(const expr::Input& input) const;
+  template <class T>
+  T value_of(const Record& witness, const expr::Input& input) const;
+  // Empty if the moves leave that value as it is.
+  Bytes moved(const Record& witness, const Value& value, std::span<const Move> moves,
+              std::optional<expr::Subject> placed, const RunStarts& runs) const;
+
+  expr::Program cut_;
+  std::vector<Value> values_;  // The cut's inputs come first.
+};
+
+}  // namespace corrow

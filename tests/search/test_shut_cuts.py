@@ -1,0 +1,159 @@
+"""Live time is refused if a cut of any form shuts out some time or place, and given if the cut only changes."""
+
+import numpy as np
+import pytest
+from corrow import InputError
+
+from .random_events import EPOCH, SECOND, US
+
+PAIRS, SECONDS = 20_000, 400
+SEARCH = {"prompt": "kind == 0", "delayed": "kind == 1", "window": [0, 2 * US]}
+NEAR = {"events": "kind == 2", "window": ["prompt - 1 s", "prompt"], "where": "distance(prompt) < 3 m"}
+IN_TIME = r"seem to let no (event|pair) pass in run 2\."
+
+
+def drawn():
+    """Pairs fill two runs and a cube evenly. Each follows an event of kind 3, and a few have a vast energy."""
+    rng = np.random.default_rng(1)
+    first = rng.integers(US, SECONDS * SECOND - 2 * US, PAIRS)
+    time = np.r_[first, first + US, first - US, rng.integers(SECONDS * SECOND, size=100)]
+    place = rng.uniform(-5000, 5000, (3, PAIRS))
+    events = dict(zip("xyz", np.hstack([place, place + 50, place, place[:, :100]]), strict=True))
+    events |= {"time": EPOCH + time, "run": 1 + time // (200 * SECOND), "event": np.arange(len(time))}
+    events["kind"] = np.repeat([0, 1, 3, 2], [PAIRS, PAIRS, PAIRS, 100])
+    events["energy"] = np.r_[rng.uniform(3, 8, PAIRS), rng.normal(2.2, 0.03, PAIRS), np.ones(PAIRS + 100)]
+    events["energy"][:4] = 500
+    return events | {"spill": EPOCH + time - 100}
+
+
+def load(db, events):
+    return db.load(events, live=[[EPOCH, EPOCH + SECONDS * SECOND]])
+
+
+@pytest.fixture(scope="module")
+def snapshot(cluster):
+    return load(cluster.connect("shut-cuts"), drawn())
+
+
+def by_run(usual, in_second):
+    return {"by": "run", "values": {1: usual, 2: in_second}}
+
+
+def by_time(usual, for_a_while, start=250, end=350):
+    edges = [EPOCH + seconds * SECOND for seconds in (0, start, end, 2 * SECONDS)]
+    return {"by": "time", "edges": edges, "values": [usual, for_a_while, usual]}
+
+
+def by_z(below, above):
+    return {"by": "z", "edges": ["-9 m", "2 m", "9 m"], "values": [below, above]}
+
+
+def live_seconds(snapshot, **search):
+    return sum(snapshot.live_time(**search)["live"].to_pylist()) / SECOND
+
+
+SUM = {"where": "prompt.energy + delayed.energy > prompt.k"}
+TAG = {"with": "kind == 3", "window": ["-2 us", "0 us"]}
+CHANGING = {
+    "on both members": SUM | {"tables": {"k": by_run(1, 999)}},
+    "but for a few strays": SUM | {"tables": {"k": by_run(1, 99)}},
+    "for two seconds": SUM | {"tables": {"k": by_time(1, 99, 301, 303)}},
+    "under shifts": SUM | {"tables": {"k": by_time(1, 99)}, "shifts": ["1 s"], "window": [0, "5 ms"]},
+    "two tables": {
+        "delayed": "kind == 1 and lo <= energy <= hi",
+        "tables": {"lo": by_time(1.9, 9), "hi": by_time(2.5, 0)},
+    },
+    "a formula": {"delayed": f"kind == 1 and abs(energy - 2.2) < 0.3 - (time - {EPOCH} ns) // 300 s"},
+    "on dt": {"where": "dt < prompt.k * 1 ns", "tables": {"k": by_time(2000, 10)}},
+    "on distance": {"where": "distance < delayed.k * 1 mm", "tables": {"k": by_run(200, 10)}},
+    "with a plain cut": {
+        "prompt": "kind <= 1 and energy < k",
+        "where": "prompt.energy > delayed.energy + 0.5",
+        "tables": {"k": by_run(9, 2.5)},
+    },
+    "on a near": {
+        "near": {
+            "mu": {
+                "events": "kind == 3",
+                "window": ["prompt - 2 us", "prompt"],
+                "columns": {"gap": "dt(prompt)"},
+            }
+        },
+        "where": "mu_gap < 5 us and (mu_gap < 10 ns or prompt.energy > prompt.k)",
+        "tables": {"k": by_run(1, 999)},
+    },
+    "within a tag": {
+        "classes": {"tagged": TAG | {"where": "other.energy > k"}},
+        "prompt": "kind == 0 and tagged",
+        "tables": {"k": by_run(0.5, 9)},
+    },
+}
+
+
+@pytest.mark.filterwarnings("ignore:A pair needs another event")
+@pytest.mark.parametrize("cuts", CHANGING.values(), ids=CHANGING)
+def test_any_cut_that_shuts_for_a_while_is_noticed(snapshot, cuts):
+    search = SEARCH | cuts
+    with pytest.raises(InputError, match=IN_TIME) as plain:
+        snapshot.rates(**search)
+    with pytest.raises(InputError) as without_skims:
+        snapshot.rates(**search, skims=False)
+    assert str(without_skims.value) == str(plain.value)
+    assert live_seconds(snapshot, **search, runs=[1], scope_of="prompt") == pytest.approx(200, abs=0.1)
+
+
+def test_a_long_scope_is_judged_as_a_short_one_is(snapshot):
+    times = [[EPOCH + k * 4 * SECOND, EPOCH + (k * 4 + 3) * SECOND] for k in range(100)]
+    with pytest.raises(InputError, match=IN_TIME):
+        snapshot.live_time(**SEARCH | CHANGING["on both members"], times=times)
+    assert live_seconds(snapshot, **SEARCH | SUM, tables={"k": by_run(1, 2)}, times=times) == pytest.approx(
+        300
+    )
+
+
+def test_each_search_of_a_sweep_is_judged_with_its_own_limits(snapshot):
+    limits = [{"prompt": f"kind == 0 and energy > k and energy < {most}"} for most in (9, 7, 5)]
+    options = {"output": "live_time", "tables": {"k": by_run(3, 6)}}
+    assert len(snapshot.sweep(limits[:2], **options)) == 2
+    with pytest.raises(InputError, match=r"sweep\[2\].*" + IN_TIME):
+        snapshot.sweep(limits, **options)
+
+
+def test_a_cut_that_only_changes_is_an_efficiency(db):
+    """The gain drifts far, and the pairs of kind 0 truly stop for a while."""
+    events = drawn()
+    events["energy"] /= np.where(events["run"] == 2, 1.5, 1)
+    events["kind"][(events["kind"] == 0) & (abs(events["time"] - EPOCH - 100 * SECOND) < 50 * SECOND)] = 4
+    snapshot = load(db, events)
+    for cuts in [
+        {"delayed": "kind == 1 and 2.1 < energy * k < 2.3", "tables": {"k": by_run(1, 1.5)}},
+        SUM | {"tables": {"k": by_run(1, 6.6)}},
+        {"prompt": "kind == 0 and abs(time - spill) < 1 us"},
+    ]:
+        assert live_seconds(snapshot, **SEARCH | cuts) == pytest.approx(SECONDS)
+
+
+INSIDE = {"prompt": "kind == 0 and r < 4.9 m", "vetoes": [NEAR]}
+
+
+@pytest.mark.parametrize(
+    "cuts",
+    [
+        SUM | {"tables": {"k": by_z(1, 999)}},
+        {"where": "dt < delayed.k * 1 ns", "tables": {"k": by_z(2000, 10)}},
+        {"where": "prompt.energy + delayed.energy > 99 * (prompt.z + delayed.z > 4 m)"},
+        {"delayed": "kind == 1 and lo <= energy <= hi", "tables": {"lo": by_z(1.9, 9), "hi": by_z(2.5, 1)}},
+    ],
+    ids=["on both members", "on dt", "a formula", "two tables"],
+)
+def test_any_cut_that_shuts_a_place_is_noticed(snapshot, cuts):
+    search = SEARCH | INSIDE | cuts
+    with pytest.raises(InputError, match="stands for a place"):
+        snapshot.rates(**search)
+    rates = snapshot.rates(**search | {"prompt": "kind == 0 and r < 4.9 m and z < 1.9 m"})
+    assert len(rates) == 2
+
+
+def test_a_mild_map_on_both_members_is_an_efficiency(snapshot):
+    mapped = snapshot.live_time(**SEARCH | INSIDE | SUM, tables={"k": by_z(1, 8)})
+    assert mapped == snapshot.live_time(**SEARCH | INSIDE)
