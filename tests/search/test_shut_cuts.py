@@ -1,4 +1,4 @@
-"""Live time is refused if a cut of any form shuts out some time or place, and given if the cut only changes."""
+"""Live time is refused if a cut of any form shuts out a time or place, and given if it only changes."""
 
 import numpy as np
 import pytest
@@ -13,7 +13,7 @@ IN_TIME = r"seem to let no (event|pair) pass in run 2\."
 
 
 def drawn():
-    """Pairs fill two runs and a cube evenly. Each follows an event of kind 3, and a few have a vast energy."""
+    """Pairs fill two runs and a cube evenly. Each follows an event of kind 3. A few have a vast energy."""
     rng = np.random.default_rng(1)
     first = rng.integers(US, SECONDS * SECOND - 2 * US, PAIRS)
     time = np.r_[first, first + US, first - US, rng.integers(SECONDS * SECOND, size=100)]
