@@ -20,8 +20,6 @@ writes anew the notes that left with the images, which used to need a write-off.
 **What can't be fixed.** Batches can't go into a live run that has had later ones: snapshots with a higher watermark have answered without them.
 A node of 0.6.0 or earlier does not renew its labels. Users whose removal only a late disk's memo shows stay as the administrator reviewed them.
 
-**Not reproduced, from reading.** If the images are older than an earlier restore and the disks return one by one, the second survey may drop the first one's doubt.
-
 **What was turned down.** A new label at each start needs a commit at each start, and a crash between the two looks like a strange disk. A digest of a disk's
 contents changes with every write. Beginning the recovery again would stop the detector, and wait for an administrator.
 

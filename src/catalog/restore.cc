@@ -44,6 +44,7 @@ void note_declaration(Transaction& transaction, uint64_t declaration) {
   restore.clear_knows_disks();
   restore.clear_heard();
   restore.clear_unlabelled();
+  restore.clear_hidden();
   transaction.put(kKey, std::move(record));
 }
 
@@ -117,7 +118,8 @@ Json RestoreReview::status(const std::vector<NodeId>& running) const {
   const bool recovered = lineage->restore().recovered();
   const bool late = lineage->restore().late() > 0;
   const std::vector<std::string> late_doubts(std::from_range, lineage->restore().late_doubts());
-  if (recovered && !late && !users && nodes.empty() && late_doubts.empty()) return nullptr;
+  const bool has_news = lineage->restore().late() > lineage->restore().read_again();
+  if (recovered && !has_news && !users && nodes.empty() && late_doubts.empty()) return nullptr;
   const std::string& progress = lineage->restore().progress();
   const Json recovery = {{"doubts", std::vector<std::string>(std::from_range, lineage->restore().doubts())}};
   return {{"id", name_of(*lineage)},

@@ -39,7 +39,10 @@ VersionId begin_run(Transaction& transaction, const RunTable& table, const LiveW
 void take_over(Transaction& transaction, VersionId id, pb::Version version, const LiveWriter& who) {
   pb::Version::Live& live = *version.mutable_live();
   if (std::ranges::contains(live.fenced(), who.writer)) fail_fenced(who);
-  if (live.fenced_size() == kRememberedWriters) live.mutable_fenced()->erase(live.fenced().begin());
+  if (live.fenced_size() == kRememberedWriters) {
+    live.mutable_fenced()->erase(live.fenced().begin());
+    live.set_forgotten(live.forgotten() + 1);
+  }
   live.add_fenced(live.writer());
   live.set_writer(who.writer);
   live.set_resumed(live.has_span());

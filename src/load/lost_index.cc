@@ -50,7 +50,24 @@ bool has_inherited(Context& context, VersionId id, const OwnPacks& own, std::spa
       left, [&](const SegmentInfo& segment) { return !records_by_pack(context.reader, segment).empty(); });
 }
 
-// The version that it was made from, if it is known to have taken all of that one's records.
+// The versions in the order in which they are asked for an event's record.
+std::vector<VersionId> latest_first(std::span<const pb::Change::Run> history) {
+  std::vector<VersionId> versions;
+  for (const VersionId id : history | std::views::reverse | std::views::transform(id_of)) {
+    if (!std::ranges::contains(versions, id)) versions.push_back(id);
+  }
+  return versions;
+}
+
+// Whether the versions behind `id` are asked just as they were when it was made. If it took its records from
+// them, it then makes no difference which events it had.
+bool has_same_ancestors(VersionId id, std::span<const pb::Change::Run> history) {
+  const auto first = std::ranges::find(history, id, id_of);
+  const auto last = std::ranges::find_last(history, id, id_of).begin();
+  return latest_first({history.begin(), first + 1}) == latest_first({history.begin(), last + 1});
+}
+
+// The version that it was made from, if asking that one instead is known to give the same records.
 std::optional<VersionId> same_records_as(Context& context, VersionId id, const OwnPacks& own,
                                          std::span<const SegmentInfo> left,
                                          std::span<const pb::Change::Run> history) {
@@ -58,7 +75,8 @@ std::optional<VersionId> same_records_as(Context& context, VersionId id, const O
   const auto made = std::ranges::find(history, id, id_of);
   if (made == history.begin() || version->raw_digest() == 0) return std::nullopt;
   const VersionId parent = id_of(*std::prev(made));
-  if (version->raw_digest() != version_of(context.catalog.view(), parent)->raw_digest()) return std::nullopt;
+  const bool took_all = version->raw_digest() == version_of(context.catalog.view(), parent)->raw_digest();
+  if (!took_all && !has_same_ancestors(id, history)) return std::nullopt;
   const bool is_heir = version->has_inherits_from() ? version->inherits_from() == parent.write
                                                     : has_inherited(context, id, own, left);
   return is_heir ? std::optional(parent) : std::nullopt;
@@ -87,13 +105,9 @@ Ancestor ancestor_of(Context& context, Staging& scratch, VersionId id,
 
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
                                    std::span<const pb::Change::Run> history) {
-  std::vector<VersionId> versions;
-  bool any_record = false;
-  for (const VersionId id : history | std::views::reverse | std::views::transform(id_of)) {
-    if (std::ranges::contains(versions, id)) continue;
-    any_record |= version_of(context.catalog.view(), id)->raw_digest() != 0;
-    versions.push_back(id);
-  }
+  const std::vector<VersionId> versions = latest_first(history);
+  const bool any_record = std::ranges::any_of(
+      versions, [&](VersionId id) { return version_of(context.catalog.view(), id)->raw_digest() != 0; });
   std::vector<Ancestor> ancestors;
   if (!any_record) return ancestors;
   for (const VersionId id : versions) ancestors.push_back(ancestor_of(context, scratch, id, history));

@@ -107,6 +107,14 @@ std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings) {
   return all;
 }
 
+std::set<uint64_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch) {
+  std::set<uint64_t> volumes;
+  for (const auto& [object, label] : findings.labels) {
+    if (!volumes.contains(object.volume) && parse_note(label).epoch() >= epoch) volumes.insert(object.volume);
+  }
+  return volumes;
+}
+
 Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch)
     : last_epoch(std::max(epoch, findings.memo.epoch())) {
   std::map<uint32_t, std::map<ObjectId, pb::Note>, std::greater<>> epochs;

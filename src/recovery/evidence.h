@@ -31,6 +31,9 @@ struct Rewritten {
 // All that were found, of whichever epoch.
 std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings);
 
+// Of that epoch or a later one.
+std::set<uint64_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch);
+
 // The notes on the disks, sorted by what they are about. It leaves out those of histories that an earlier
 // recovery has given up.
 struct Evidence {

@@ -47,9 +47,7 @@ class Trail {
     const Watermark from = watermark_of(run);
     for (auto [at, end] = tries_.equal_range(from); at != end; ++at) {
       const pb::Note::Batch& label = at->second->label;
-      const auto fenced = fenced_by_.find(label.seen().live().writer());
-      if ((fenced == fenced_by_.end() || fenced->second > from) && leads_on(run, label, before_a_gap))
-        found.push_back(at->second);
+      if (!was_fenced(label.seen(), from) && leads_on(run, label, before_a_gap)) found.push_back(at->second);
     }
     return found;
   }
@@ -65,6 +63,16 @@ class Trail {
       Watermark& by = fenced_by_.try_emplace(writer, watermark_of(state)).first->second;
       by = std::min(by, watermark_of(state));
     }
+    Watermark& by = forgotten_by_.try_emplace(state.live().forgotten(), watermark_of(state)).first->second;
+    by = std::min(by, watermark_of(state));
+  }
+
+  // Whether the writer of `seen` is known to have been replaced before the run went beyond `from`.
+  bool was_fenced(const pb::Version& seen, Watermark from) const {
+    const auto fenced = fenced_by_.find(seen.live().writer());
+    return (fenced != fenced_by_.end() && fenced->second <= from) ||
+           std::any_of(forgotten_by_.upper_bound(takeovers_of(seen)), forgotten_by_.end(),
+                       [&](const auto& forgotten) { return forgotten.second <= from; });
   }
 
   // Whether the run could have come through this batch to the next state in which it was seen.
@@ -84,11 +92,16 @@ class Trail {
   std::multimap<Watermark, const FoundBatch*> tries_;
   std::map<uint64_t, Watermark>
       fenced_by_;  // By writer: the earliest state in which it is known to be fenced.
+  std::map<uint32_t, Watermark> forgotten_by_;  // The same, by the number of writers that it has forgotten.
 };
 
 std::string text_of(Watermark watermark) { return watermark ? std::to_string(*watermark) : "its start"; }
 
 }  // namespace
+
+uint32_t takeovers_of(const pb::Version& state) {
+  return state.live().forgotten() + state.live().fenced_size();
+}
 
 bool has_same_tries(const pb::Version& a, const pb::Version& b) {
   return a.tries_digest() != 0 && a.tries_digest() == b.tries_digest() &&
@@ -110,6 +123,7 @@ void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process)
   add_rows(run, batch.added());
   run.mutable_live()->set_writer(batch.seen().live().writer());
   *run.mutable_live()->mutable_fenced() = batch.seen().live().fenced();
+  run.mutable_live()->set_forgotten(batch.seen().live().forgotten());
 }
 
 LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until,

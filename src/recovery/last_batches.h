@@ -7,6 +7,8 @@
 // come back, but only if it holds all of any other that could have been committed in its place.
 namespace corrow::dataset {
 
+// How often the live run has had a new writer.
+uint32_t takeovers_of(const pb::Version& state);
 // Both are the state after the very same tries, whoever is named as their appenders.
 bool has_same_tries(const pb::Version& a, const pb::Version& b);
 // Both are states of one history of a live run, as far as the earlier one goes.

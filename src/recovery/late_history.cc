@@ -25,6 +25,12 @@ const Entry* find_in(const History& history, VersionId id) {
   return entry == run->second.end() ? nullptr : &*entry;
 }
 
+// What the catalog still lacks of a dataset's late writes.
+struct Lacking {
+  std::set<uint32_t> runs;
+  uint64_t digest = 0;  // So that an agreement to give these up covers no others of the same runs.
+};
+
 // What the notes of one earlier epoch have of one dataset beyond the catalog.
 class LateHistory {
  public:
@@ -36,8 +42,8 @@ class LateHistory {
         runs_(runs),
         dataset_(std::move(dataset)) {}
 
-  // Returns the runs that still lack some of it.
-  std::set<uint32_t> bring_back();
+  // Adds to `lacking` what stays away.
+  void bring_back(Lacking& lacking);
 
  private:
   std::shared_ptr<const RunTable> latest() const {
@@ -52,7 +58,7 @@ class LateHistory {
   bool follow(const Step& step);
   void make_anew(std::span<const Step* const> steps);
   void put_anew(std::span<const Entry> entries, const std::function<bool(const RunTable&, Entry&)>& adapt);
-  std::set<uint32_t> lacking(std::span<const Step* const> steps) const;
+  void add_lacking(std::span<const Step* const> steps, Lacking& lacking) const;
 
   Context& context_;
   const Evidence& evidence_;
@@ -218,7 +224,7 @@ void LateHistory::make_anew(std::span<const Step* const> steps) {
   put_anew({&*open, 1}, adapt);
 }
 
-std::set<uint32_t> LateHistory::lacking(std::span<const Step* const> steps) const {
+void LateHistory::add_lacking(std::span<const Step* const> steps, Lacking& lacking) const {
   std::map<uint32_t, VersionId> last;
   for (const Step* step : steps) {
     for (const Entry& entry : step->change().runs()) {
@@ -234,17 +240,18 @@ std::set<uint32_t> LateHistory::lacking(std::span<const Step* const> steps) cons
   }
   const History known = history();
   const auto table = latest();
-  std::set<uint32_t> runs;
   for (const VersionId id : ids) {
     const bool is_live = table->is_live(id.run);
     const RunTable::Entry* now = is_live ? &*table->live : table->find(id.run);
     const VersionId saved = find_in(known, id) != nullptr ? id : now != nullptr ? now->id : kNoVersion;
-    if (!runs_.has_all_of(id, saved, is_live ? table->watermark : kNoWatermark)) runs.insert(id.run);
+    const Nanos closed_until = is_live ? table->watermark : kNoWatermark;
+    if (runs_.has_all_of(id, saved, closed_until)) continue;
+    lacking.runs.insert(id.run);
+    lacking.digest += runs_.digest_of(id, closed_until);
   }
-  return runs;
 }
 
-std::set<uint32_t> LateHistory::bring_back() {
+void LateHistory::bring_back(Lacking& lacking) {
   const auto table = latest();
   if (table->live) runs_.extend(dataset_, table->live->id, table->watermark);
   std::vector<const Step*> steps;
@@ -261,7 +268,7 @@ std::set<uint32_t> LateHistory::bring_back() {
       (steps.front()->revision() <= now->revision || (live && !runs_.is_untouched(now->live->id, *live)) ||
        (steps.front()->revision() == now->revision + 1 && steps.front()->parent() != now->secret)))
     make_anew(steps);
-  return lacking(steps);
+  add_lacking(steps, lacking);
 }
 
 std::set<std::string> datasets_in(const Evidence& evidence) {
@@ -277,23 +284,24 @@ std::set<std::string> datasets_in(const Evidence& evidence) {
 std::vector<std::string> bring_back(Context& context, const cluster::Findings& findings,
                                     Reinstatement& catalog,
                                     const std::function<bool(ObjectId note, uint32_t epoch)>& is_older) {
-  std::map<std::string, std::set<uint32_t>> lacking;
+  std::map<std::string, Lacking> lacking;
   std::vector<pb::Note::NamedTag> tags;
   for (const Evidence& evidence : evidence_by_epoch(findings, is_older) | std::views::values) {
     LateRuns runs(context, findings, evidence, catalog);
     for (const std::string& dataset : datasets_in(evidence))
-      lacking[dataset].merge(LateHistory(context, evidence, catalog, runs, dataset).bring_back());
+      LateHistory(context, evidence, catalog, runs, dataset).bring_back(lacking[dataset]);
     tags.append_range(evidence.tags);
   }
   std::vector<std::string> doubts = catalog.put_tags(tags);
-  for (const auto& [dataset, runs] : lacking) {
+  for (const auto& [dataset, writes] : lacking) {
+    const auto& [runs, digest] = writes;
     if (runs.empty()) continue;
     doubts.push_back(std::format(
         "dataset '{}': the disks show writes to runs {}{} that can't come back, since later writes are in "
-        "their way or "
-        "a part of them is on no disk; they would be given up",
+        "their way or a part of them is on no disk; they would be given up (digest {:016x})",
         dataset, std::vector(std::from_range, runs | std::views::take(kMostRunsNamed)),
-        runs.size() > kMostRunsNamed ? std::format(" and {} more", runs.size() - kMostRunsNamed) : ""));
+        runs.size() > kMostRunsNamed ? std::format(" and {} more", runs.size() - kMostRunsNamed) : "",
+        digest));
   }
   return doubts;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/mix.h"
 #include "live/live_steps.h"
 #include "recovery/replay.h"
 #include "recovery/tiling.h"
@@ -24,9 +25,7 @@ std::optional<uint64_t> stand_in_of(const pb::Version& version) {
 }
 
 // Of two at one watermark, the one with the later writer is further.
-auto progress_of(const pb::Version* state) {
-  return std::pair(watermark_of(*state), state->live().fenced_size());
-}
+auto progress_of(const pb::Version* state) { return std::pair(watermark_of(*state), takeovers_of(*state)); }
 
 // Those in the labels of batches lack their earlier intervals.
 std::vector<const pb::Version*> committed_states(const RunEvidence& evidence) {
@@ -164,19 +163,30 @@ uint64_t LateRuns::rows_before(const RunState& run, Nanos end) const {
   return rows;
 }
 
-// A writer may have sent a live run's events again, in other batches.
-bool LateRuns::has_all_of(VersionId id, VersionId saved, Nanos closed_until) const {
+// Of rival batches the longest stands for all. nullopt if the notes have no state of it.
+std::optional<pb::Version> LateRuns::last_state(VersionId id, Nanos closed_until) const {
   const RunEvidence& evidence = evidence_of(id);
   const pb::Version* furthest = furthest_state(evidence);
-  if (furthest == nullptr) return id == saved;
-  const RunState run = saved_state(context_.catalog.view(), saved).value_or(RunState());
-  if (!furthest->has_live()) return has_same_rows(*furthest, run.version);
-  // Of rivals the longest stands for all.
+  if (furthest == nullptr) return std::nullopt;
   pb::Version last = *furthest;
+  if (!last.has_live()) return last;
   const auto any = [](const FoundBatch&, const FoundBatch&) { return true; };
   for (const LastBatches::Entry& entry : find_last_batches(*furthest, evidence, closed_until, any).batches)
     add_batch(last, entry.batch->label, entry.batch->label.process());
-  return last.rows() == 0 || rows_before(run, watermark_of(last).value()) >= last.rows();
+  return last;
+}
+
+// A writer may have sent a live run's events again, in other batches.
+bool LateRuns::has_all_of(VersionId id, VersionId saved, Nanos closed_until) const {
+  const std::optional<pb::Version> last = last_state(id, closed_until);
+  if (!last) return id == saved;
+  const RunState run = saved_state(context_.catalog.view(), saved).value_or(RunState());
+  if (!last->has_live()) return has_same_rows(*last, run.version);
+  return last->rows() == 0 || rows_before(run, watermark_of(*last).value()) >= last->rows();
+}
+
+uint64_t LateRuns::digest_of(VersionId id, Nanos closed_until) const {
+  return mix(mix(id.write + id.run) ^ last_state(id, closed_until).value_or(pb::Version()).fields_digest());
 }
 
 }  // namespace corrow::dataset

@@ -22,8 +22,11 @@ class LateRuns {
   bool is_untouched(VersionId id, const pb::Version& saved) const;
   // Whether `saved` has the events that the notes show of `id`.
   bool has_all_of(VersionId id, VersionId saved, Nanos closed_until) const;
+  // It changes when the notes show more events of it.
+  uint64_t digest_of(VersionId id, Nanos closed_until) const;
 
  private:
+  std::optional<pb::Version> last_state(VersionId id, Nanos closed_until) const;
   const RunEvidence& evidence_of(VersionId id) const;
   std::optional<RunState> whole_state(VersionId id, const std::optional<RunState>& saved) const;
   void add_batches(RunState& run, Nanos closed_until) const;

@@ -247,13 +247,9 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
                   [&](const auto& map) { return !is_needed(context_.catalog, findings, map.second); });
     relink_recodings(context_.catalog, salvage_, findings, unchanged);
   };
-  // Old images may have hidden an earlier recovery too, and then this one has used its epoch again.
-  std::set<uint64_t> unknown(std::from_range, findings.volumes | std::views::keys);
-  context_.catalog.sync();
-  std::erase_if(unknown,
-                [&](uint64_t id) { return cluster::find_volume(context_.catalog.view(), id) != nullptr; });
+  const std::set<uint64_t> hidden = hidden_volumes(findings, lineage->epoch(), unchanged);
   const auto is_older = [&](ObjectId note, uint32_t epoch) {
-    return epoch < lineage->epoch() || unknown.contains(note.volume);
+    return epoch < lineage->epoch() || hidden.contains(note.volume);
   };
   relink();
   salvage_.reseat(findings, unchanged);
@@ -277,10 +273,33 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
                   heard.end());
       note_late_doubts(restore, doubts);
       restore.clear_late();
+      restore.clear_read_again();
       return true;
     });
   });
   spdlog::info("the disks that turned up after the recovery have been read");
+}
+
+// Old images may have hidden an earlier recovery too, and then this one has used its epoch again. That one's
+// notes lie in volumes that the catalog does not know, until any of their segments is read.
+std::set<uint64_t> Recovery::hidden_volumes(const cluster::Findings& findings, uint32_t epoch,
+                                            const cluster::Salvage::Precondition& precondition) const {
+  const std::set<uint64_t> noted = volumes_with_notes_from(findings, epoch);
+  std::set<uint64_t> hidden;
+  context_.catalog.sync();
+  context_.catalog.transact([&](Transaction& transaction) {
+    precondition(transaction);
+    edit_restore(transaction, [&](Restore& restore) {
+      hidden = {std::from_range, restore.hidden()};
+      hidden.insert_range(noted | std::views::filter([&](uint64_t id) {
+                            return cluster::find_volume(transaction.unguarded(), id) == nullptr;
+                          }));
+      const bool grows = std::ssize(hidden) > restore.hidden_size();
+      restore.mutable_hidden()->Assign(hidden.begin(), hidden.end());
+      return grows;
+    });
+  });
+  return hidden;
 }
 
 // Doubts about witnesses are shown once they have stood for a while.

@@ -25,7 +25,8 @@ bool is_later(const pb::Version& state, const pb::Version& than) {
   // A recovery has given its last batches another appender, and ids have been made from that.
   if (const auto end = watermark_of(state); end && process_at(state, *end) != process_at(than, *end))
     return true;
-  return std::ranges::contains(state.live().fenced(), than.live().writer());
+  return std::ranges::contains(state.live().fenced(), than.live().writer()) ||
+         state.live().forgotten() > takeovers_of(than);
 }
 
 }  // namespace

@@ -53,6 +53,7 @@ bool note_arrivals(Restore& restore, NodeId self, std::span<const Disks::Report>
   const bool was_unlabelled = strike(*restore.mutable_unlabelled(), self);
   bool arrived = was_unlabelled;
   bool has_evidence = false;
+  bool is_news = false;
   for (const Disks::Report& disk : disks) {
     const bool is_awaited = awaited.contains(disk.folder);
     if (is_unknown(restore, disk)) {
@@ -63,10 +64,17 @@ bool note_arrivals(Restore& restore, NodeId self, std::span<const Disks::Report>
     arrived = true;
     if (!may_have_evidence(disk)) continue;
     has_evidence = true;
-    if (is_awaited || !was_unlabelled) strike(*restore.mutable_nodes_agreed(), self);
+    is_news |= is_awaited || !was_unlabelled;
   }
-  if (has_evidence) restore.set_late(restore.late() + 1);
-  return arrived;
+  if (!has_evidence) return arrived;
+  if (restore.late() == 0) restore.clear_read_again();
+  restore.set_late(restore.late() + 1);
+  if (is_news) {
+    strike(*restore.mutable_nodes_agreed(), self);
+  } else {
+    restore.set_read_again(restore.read_again() + 1);
+  }
+  return true;
 }
 
 void report_arrivals(Context context, const Restore& seen) {

@@ -276,7 +276,7 @@ def test_an_upgrade_after_a_restore_does_not_reopen_the_review(programs, tmp_pat
             restart(machines[4], programs[NEW])
             machines.recover(PATIENCE)
             time.sleep(4)
-            eventually(lambda: db.status()["restore"] is None)  # Its disks are read again.
+            assert db.status()["restore"] is None
 
 
 def has_agreed_to_all(db):

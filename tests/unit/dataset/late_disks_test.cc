@@ -202,6 +202,72 @@ TEST_F(TrueDisks, ASecondRestoreReadsWhatTheFirstHadToDoWithout) {
   EXPECT_EQ(site[0].read(id), first + make_run(2, 20));
 }
 
+TEST_F(TrueDisks, GivingUpSomeWritesOfARunDoesNotGiveUpThoseThatTurnUpLater) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  append(writer, 1);
+  append(writer, 2);
+  const Images middle = images();
+  append(writer, 3);
+  restore_on_old_images();
+  write_elsewhere();
+  append(writer, 4);
+  mount(middle);
+  site.start();
+  const auto shown = late_doubts(site);
+  ASSERT_THAT(shown, ElementsAre(HasSubstr("writes to runs [5]")));
+  agree(site, shown);
+  mount(middle);
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+  agree(site, shown);
+  EXPECT_THAT([&] { agree_to_delete(site); }, Fails(Fault::kConflict, "not been given up"));
+}
+
+TEST_F(TrueDisks, ADoubtStaysAsTheyReturnOneByOneThoughTheirImagesHidAnEarlierRestore) {
+  old = images();
+  site.restore({});
+  site.start({3, 4, 5});
+  agree_to_all_doubts();
+  site[0].load(make_run(2, 1000) + make_run(3, 20));  // Its note shares a volume with some segment.
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(3, 10));
+  for (size_t node = 0; node < shelf.size(); ++node) {
+    site.stop();
+    site.disks[node].restore(shelf[node]);
+    site.start();
+    EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [3]"))) << node;
+    EXPECT_EQ(site[0].read(), first + make_run(2, 1000) + make_run(3, 10));
+  }
+}
+
+// As after the upgrade of a node that a recovery has read under release 0.5.0.
+TEST_F(TrueDisks, ThoseThatAreOnlyReadAgainDoNotReopenTheReview) {
+  old = images();
+  restore_on_old_images();
+  site[0].act("agree_to_restore", {{"id", site[0].review.status({0})["id"]}, {"users", true}});
+  site[0].datasets.reset();  // So the reading never ends.
+  site[0].catalog.transact([&](Transaction& transaction) {
+    edit_restore(transaction, [](proto::Lineage::Restore& restore) {
+      for (const NodeId node : {0, 1, 2, 3, 4, 5}) {
+        restore.add_nodes_agreed(node);
+        restore.add_unlabelled(node);
+      }
+      restore.clear_heard();
+      return true;
+    });
+  });
+  ASSERT_TRUE(
+      eventually([&] { return last_restore(site[0].catalog.view())->restore().unlabelled().empty(); }));
+  EXPECT_TRUE(disk_awaits_review(site[0].catalog.view(), 0));
+  EXPECT_EQ(site[0].review.status({0, 1, 2}), nullptr);
+}
+
 TEST_F(TrueDisks, ARestartIsNoReturn) {
   old = images();
   restore_on_old_images();

@@ -56,6 +56,23 @@ TEST(LostIndex, AVersionWithoutPacksHandsOnThoseOfTheOneThatItWasMadeFrom) {
   EXPECT_EQ(site[0].read(), edition('b', 30));
 }
 
+TEST(LostIndex, AVersionThatHasDroppedEventsHandsOnTheRecordsOfTheRest) {
+  Site site;
+  site[0].load(edition('a', 1));
+  site[0].reprocess(edition('b', 20));
+  const Events kept = part(edition('b', 20), 0, 100);
+  const Json trimmed = site[0].act("trim", {{"run", 1}, {"until", edition('b', 20)[100].time}});
+  const Stored third = stored_by(site[0], trimmed);
+  write_off(site, third.index);
+  site[0].reprocess(kept, {}, false);
+  EXPECT_EQ(site[0].read(), kept);
+
+  // Now a dropped event's record would be the first version's, and nothing shows which were dropped.
+  for (const int version : {1, 3}) site[0].act("revert", {{"run", 1}, {"version", version}});
+  EXPECT_THAT([&] { site[0].reprocess(edition('b', 30), {}, false); },
+              Fails(Fault::kConflict, "include 'raw'"));
+}
+
 TEST(LostIndex, TheTimesOfARunThatLostOneOfItsSegmentsCanBeCorrected) {
   Site site;
   Events events = make_run(1, 120);

@@ -382,6 +382,24 @@ TEST_P(LastBatchesAtEachLevel, AFencedWritersBatchStaysAwayThoughItsSuccessorHas
   EXPECT_EQ(site[1].read(id_of(successor.append(one, 30))), first + one);
 }
 
+TEST_P(LastBatchesAtEachLevel, TheLastWriterStaysAfterMoreTakeoversThanARunRemembers) {
+  const Kv::Listing before_them = site.kv.list();
+  store_only(writer, other, 30);
+  for (int count = 0; count < 70; ++count) Writer{site, 1, std::format("between {}", count)}.open();
+  const Writer successor{site, 1, "successor", 1};
+  successor.open();
+  site[0].catalog.sync();
+  // As the sweepers would.
+  const cluster::Findings findings = site[0].salvage().survey([](size_t) {});
+  std::vector replaced(std::from_range, findings.labels | std::views::keys);
+  std::erase_if(replaced, [&](ObjectId note) { return !is_released(site[0].catalog.view(), note); });
+  lose(site, replaced);
+  recover(site, before_them);
+  EXPECT_EQ(site[1].read(), first);
+  EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
+  EXPECT_EQ(site[1].read(id_of(successor.append(one, 30))), first + one);
+}
+
 TEST_P(LastBatchesAtEachLevel, ALaterBatchShowsWhichOfTwoWasCommitted) {
   store_only(writer, other, 30);
   writer.append(one, 30);
