@@ -99,6 +99,7 @@ def test_efficiencies_cost_no_time(planted):
     for tag in [
         search("after or energy > 9", classes={"after": AFTER}),
         search(where="mu_count > 1 and mu_gap < 50 ns", near={"mu": LAST}),
+        search(where="mu_count > 0 and not mu_gap >= 50 ns", near={"mu": LAST}),
     ]:
         with pytest.warns(UserWarning, match="needs another event"):
             assert planted.live_time(**tag).equals(whole), tag
@@ -115,6 +116,8 @@ def test_what_has_no_one_live_time_is_refused_with_the_way_to_write_it(planted):
         (search(where="mu_count < 2", near={"mu": LAST}), "`vetoes`"),
         (search(where="not mu_e > 100", near={"mu": LAST}), "`vetoes`"),
         (search(where="not mu_gap <= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
+        (search(where="not mu_gap >= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
+        (search(where="mu_count != 1", near={"mu": LAST}), "`vetoes`"),
         (search("module < 2", vetoes=[by_module]), "`module == 1`"),
     ]:
         with pytest.raises(InputError, match=way):

@@ -224,6 +224,19 @@ def test_a_source_a_threshold_or_a_stray_number_is_no_module_that_is_off(db):
     assert live_seconds(snapshot) == 400
 
 
+def test_a_trigger_with_its_own_module_may_come_and_go_if_the_cuts_drop_it(db):
+    events = four_runs()
+    is_trigger = (events["run"] == 2) & (events["event"] % 10 == 0)
+    events["module"][is_trigger], events["energy"][is_trigger] = 99, 0
+    snapshot = load(db, events | {"led": is_trigger})
+    same = {"window": [0, "1 us"], "where": "prompt.module == delayed.module"}
+    for search in [{"prompt": "not led"}, {"prompt": "1 < energy < 9"}, same | {"delayed": "not led"}]:
+        assert live_seconds(snapshot, **search) == pytest.approx(400)
+    for search in [{"prompt": "energy < 1"}, {"prompt": "not led", "window": [0, "1 us"]}]:
+        with pytest.raises(InputError, match="module 99 seems to be off"):
+            snapshot.live_time(**search)
+
+
 @pytest.mark.xfail(strict=True, reason="only its name says that a column is a part of the detector")
 def test_a_module_is_missed_under_any_name(db):
     events = four_runs()

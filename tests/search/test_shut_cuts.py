@@ -23,7 +23,8 @@ def drawn():
     events["kind"] = np.repeat([0, 1, 3, 2], [PAIRS, PAIRS, PAIRS, 100])
     events["energy"] = np.r_[rng.uniform(3, 8, PAIRS), rng.normal(2.2, 0.03, PAIRS), np.ones(PAIRS + 100)]
     events["energy"][:4] = 500
-    return events | {"spill": EPOCH + time - 100}
+    part = events["event"] % PAIRS % 10
+    return events | {"spill": EPOCH + time - 100, "module": part, "tank": part}
 
 
 def load(db, events):
@@ -131,6 +132,33 @@ def test_a_cut_that_only_changes_is_an_efficiency(db):
         {"prompt": "kind == 0 and abs(time - spill) < 1 us"},
     ]:
         assert live_seconds(snapshot, **SEARCH | cuts) == pytest.approx(SECONDS)
+
+
+def by_run_and(column, usual, in_one):
+    values = {(run, part): in_one if (run, part) == (2, 7) else usual for run in (1, 2) for part in range(10)}
+    return {"by": ["run", column], "values": values}
+
+
+def by_run_and_z(usual, in_one):
+    return by_z(0, 0) | {"by": ["run", "z"], "values": {1: [usual, usual], 2: [usual, in_one]}}
+
+
+@pytest.mark.parametrize(
+    ("cut", "table", "mild", "shut", "part"),
+    [
+        ("prompt.energy < prompt.k", lambda k: by_run_and("module", 9, k), 5, 1, "module == 7"),
+        ("delayed.energy * delayed.k > 1", lambda k: by_run_and("tank", 1, k), 1.1, 0.1, "tank == 7"),
+        (SUM["where"], lambda k: by_run_and("module", 1, k), 8, 20, "module == 7"),
+        ("prompt.module < prompt.k", lambda k: by_run(10, k), 11, 9, "module == 9"),
+        ("prompt.k < 2", lambda k: by_run_and_z(1, k), 1.5, 2, "z from"),
+        ("prompt.r < prompt.k * 1 m", lambda k: by_run(5, k), 4.95, 4, "r from"),
+    ],
+)
+def test_a_cut_that_shuts_a_part_out_of_one_run_is_noticed(snapshot, cut, table, mild, shut, part):
+    search = SEARCH | {"where": cut}
+    with pytest.raises(InputError, match=f"nothing with {part}.* pass in run 2"):
+        snapshot.rates(**search, tables={"k": table(shut)})
+    assert live_seconds(snapshot, **search, tables={"k": table(mild)}) == pytest.approx(SECONDS)
 
 
 INSIDE = {"prompt": "kind == 0 and r < 4.9 m", "vetoes": [NEAR]}

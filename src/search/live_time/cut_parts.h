@@ -5,6 +5,9 @@
 // Taking a cut apart by what it is about.
 namespace corrow {
 
+// The column that names the parts of a detector.
+inline constexpr const char* kModule = "module";
+
 bool is_position(const expr::Input& input);
 bool is_run_or_time(const expr::Input& input);
 bool is_measured(const expr::Input& input);  // The energy, or a position.

@@ -33,24 +33,37 @@ SearchRequest request_for(const Plan& outer, SearchSpec search) {
 
 class Earliest : public Output {
  public:
-  explicit Earliest(const std::function<void(const Tuples&)>& take) : take_(take) {}
+  Earliest(size_t most, const Witnesses& witnesses) : most_(most), witnesses_(witnesses) {}
 
-  bool has_enough() const override { return earliest_.has_value(); }
+  bool has_enough() const override { return by_prompt_.size() == most_; }
 
-  // Each batch is in order, but one of a convoy may hold an earlier pair than the last did.
+  // Each batch is in order, and so are a prompt's pairs. But a convoy may go back to an earlier prompt.
   void add(const Tuples& pairs, Page& /*page*/) const override {
-    const Cursor first{pairs[Subject::kPrompt].row(0),
-                       pairs.has(Subject::kDelayed) ? pairs[Subject::kDelayed].row(0) : 0};
-    if (earliest_ && *earliest_ <= first) return;
-    earliest_ = first;
-    Tuples pair = pairs.take(all_below(1));
-    pair.near = near_columns(pair, pair[Subject::kPrompt].reader().plan());
-    take_(pair);
+    const Events& prompts = pairs[Subject::kPrompt];
+    Indices fresh;
+    for (uint32_t pair = 0; pair < pairs.size() && fresh.size() < most_; ++pair) {
+      if (has_enough() && prompts.row(pair) >= by_prompt_.rbegin()->first) break;
+      if ((pair == 0 || prompts.row(pair) != prompts.row(pair - 1)) &&
+          !by_prompt_.contains(prompts.row(pair)))
+        fresh.push_back(pair);
+    }
+    if (fresh.empty()) return;
+    Tuples taken = pairs.take(fresh);
+    taken.near = near_columns(taken, prompts.reader().plan());
+    std::vector records = witnesses_.records_of(taken);
+    for (auto [pair, record] : std::views::zip(fresh, records))
+      by_prompt_[prompts.row(pair)] = std::move(record);
+    while (by_prompt_.size() > most_) by_prompt_.erase(std::prev(by_prompt_.end()));
+  }
+
+  std::vector<Witnesses::Record> records() const {
+    return {std::from_range, by_prompt_ | std::views::values};
   }
 
  private:
-  const std::function<void(const Tuples&)>& take_;
-  mutable std::optional<Cursor> earliest_;
+  const size_t most_;
+  const Witnesses& witnesses_;
+  mutable std::map<uint64_t, Witnesses::Record> by_prompt_;
 };
 
 // The snapshot's first row at that time or later.
@@ -68,9 +81,9 @@ uint64_t row_at(Nanos time, Reader& reader) {
 FirstPairs::FirstPairs(const Plan& outer, SearchSpec search)
     : plan_(request_for(outer, std::move(search)), outer.timeline, outer.columns.variant_runs()) {}
 
-void FirstPairs::find(const TimeSet& times, Reader& reader,
-                      const std::function<void(const Tuples&)>& take) const {
-  const Earliest output(take);
+std::vector<Witnesses::Record> FirstPairs::find(const TimeSet& times, size_t most, const Witnesses& witnesses,
+                                                Reader& reader) const {
+  const Earliest output(most, witnesses);
   const PageLimits unlimited{SIZE_MAX, Clock::time_point::max()};
   uint64_t rows = kFirstRows;
   for (const auto& [start, end] : times) {
@@ -79,9 +92,10 @@ void FirstPairs::find(const TimeSet& times, Reader& reader,
       const Timeline::Segment& segment = reader.segment_at(from.prompt);
       const Slice slice{from, std::min({from.prompt + rows, last, segment.first_row + segment.rows})};
       from = find_pairs(slice, unlimited, reader, output).resume.value_or(Cursor{slice.end});
-      if (output.has_enough()) return;
+      if (output.has_enough()) return output.records();
     }
   }
+  return output.records();
 }
 
 }  // namespace corrow

@@ -1,21 +1,21 @@
 #pragma once
 
 #include "base/time_set.h"
-#include "search/exact/events.h"
+#include "search/live_time/witnesses.h"
 
 namespace corrow {
 
-// Finds the first pair of a search in a stretch of time, whatever its scope and vetoes. It runs within a page
-// of another plan, and gives the same on any node.
+// Finds the first pairs of a search in a stretch of time, whatever its scope and vetoes. It runs within a
+// page of another plan, and gives the same on any node.
 class FirstPairs {
  public:
   // `search` reads no more than `outer`'s does.
   FirstPairs(const Plan& outer, SearchSpec search);
 
   const Plan& plan() const { return plan_; }
-  // `reader` is of plan(). Calls `take` with each new candidate for the first pair whose prompt lies in
-  // `times`, so its last call has that pair. The pair has its near columns.
-  void find(const TimeSet& times, Reader& reader, const std::function<void(const Tuples&)>& take) const;
+  // The first pair of each of the first `most` prompts in `times` that have one. `reader` is of plan().
+  std::vector<Witnesses::Record> find(const TimeSet& times, size_t most, const Witnesses& witnesses,
+                                      Reader& reader) const;
 
  private:
   const Plan plan_;

@@ -12,27 +12,41 @@ using expr::Expression;
 using expr::Input;
 using expr::Subject;
 
-constexpr const char* kModule = "module";
 // Modules are told apart by their remainder by this prime, which bounds the tally. Two more slots have all
 // events, and those whose module is not its own remainder.
 constexpr size_t kModuleSlots = 127;
 constexpr size_t kAllSlot = kModuleSlots;
 constexpr size_t kFoldedSlot = kModuleSlots + 1;
+constexpr size_t kMostClauses = 16;  // Of each member.
+// A cut drops a module if none of its events passes, though so many would by the other modules' share.
+constexpr double kMissing = 20;
+
+// kAllSlot if it is no number.
+size_t slot_of(double module) {
+  if (!std::isfinite(module)) return kAllSlot;
+  return static_cast<size_t>(std::fmod(std::fmod(module, kModuleSlots) + kModuleSlots, kModuleSlots));
+}
+
+std::vector<Input> modules_of_members() {
+  return {Input::column(kModule, Subject::kPrompt), Input::column(kModule, Subject::kDelayed)};
+}
+
+bool share_a_module(const SearchSpec& search) {
+  return std::ranges::any_of(search.pair_cut().conjuncts(), [&](const Expression& test) {
+    const expr::Node& node = test.root();
+    return node.op == expr::Op::kEqual && node.operands[0]->op == expr::Op::kInput &&
+           node.operands[1]->op == expr::Op::kInput && test.inputs() == modules_of_members();
+  });
+}
 
 // Passes the events whose module the cuts allow for a member.
 Expression counted_modules(const SearchSpec& search) {
   const Expression cut = search.pair_cut();
-  const std::vector both{Input::column(kModule, Subject::kPrompt), Input::column(kModule, Subject::kDelayed)};
   std::vector<Expression> allowed;
-  for (const Input& own : both | std::views::take(search.window ? 2 : 1))
+  for (const Input& own : modules_of_members() | std::views::take(search.window ? 2 : 1))
     allowed.push_back(cut.relaxed([&](const Expression& test) { return test.inputs() == std::vector{own}; })
                           .with_subject(own.subject, Subject::kEvent));
-  const bool share_one = std::ranges::any_of(cut.conjuncts(), [&](const Expression& test) {
-    const expr::Node& node = test.root();
-    return node.op == expr::Op::kEqual && node.operands[0]->op == expr::Op::kInput &&
-           node.operands[1]->op == expr::Op::kInput && test.inputs() == both;
-  });
-  return share_one ? Expression::all_of(allowed) : Expression::any_of(allowed);
+  return share_a_module(search) ? Expression::all_of(allowed) : Expression::any_of(allowed);
 }
 
 }  // namespace
@@ -42,6 +56,20 @@ ModuleCheck::ModuleCheck(const Plan& plan, const LiveCells& cells, uint64_t firs
   if (!std::ranges::contains(plan.schema(), kModule, &Field::name)) return;
   module_.emplace(expression_of(Input::column(kModule)), expr::Layout::of(plan.schema()));
   is_counted_.emplace(counted_modules(plan.search()), expr::Layout::of(plan.schema()));
+  share_a_module_ = share_a_module(plan.search());
+  members_ = plan.search().window ? 2 : 1;
+  for (const Input& module : modules_of_members() | std::views::take(members_)) {
+    const Expression own = own_cut(plan.search().pair_cut(), module.subject);
+    std::vector<Expression> cuts = clauses_of(own);
+    cuts.resize(std::min(cuts.size(), kMostClauses));
+    if (cuts.size() > 1) cuts.push_back(own);
+    for (const Expression& cut : cuts)
+      if (!cut.inputs().empty()) cuts_.emplace_back(module.subject, plan.compile(cut));
+  }
+}
+
+uint64_t ModuleCheck::passing_key(size_t slot, size_t sum) const {
+  return key(kFoldedSlot + 1, 0) + slot * (1 + cuts_.size()) + sum;
 }
 
 void ModuleCheck::count(RowRange rows, const TimeSet& times, Reader& reader, Page& page) const {
@@ -51,16 +79,32 @@ void ModuleCheck::count(RowRange rows, const TimeSet& times, Reader& reader, Pag
   samples_.for_each(rows, times, reader, [&](const Tuples& events, const Indices& samples) {
     for (const uint32_t sample : samples) ++counts[key(kAllSlot, sample)];
     const std::vector<double> modules = events.evaluate(*module_);
+    std::vector<size_t> slots(std::from_range, modules | std::views::transform(slot_of));
     for (const uint32_t event : events.select(*is_counted_)) {
-      const double module = modules[event];
-      if (!std::isfinite(module)) continue;
-      const auto slot =
-          static_cast<size_t>(std::fmod(std::fmod(module, kModuleSlots) + kModuleSlots, kModuleSlots));
-      ++counts[key(slot, samples[event])];
-      if (static_cast<double>(slot) != module) ++counts[key(kFoldedSlot, 0)];
+      if (slots[event] == kAllSlot) continue;
+      ++counts[key(slots[event], samples[event])];
+      if (static_cast<double>(slots[event]) != modules[event]) ++counts[key(kFoldedSlot, 0)];
+    }
+    for (const size_t slot : slots) ++counts[passing_key(slot, 0)];
+    for (size_t sum = 1; const expr::Program& cut : cuts_ | std::views::values) {
+      for (const uint32_t event : events.select(cut)) ++counts[passing_key(slots[event], sum)];
+      ++sum;
     }
   });
   for (const auto& [each, number] : counts) page.count(each, number);
+}
+
+bool ModuleCheck::is_dropped(size_t slot, const Tally& total) const {
+  auto own = [&](size_t sum) { return static_cast<double>(total.at(passing_key(slot, sum))); };
+  auto others = [&](size_t sum) {
+    int64_t all = 0;
+    for (size_t each = 0; each <= kAllSlot; ++each) all += total.at(passing_key(each, sum));
+    return static_cast<double>(all) - own(sum);
+  };
+  std::set<Subject> dropping;
+  for (size_t sum = 1; sum <= cuts_.size(); ++sum)
+    if (own(sum) == 0 && own(0) * others(sum) > kMissing * others(0)) dropping.insert(cuts_[sum - 1].first);
+  return dropping.size() >= (share_a_module_ ? 1 : members_);
 }
 
 // A source in another module lowers a module's share, and a higher threshold its rate. So it is missed only
@@ -74,7 +118,8 @@ void ModuleCheck::conclude(const Tally& total) const {
   };
   auto time_heard = [&](const Sample& sample) { return events_of(kAllSlot)(sample) > 0 ? sample.length : 0; };
   for (size_t slot = 0; slot < kModuleSlots; ++slot)
-    if (const auto gap = TimeSamples::gap_in(samples, events_of(slot), {events_of(kAllSlot), time_heard}))
+    if (const auto gap = TimeSamples::gap_in(samples, events_of(slot), {events_of(kAllSlot), time_heard});
+        gap && !is_dropped(slot, total))
       fail(Fault::kInput,
            "live time: module {}{} seems to be off in {}, so no one live time holds for all that the search "
            "counts. "

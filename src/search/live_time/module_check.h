@@ -22,10 +22,18 @@ class ModuleCheck {
  private:
   uint64_t key(size_t slot, size_t sample) const { return first_key_ + slot * samples_.indices() + sample; }
 
+  // Of the sampled events of a module's slot: all, and then those that pass each of `cuts_`.
+  uint64_t passing_key(size_t slot, size_t sum) const;
+  // Whether the cuts seem to drop every event of that slot, as they may a calibration trigger's.
+  bool is_dropped(size_t slot, const Tally& total) const;
+
   const TimeSamples samples_;
   const uint64_t first_key_;
   std::optional<expr::Program> module_;
   std::optional<expr::Program> is_counted_;  // Whether the search may count events of that module.
+  bool share_a_module_ = false;              // A pair's members do.
+  size_t members_ = 0;
+  std::vector<std::pair<expr::Subject, expr::Program>> cuts_;  // Each member's own, whole and in clauses.
 };
 
 }  // namespace corrow

@@ -14,9 +14,6 @@ using expr::Expression;
 using expr::Input;
 using expr::Subject;
 
-// Of a wait. A node of release 0.6.0 does none.
-enum Outcome : uint8_t { kNotDone, kNoWitness, kFound };
-
 // `dt` is the same at all times.
 bool reads_when(const Expression& part) {
   const expr::Node& node = part.root();
@@ -89,18 +86,29 @@ std::string_view name_of(std::optional<Subject> member) {
   return !member ? "pair" : member == Subject::kPrompt ? "prompt" : "delayed event";
 }
 
-[[noreturn]] void refuse_time(const ShutTime& shut, std::optional<Subject> member, const RunStarts& runs) {
+std::string in_words(const ShutTime& shut, const RunStarts& runs) {
   const uint32_t first = runs.run_at(shut.moments.front()), last = runs.run_at(shut.moments.back());
+  return std::format("{}. Samples from {} ns to {} ns lack about {:.0f} that are due",
+                     first == last ? std::format("run {}", first)
+                                   : std::format("parts of the runs from {} to {}", first, last),
+                     shut.moments.front(), shut.moments.back(), shut.missing);
+}
+
+[[noreturn]] void refuse_time(const ShutTime& shut, std::optional<Subject> member, const RunStarts& runs) {
   fail(Fault::kInput,
-       "live time: the cuts on the {} change with the run or the time, and seem to let no {} pass in {}. "
-       "Samples "
-       "from {} ns to {} ns lack about {:.0f} that are due. If the cuts shut that time out, leave it out of "
-       "`runs` or "
-       "`times`, or give the table NaN there. If the rate there is truly 0, ask for that time apart.",
-       name_of(member), member ? "event" : "pair",
-       first == last ? std::format("run {}", first)
-                     : std::format("parts of the runs from {} to {}", first, last),
-       shut.moments.front(), shut.moments.back(), shut.missing);
+       "live time: the cuts on the {} change with the run or the time, and seem to let no {} pass in {}. If "
+       "the cuts shut that time out, leave it out of `runs` or `times`, or give the table NaN there. If the "
+       "rate there is truly 0, ask for that time apart.",
+       name_of(member), member ? "event" : "pair", in_words(shut, runs));
+}
+
+[[noreturn]] void refuse_part(const expr::Span& test, std::string_view part, const ShutTime& shut,
+                              const RunStarts& runs) {
+  test.refuse(std::format(
+      "live time: the cuts change with the run or the time, and seem to let nothing with {} pass in {}. So "
+      "no one live time holds for all that they count. Ask apart for the runs in which they allow the same, "
+      "or for each part of the detector.",
+      part, in_words(shut, runs)));
 }
 
 [[noreturn]] void refuse_place(const expr::Span& test, double share, std::optional<Subject> member) {
@@ -132,6 +140,7 @@ void ShutCheck::add(std::optional<Subject> member, std::span<const SearchSpec> v
     const auto by_time = change_by_time(clause), by_place = volume_ ? change_by_place(clause) : std::nullopt;
     if (!selection.by_time) selection.by_time = by_time;
     if (!selection.by_place) selection.by_place = by_place;
+    if (by_time) selection.parts.add(clause);
     if (by_time || by_place) changing.push_back(clause);
   }
   if (changing.empty() && !selection.has_changing_tag) return;
@@ -166,13 +175,12 @@ void ShutCheck::count(Interval owned, Reader& reader, Page& page) const {
     for (const auto& [variant, search] : std::views::enumerate(selection.searches)) {
       Reader own(search.plan(), reader);
       for (const Waits::Wait& wait : waits) {
-        Witnesses::Record record;
-        search.find(times_of(wait, selection), own,
-                    [&](const Tuples& pair) { record = selection.witnesses->record_of(pair); });
+        const std::vector records =
+            search.find(times_of(wait, selection), selection.most_witnesses(), *selection.witnesses, own);
         uint64_t key = selection.key(wait.index);
         if (selection.searches.size() > 1) key = key_for(variant, key);
-        page.count(key, record.empty() ? kNoWitness : kFound);
-        for (const int64_t number : record) page.count(++key, number);
+        page.count(key, 1 + std::ssize(records));
+        for (const int64_t number : records | std::views::join) page.count(++key, number);
       }
     }
   }
@@ -182,13 +190,13 @@ std::vector<Waited> ShutCheck::waited(const Selection& selection, const Tally& t
   std::vector<Waited> all;
   for (const Waits::Wait& wait : waits_.starting_in(kAllTime)) {
     uint64_t key = selection.key(wait.index);
-    if (total.at(key) == kNotDone) continue;
+    if (total.at(key) == 0) continue;
     Waited each{times_of(wait, selection)};
-    if (total.at(key) == kFound) {
-      Witnesses::Record record(selection.witnesses->record_size());
-      for (int64_t& number : record) number = total.at(++key);
-      const Interval until{kAllTime.start, shifted(selection.witnesses->time_of(record), 1)};
-      each = {common_times(each.times, {&until, 1}), std::move(record)};
+    each.witnesses.resize(total.at(key) - 1, Witnesses::Record(selection.witnesses->record_size()));
+    for (int64_t& number : each.witnesses | std::views::join) number = total.at(++key);
+    if (each.witnesses.size() == selection.most_witnesses()) {
+      const Interval until{kAllTime.start, shifted(selection.witnesses->time_of(each.witnesses.back()), 1)};
+      each.times = common_times(each.times, {&until, 1});
     }
     if (!each.times.empty()) all.push_back(std::move(each));
   }
@@ -201,9 +209,13 @@ void ShutCheck::conclude(const Tally& total) const {
   for (const Selection& selection : selections_) {
     const std::vector<Waited> waits = waited(selection, total);
     std::optional<ShutTime> shut;
-    if (selection.by_time) shut = shut_time(*selection.witnesses, waits, runs);
+    if (selection.by_time)
+      shut = shut_time(*selection.witnesses, waits, runs, [](const auto&) { return true; });
     if (selection.has_changing_tag && !shut) shut = time_without_witness(waits);
     if (shut) refuse_time(*shut, selection.member, runs);
+    for (const DetectorParts::Part& part : selection.parts.among(*selection.witnesses, waits))
+      if (const auto own = shut_time(*selection.witnesses, waits, runs, part.holds))
+        refuse_part(selection.by_time.value_or(expr::Span()), part.name, *own, runs);
     if (!selection.by_place) continue;
     for (const Subject placed : {Subject::kPrompt, Subject::kDelayed}) {
       if (placed == Subject::kDelayed && !selection.searches.front().plan().search().window) break;

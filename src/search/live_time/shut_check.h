@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "search/live_time/detector_parts.h"
 #include "search/live_time/first_pairs.h"
 #include "search/live_time/shut_parts.h"
 #include "search/live_time/waits.h"
@@ -10,7 +11,7 @@ namespace corrow {
 
 // A cut may change with the run, the time or the place. That is an efficiency, unless it shuts some time or
 // place out. Where that is plain, probes follow it. Otherwise only the events can tell: this runs the search
-// until its first pair at many times, and then tries those pairs at all the other times and places.
+// until its first pairs at many times, and then tries those pairs at all the other times and places.
 //
 // Pairs may be too rare to tell, so it does the same for the events that pass each member's own cuts.
 class ShutCheck {
@@ -40,10 +41,16 @@ class ShutCheck {
     bool has_changing_tag = false;
     std::deque<FirstPairs> searches;  // One for all variants, or one for each.
     std::optional<Witnesses> witnesses;
+    DetectorParts parts;
     uint64_t first_key = 0;
 
-    // Of the wait's outcome. Its witness has the keys that follow.
-    uint64_t key(size_t wait) const { return first_key + wait * (1 + witnesses->record_size()); }
+    // For each wait. A part has only its share of them.
+    size_t most_witnesses() const { return parts.empty() ? 1 : 16; }
+    // Of 1 more than the wait's witnesses, or of 0 if a node of release 0.6.0 had it. They have the keys that
+    // follow.
+    uint64_t key(size_t wait) const {
+      return first_key + wait * (1 + most_witnesses() * witnesses->record_size());
+    }
   };
 
   void add(std::optional<expr::Subject> member, std::span<const SearchSpec> variants);

@@ -32,28 +32,29 @@ struct Spot {
 
 // A witness that is moved to all spots, and the share of the pairs that it stands for.
 struct Tester {
+  const Witnesses::Record* witness = nullptr;
   size_t wait = 0;
   double share = 1;
 };
 
 double length_of(const Waited& wait) { return static_cast<double>(total_time(wait.times)); }
 
-std::vector<Tester> some_of(std::span<const size_t> waits, size_t most) {
-  const size_t count = std::min(waits.size(), most);
-  std::vector<Tester> testers(count);
-  for (size_t index = 0; index < count; ++index) testers[index].wait = waits[index * waits.size() / count];
-  return testers;
+std::vector<Tester> some_of(std::span<const Tester> all, size_t most) {
+  std::vector<Tester> some(std::min(all.size(), most));
+  for (size_t index = 0; index < some.size(); ++index) some[index] = all[index * all.size() / some.size()];
+  return some;
 }
 
 // Returns the spots at which less than `enough` of the testers pass. None is tried in its own wait, since a
 // cut may tie a pair to its moment, as `abs(time - spill) < 1 us` does.
-std::vector<Spot> dim_spots(std::vector<Spot> spots, std::span<const Tester> testers, double enough,
-                            const std::function<Indices(size_t, std::span<const Witnesses::Move>)>& passing) {
+std::vector<Spot> dim_spots(
+    std::vector<Spot> spots, std::span<const Tester> testers, double enough,
+    const std::function<Indices(const Witnesses::Record&, std::span<const Witnesses::Move>)>& passing) {
   double all = 0;
   for (const Tester& tester : testers) all += tester.share;
-  for (const auto& [wait, share] : testers) {
+  for (const auto& [witness, wait, share] : testers) {
     const std::vector moves(std::from_range, spots | std::views::transform(&Spot::move));
-    for (const uint32_t spot : passing(wait, moves))
+    for (const uint32_t spot : passing(*witness, moves))
       if (spots[spot].wait != wait) spots[spot].open += share / all;
     std::erase_if(spots, [&](const Spot& spot) { return spot.open >= enough; });
   }
@@ -81,9 +82,11 @@ bool ends_a_level(std::span<const Spot> spots, size_t index) {
 }  // namespace
 
 std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Waited> waits,
-                                  const RunStarts& runs) {
+                                  const RunStarts& runs,
+                                  const std::function<bool(const Witnesses::Record&)>& wanted) {
   std::vector<Spot> spots;
-  std::vector<size_t> found;
+  std::vector<Tester> found;
+  std::vector<size_t> in_the_rest(waits.size());  // Witnesses, by wait.
   Part all;
   for (const auto& [index, wait] : std::views::enumerate(waits)) {
     const auto own = static_cast<size_t>(index);
@@ -92,9 +95,11 @@ std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Wa
       const auto into = static_cast<Nanos>(seeded_random(wait.times.front().start, spot) % length);
       spots.push_back({{moment_after(wait.times, into)}, own, length_of(wait) / kSpotsPerWait});
     }
-    if (!wait.witness) continue;
-    spots.push_back({{witnesses.time_of(*wait.witness)}, own});
-    found.push_back(own);
+    for (const Witnesses::Record& witness : wait.witnesses | std::views::filter(std::cref(wanted))) {
+      spots.push_back({{witnesses.time_of(witness)}, own});
+      found.push_back({&witness, own});
+      ++in_the_rest[own];
+    }
   }
   if (found.empty()) return std::nullopt;
   for (const Spot& spot : spots) all.add(spot);
@@ -106,19 +111,20 @@ std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Wa
                            [&](const Tester& each) { return total_time(waits[each.wait].times); });
   const double short_wait = length_of(waits[testers[testers.size() / 10].wait]);
   for (Tester& tester : testers) tester.share = 1 / std::max(length_of(waits[tester.wait]), short_wait);
-  const std::vector<Spot> dim =
-      dim_spots(std::move(spots), testers, kDimInTime, [&](size_t wait, auto moves) {
-        return witnesses.passing(*waits[wait].witness, moves, std::nullopt, runs);
-      });
+  const std::vector<Spot> dim = dim_spots(
+      std::move(spots), testers, kDimInTime,
+      [&](const auto& witness, auto moves) { return witnesses.passing(witness, moves, std::nullopt, runs); });
 
   double waited_in_the_rest = 0;  // For its witnesses. Spots may miss open time that comes in short bits.
-  for (const size_t wait : found) waited_in_the_rest += length_of(waits[wait]);
+  for (const auto& [wait, count] : std::views::zip(waits, in_the_rest))
+    if (count > 0) waited_in_the_rest += length_of(wait);
   Part shut;
   std::vector<Nanos> moments;
   for (const auto& [index, spot] : std::views::enumerate(dim)) {
     shut.add(spot);
     moments.push_back(spot.move.time);
-    if (spot.exposure == 0) waited_in_the_rest -= length_of(waits[spot.wait]);
+    if (spot.exposure == 0 && --in_the_rest[spot.wait] == 0)
+      waited_in_the_rest -= length_of(waits[spot.wait]);
     const Part rest{all.found - shut.found,
                     std::max({all.exposure - shut.exposure, waited_in_the_rest, 1.0})};
     if (!ends_a_level(dim, index) || shut.evidence_beside(rest) < kEvidence ||
@@ -133,14 +139,14 @@ std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Wa
 std::optional<ShutTime> time_without_witness(std::span<const Waited> waits) {
   Part all;
   for (const Waited& wait : waits)
-    all = {all.found + wait.witness.has_value(), all.exposure + length_of(wait)};
+    all = {all.found + !wait.witnesses.empty(), all.exposure + length_of(wait)};
   Part gap;
   std::vector<Nanos> moments;
   for (const auto& [index, wait] : std::views::enumerate(waits)) {
-    if (wait.witness) continue;
+    if (!wait.witnesses.empty()) continue;
     gap.exposure += length_of(wait);
     moments.push_back(wait.times.front().start);
-    if (index + 1 < std::ssize(waits) && !waits[index + 1].witness) continue;
+    if (index + 1 < std::ssize(waits) && waits[index + 1].witnesses.empty()) continue;
     const Part rest{all.found, std::max(all.exposure - gap.exposure, 1.0)};
     if (gap.evidence_beside(rest) >= kEvidenceOfGap)
       return ShutTime{std::move(moments), gap.due_beside(rest)};
@@ -154,13 +160,13 @@ std::optional<ShutTime> time_without_witness(std::span<const Waited> waits) {
 std::optional<double> shut_share(const Witnesses& witnesses, std::span<const Waited> waits,
                                  const RunStarts& runs, const ProbeVolume& volume, expr::Subject member) {
   std::vector<Spot> spots;
-  std::vector<size_t> found;
+  std::vector<Tester> found;
   for (size_t wait = 0; wait < waits.size(); ++wait) {
-    const std::optional<Witnesses::Record>& witness = waits[wait].witness;
-    if (!witness) continue;
-    const Witnesses::Move own{witnesses.time_of(*witness), witnesses.place_of(*witness, member)};
+    if (waits[wait].witnesses.empty()) continue;
+    const Witnesses::Record& witness = waits[wait].witnesses.front();
+    const Witnesses::Move own{witnesses.time_of(witness), witnesses.place_of(witness, member)};
     if (!volume.inside({&own.place, 1}).front()) continue;
-    found.push_back(wait);
+    found.push_back({&witness, wait});
     spots.push_back({own, wait});
     const std::vector<uint64_t> seeds(std::from_range,
                                       std::views::iota(wait * kSpotsPerWait, (wait + 1) * kSpotsPerWait));
@@ -170,7 +176,7 @@ std::optional<double> shut_share(const Witnesses& witnesses, std::span<const Wai
   for (const Spot& spot : spots) all.add(spot);
   const std::vector<Spot> dim = dim_spots(
       std::move(spots), some_of(found, kMovedInPlace), 1 / kFewerInPlace,
-      [&](size_t wait, auto moves) { return witnesses.passing(*waits[wait].witness, moves, member, runs); });
+      [&](const auto& witness, auto moves) { return witnesses.passing(witness, moves, member, runs); });
   for (const auto& [index, spot] : std::views::enumerate(dim)) {
     shut.add(spot);
     const Part rest{all.found - shut.found, std::max(all.exposure - shut.exposure, 1.0)};

@@ -9,10 +9,10 @@
 // since a rate may truly come and go, or keep to the walls.
 namespace corrow {
 
-// The search for one witness.
+// A stretch of time that was searched, with what was found.
 struct Waited {
-  TimeSet times;  // Until it was found, or given up.
-  std::optional<Witnesses::Record> witness;
+  TimeSet times;  // Until there were enough witnesses, or it was given up.
+  std::vector<Witnesses::Record> witnesses;
 };
 
 struct ShutTime {
@@ -20,8 +20,10 @@ struct ShutTime {
   double missing = 0;          // Pairs that were due in the waits there.
 };
 
+// Of the witnesses, only those that are `wanted` count.
 std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Waited> waits,
-                                  const RunStarts& runs);
+                                  const RunStarts& runs,
+                                  const std::function<bool(const Witnesses::Record&)>& wanted);
 
 // For a cut that the witnesses can't take with them. Only a long stretch without any of them can then tell.
 std::optional<ShutTime> time_without_witness(std::span<const Waited> waits);

@@ -119,7 +119,7 @@ std::optional<LookSpec> as_veto(const Expression& cut, const Sight& sight, const
 class CutReader {
  public:
   CutReader(SearchSpec& search, Assumptions known)
-      : search_(search), known_(std::move(known)), sights_(sights_of(search)) {}
+      : search_(search), whole_(search.pair_cut()), known_(std::move(known)), sights_(sights_of(search)) {}
 
   void read(const Expression& cut) {
     const std::vector<Input> inputs = cut.inputs();
@@ -166,7 +166,8 @@ class CutReader {
   }
 
  private:
-  // A tag is a cut whose every test of the sight comes out as `wanted` in a crowd.
+  // A tag is a cut whose every test of the sight comes out as `wanted` in a crowd, and not for a pair that
+  // passes without any event.
   void require_tag(const Expression& cut, const Expression& part, bool wanted, const Sight& sight,
                    const Assumptions& crowd) {
     if (!sight.read_by(part.inputs()) || !expr::can_pass(part, known_) || !expr::can_fail(part, known_))
@@ -178,7 +179,9 @@ class CutReader {
       return;
     }
     const std::string name = expr::quote(sight.look.name);
-    if ((wanted ? expr::can_fail : expr::can_pass)(part, crowd))
+    const Assumptions alone = with(known_, sight.none);
+    if ((wanted ? expr::can_fail : expr::can_pass)(part, crowd) ||
+        ((wanted ? expr::can_pass : expr::can_fail)(part, alone) && expr::can_pass(whole_, alone)))
       cut.root().span.refuse(std::format(
           "live time: by {0}, this drops some pairs for the events around them and not others, so it has no "
           "one cost in time. Move the `{1}`, `window` and `where` of {0} into `vetoes`, where they hold for "
@@ -191,6 +194,7 @@ class CutReader {
   }
 
   SearchSpec& search_;
+  const Expression whole_;
   Assumptions known_;  // Of the pairs that pass the cuts.
   std::vector<Sight> sights_;
   std::vector<std::pair<const Sight*, Expression>> vetoing_;  // With the cut that made each a veto.

@@ -11,9 +11,6 @@ namespace {
 using expr::Input;
 using expr::Subject;
 
-size_t bits_at(size_t value) { return 2 * value; }
-size_t is_null_at(size_t value) { return 2 * value + 1; }
-
 Input own_time(Subject member) { return {.subject = member, .name = "time", .unshifted = true}; }
 Input axis_of(Subject member, size_t axis) { return Input::column(std::string(1, "xyz"[axis]), member); }
 
@@ -44,21 +41,25 @@ void Witnesses::carry(const Input& input, const Plan& plan) {
   const Schema& schema = input.source == expr::Source::kNear ? plan.near_schema : plan.schema();
   const Type type =
       input.source == expr::Source::kClass ? Type::kBool : schema[index_of(schema, input.name)].type;
-  values_.push_back({input, type, std::move(program)});
+  values_.push_back({input, type, std::move(program), record_size_});
+  record_size_ += input.source == expr::Source::kNear ? 2 : 1;
 }
 
 size_t Witnesses::index_of_value(const Input& input) const {
   return std::ranges::find(values_, input, &Value::input) - values_.begin();
 }
 
-Witnesses::Record Witnesses::record_of(const Tuples& pair) const {
-  Record record(record_size());
-  for (size_t index = 0; index < values_.size(); ++index) {
-    const expr::Values bound = pair.bind(values_[index].program).front();
-    std::memcpy(&record[bits_at(index)], bound.data, width(values_[index].type));
-    record[is_null_at(index)] = bound.valid != nullptr && *bound.valid == 0;
+std::vector<Witnesses::Record> Witnesses::records_of(const Tuples& pairs) const {
+  std::vector records(pairs.size(), Record(record_size_));
+  for (const Value& value : values_) {
+    const expr::Values bound = pairs.bind(value.program).front();
+    const size_t bytes = width(value.type);
+    for (size_t pair = 0; pair < records.size(); ++pair) {
+      std::memcpy(&records[pair][value.at], static_cast<const char*>(bound.data) + pair * bytes, bytes);
+      if (bound.valid != nullptr) records[pair][value.at + 1] = bound.valid[pair] == 0;
+    }
   }
-  return record;
+  return records;
 }
 
 template <class T>
@@ -66,12 +67,16 @@ T Witnesses::value_of(const Record& witness, const Input& input) const {
   const size_t index = index_of_value(input);
   return visit_type(values_[index].type, [&]<class Stored>(Stored value) {
     if constexpr (std::is_arithmetic_v<Stored>) {
-      std::memcpy(&value, &witness[bits_at(index)], sizeof(value));
+      std::memcpy(&value, &witness[values_[index].at], sizeof(value));
       return static_cast<T>(value);
     } else {
       return T{};
     }
   });
+}
+
+double Witnesses::number_of(const Record& witness, const Input& input) const {
+  return value_of<double>(witness, input);
 }
 
 Nanos Witnesses::time_of(const Record& witness) const {
@@ -114,11 +119,14 @@ Indices Witnesses::passing(const Record& witness, std::span<const Move> moves, s
   std::vector<Bytes> columns(cut_.inputs().size());
   std::vector<expr::Values> inputs;
   for (size_t index = 0; index < columns.size(); ++index) {
-    columns[index] = moved(witness, values_[index], moves, placed, runs);
+    const Value& value = values_[index];
+    columns[index] = moved(witness, value, moves, placed, runs);
     if (columns[index].empty())
-      inputs.push_back({.data = &witness[bits_at(index)],
+      inputs.push_back({.data = &witness[value.at],
                         .repeated = true,
-                        .valid = witness[is_null_at(index)] != 0 ? &kNull : nullptr});
+                        .valid = value.input.source == expr::Source::kNear && witness[value.at + 1] != 0
+                                     ? &kNull
+                                     : nullptr});
     else
       inputs.push_back({columns[index].data()});
   }

@@ -10,7 +10,7 @@ namespace corrow {
 // or place, it shows whether such a pair would pass there.
 class Witnesses {
  public:
-  // What a Tally holds of one: the bits of each value, and whether it is null.
+  // What a Tally holds of one: the bits of each value, and after a near's whether it is null.
   using Record = std::vector<int64_t>;
   struct Move {
     Nanos time = 0;            // Of the prompt.
@@ -20,10 +20,11 @@ class Witnesses {
   // `cut` is on the pairs of `plan`, which must outlive this. Only if `with_places` can they change place.
   Witnesses(const Plan& plan, const expr::Expression& cut, bool with_places);
 
-  size_t record_size() const { return 2 * values_.size(); }
-  // Of a single pair.
-  Record record_of(const Tuples& pair) const;
+  size_t record_size() const { return record_size_; }
+  std::vector<Record> records_of(const Tuples& pairs) const;
 
+  // `input` is one that the cut reads.
+  double number_of(const Record& witness, const expr::Input& input) const;
   Nanos time_of(const Record& witness) const;
   ProbeVolume::Point place_of(const Record& witness, expr::Subject member) const;
 
@@ -36,6 +37,7 @@ class Witnesses {
     expr::Input input;
     Type type;
     expr::Program program;
+    size_t at;  // In a record.
   };
 
   void carry(const expr::Input& input, const Plan& plan);
@@ -48,6 +50,7 @@ class Witnesses {
 
   expr::Program cut_;
   std::vector<Value> values_;  // The cut's inputs come first.
+  size_t record_size_ = 0;
 };
 
 }  // namespace corrow
