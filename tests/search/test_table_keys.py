@@ -1,11 +1,15 @@
 """Tables by run and module, by channel and by ranges of runs; and what a file or a Series says it is for."""
 
+import json
+
 import corrow
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
 from corrow import InputError
+from corrow.config import Config
+from corrow.wire import Call, Node
 
 from . import random_events
 from .harness import check_search, ingest, seeds
@@ -197,3 +201,23 @@ def test_edges_in_bare_metres_or_seconds_are_refused(snapshot, file):
     assert snapshot.histogram({"of": "prompt.z", "edges": [0, 600]}).sum() == 3
     dates = "time_low,time_high,k\n2023-01-01,2023-11-14T22:13:21,1\n2023-11-14T22:13:21,2024-01-01,2\n"
     assert looked_up(snapshot, file(dates)) == [1, 2, 2, 2, 2, 2]
+
+
+def test_the_server_reads_keys_as_the_manual_writes_them(cluster, snapshot):
+    def sent_as_it_is(table):
+        search = {"tables": {"k": table}, "define": {"c": "k"}}
+        request = {"op": "search", "dataset": snapshot.db.dataset, "snapshot": snapshot.id, "search": search}
+        config = Config.read(cluster.config)
+        pages = Call(Node(config.nodes[0], config)).download(json.dumps(request).encode())
+        return [value for batch, _ in pages for value in batch["prompt_c"].to_pylist()]
+
+    for table in [
+        {"by": "run", "values": {"1-2": 1.5, "3": 2.5}},
+        {"by": ["run", "module"], "values": {"1, 0-1": 1.5, "2 - 3,0": 2.5, "2-3, 1": 3.5}},
+        {"by": "channel", "values": {"-9--1": 1.5, "0-900": 2.5}},
+        {"by": ["run", "z"], "edges": ["0 m", "9 m", "19 m"], "values": {"1": [1, 2], "2-3": [3, 4]}},
+    ]:
+        assert sent_as_it_is(table) == looked_up(snapshot, table)
+    for key in ["1", "1, 0, 0", "1, x", "1-, 0", ""]:
+        with pytest.raises(InputError, match="for each of the table's 2 keys"):
+            sent_as_it_is(BY_BOTH | {"values": {key: 1}})

@@ -1,6 +1,8 @@
 #include "search/spec/bins.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <cmath>
@@ -125,16 +127,35 @@ GivenValues read_values(const SpecEntry& entry, const std::vector<size_t>& shape
   return values;
 }
 
-// Takes the rows of a table by run from the keys of its `values`, and puts those in `values`.
-KeyRows read_runs_of_values(const SpecEntry& entry, GivenValues& values) {
+// Adds the first and last value of each part of a key such as "4100-4200, 1". False if it is no such text.
+bool add_ranges(std::string_view key, KeyRows& rows) {
+  for (const std::string_view part : absl::StrSplit(key, ',')) {
+    const std::string_view range = absl::StripAsciiWhitespace(part);
+    const size_t dash = range.find('-', 1);
+    for (const std::string_view end :
+         {range.substr(0, dash), dash == range.npos ? range : range.substr(dash + 1)})
+      if (!absl::SimpleAtoi(end, &rows.emplace_back())) return false;
+  }
+  return true;
+}
+
+// Takes the rows of a table from the keys of its `values`, and puts those in `values`. Each has bins of
+// `shape`.
+KeyRows read_keys_of_values(const SpecEntry& entry, size_t keys, const std::vector<size_t>& shape,
+                            GivenValues& values) {
   if (!entry.json().is_object())
     entry.refuse_sort("a value for each key, such as { 4100 = 1.012, 4101 = 0.998 }");
   KeyRows rows;
-  for (const auto& [key, value] : entry.members(kMaxBins)) {
-    const std::optional<uint32_t> run = run_number(key);
-    if (!run) value.refuse("this key must be a run's number.");
-    rows.insert(rows.end(), 2, *run);
-    values.push_back(read_value(value));
+  for (size_t row = 1; const auto& [key, value] : entry.members(kMaxBins)) {
+    if (!add_ranges(key, rows) || rows.size() != 2 * keys * row++)
+      value.refuse(std::format(
+          R"(this key must have a whole number, or a range such as "1-5", for each of the table's {} keys.)",
+          keys));
+    if (shape.empty())
+      values.push_back(read_value(value));
+    else
+      values.append_range(read_values(value, shape, "bin"));
+    if (values.size() > kMaxBins) entry.refuse(std::format("this is over the limit of {} cells.", kMaxBins));
   }
   return rows;
 }
@@ -174,7 +195,7 @@ std::vector<SpecEntry> lists_of_edges(const SpecEntry& table, size_t by) {
     lists = {edges};
   else
     lists = edges.items(kMaxAxes);
-  const bool has_keys = table["keys"].given() || table["runs"].given();
+  const bool has_keys = table["keys"].given() || table["runs"].given() || table["values"].json().is_object();
   if (has_keys && lists.size() >= by)
     edges.refuse("this leaves none of `by` for the keys. Name the keys first, and then what has bins.");
   if (!has_keys && lists.size() != by)
@@ -201,8 +222,8 @@ expr::Lookup read_lookup(const std::string& name, const SpecEntry& table,
     rows = table["keys"].given() ? read_keys(table["keys"], keys.size()) : read_runs(table["runs"]);
     shape.insert(shape.begin(), rows.size() / (2 * keys.size()));
     values = read_values(table["values"], shape, axes.empty() ? "key" : "key and bin");
-  } else if (keys.size() == 1) {
-    rows = read_runs_of_values(table["values"], values);
+  } else if (keys.size() == 1 || table["values"].json().is_object()) {
+    rows = read_keys_of_values(table["values"], keys.size(), shape, values);
   } else {
     table.refuse("give `edges` for each of `by`, or `values` for each combination of keys.");
   }
