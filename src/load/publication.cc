@@ -8,6 +8,7 @@
 #include "snapshots/bulk_read.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
+#include "writing/affirmed.h"
 #include "writing/receipts.h"
 #include "writing/record_digest.h"
 #include "writing/time_unit.h"
@@ -284,6 +285,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
       if (examined->second.losses.any()) check_restores(run, examined->second.losses);
       if (examined->second.is_same) {
         plan.report.push_back(report_run(run, candidate.run.rows, saved->version, false));
+        plan.unchanged.insert(run);
         continue;
       }
     }
@@ -343,6 +345,7 @@ void Publication::publish(Staging& staging) {
     const Plan decided = plan(transaction, *table, staging.write());
     staging.publish(transaction, decided.changes);
     if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, decided.changes);
+    if (request_.reprocess) affirm(transaction, request_.dataset, decided.unchanged);
     put_receipt(transaction, request_.receipt, staging.write());
   });
   const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
@@ -397,7 +400,7 @@ Json revert(Context& context, const Json& request) {
     const History history = read_history(transaction.unguarded(), dataset, table->revision);
     const std::vector changes{*std::ranges::find(history.at(run), version, &pb::Change::Run::version)};
     put_receipt(transaction, receipt_key, changes[0].write());
-    if (version == saved->version) return;
+    if (version == saved->version) return affirm(transaction, dataset, {run});
     check_placement(transaction, *table, changes);
     put_change(transaction, dataset, *table, changes);
   });

@@ -45,6 +45,7 @@ class Publication {
   };
   struct Plan {
     std::vector<pb::Change::Run> changes;
+    std::set<uint32_t> unchanged;
     Json report = Json::array();
   };
 

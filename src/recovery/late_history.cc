@@ -5,12 +5,14 @@
 
 #include "live/live_steps.h"
 #include "recovery/late_runs.h"
+#include "writing/affirmed.h"
 
 namespace corrow::dataset {
 namespace {
 
 using Step = pb::Note::Step;
 using Entry = pb::Change::Run;
+using Origin = std::pair<uint32_t, uint64_t>;  // A late write's epoch and revision.
 
 constexpr size_t kMostRunsNamed = 100;
 constexpr VersionId kNoVersion;
@@ -25,6 +27,26 @@ const Entry* find_in(const History& history, VersionId id) {
   return entry == run->second.end() ? nullptr : &*entry;
 }
 
+// What the steps say last of a run.
+struct Last {
+  const Step* step;
+  const Entry* entry;
+};
+
+std::map<uint32_t, Last> last_entries(std::span<const Step* const> steps) {
+  std::map<uint32_t, Last> last;
+  for (const Step* step : steps) {
+    for (const Entry& entry : step->change().runs()) last[entry.run()] = {step, &entry};
+  }
+  return last;
+}
+
+// A change that has brought a late write back.
+struct MadeAnew {
+  uint64_t revision = 0;
+  Origin origin;
+};
+
 // What the catalog still lacks of a dataset's late writes.
 struct Lacking {
   std::set<uint32_t> runs;
@@ -35,12 +57,13 @@ struct Lacking {
 class LateHistory {
  public:
   LateHistory(Context& context, const Evidence& evidence, Reinstatement& catalog, LateRuns& runs,
-              std::string dataset)
+              std::string dataset, uint32_t epoch)
       : context_(context),
         evidence_(evidence),
         catalog_(catalog),
         runs_(runs),
-        dataset_(std::move(dataset)) {}
+        dataset_(std::move(dataset)),
+        epoch_(epoch) {}
 
   // Adds to `lacking` what stays away.
   void bring_back(Lacking& lacking);
@@ -57,7 +80,11 @@ class LateHistory {
   void commit(const std::function<Step(const RunTable&)>& plan);
   bool follow(const Step& step);
   void make_anew(std::span<const Step* const> steps);
-  void put_anew(std::span<const Entry> entries, const std::function<bool(const RunTable&, Entry&)>& adapt);
+  bool has_affirmed_run(Transaction& transaction, const pb::Change& change) const;
+  bool is_overtaken(const Step& step) const;
+  std::map<uint32_t, MadeAnew> made_anew() const;
+  void put_anew(const Step& late, std::span<const Entry> entries,
+                const std::function<bool(const RunTable&, Entry&)>& adapt);
   void add_lacking(std::span<const Step* const> steps, Lacking& lacking) const;
 
   Context& context_;
@@ -65,6 +92,7 @@ class LateHistory {
   Reinstatement& catalog_;
   LateRuns& runs_;
   const std::string dataset_;
+  const uint32_t epoch_;
 };
 
 History LateHistory::history() const {
@@ -99,8 +127,15 @@ bool LateHistory::is_saved(Transaction& transaction, const Entry& entry) const {
          (!entry.has_span() || !version->has_live() || watermark_of(*version) == entry.span().end());
 }
 
-// Whether the change would have passed the checks of the write that made it.
+bool LateHistory::has_affirmed_run(Transaction& transaction, const pb::Change& change) const {
+  const std::set<uint32_t> affirmed = affirmed_after(transaction, dataset_, epoch_);
+  return std::ranges::any_of(change.runs(),
+                             [&](const Entry& entry) { return affirmed.contains(entry.run()); });
+}
+
+// Whether the change would have passed the checks of the write that made it, and undoes no later one.
 bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const {
+  if (has_affirmed_run(transaction, change)) return false;
   std::vector<Entry> placed;
   for (const Entry& entry : change.runs()) {
     if (!is_saved(transaction, entry)) return false;
@@ -156,13 +191,15 @@ bool LateHistory::follow(const Step& step) {
 }
 
 // `adapt` is false of an entry that is not to be made.
-void LateHistory::put_anew(std::span<const Entry> entries,
+void LateHistory::put_anew(const Step& late, std::span<const Entry> entries,
                            const std::function<bool(const RunTable&, Entry&)>& adapt) {
   commit([&](const RunTable& table) {
     Step step;
     step.set_revision(table.revision + 1);
     step.set_parent(table.secret);
     step.mutable_change()->set_secret(random_id());
+    step.mutable_change()->mutable_origin()->set_epoch(epoch_);
+    step.mutable_change()->mutable_origin()->set_revision(late.revision());
     for (Entry entry : entries) {
       if (adapt(table, entry)) *step.mutable_change()->add_runs() = std::move(entry);
     }
@@ -170,25 +207,23 @@ void LateHistory::put_anew(std::span<const Entry> entries,
   });
 }
 
-// The dataset has gone another way. Each run that it has left alone gets its last version by a new change.
+// The dataset has gone another way. Each run that only earlier late writes have changed since, if any, gets
+// its last version by a new change.
 void LateHistory::make_anew(std::span<const Step* const> steps) {
   const uint64_t before = steps.front()->revision() - 1;
   const uint64_t shared = has_secret(before, steps.front()->parent()) ? before : 0;
   const History known = history();
-  std::map<uint32_t, const Entry*> last;
-  std::set<VersionId> made;
-  for (const Step* step : steps) {
-    for (const Entry& entry : step->change().runs()) {
-      last[entry.run()] = &entry;
-      made.insert(id_of(entry));
-    }
-  }
+  const std::map<uint32_t, Last> last = last_entries(steps);
+  std::map<uint32_t, MadeAnew> made = made_anew();
   const auto is_owed = [&](const RunTable& table, const Entry& entry) {
     if (table.is_live(entry.run())) return entry.has_span() && table.live->id == id_of(entry);
     const RunTable::Entry* saved = table.find(entry.run());
-    return saved == nullptr || (saved->id != id_of(entry) && entry.has_span() &&
-                                (saved->changed <= shared ||
-                                 (made.contains(saved->id) && find_in(known, id_of(entry)) == nullptr)));
+    if (saved == nullptr) return true;
+    if (saved->id == id_of(entry) || !entry.has_span()) return false;
+    const MadeAnew& earlier = made[entry.run()];
+    return saved->changed <= shared ||
+           (saved->changed == earlier.revision &&
+            earlier.origin < Origin(epoch_, last.at(entry.run()).step->revision()));
   };
   const auto adapt = [&](const RunTable& table, Entry& entry) {
     const RunTable::Entry* saved = table.find(entry.run());
@@ -200,7 +235,7 @@ void LateHistory::make_anew(std::span<const Step* const> steps) {
   for (const Step* step : steps) {
     std::vector<Entry> entries;
     for (const Entry& entry : step->change().runs()) {
-      if (last.at(entry.run()) == &entry && entry.version() != 0 && is_owed(*latest(), entry))
+      if (last.at(entry.run()).entry == &entry && entry.version() != 0 && is_owed(*latest(), entry))
         entries.push_back(entry);
     }
     save_runs(entries, kNoWatermark);
@@ -209,46 +244,76 @@ void LateHistory::make_anew(std::span<const Step* const> steps) {
       open = entries.front();
       continue;
     }
-    put_anew(entries, adapt);
+    put_anew(*step, entries, adapt);
     // One that is in the way must not keep the others out.
     for (const Entry& entry : entries) {
-      if (entries.size() > 1 && is_owed(*latest(), entry)) put_anew({&entry, 1}, adapt);
+      if (entries.size() > 1 && is_owed(*latest(), entry)) put_anew(*step, {&entry, 1}, adapt);
     }
   }
   // The live run is live again, or else closed where it ended.
   const auto version = open ? context_.catalog.view().read<pb::Version>(key::version(id_of(*open))) : nullptr;
   if (!version || !version->live().has_span()) return;
-  put_anew({&*open, 1}, adapt);
+  const Step& opening = *last.at(open->run()).step;
+  put_anew(opening, {&*open, 1}, adapt);
   if (latest()->is_live(open->run()) || !runs_.has_all_of(id_of(*open), id_of(*open), kNoWatermark)) return;
   *open->mutable_span() = version->live().span();
-  put_anew({&*open, 1}, adapt);
+  put_anew(opening, {&*open, 1}, adapt);
+}
+
+// The last for each run.
+std::map<uint32_t, MadeAnew> LateHistory::made_anew() const {
+  std::map<uint32_t, MadeAnew> made;
+  uint64_t revision = 0;
+  context_.catalog.view().scan<pb::Change>(
+      key::changes(dataset_), [&](const std::string&, const auto& change) {
+        ++revision;
+        if (!change->has_origin()) return;
+        for (const Entry& entry : change->runs())
+          made[entry.run()] = {revision, {change->origin().epoch(), change->origin().revision()}};
+      });
+  return made;
 }
 
 void LateHistory::add_lacking(std::span<const Step* const> steps, Lacking& lacking) const {
-  std::map<uint32_t, VersionId> last;
-  for (const Step* step : steps) {
-    for (const Entry& entry : step->change().runs()) {
-      if (entry.version() != 0) last[entry.run()] = id_of(entry);
-    }
+  const History known = history();
+  std::map<uint32_t, MadeAnew> made = made_anew();
+  std::set<VersionId> ids;
+  std::set<VersionId> undone;  // The history has them, but only from before a late revert to them.
+  for (const auto& [run, last] : last_entries(steps)) {
+    if (last.entry->version() == 0) continue;
+    const VersionId id = id_of(*last.entry);
+    ids.insert(id);
+    if (last.entry->has_span() && made[run].origin < Origin(epoch_, last.step->revision())) undone.insert(id);
   }
-  std::set ids(std::from_range, last | std::views::values);
   for (const auto& [id, run] : evidence_.runs) {
     const bool was_live = std::ranges::any_of(run.states, &pb::Version::has_live);
     if (run.batches.empty() ? was_live && run.dataset == dataset_
                             : run.batches.begin()->second.dataset == dataset_)
       ids.insert(id);
   }
-  const History known = history();
   const auto table = latest();
   for (const VersionId id : ids) {
     const bool is_live = table->is_live(id.run);
     const RunTable::Entry* now = is_live ? &*table->live : table->find(id.run);
-    const VersionId saved = find_in(known, id) != nullptr ? id : now != nullptr ? now->id : kNoVersion;
+    const bool is_known = find_in(known, id) != nullptr && !undone.contains(id);
+    const VersionId saved = is_known ? id : now != nullptr ? now->id : kNoVersion;
     const Nanos closed_until = is_live ? table->watermark : kNoWatermark;
     if (runs_.has_all_of(id, saved, closed_until)) continue;
     lacking.runs.insert(id.run);
     lacking.digest += runs_.digest_of(id, closed_until);
   }
+}
+
+// Whether the dataset has had a write that keeps the step from ever following its table.
+bool LateHistory::is_overtaken(const Step& step) const {
+  const auto now = latest();
+  const auto live = now->live ? version_of(context_.catalog.view(), now->live->id) : nullptr;
+  if (step.revision() <= now->revision || (live && !runs_.is_untouched(now->live->id, *live))) return true;
+  if (step.revision() > now->revision + 1) return false;
+  bool is_affirmed = false;
+  catalog_.transact(
+      [&](Transaction& transaction) { is_affirmed = has_affirmed_run(transaction, step.change()); });
+  return is_affirmed || step.parent() != now->secret;
 }
 
 void LateHistory::bring_back(Lacking& lacking) {
@@ -262,12 +327,7 @@ void LateHistory::bring_back(Lacking& lacking) {
     }
   }
   // While nobody has written, the rest waits for more disks, and so keeps its ids.
-  const auto now = latest();
-  const auto live = now->live ? version_of(context_.catalog.view(), now->live->id) : nullptr;
-  if (!steps.empty() &&
-      (steps.front()->revision() <= now->revision || (live && !runs_.is_untouched(now->live->id, *live)) ||
-       (steps.front()->revision() == now->revision + 1 && steps.front()->parent() != now->secret)))
-    make_anew(steps);
+  if (!steps.empty() && is_overtaken(*steps.front())) make_anew(steps);
   add_lacking(steps, lacking);
 }
 
@@ -286,10 +346,10 @@ std::vector<std::string> bring_back(Context& context, const cluster::Findings& f
                                     const std::function<bool(ObjectId note, uint32_t epoch)>& is_older) {
   std::map<std::string, Lacking> lacking;
   std::vector<pb::Note::NamedTag> tags;
-  for (const Evidence& evidence : evidence_by_epoch(findings, is_older) | std::views::values) {
+  for (const auto& [epoch, evidence] : evidence_by_epoch(findings, is_older)) {
     LateRuns runs(context, findings, evidence, catalog);
     for (const std::string& dataset : datasets_in(evidence))
-      LateHistory(context, evidence, catalog, runs, dataset).bring_back(lacking[dataset]);
+      LateHistory(context, evidence, catalog, runs, dataset, epoch).bring_back(lacking[dataset]);
     tags.append_range(evidence.tags);
   }
   std::vector<std::string> doubts = catalog.put_tags(tags);

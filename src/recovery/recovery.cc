@@ -185,9 +185,8 @@ cluster::Findings Recovery::survey(const Progress& progress) const {
 void Recovery::attempt(const Progress& progress) {
   const auto in_turn = std::bind_front(&Turn::check, &turn_);
   salvage_.seal(in_turn);
-  const auto start = Clock::now();
   cluster::Findings findings = survey(progress);
-  next_attempt_ = Clock::now() + std::min<Duration>(kRest * (Clock::now() - start), 1min);
+  next_attempt_ = Clock::now() + std::min<Duration>(kRest * findings.listing_time, 1min);
   if (!hears_most(findings)) return turn_.pass();
   remove_users_again(findings);
   const proto::KeyBook keys = keys_in(findings.memo, context_.catalog.view());

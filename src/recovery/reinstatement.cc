@@ -387,7 +387,11 @@ std::vector<std::string> Reinstatement::put_tags(std::span<const pb::Note::Named
   std::set<std::string> doubts;
   for (const pb::Note::NamedTag& named : tags) {
     const std::string key = key::tags(named.dataset()) + named.name();
-    if (context_.catalog.view().find(key) != nullptr) continue;
+    const auto is_there = [&] {
+      const auto saved = context_.catalog.view().get<pb::Tag>(key);
+      return saved && saved->snapshot() == named.snapshot();
+    };
+    if (is_there()) continue;
     const SnapshotId id = SnapshotId::parse(named.snapshot()).value();
     transact([&](Transaction& transaction) {
       const CatalogView& view = transaction.unguarded();
@@ -399,10 +403,16 @@ std::vector<std::string> Reinstatement::put_tags(std::span<const pb::Note::Named
       transaction.put(key, std::move(tag));
       if (!pending_recovery(view)) owe_note(transaction, named.dataset());
     });
-    if (context_.catalog.view().find(key) != nullptr) continue;
+    if (is_there()) continue;
+    const bool is_taken = context_.catalog.view().find(key) != nullptr;
     doubts.insert(
-        std::format("dataset '{}': the snapshot of the tag '{}' has not come back; the tag would be dropped",
-                    named.dataset(), named.name()));
+        is_taken
+            ? std::format("dataset '{}': the tag '{}' has also named the snapshot {}; it would keep the one "
+                          "that it has now",
+                          named.dataset(), named.name(), named.snapshot())
+            : std::format(
+                  "dataset '{}': the snapshot of the tag '{}' has not come back; the tag would be dropped",
+                  named.dataset(), named.name()));
   }
   return {std::from_range, doubts};
 }

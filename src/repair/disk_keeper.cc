@@ -149,13 +149,18 @@ void DiskKeeper::settle_copies(uint64_t id, const std::vector<Disks::Store>& cop
   }
   const auto may_go = [&](const VolumePtr& now) {
     return now && context_.map.roster()->is_whole(*now) && context_.store.find(id) == copies.front() &&
-           !must_keep_files(context_);
+           !awaits_reading(context_);
   };
   // The catalog may not know yet what the home lacks.
   const NumberSet at_home = objects_in(copies.front()->extents(id)[fragment_in_slot(*volume, *slot)]);
   if (!is_empty(live_objects(*volume) - at_home) || !may_go(volume)) return;
+  // Files that await a review stay, but may leave with their disk.
+  if (must_keep_files(context_)) {
+    if (!context_.store.volumes_on(DiskState::kRetiring).contains(id)) context_.store.dispense_with(id);
+    return;
+  }
   context_.catalog.sync();
-  if (!may_go(context_.map.volume(id))) return;
+  if (!may_go(context_.map.volume(id)) || must_keep_files(context_)) return;
   for (const Disks::Store& spare : copies | std::views::drop(1)) {
     try {
       context_.store.remove_copy(id, spare);

@@ -31,6 +31,8 @@ struct Findings {
   // So few are lacking that all that was acknowledged has been found.
   bool is_complete() const;
 
+  Duration
+      listing_time{};  // Of the median node that answered, so not the wait for one that hung or restarted.
   std::vector<NodeId> present;
   std::vector<NodeId> absent;                       // They did not answer.
   std::set<std::pair<NodeId, std::string>> unread;  // The folders whose disks are out of service.

@@ -89,6 +89,15 @@ struct Lister {
   Clock::time_point failed_at = Clock::time_point::min();
 };
 
+Duration median_time(const std::map<NodeId, Lister>& listers, Clock::time_point start) {
+  std::vector<Duration> times;
+  for (const Lister& lister : listers | std::views::values) {
+    if (!lister.next) times.push_back(lister.answered_at - start);
+  }
+  std::ranges::sort(times);
+  return times.empty() ? Duration() : times[(times.size() - 1) / 2];
+}
+
 void add_label(Findings& findings, ObjectId object, const Bytes& label) {
   if (label.starts_with(kMapMark)) {
     findings.maps.try_emplace(object, label.substr(kMapMark.size()));
@@ -169,6 +178,7 @@ DiskListing Salvage::list_disks(std::string_view request) const {
   const std::vector<Disks::Store> stores = context_.store.stores();
   // This may be an old image, and the disk itself must not count as read with it.
   if (pending_recovery(context_.catalog.view())) context_.store.relabel();
+  context_.store.need_all();  // Whatever is listed may be adopted.
   const auto deadline = Clock::now() + kListFor;
   const std::set<uint64_t> volumes(std::from_range, context_.store.volumes());
   DiskListing listing;
@@ -254,6 +264,7 @@ uint32_t Salvage::find_code(uint64_t id, const Findings::Volume& found) const {
 }
 
 Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
+  const auto start = Clock::now();
   Findings findings;
   std::map<ObjectId, std::map<NodeId, DiskListing::Span>> unsent;
   std::map<NodeId, Lister> listers;
@@ -286,6 +297,7 @@ Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
       }
     }
   }
+  findings.listing_time = median_time(listers, start);
   for (const NodeId node : findings.memo.members()) listers.try_emplace(node);
   for (const auto& [node, lister] : listers) {
     if (!lister.next) {

@@ -35,9 +35,9 @@ Kv::Revision revision_of(const CatalogView& view, uint64_t id) {
 }
 
 // Syncs the catalog. Throws kRetry.
-void confirm_deleting(Context context) {
+void confirm_sweeping(Context context, bool (*must_wait)(Context)) {
   context.catalog.sync();
-  if (must_keep_files(context)) fail(Fault::kRetry, "a disk has turned up that the recovery has not read");
+  if (must_wait(context)) fail(Fault::kRetry, "a disk has turned up that the recovery has not read");
 }
 
 }  // namespace
@@ -70,6 +70,9 @@ void Sweeper::tick(const std::stop_token& stop) {
   const bool was_on_hold =
       std::exchange(on_hold_, disk_awaits_review(context_.catalog.view(), context_.self));
   const bool recovered = !pending_recovery(context_.catalog.view());
+  sweeps_foreign_ = !on_hold_ || (!awaits_reading(context_) &&
+                                  std::ranges::contains(context_.store.report(), DiskState::kRetiring,
+                                                        &Disks::Report::state));
   std::set<uint64_t> ids = context_.map.holdings();
   ids.insert_range(context_.store.volumes());
   std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });
@@ -120,14 +123,11 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
   const auto slot = part_of(volume.get(), context_.self);
   memory.has_last_spare = false;
   if (volume) offer_stranded(id, *volume, memory);
-  if (volume && !on_hold_ && !memory.has_last_spare && is_spent(volume, context_.self))
+  if (volume && !memory.has_last_spare && is_spent(volume, context_.self) && !awaits_reading(context_))
     context_.store.dispense_with(id);
   if (!slot) {
-    if (!on_hold_) {
-      sweep_foreign(id, memory);
-    } else if (changed) {
-      memory.tally = tally_foreign(id);
-    }
+    if (on_hold_ && changed) memory.tally = tally_foreign(id);
+    if (sweeps_foreign_) sweep_foreign(id, memory);
   } else if (changed || (!on_hold_ && !memory.leftovers.empty())) {
     memory.foreign_since.reset();
     sweep_files(id, *volume, *slot, memory);
@@ -234,19 +234,24 @@ bool Sweeper::has_nothing_to_add(uint64_t id, const VolumePtr& volume) const {
   return true;
 }
 
-// Spare fragments stay for as long as the holders lack any.
+// Spare fragments stay for as long as the holders lack any. Files that await a review stay too, but may leave
+// with their disk.
 void Sweeper::sweep_foreign(uint64_t id, Memory& memory) {
   if (!memory.foreign_since) {
     memory.foreign_since = Clock::now();
   } else if (past_grace(*memory.foreign_since)) {
     // A volume is recorded before any file of it is written, so a synced catalog has the last word.
-    confirm_deleting(context_);
+    confirm_sweeping(context_, on_hold_ ? awaits_reading : must_keep_files);
     const VolumePtr volume = context_.map.volume(id);
     if (part_of(volume.get(), context_.self) || (volume && !context_.map.roster()->is_whole(*volume))) {
       if (!part_of(volume.get(), context_.self) && has_nothing_to_add(id, volume))
         context_.store.dispense_with(id);
       memory.foreign_since.reset();
       return;
+    }
+    if (on_hold_) {
+      context_.store.dispense_with(id);
+      return memory.foreign_since.reset();
     }
     const uint64_t bytes = context_.store.size(id);
     context_.store.remove_volume(id);
@@ -291,7 +296,7 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
     if (!on_hold_ && past_grace(since)) abandoned = entry.id;
   }
   // A catalog that is out of reach may be lost, and its backup may need these files.
-  if (!due.empty()) confirm_deleting(context_);
+  if (!due.empty()) confirm_sweeping(context_, must_keep_files);
   try {
     context_.store.remove(due);
     for (const FragmentStore::Entry& entry : due) context_.counters["swept_bytes"] += entry.size;

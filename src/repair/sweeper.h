@@ -61,7 +61,8 @@ class Sweeper {
   VolumeLocks& locks_;
   std::map<uint64_t, Memory> memories_;
   Clock::time_point next_pass_;
-  bool on_hold_ = false;  // As of this pass.
+  bool on_hold_ = false;         // As of this pass.
+  bool sweeps_foreign_ = false;  // On hold it does so only for a disk that is retiring.
 };
 
 }  // namespace corrow::cluster

@@ -99,14 +99,20 @@ bool has_caught_up(Context context) {
 
 }  // namespace
 
-bool must_keep_files(Context context) {
+bool awaits_reading(Context context) {
   const std::vector<Disks::Report> disks = context.store.report();
-  const CatalogView view = context.catalog.view();
-  const auto lineage = last_restore(view);
+  const auto lineage = last_restore(context.catalog.view());
+  if (!lineage) return false;
+  const Restore& restore = lineage->restore();
   const auto is_unread = [&](const Disks::Report& disk) {
-    return is_unknown(lineage->restore(), disk) && may_have_evidence(disk);
+    return is_unknown(restore, disk) && may_have_evidence(disk);
   };
-  return disk_awaits_review(view, context.self) || (lineage && std::ranges::any_of(disks, is_unread));
+  return !restore.recovered() || restore.late() > 0 || std::ranges::any_of(disks, is_unread);
+}
+
+// In this order, since a disk that has been read awaits the review.
+bool must_keep_files(Context context) {
+  return awaits_reading(context) || disk_awaits_review(context.catalog.view(), context.self);
 }
 
 void Witness::tick() {

@@ -9,6 +9,9 @@ namespace corrow::cluster {
 // come at any time.
 bool must_keep_files(Context context);
 
+// A recovery is reading the disks, or will once this node has reported one.
+bool awaits_reading(Context context);
+
 // Keeps this node's disks good witnesses for a recovery. A disk that came empty counts as one once the node
 // has caught up. If a recovery has ended without a disk that is now in service, it asks for that to be read,
 // and for the node's files to be reviewed again.

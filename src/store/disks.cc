@@ -401,6 +401,11 @@ void Disks::dispense_with(uint64_t volume) {
   }
 }
 
+void Disks::need_all() {
+  std::lock_guard lock(mutex_);
+  dispensable_.clear();
+}
+
 void Disks::remove_copy(uint64_t volume, const Store& store) {
   try {
     store->remove_volume(volume);

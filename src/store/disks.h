@@ -114,6 +114,8 @@ class Disks {
   std::map<uint64_t, std::vector<Store>> doubled() const;
   // The volume's files on retiring disks stay there, and no longer keep those in service.
   void dispense_with(uint64_t volume);
+  // Takes that back, for all volumes.
+  void need_all();
   void make_home(uint64_t volume, const Store& store);
   // If it throws, those files no longer keep their disk from retiring, nor stand before other copies.
   void remove_copy(uint64_t volume, const Store& store);

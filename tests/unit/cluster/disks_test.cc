@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "catalog/restore.h"
 #include "repair/rebalance.h"
 #include "test_cluster.h"
 #include "volumes/placement.h"
@@ -402,6 +403,26 @@ TEST_F(SeveralDisks, OneThatIsReadOnlyCanBeRetiredAndStopsNoSweep) {
   EXPECT_TRUE(eventually([&] { return !has_data(cluster_.disks[0]) && !has_data(*disks_[1]); }));
   list({"/b"});
   EXPECT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 2; }));
+}
+
+TEST_F(SeveralDisks, OneCanBeRetiredBeforeTheFilesOfARestoreAreReviewedAndKeepsThem) {
+  cluster_.options.sweep_grace = 1s;
+  start(4);
+  cluster_[0].catalog.transact([](Transaction& transaction) {
+    proto::Lineage lineage;
+    lineage.mutable_restore()->set_recovered(true);
+    put_recovery(transaction, std::move(lineage));
+  });
+  fill();
+  const auto names = [&] { return std::set(std::from_range, disks_[0]->files() | std::views::keys); };
+  const std::set before = names();
+  list({"/b"});
+  ASSERT_TRUE(eventually([&] { return cluster_[0].storage.disks().size() == 2; }));
+  for (const std::string& name : before) {
+    EXPECT_TRUE(names().contains(name) || !name.ends_with(Extent::kSuffix)) << name;
+  }
+  EXPECT_TRUE(eventually([&] { return cluster_.healed(); }));
+  EXPECT_TRUE(cluster_.read_back(0));
 }
 
 // Its files are never swept, since the volume is never whole again.

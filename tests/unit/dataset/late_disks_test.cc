@@ -53,6 +53,7 @@ class TrueDisks : public testing::Test {
     site.start();
     return late_doubts(site);
   }
+  void revert(int version) { site[0].act("revert", {{"run", 1}, {"version", version}}); }
   Json append(const Writer& writer, size_t batch) const {
     return writer.append(part(live, 2 * batch, 2 * batch + 2), live[2 * batch].time + 1);
   }
@@ -143,6 +144,81 @@ TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneDoesNotTakeTheRecordsOf
 
   write_off(site, {index_of(site).front()});
   EXPECT_THAT([&] { site[0].reprocess(events, {}, false); }, Fails(Fault::kConflict, "include 'raw'"));
+}
+
+TEST_F(TrueDisks, ARevertFollowsTheVersionThatAnEarlierDiskHasBroughtBack) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  const Images middle = images();
+  revert(1);
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(2, 20));
+  mount(middle);
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  ASSERT_EQ(site[0].read(), make_run(1, 20, 2) + make_run(2, 20));
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20));
+}
+
+TEST_F(TrueDisks, AVersionThatWasChosenSinceStaysThoughItCameBackItself) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  const Images middle = images();
+  site[0].reprocess(make_run(1, 20, 3));
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(2, 20));
+  mount(middle);
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  write_elsewhere();
+  for (const int version : {1, 2}) revert(version);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
+  EXPECT_EQ(site[0].read(), make_run(1, 20, 2) + make_run(2, 20));
+}
+
+TEST_F(TrueDisks, ARevertThatCannotComeBackIsADoubt) {
+  site[0].reprocess(make_run(1, 20, 2));
+  old = images();
+  revert(1);
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].reprocess(make_run(1, 20, 3));
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
+  EXPECT_EQ(site[0].read(), make_run(1, 20, 3));
+}
+
+TEST_F(TrueDisks, AWriteThatChangedNothingDoesNotGiveWay) {
+  const Events others = make_run(2, 20) + make_run(3, 20);
+  site[0].load(others);
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2) + make_run(2, 20, 2) + make_run(3, 20, 2));
+  restore_on_old_images();
+  const std::string id = site[0].latest();
+  revert(1);
+  site[0].reprocess(make_run(2, 20));
+  // A load only asks for the run to be there.
+  EXPECT_EQ(id_of(site[0].load(make_run(3, 20))), id);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1, 2]")));
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20, 2));
+}
+
+TEST_F(TrueDisks, ATagWhoseNameHasBeenGivenAgainIsADoubt) {
+  old = images();
+  const std::string tagged = id_of(site[0].load(make_run(2, 20)));
+  site[0].act("tag", {{"name", "paper"}});
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].act("tag", {{"name", "paper"}});
+
+  EXPECT_THAT(put_back(), ElementsAre(testing::AllOf(HasSubstr("'paper'"), HasSubstr(tagged))));
+  EXPECT_EQ(site[0].read("paper"), first);
 }
 
 TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {

@@ -277,6 +277,18 @@ TEST(Restores, ANodeThatIsCutOffFromItsPeersLeavesTheRecoveryToThem) {
   EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("node 0 does not answer")));
 }
 
+// A recovery rests for a multiple of that time.
+TEST(Restores, TheWaitForASilentNodeDoesNotCountAsListing) {
+  constexpr Duration kTimeout = 3s;
+  Site site(kOptions, 4);
+  site.network.cap_timeouts(kTimeout);
+  site.network.isolate(3, true);
+  const cluster::Findings findings = survey(site);
+  ASSERT_THAT(findings.absent, ElementsAre(3));
+  EXPECT_GT(findings.listing_time, 0s);
+  EXPECT_LT(findings.listing_time, kTimeout);
+}
+
 TEST(Restores, ALoadThatOnlyThreeOldDisksHadIsMissed) {
   Site site(kOptions, 5);
   site[0].load(make_run(1, 20));
