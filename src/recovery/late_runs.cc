@@ -5,6 +5,7 @@
 
 #include "base/mix.h"
 #include "live/live_steps.h"
+#include "recovery/continuation.h"
 #include "recovery/replay.h"
 #include "recovery/tiling.h"
 #include "snapshots/bulk_read.h"
@@ -22,6 +23,12 @@ std::optional<uint64_t> stand_in_of(const pb::Version& version) {
   const auto& appenders = version.live().appenders();
   if (appenders.empty() || !is_stand_in(*appenders.rbegin())) return std::nullopt;
   return appenders.rbegin()->process();
+}
+
+// Ids have been made from it, so it stands for the later batches too.
+void keep_stand_in(const pb::Version& saved, pb::Version& later) {
+  auto& appenders = *later.mutable_live()->mutable_appenders() = saved.live().appenders();
+  if (later.tries_digest() != 0) appenders.rbegin()->add_stands_for(later.tries_digest());
 }
 
 // Of two at one watermark, the one with the later writer is further.
@@ -71,12 +78,13 @@ bool LateRuns::is_untouched(VersionId id, const pb::Version& saved) const {
          });
 }
 
-// The furthest of which all is there. Ids have been made from a stand-in, so no state takes the place of one.
+// The furthest of which all is there.
 std::optional<RunState> LateRuns::whole_state(VersionId id, const std::optional<RunState>& saved) const {
-  if (saved && stand_in_of(saved->version)) return saved;
+  const bool has_stand_in = saved && stand_in_of(saved->version);
   std::vector<const pb::Version*> states;
   for (const pb::Version& state : evidence_of(id).states) {
-    if (!saved || (progress_of(&state) > progress_of(&saved->version) && same_history(saved->version, state)))
+    if (!saved || (progress_of(&state) > progress_of(&saved->version) &&
+                   (has_stand_in || same_history(saved->version, state))))
       states.push_back(&state);
   }
   std::ranges::sort(states, std::greater(), progress_of);
@@ -97,8 +105,16 @@ std::optional<RunState> LateRuns::whole_state(VersionId id, const std::optional<
   for (const pb::Version* state : states) {
     while (auto segments = choose_tiles(tiles, state->rows())) {
       const auto broken = std::ranges::find_if_not(*segments, is_whole);
-      if (broken == segments->end()) return RunState{id, *state, *std::move(segments)};
-      std::erase_if(tiles, [&](const Tile& tile) { return tile.segment.footer() == broken->footer(); });
+      if (broken != segments->end()) {
+        std::erase_if(tiles, [&](const Tile& tile) { return tile.segment.footer() == broken->footer(); });
+        continue;
+      }
+      RunState run{id, *state, *std::move(segments)};
+      if (!has_stand_in) return run;
+      // Every other state has the same first batches, or fewer.
+      if (!continues(context_.reader, findings_, *saved, run)) return saved;
+      keep_stand_in(saved->version, run.version);
+      return run;
     }
   }
   return saved;

@@ -41,6 +41,12 @@ class TrueDisks : public testing::Test {
     site.start();
     agree_to_all_doubts();
   }
+  // With three disks lacking, a last batch gets an appender that the recovery makes up.
+  void restore_with_a_stand_in() {
+    sweep(site);
+    for (const size_t node : {3, 4, 5}) site.disks[node].wipe();
+    restore_on_old_images();
+  }
   // What is written next outlasts the images.
   void write_elsewhere() {
     site.stop();
@@ -52,6 +58,10 @@ class TrueDisks : public testing::Test {
     mount(shelf);
     site.start();
     return late_doubts(site);
+  }
+  void close_and_merge(const Writer& writer) {
+    writer.close();
+    ASSERT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
   }
   void revert(int version) { site[0].act("revert", {{"run", 1}, {"version", version}}); }
   Json append(const Writer& writer, size_t batch) const {
@@ -96,6 +106,40 @@ TEST_F(TrueDisks, AllComesBackWithItsIdsAndOutlivesTheNextRestore) {
   agree_to_all_doubts();
   EXPECT_THAT(late_doubts(site), IsEmpty());
   answers.expect_in(site, ids);
+}
+
+TEST_F(TrueDisks, MergedBatchesFollowOneThatTheRecoveryGaveAnotherId) {
+  const Writer writer{site, 5};
+  writer.open();
+  site[0].writer.after_next_segment([&] { old = images(); });
+  for (size_t batch = 0; batch < 30; ++batch) append(writer, batch);
+  close_and_merge(writer);
+  site[0].load(make_run(6, 20));
+  restore_with_a_stand_in();
+  ASSERT_EQ(site[0].read(), first + part(live, 0, 2));
+  const std::string meanwhile = site[0].latest();
+  const Answers answers(site, {meanwhile});
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + live + make_run(6, 20));
+  answers.expect_in(site, {meanwhile});
+}
+
+TEST_F(TrueDisks, MergedBatchesDoNotFollowOneThatWasNeverCommitted) {
+  const Writer writer{site, 5};
+  writer.open();
+  Events other = part(live, 0, 2);
+  other[0].energy += 1;
+  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+  EXPECT_THAT([&] { writer.append(other, other[0].time + 1); }, Fails(Fault::kRetry, "died"));
+  old = images();
+  for (size_t batch = 0; batch < 30; ++batch) append(writer, batch);
+  close_and_merge(writer);
+  restore_with_a_stand_in();
+  ASSERT_EQ(site[0].read(), first + other);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+  EXPECT_EQ(site[0].read(), first + other);
 }
 
 TEST_F(TrueDisks, RunsComeBackBesideLaterOnesAndNeverInTheirPlace) {

@@ -129,6 +129,15 @@ inline void lose(Site& site, const std::vector<ObjectId>& objects) {
           [&](FragmentId id) { return std::ranges::contains(objects, ObjectId{id.volume, id.object}); });
 }
 
+// Stops the nodes, and deletes the notes and segments that others have replaced, as the sweepers would.
+inline void sweep(Site& site) {
+  site[0].catalog.sync();
+  const cluster::Findings findings = site[0].salvage().survey([](size_t) {});
+  std::vector replaced(std::from_range, findings.labels | std::views::keys);
+  std::erase_if(replaced, [&](ObjectId object) { return !is_released(site[0].catalog.view(), object); });
+  lose(site, replaced);
+}
+
 // Leaves the catalog and the disks with versions that don't say whose records they have.
 inline void note_as_before_0_6_1(Site& site) {
   ASSERT_TRUE(site.settle());

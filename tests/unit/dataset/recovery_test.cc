@@ -388,12 +388,7 @@ TEST_P(LastBatchesAtEachLevel, TheLastWriterStaysAfterMoreTakeoversThanARunRemem
   for (int count = 0; count < 70; ++count) Writer{site, 1, std::format("between {}", count)}.open();
   const Writer successor{site, 1, "successor", 1};
   successor.open();
-  site[0].catalog.sync();
-  // As the sweepers would.
-  const cluster::Findings findings = site[0].salvage().survey([](size_t) {});
-  std::vector replaced(std::from_range, findings.labels | std::views::keys);
-  std::erase_if(replaced, [&](ObjectId note) { return !is_released(site[0].catalog.view(), note); });
-  lose(site, replaced);
+  sweep(site);
   recover(site, before_them);
   EXPECT_EQ(site[1].read(), first);
   EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
