@@ -25,4 +25,4 @@ A class or near can't be moved with its pair. If a pair needs one whose cuts rea
 **Cost.** Such a live time took 70 ms for 41 ms on 6 million events, and 210 ms for 35 ms without skims. If pairs are rare it costs up to a count, on at most 500,000 events for each moment.
 `find_pairs` asks its output once for each batch whether it has enough. A threshold by run that costs over 99.9% of the pairs is now refused. Nodes of 0.6.0 do no waits, and their part is not judged.
 
-**Test.** tests/search/test_shut_cuts.py. The tests of the two earlier fixes pass unchanged.
+**Test.** tests/search/test_shut_cuts.py. The tests of the two earlier fixes pass unchanged. `test_a_cut_that_shuts_for_a_while_is_noticed_however_few_its_pairs` is expected to fail.

@@ -103,6 +103,26 @@ def test_any_cut_that_shuts_for_a_while_is_noticed(snapshot, cuts):
     assert live_seconds(snapshot, **search, runs=[1], scope_of="prompt") == pytest.approx(200, abs=0.1)
 
 
+def test_the_verdict_is_the_same_in_small_segments(snapshot, make_cluster):
+    small = load(make_cluster(segment_rows=500).connect("shut-cuts"), drawn())
+    by_module = SUM | {"tables": {"k": by_run_and("module", 1, 20)}}
+    for cuts in [CHANGING["on both members"], CHANGING["under shifts"], CHANGING["within a tag"], by_module]:
+        verdicts = set()
+        for each in (snapshot, small):
+            with pytest.raises(InputError, match="seem to let no") as refused:
+                each.live_time(**SEARCH | cuts)
+            verdicts.add(str(refused.value))
+        assert len(verdicts) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="so few pairs may all lie in one run by chance")
+def test_a_cut_that_shuts_for_a_while_is_noticed_however_few_its_pairs(snapshot):
+    with pytest.raises(InputError):
+        snapshot.live_time(
+            **SEARCH | CHANGING["on both members"] | {"prompt": "kind == 0 and energy > 7.997"}
+        )
+
+
 def test_a_long_scope_is_judged_as_a_short_one_is(snapshot):
     times = [[EPOCH + k * 4 * SECOND, EPOCH + (k * 4 + 3) * SECOND] for k in range(100)]
     with pytest.raises(InputError, match=IN_TIME):

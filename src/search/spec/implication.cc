@@ -18,7 +18,7 @@ thread_local ProofLimit* limit_in_force = nullptr;
 // Classes and near outputs go by names, which mean nothing outside their search. A table is the same only as
 // its very self.
 bool same_value(const Node& a, const Node& b) {
-  ProofLimit::take_step();
+  ProofLimit::take_steps();
   if (a.op != b.op || a.table != b.table) return false;
   if (a.op == Op::kNumber)
     return std::bit_cast<uint64_t>(a.number.real) == std::bit_cast<uint64_t>(b.number.real) &&
@@ -57,7 +57,7 @@ struct Claim {
 class Prover {
  public:
   bool implies(Claim given, Claim wanted) {
-    ProofLimit::take_step();
+    ProofLimit::take_steps();
     if (++steps_ > kMostSteps) return false;
     given = given.unnegated();
     wanted = wanted.unnegated();
@@ -129,8 +129,10 @@ ProofLimit::ProofLimit(uint64_t steps, Error beyond) : left_(steps), beyond_(std
 
 ProofLimit::~ProofLimit() { limit_in_force = nullptr; }
 
-void ProofLimit::take_step() {
-  if (limit_in_force && limit_in_force->left_-- == 0) throw Error(limit_in_force->beyond_);
+void ProofLimit::take_steps(uint64_t count) {
+  if (!limit_in_force) return;
+  if (limit_in_force->left_ < count) throw Error(limit_in_force->beyond_);
+  limit_in_force->left_ -= count;
 }
 
 bool sees_no_more(const LookSpec& look, Classes classes, const LookSpec& wider, Classes its_classes) {

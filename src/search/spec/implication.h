@@ -30,7 +30,7 @@ class ProofLimit {
   ProofLimit(const ProofLimit&) = delete;
   ~ProofLimit();
 
-  static void take_step();
+  static void take_steps(uint64_t count = 1);
 
  private:
   uint64_t left_;

@@ -133,20 +133,24 @@ class SweepReader {
         group.reader->vary([&](const std::string& key) -> const Json& { return value_of(key, changes); });
     const SearchRequest& request = group.reader->first();
     terms_ += variant.terms;
-    std::vector<size_t>& alike = by_form_[{group.kin, form_of(variant.search, request.output)}];
+    const expr::Expression bearing =
+        request.output == SearchOutput::kLiveTime ? bearing_on_live_time(variant.search) : expr::Expression();
+    std::vector<size_t>& alike = by_form_[{group.kin, form_of(variant.search, bearing)}];
     auto found = std::ranges::find_if(
-        alike, [&](size_t family) { return joins(variant, request, families_[family]); });
+        alike, [&](size_t family) { return joins(variant, bearing, request, families_[family]); });
     if (found == alike.end()) {
       found = alike.insert(alike.end(), families_.size());
       count(families_.emplace_back(group.reader->request_for(variant)).request, group.reader->first_terms());
+      families_.back().bearing = bearing;
     }
     families_[*found].variants.push_back(std::move(variant.search));
     families_[*found].places.push_back(place);
   }
 
   // Release 0.5.0 asks only whether it fits, and all nodes must make the same families.
-  bool joins(const Variant& variant, const SearchRequest& request, const Family& family) const {
-    if (!fits(variant, family)) return false;
+  bool joins(const Variant& variant, const expr::Expression& bearing, const SearchRequest& request,
+             const Family& family) const {
+    if (!fits(variant, bearing, family)) return false;
     if (agrees(variant, request, family, has_several_schemas_)) return true;
     if (request.level >= kLevel6) return false;
     fail(Fault::kInput,

@@ -11,6 +11,7 @@ struct Family {
   SearchRequest request;             // That one, or the family's only search.
   std::vector<SearchSpec> variants;  // Without their scope.
   std::vector<size_t> places;        // Of the variants, in the sweep.
+  expr::Expression bearing;          // The first variant's: see bearing_on_live_time().
 };
 
 // Reads a request that has `sweep`. Throws kInput.

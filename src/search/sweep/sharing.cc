@@ -57,20 +57,9 @@ bool look_alike(const LookSpec& a, const LookSpec& b) {
          a.to.anchor == b.to.anchor && a.place == b.place;
 }
 
-// The cuts, less the plain efficiencies: tests of energy, and of how far apart the members are.
-Expression bearing_on_live_time(const SearchSpec& search) {
-  return search.pair_cut().relaxed([](const Expression& test) {
-    const bool relates = test.uses(Subject::kPrompt) && test.uses(Subject::kDelayed);
-    return !std::ranges::all_of(test.inputs(), [&](const expr::Input& input) {
-      const std::string& name = input.name;
-      return input.source == expr::Source::kColumn &&
-             (name == "energy" || (relates && (name == "x" || name == "y" || name == "z")));
-    });
-  });
-}
-
 // Whether the same probes serve both, and only what vetoes ask of those differs.
-bool share_probes(const SearchSpec& a, const SearchSpec& b) {
+bool share_probes(const SearchSpec& a, const Expression& bearing, const Family& family) {
+  const SearchSpec& b = family.variants.front();
   auto is_shared = [&](const LookSpec& one, const LookSpec& other) {
     if (std::ranges::all_of(one.where.inputs(),
                             [](const expr::Input& input) { return input.subject == Subject::kEvent; }))
@@ -81,7 +70,7 @@ bool share_probes(const SearchSpec& a, const SearchSpec& b) {
   if (&a.prompt.root() == &b.prompt.root() && &a.delayed.root() == &b.delayed.root() &&
       &a.where.root() == &b.where.root())
     return true;
-  return are_equal(bearing_on_live_time(a), a.classes, bearing_on_live_time(b), b.classes);
+  return are_equal(bearing, a.classes, family.bearing, b.classes);
 }
 
 // Whether it is a limit on one member's energy, or an upper limit on `distance`, that some pair could pass.
@@ -89,7 +78,9 @@ bool is_plain_efficiency(const Expression& test) {
   const expr::Node& node = test.root();
   const expr::Node& exact = node.op == expr::Op::kBracketed ? *node.operands[0] : node;
   const std::optional<Bound> bound = Bound::of(exact);
-  if (!bound || expr::has_lookup(exact) || !expr::can_pass(test)) return false;
+  if (!bound || expr::has_lookup(exact)) return false;
+  ProofLimit::take_steps(node.size);
+  if (!expr::can_pass(test)) return false;
   if (bound->term == 0 && exact.operands[0]->input.source == expr::Source::kDistance) return true;
   const std::vector<expr::Input> inputs = test.inputs();
   return inputs.size() == 1 && inputs[0].source == expr::Source::kColumn && inputs[0].name == "energy";
@@ -107,21 +98,31 @@ bool differ_only_in_efficiencies(const SearchSpec& a, const SearchSpec& b) {
 
 }  // namespace
 
-uint64_t form_of(const SearchSpec& search, SearchOutput output) {
+Expression bearing_on_live_time(const SearchSpec& search) {
+  return search.pair_cut().relaxed([](const Expression& test) {
+    const bool relates = test.uses(Subject::kPrompt) && test.uses(Subject::kDelayed);
+    return !std::ranges::all_of(test.inputs(), [&](const expr::Input& input) {
+      const std::string& name = input.name;
+      return input.source == expr::Source::kColumn &&
+             (name == "energy" || (relates && (name == "x" || name == "y" || name == "z")));
+    });
+  });
+}
+
+uint64_t form_of(const SearchSpec& search, const Expression& bearing) {
   Form form;
   form.note(search);
-  if (output == SearchOutput::kLiveTime)
-    form.note(bearing_on_live_time(search).root(), /*with_numbers=*/true);
+  form.note(bearing.root(), /*with_numbers=*/true);
   return form.value;
 }
 
-bool fits(const Variant& variant, const Family& family) {
+bool fits(const Variant& variant, const Expression& bearing, const Family& family) {
   const SearchSpec &search = variant.search, &first = family.variants.front();
   if (search.every_third) return false;
   if (!std::ranges::equal(search.vetoes, first.vetoes, look_alike) || !have_same_classes(search, first))
     return false;
   if (family.request.output == SearchOutput::kLiveTime)
-    return variant.dt == family.request.probes.dt && share_probes(search, first);
+    return variant.dt == family.request.probes.dt && share_probes(search, bearing, family);
   // Between windows that lie apart there would be pairs that no variant wants.
   const std::optional<Offsets> last = family.variants.back().window;
   return !last || (search.window->low <= last->high + 1 && last->low <= search.window->high + 1);

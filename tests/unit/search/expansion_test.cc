@@ -94,6 +94,14 @@ TEST(Expansion, ASweepThatGrowsTooLargeIsToBeSplit) {
       "4000000 entries");
   expect_split(
       Json::object(), 40, [](int place) { return Json{{"prompt", long_cut(2000, 2000 * place)}}; }, "steps");
+  // These share nothing, and a few steps show it. But each comparison also asks whether a long limit can
+  // pass.
+  std::string sum = "energy";
+  for (int term = 0; term < 60; ++term) sum += " + energy";
+  expect_split(
+      {{"output", "live_time"}}, 1000,
+      [&](int place) { return Json{{"prompt", std::format("{0} < {1} and energy != {0}", place, sum)}}; },
+      "steps");
 }
 
 }  // namespace
