@@ -141,15 +141,16 @@ def test_each_search_of_a_sweep_is_judged_with_its_own_limits(snapshot):
 
 
 def test_a_cut_that_only_changes_is_an_efficiency(db):
-    """The gain drifts far, and the pairs of kind 0 truly stop for a while."""
+    """The gain drifts far, and the pairs of kind 0 truly stop before the end."""
     events = drawn()
     events["energy"] /= np.where(events["run"] == 2, 1.5, 1)
-    events["kind"][(events["kind"] == 0) & (abs(events["time"] - EPOCH - 100 * SECOND) < 50 * SECOND)] = 4
+    events["kind"][(events["kind"] == 0) & (events["time"] > EPOCH + 300 * SECOND)] = 4
     snapshot = load(db, events)
     for cuts in [
         {"delayed": "kind == 1 and 2.1 < energy * k < 2.3", "tables": {"k": by_run(1, 1.5)}},
         SUM | {"tables": {"k": by_run(1, 6.6)}},
         {"prompt": "kind == 0 and abs(time - spill) < 1 us"},
+        {"prompt": "kind == 0 and time - spill < 1 us"},
     ]:
         assert live_seconds(snapshot, **SEARCH | cuts) == pytest.approx(SECONDS)
 

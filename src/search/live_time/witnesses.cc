@@ -90,12 +90,19 @@ ProbeVolume::Point Witnesses::place_of(const Record& witness, Subject member) co
   return place;
 }
 
+bool Witnesses::is_date(const Record& witness, const Value& value) const {
+  if (value.type != Type::kInt64 && value.type != Type::kUInt64) return false;
+  const double number = number_of(witness, value.input);
+  return value.input.name != "event" && number > expr::kExactInFloat &&
+         std::abs(number - static_cast<double>(time_of(witness))) < expr::kExactInFloat;
+}
+
 Bytes Witnesses::moved(const Record& witness, const Value& value, std::span<const Move> moves,
                        std::optional<Subject> placed, const RunStarts& runs) const {
   const Input& input = value.input;
   Bytes bytes;
   auto append = [&](auto each) { bytes.append(reinterpret_cast<const char*>(&each), sizeof(each)); };
-  if (is_run_or_time(input)) {
+  if (is_run_or_time(input) || is_date(witness, value)) {
     const bool is_run = input.name == "run";
     const Nanos later = value_of<Nanos>(witness, is_run ? own_time(input.subject) : input) - time_of(witness);
     for (const Move& move : moves) {

@@ -44,6 +44,8 @@ class Witnesses {
   size_t index_of_value(const expr::Input& input) const;
   template <class T>
   T value_of(const Record& witness, const expr::Input& input) const;
+  // Whether it seems to be another time since 1970, such as a spill's. That moves with the pair.
+  bool is_date(const Record& witness, const Value& value) const;
   // Empty if the moves leave that value as it is.
   Bytes moved(const Record& witness, const Value& value, std::span<const Move> moves,
               std::optional<expr::Subject> placed, const RunStarts& runs) const;
