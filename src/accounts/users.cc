@@ -101,7 +101,7 @@ Caller Users::authenticate(std::string_view token) {
   if (auto admin = find_admin(token, admin_token_sha256_)) return *admin;
   const std::string key = "token/" + sha256(token);
   auto admission = admit(catalog_.view(), key);
-  if (!admission || Clock::now() - refreshed_at_.load() > trust_) {
+  if (!admission || is_cut_off()) {
     refresh();
     admission = admit(catalog_.view(), key);
   }

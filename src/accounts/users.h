@@ -32,6 +32,9 @@ class Users {
   // Throws kDenied, or kRetry if it can't tell.
   Caller authenticate(std::string_view token);
 
+  // Whether it has gone without the catalog for longer than `trust`.
+  bool is_cut_off() const { return Clock::now() - refreshed_at_.load() > trust_; }
+
   void add_operations(Api& api);
 
  private:

@@ -156,6 +156,14 @@ std::set<std::string> revoked_serials(const KeyBook& book) {
   return serials;
 }
 
+std::set<NodeId> retired_nodes(const KeyBook& book) {
+  std::set<NodeId> nodes;
+  for (const KeyBook::Revoked& entry : book.revoked()) {
+    if (!entry.revocation().serial().empty()) nodes.insert(entry.node());
+  }
+  return nodes;
+}
+
 void bring_back_keys(Catalog& catalog, const KeyBook& book) {
   if (!pending_recovery(catalog.view())) return;
   bring_back(catalog, book.revoked());

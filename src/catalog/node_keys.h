@@ -31,6 +31,7 @@ bool reinstate_key(Transaction& transaction, NodeId node);
 
 proto::KeyBook key_book(const CatalogView& view);
 std::set<std::string> revoked_serials(const proto::KeyBook& book);
+std::set<NodeId> retired_nodes(const proto::KeyBook& book);
 // While a recovery is pending, gives the catalog what `book` knows better. Books may come in any order, and
 // old ones too: for each node the latest word holds.
 void bring_back_keys(Catalog& catalog, const proto::KeyBook& book);

@@ -54,12 +54,15 @@ struct DiskNews {
 };
 
 // Release 0.5.0 knows nothing of keys, and lets a retired machine back in. One that serves since then stays.
-void reinstate_serving(Catalog& catalog) {
-  const auto serves = [](const CatalogView& view, NodeId node) {
-    return !pending_recovery(view) &&
-           state_of(view.get<Member>(member_key(node)).get(), view.get<Heartbeat>(alive_key(node)).get())
-               .up &&
-           view.find(member_key(node))->changed() > retired_at(view, node);
+// So does this node if it did until its upgrade, since there may be no other that could let it in.
+void reinstate_serving(Catalog& catalog, NodeId self) {
+  const auto serves = [self](const CatalogView& view, NodeId node) {
+    const auto member = view.get<Member>(member_key(node));
+    if (pending_recovery(view) || !member || view.find(member_key(node))->changed() <= retired_at(view, node))
+      return false;
+    return state_of(member.get(), view.get<Heartbeat>(alive_key(node)).get()).up ||
+           (node == self && !member->draining() && member->incarnation() != 0 &&
+            member->level() < this_release().level);
   };
   const auto revoked = revoked_keys(catalog.view());
   for (const NodeId node : revoked | std::views::keys) {
@@ -79,7 +82,7 @@ Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
   is_reached_ = address_leads_here(context_, kPatienceAtStart);
   if (is_reached_ == false) fail(Fault::kRetry, "{}", unreached());
   context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
-  reinstate_serving(context_.catalog);
+  reinstate_serving(context_.catalog, context_.self);
   enrol();
   context_.catalog.set_precondition(
       [self = context.self, own = context.incarnation](Transaction& transaction) {

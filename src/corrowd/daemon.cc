@@ -1,6 +1,7 @@
 #include "corrowd/daemon.h"
 
 #include <algorithm>
+#include <random>
 
 #include "base/threads.h"
 #include "corrowd/kept_out.h"
@@ -16,6 +17,8 @@ namespace {
 
 constexpr Duration kLongestWaitInScrape = 100ms;
 constexpr Duration kPingTimeout = 100ms;
+constexpr Duration kAdmissionTimeout = 1s;
+constexpr Duration kAdmissionPeriod = 3s;
 constexpr Duration kKeptOutPause = 10s;  // Each try to join reads the whole catalog.
 
 // The leader's node may not yet know that `nodes` have failed.
@@ -84,7 +87,7 @@ void Daemon::join(std::function<void()> replaced) {
     require_admitted();
     throw;
   }
-  options.storage.replaced = std::move(replaced);
+  options.storage.replaced = replaced;
   options.keys = key_options();
   const auto stay_out = [this] {
     refusal_ = std::current_exception();
@@ -103,6 +106,10 @@ void Daemon::join(std::function<void()> replaced) {
     throw;
   }
   kept_out_.reset();
+  admission_check_ = run_periodically("admission", kAdmissionPeriod,
+                                      [this, replaced = std::move(replaced)](const std::stop_token&) {
+                                        if (node_->is_cut_off_from_catalog() && is_shut_out()) replaced();
+                                      });
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
     metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status_for_metrics(); });
@@ -114,18 +121,35 @@ KeyOptions Daemon::key_options() {
   return {.serial = own_serial(credentials_),
           .stored = read_key_file(key_file_),
           .keep = [this](const proto::KeyBook& book) {
+            etcd_.set_retired(retired_nodes(book));
             revoked_.set(revoked_serials(book));
             write_key_file(key_file_, book);
           }};
 }
 
+bool Daemon::refuses_key(NodeId node, Duration timeout) {
+  const Reply reply = transport_->start_call(node, kReleaseMethod, {}, timeout).get();
+  return !reply && std::string_view(reply.error().what()).contains("certificate revoked");
+}
+
 // A node whose key is refused can't read in the catalog that it has been retired.
 void Daemon::require_admitted() {
   for (const NodeId founder : config_.etcd.founders) {
-    const Reply reply = transport_->start_call(founder, kReleaseMethod, {}, kPingTimeout).get();
-    if (!reply && std::string_view(reply.error().what()).contains("certificate revoked"))
-      throw Retired(config_.etcd.self);
+    if (refuses_key(founder, kPingTimeout)) throw Retired(config_.etcd.self);
   }
+}
+
+// The same for one that serves. It believes only more nodes than may have old disks, and in a mere outage
+// asks just one.
+bool Daemon::is_shut_out() {
+  std::vector<NodeAddress> others = directory_.all();
+  std::erase_if(others, [this](const NodeAddress& node) { return node.id == config_.etcd.self; });
+  std::ranges::shuffle(others, std::mt19937_64(random_id()));
+  const size_t needed = etcd::failures_tolerated(config_.etcd.founders.size()) + 1;
+  return others.size() >= needed &&
+         std::ranges::all_of(others | std::views::take(needed), [this](const NodeAddress& node) {
+           return refuses_key(node.id, kAdmissionTimeout);
+         });
 }
 
 Service Daemon::service() {

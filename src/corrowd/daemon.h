@@ -30,7 +30,9 @@ class Daemon {
   };
 
   KeyOptions key_options();
+  bool refuses_key(NodeId node, Duration timeout);
   void require_admitted();
+  bool is_shut_out();
   Service service();
   Json status(Node* node, bool activity);
   Json status_for_metrics();
@@ -53,6 +55,7 @@ class Daemon {
   Recent<Survey> survey_;
   std::shared_ptr<void> metrics_;
   std::unique_ptr<FlightServer> server_;
+  std::jthread admission_check_;
 };
 
 }  // namespace corrow

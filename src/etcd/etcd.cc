@@ -55,13 +55,12 @@ struct Etcd::State {
     bool calm = true;
     if (own.leader() != 0 && own.leader() == own.member()) {
       calm = !steward.step(own);
+    } else if (own.leader() != 0) {
+      starter.rest();
+      steward.follow(own);
     } else {
       steward.rest();
-      if (own.leader() != 0) {
-        starter.rest();
-      } else if (has_a_part(own)) {
-        calm = starter.step();
-      }
+      if (has_a_part(own)) calm = starter.step();
     }
     if (calm) sleep_for(kCalmPeriod, stop);
   }
@@ -208,6 +207,8 @@ bool Etcd::settled() const { return state_->settled; }
 bool Etcd::runs_member() const { return state_->member.report().running(); }
 
 void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
+
+void Etcd::set_retired(std::set<NodeId> nodes) { state_->steward.set_retired(std::move(nodes)); }
 
 void Etcd::add_operations(Api& api) {
   api.actions["declare_lost"] = {Role::kAdmin, [this](const Caller&, const Json& request) {

@@ -29,6 +29,8 @@ class Etcd {
   bool runs_member() const;
   // A node that is leaving passes its seat on, and takes one only if the catalog is short of voters.
   void set_leaving(bool leaving);
+  // Their members are stopped, and lose their seats as those of dead nodes do.
+  void set_retired(std::set<NodeId> nodes);
 
   // Adds the operators' actions. They work without a quorum where that makes sense.
   void add_operations(Api& api);

@@ -199,8 +199,8 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
       return wait("nodes {} have lost their logs, which leaves no quorum of the {} voters; restore a backup",
                   roll.gone, voters.seats_size());
     }
-    const size_t doubtful = roll.absent.size() + std::max(tolerated, roll.gone.size());
-    if (roll.present.size() < needed || (doubtful >= needed && !roll.absent.empty())) {
+    if (roll.present.size() < needed ||
+        needs_absent(voters.seats_size(), roll.absent.size(), roll.gone.size(), tolerated)) {
       if (roll.absent.contains(kUnknownNode))
         return wait("a voter is missing from nodes.toml; give every node the latest list, and restart them");
       return wait("nodes {} do not answer and may hold the latest commits; start them, or declare them lost",

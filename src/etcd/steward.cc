@@ -21,6 +21,8 @@ constexpr Duration kComparisonPause = 2s;
 constexpr Duration kComparisonPausePerByte = 1500ns;
 constexpr int kFailedComparisonsToWarn = 30;
 constexpr int kMostWiderStarts = 2;
+// Then two members that agree outvote a third.
+constexpr Duration kWaitForWitnesses = 30s;
 
 // etcd's start waits 10 s for each paused member, and then the database must cross the network.
 Duration catch_up_time(int64_t bytes) { return 30s + bytes * 200ns; }
@@ -54,7 +56,10 @@ Steward::Steward(const EtcdOptions& options, const Directory& directory, Transpo
       eligible_(directory.all()) {}
 
 bool Steward::step(const Report& own) {
-  if (following_at_.empty()) seats_ = read_seats();
+  if (following_at_.empty()) {
+    seats_ = read_seats();
+    leading_since_ = Clock::now();
+  }
   const bool wants_spares = !all_staying_ || seats_.size() < options_.founders.size();
   std::vector<NodeId> spares = wants_spares ? candidates(seats_) : std::vector<NodeId>();
   const Reports reports = hear_from(spares);
@@ -76,6 +81,7 @@ bool Steward::step(const Report& own) {
     hand_over(own.member());
     return true;
   }
+  if (stop_unfit(following, [this](NodeId node, uint64_t) { return is_retired(node); })) return true;
   if (leave_slow_disk(own, following)) return true;
   compactor_.step(client_.link(options_.self), own.revision());
   if (!all_staying_ && !wants_spares) return true;  // Look for spares before deciding.
@@ -83,13 +89,14 @@ bool Steward::step(const Report& own) {
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
   const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
-  if (change && calls_more_witnesses(own, following, reports)) return true;
+  if (change && awaits_witnesses(own, following, reports)) return false;
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
   // A learner copies the leader's database.
   const bool seeding = change && change->kind != MemberChange::Kind::kRemove;
   const auto is_sound = [&] { return compared_.sound.contains(own.member()); };
   if (seeding ? admitting || !is_sound() : !change) compare_voters(own, following, seeding);
-  if (stop_diverged(following)) return true;
+  if (stop_unfit(following, [this](NodeId, uint64_t member) { return compared_.diverged.contains(member); }))
+    return true;
   if (compared_.diverged.contains(own.member())) {
     step_down(own, reports);
   } else if (change == MemberChange{MemberChange::Kind::kRemove, options_.self}) {
@@ -110,13 +117,38 @@ bool Steward::step(const Report& own) {
   return change || probe_.in_doubt() || std::ranges::any_of(seats_, &Seat::learner);
 }
 
-// Asks the seated nodes and `spares`, and drops from `spares` those that do not answer.
+// A key is checked only on the calls that its node makes. So a retired node's member may go on voting, and
+// even be elected, though its node can't look after any other.
+void Steward::follow(const Report& own) {
+  rest();
+  if (std::lock_guard lock(mutex_); retired_.empty()) return;
+  if (!std::ranges::contains(seats_, own.leader(), &Seat::member)) seats_ = read_seats();
+  const auto leader = std::ranges::find(seats_, own.leader(), &Seat::member);
+  if (leader == seats_.end() || !is_retired(leader->node())) return;
+  spdlog::warn("catalog: node {} leads though it is retired, so this node asks for the lead", leader->node());
+  move_lead(leader->node(), own.member());
+}
+
+void Steward::set_retired(std::set<NodeId> nodes) {
+  std::lock_guard lock(mutex_);
+  retired_ = std::move(nodes);
+}
+
+bool Steward::is_retired(NodeId node) const {
+  std::lock_guard lock(mutex_);
+  return retired_.contains(node);
+}
+
+// Asks the seated nodes and `spares`, and drops from `spares` those that do not answer. A retired node counts
+// as dead unless it runs a member.
 Reports Steward::hear_from(std::vector<NodeId>& spares) {
   std::set<NodeId> nodes(spares.begin(), spares.end());
   nodes.insert_range(seats_ | std::views::transform(&Seat::node));
   nodes.erase(kUnknownNode);
   Reports reports = survey(transport_, nodes);
-  drop_spares(spares, [&](NodeId node) { return !reports.contains(node); });
+  std::erase_if(reports,
+                [this](const auto& entry) { return !entry.second.running() && is_retired(entry.first); });
+  drop_spares(spares, [&](NodeId node) { return !reports.contains(node) || is_retired(node); });
   return reports;
 }
 
@@ -311,35 +343,41 @@ void Steward::compare_voters(const Report& own, const Reports& following, bool a
 }
 
 // A cold start runs a bare quorum, of which two may be damaged. Then only the other voters' databases can
-// tell who is right, so they are started too before any of them is erased.
-bool Steward::calls_more_witnesses(const Report& own, const Reports& following, const Reports& reports) {
+// tell who is right, so they are started too before any of them loses its seat. True while that holds up
+// changes.
+bool Steward::awaits_witnesses(const Report& own, const Reports& following, const Reports& reports) {
   const auto is_settled = [this] { return compared_.sound.size() >= client_.witnesses_needed(); };
-  const auto answers = [&](const Seat& seat) { return reports.contains(seat.node()); };
-  const auto could_resume = [&](const Seat& seat) {
-    const Report& report = reports.at(seat.node());
-    return !seat.learner() && !report.running() && report.log().member() == seat.member();
-  };
-  if (is_settled()) wider_starts_ = 0;
-  if (is_settled() || wider_starts_ >= kMostWiderStarts || !std::ranges::all_of(seats_, answers) ||
-      std::ranges::none_of(seats_, could_resume))
-    return false;
+  size_t voters = 0, absent = 0, gone = 0, could_resume = 0;
+  for (const Seat& seat : seats_ | std::views::filter(std::not_fn(&Seat::learner))) {
+    ++voters;
+    if (const auto report = reports.find(seat.node()); report == reports.end()) {
+      ++absent;
+    } else if (!report->second.running()) {
+      ++(report->second.log().member() == seat.member() ? could_resume : gone);
+    }
+  }
+  if (is_settled() || absent < absent_at_wider_start_) wider_starts_ = 0;
+  if (is_settled() || could_resume == 0) return false;
   compare_voters(own, following, /*at_once=*/true);
-  if (is_settled() || !compared_.disputed) return false;
+  if (is_settled()) return false;
+  if (!compared_.disputed || wider_starts_ >= kMostWiderStarts) return compared_.sound.empty();
+  if (needs_absent(voters, absent, gone, failures_tolerated(options_.founders.size())))
+    return compared_.sound.empty() || Clock::now() < leading_since_ + kWaitForWitnesses;
   spdlog::warn("catalog: the members that run disagree, so it starts again with more of them");
   ++wider_starts_;
+  absent_at_wider_start_ = absent;
   starter_.start_widely(reports);
   rest();
   return true;
 }
 
-// It then rejoins like one that has restarted. But its log is sound, so it stays while the quorum needs it.
-bool Steward::stop_diverged(const Reports& following) {
+// It then loses its seat. But its log is sound, so it stays while the quorum needs it.
+bool Steward::stop_unfit(const Reports& following, const std::function<bool(NodeId, uint64_t)>& is_unfit) {
   const auto votes = [&](const Seat& seat) { return !seat.learner() && following.contains(seat.node()); };
   const size_t voters = std::ranges::count(seats_, false, &Seat::learner);
   if (std::cmp_less_equal(std::ranges::count_if(seats_, votes), quorum(voters))) return false;
   for (const auto& [node, report] : following) {
-    if (node != options_.self && compared_.diverged.contains(report.member()))
-      return stop_member(node, report);
+    if (node != options_.self && is_unfit(node, report.member())) return stop_member(node, report);
   }
   return false;
 }
@@ -377,20 +415,22 @@ void Steward::rest() {
 }
 
 void Steward::hand_over_among(const std::vector<Seat>& seats, uint64_t own_member) {
-  auto others =
-      seats | std::views::filter([&](const Seat& seat) {
-        return !seat.learner() && seat.member() != own_member && !compared_.diverged.contains(seat.member());
-      });
+  auto others = seats | std::views::filter([&](const Seat& seat) {
+                  return !seat.learner() && seat.member() != own_member &&
+                         !compared_.diverged.contains(seat.member()) && !is_retired(seat.node());
+                });
   // Among equals the next in turn, so that two unfit members can't pass the lead back and forth.
   auto heir = std::ranges::max_element(others, {}, [&](const Seat& seat) {
     return std::pair(following_at_[seat.member()], seat.node() > options_.self);
   });
-  if (heir == others.end()) return;
+  if (heir != others.end()) move_lead(options_.self, heir->member());
+}
+
+void Steward::move_lead(NodeId leader, uint64_t heir) {
   Context context(options_.election_timeout);
   api::Nothing response;
-  // If this fails, the cost is an election.
-  std::ignore =
-      client_.link(options_.self).maintenance.MoveLeader(&context, naming(heir->member()), &response);
+  // If this fails, the cost is an election, or another try.
+  std::ignore = client_.link(leader).maintenance.MoveLeader(&context, naming(heir), &response);
 }
 
 }  // namespace corrow::etcd

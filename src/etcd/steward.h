@@ -22,6 +22,10 @@ class Steward {
   bool step(const Report& own);
   // This node's member does not lead.
   void rest();
+  // The same, and it knows the member that does.
+  void follow(const Report& own);
+  // The nodes whose keys are revoked. Safe to call from any thread.
+  void set_retired(std::set<NodeId> nodes);
   // As of the last step; none while resting. Safe to call from any thread.
   std::set<NodeId> voters_following() const;
   // Passes the lead to another voter, which spares the catalog an election.
@@ -29,11 +33,13 @@ class Steward {
 
  private:
   std::vector<Seat> read_seats();
+  bool is_retired(NodeId node) const;
   Reports hear_from(std::vector<NodeId>& spares);
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   void note_voters(const std::vector<SeatHealth>& health);
   void hand_over_among(const std::vector<Seat>& seats, uint64_t own_member);
+  void move_lead(NodeId leader, uint64_t heir);
   bool leave_slow_disk(const Report& own, const Reports& following);
   bool loses_renewals(const Reports& following);
   void refresh_eligible();
@@ -45,8 +51,8 @@ class Steward {
   void carry_out(const MemberChange& change, const Seat& seat, const Reports& reports);
   void free_space(const Report& own, const Reports& following);
   void compare_voters(const Report& own, const Reports& following, bool at_once);
-  bool calls_more_witnesses(const Report& own, const Reports& following, const Reports& reports);
-  bool stop_diverged(const Reports& following);
+  bool awaits_witnesses(const Report& own, const Reports& following, const Reports& reports);
+  bool stop_unfit(const Reports& following, const std::function<bool(NodeId, uint64_t member)>& is_unfit);
   void step_down(const Report& own, const Reports& reports);
 
   const EtcdOptions& options_;
@@ -67,11 +73,14 @@ class Steward {
   Duration slow_disk_pause_{};
   Clock::time_point compared_at_;
   int failed_comparisons_ = 0;  // In a row.
-  int wider_starts_ = 0;        // Since enough members last agreed.
+  int wider_starts_ = 0;        // Since enough members last agreed, or a further voter answered.
+  size_t absent_at_wider_start_ = 0;
+  Clock::time_point leading_since_;
   Comparison compared_;
 
   mutable std::mutex mutex_;
   std::set<NodeId> voters_following_;
+  std::set<NodeId> retired_;
 };
 
 }  // namespace corrow::etcd

@@ -39,6 +39,7 @@ class Node {
   // Every operation of docs/protocol.md but `status` and those on the catalog's members.
   void add_operations(Api& api);
   Caller authenticate(std::string_view token) { return users_.authenticate(token); }
+  bool is_cut_off_from_catalog() const { return users_.is_cut_off(); }
   // With `activity`, asks every node for its counters and searches.
   Json status(bool activity);
   // Gives this node's copy of the catalog a moment to reach `revision`.

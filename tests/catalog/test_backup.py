@@ -167,3 +167,27 @@ def test_data_that_moved_after_the_backup_is_fetched_back(make_cluster, tmp_path
     with cluster.connect() as db:
         assert db.snapshot().search().table["prompt_time"].to_pylist() == [1000]
         eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)
+
+
+def test_an_old_disk_from_before_a_second_restore_does_not_stop_a_cold_start(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    probes.command(cluster, "backup", tmp_path / "catalog.db")
+
+    def lose_and_restore():
+        cluster.down()
+        for node in cluster.nodes:
+            probes.erase_catalog(node)
+        probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
+
+    lose_and_restore()
+    for _ in range(3):  # This catalog then has had more elections than the next.
+        probes.kill(cluster)
+        cluster.start()
+    probes.keep_disk(cluster.nodes[4])
+    lose_and_restore()
+    probes.commit(cluster, "after-the-second")
+
+    probes.kill(cluster)
+    probes.put_back_disk(cluster.nodes[4])
+    cluster.start()
+    assert probes.committed(cluster) == {"after-the-second"}

@@ -66,18 +66,36 @@ def test_five_voters_start_though_the_furthest_cannot_vote(make_cluster, tmp_pat
 
 def test_commits_that_only_the_logs_hold_survive_a_power_cut(make_cluster):
     cluster = make_cluster(5)
-    names, lagged = set(), 0
-    for cut in range(3):
-        with cluster.connect() as db:
-            for name in [f"user-{cut}-{number}" for number in range(20)]:
-                db.add_user(name)
-                names.add(name)
-        time.sleep(0.3)  # By default etcd would have saved its database by now.
-        probes.kill(cluster)
+    names, lagged = [], 0
+
+    def add_user(db):
+        names.append(f"user-{len(names):04}")
+        db.add_user(names[-1])
+
+    def lagging_databases():
         databases = [(node.data / "etcd/data/member/snap/db").read_bytes() for node in cluster.nodes]
-        lagged += sum(name.encode() not in database for database in databases)
+        return sum(names[-1].encode() not in database for database in databases)
+
+    def freezes_before_all_have_saved(db):
+        add_user(db)
+        time.sleep(0.3)  # By default etcd would have saved its database by now.
+        for node in cluster.nodes:
+            node.pause()
+        if lagging_databases():
+            return True
+        for node in cluster.nodes:
+            node.resume()
+        return False
+
+    for _ in range(3):
+        with cluster.connect() as db:
+            for _ in range(19):
+                add_user(db)
+            eventually(lambda: freezes_before_all_have_saved(db))
+            probes.kill(cluster)
+        lagged += lagging_databases()
         cluster.start()
-        assert probes.committed(cluster) == names
+        assert probes.committed(cluster) == set(names)
     assert lagged
 
 

@@ -155,6 +155,19 @@ def test_a_node_that_was_removed_while_it_hung_stops_when_it_wakes(make_cluster)
     eventually(lambda: not hung.running)
 
 
+def test_a_removed_node_stops_though_it_has_no_connection_left_to_hear_of_it(make_cluster):
+    cluster = make_cluster(6, down_after_seconds=3)
+    hung = cluster.nodes[5]
+    assert operate(cluster, "drain", 5, "--wait") == 0
+    hung.pause()
+    eventually(lambda: operate(cluster, "remove-node", 5) == 0)
+    probes.kill(cluster, range(5))
+    probes.start(cluster, range(5))
+    cluster.wait_ready(cluster.nodes[:5])
+    hung.resume()
+    eventually(lambda: not hung.running)
+
+
 @pytest.mark.parametrize("lost", ["catalog", "memo", "keys"])
 def test_a_key_that_was_retired_after_the_backup_stays_refused(make_cluster, tmp_path, lost):
     cluster = make_cluster(6, down_after_seconds=3)

@@ -99,10 +99,15 @@ def test_a_rotten_member_of_a_bare_quorum_seeds_no_other(make_cluster):
 
 
 @pytest.mark.parametrize(
-    ("nodes", "part", "keys"),
-    [(7, "revision", ["ada", "bob"]), (7, "value", ["ada", "bob"]), (5, "revision", ["ada", "ada"])],
+    ("nodes", "part", "keys", "late"),
+    [
+        (7, "revision", ["ada", "bob"], False),
+        (7, "value", ["ada", "bob"], False),
+        (5, "revision", ["ada", "ada"], False),
+        (7, "revision", ["ada", "bob"], True),
+    ],
 )
-def test_two_rotten_members_of_a_cold_starts_bare_quorum_are_replaced(make_cluster, nodes, part, keys):
+def test_two_rotten_members_of_a_cold_starts_bare_quorum_are_replaced(make_cluster, nodes, part, keys, late):
     cluster = make_cluster(nodes)
     for user in "ada", "bob":
         probes.commit(cluster, user)
@@ -115,7 +120,11 @@ def test_two_rotten_members_of_a_cold_starts_bare_quorum_are_replaced(make_clust
         catalog_rot.flip(node, [f"user/{key}".encode()], part)
     seated = [catalog_rot.times_seated(node) for node in rotten]
 
-    probes.start(cluster, range(nodes))
+    if late:
+        probes.start(cluster, range(1, nodes))
+        probes.catalog(cluster)
+        time.sleep(3)  # Long enough for the leader's node to have taken seats away.
+    probes.start(cluster, [0] if late else range(nodes))
     for node, before in zip(rotten, seated, strict=True):
         eventually(lambda node=node, before=before: catalog_rot.times_seated(node) > before)
     probes.wait_for(cluster, lambda status: len(status["following"]) == nodes)

@@ -1,12 +1,17 @@
-"""A user's removal is safe to repeat, whatever became of the first try."""
+"""A user's removal is safe to repeat, and a node's holds even if it never hears of it."""
 
+import os
+import signal
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from unittest import mock
 
 import corrow
 import pytest
+
+from tests.catalog import probes
+from tests.waiting import eventually
 
 from .faults import both_ways, cut, others
 from .machines import faulty_cluster
@@ -57,3 +62,31 @@ def test_a_late_removal_spares_the_user_who_was_added_again(tmp_path):
         machines[0].node.resume()
         time.sleep(4)
         assert "ana" in db.users()
+
+
+def removes(db, node):
+    """It is refused while the node counts as up."""
+    with suppress(corrow.Error):
+        db.action("remove_node", node=node)
+        return True
+    return False
+
+
+@pytest.mark.parametrize("leads", [False, True], ids=["follower", "leader"])
+def test_a_removed_node_that_cannot_call_the_others_loses_its_vote(tmp_path, leads):
+    with faulty_cluster(tmp_path / "cluster", 6) as machines:
+        machines[5].node.kill()  # So that no other node can take its seat before the removal.
+        probes.wait_for_voters(machines.cluster, range(5))
+        gone = machines[(probes.catalog(machines.cluster)["leader"] + (not leads)) % 5]
+        staying = others(machines, gone)
+        calls = [(gone.id, other) for other in staying]
+        with (
+            machines.network.no_connections(calls, ["etcd_client_port", "peer_port"]),
+            machines.cluster.connect() as any_node,
+            any_node.through(staying[0]) as db,
+        ):
+            os.kill(gone.node.pid, signal.SIGSTOP)  # Its member runs on.
+            eventually(lambda: removes(db, gone.id))
+            os.kill(gone.node.pid, signal.SIGCONT)
+            machines[5].start()
+            eventually(lambda: db.status(counters=False)["catalog"]["voters"] == staying)

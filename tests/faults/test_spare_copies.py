@@ -47,9 +47,11 @@ def test_drain_waits_for_a_spare_copy_of_what_is_written_off(make_cluster):
             return db.status(counters=False)["redundancy"]["written_off_objects"]
 
         eventually(is_written_off, PATIENCE)
+        drain = ["drain", str(earlier.id), "--wait", "--config", str(cluster.config)]
+        assert command([*drain, "--timeout", "3"]) != 0, "it is down, so nobody knows what it has"
         earlier.start()
         cluster.wait_ready([earlier])
-        assert command(["drain", str(earlier.id), "--wait", "--config", str(cluster.config)]) == 0
+        assert command(drain) == 0
         earlier.wipe()
 
         db.action("write_off", undo=True)

@@ -13,6 +13,7 @@ from corrow import catalog
 from corrow.cli import run as command
 from corrow.cli.status_report import report
 
+from tests.client.test_changing_nodes import nodes_of
 from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
@@ -202,7 +203,8 @@ def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, 
     expect_no_violation(tmp_path / "record")
 
 
-def test_a_retired_node_that_the_old_release_took_back_can_be_upgraded(programs, tmp_path):
+@pytest.mark.parametrize("first", [False, True])
+def test_a_retired_node_that_the_old_release_took_back_can_be_upgraded(programs, tmp_path, first):
     with faulty_cluster(tmp_path / "cluster", 6, program=programs[OLD]) as machines:
         config = ["--config", str(machines.cluster.config)]
 
@@ -220,7 +222,13 @@ def test_a_retired_node_that_the_old_release_took_back_can_be_upgraded(programs,
         machines.append(back)
         restart(back, programs[OLD])
         machines.recover(PATIENCE)
-        move(NEW)
+        if first:  # And so slowly that it counts as down.
+            back.node.stop()
+            eventually(lambda: nodes_of(machines.cluster)[5]["state"] == "down")
+            restart(back, programs[NEW])
+            machines.recover(PATIENCE)
+        else:
+            move(NEW)
 
 
 def load_one_event(cluster):

@@ -94,6 +94,14 @@ def drain(options: Options) -> None:
                 return f"{node['volumes']:,} volumes to leave node {options.node}"
             if node["counters"] is None and node["state"] != "down":
                 return f"node {options.node} to say whether it has spare copies"
+            redundancy = answer["redundancy"]
+            if node["counters"] is None and (
+                redundancy["tolerates"] < 0 or redundancy["written_off_objects"]
+            ):
+                return (
+                    f"node {options.node} to start, since it may have spare copies of lost data. If it is"
+                    f" dead, go on with `corrow remove-node {options.node}`"
+                )
         if options.node in answer["catalog"]["voters"] + answer["catalog"]["learners"]:
             return (
                 f"node {options.node} to give up its seat in the catalog. For that all voters must"

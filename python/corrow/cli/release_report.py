@@ -29,7 +29,7 @@ def lines(status: Json) -> list[str]:
             for release, numbers in by_release.items()
         ]
     return [
-        _upgrade(status["upgrade"]),
+        _upgrade(status),
         *_conversion(status["upgrade"]),
         *(
             f"KEPT OUT for running release {release}: {_named(numbers)}"
@@ -38,14 +38,19 @@ def lines(status: Json) -> list[str]:
     ]
 
 
-def _upgrade(upgrade: Json) -> str:
+def _upgrade(status: Json) -> str:
+    upgrade = status["upgrade"]
     line = f"Release: finalised at {upgrade['finalised']}"
     if upgrade["next"] is None:
         return line
+    if status.get("restore") and status["restore"]["recovery"]:  # The disks may show a later `finalise`.
+        return f"{line} or later, as the recovery will tell"
     if upgrade["behind"]:
         return f"{line}; still to move to {upgrade['next']}: {_named(upgrade['behind'])}"
+    # They differ at most in fixes, and each takes `finalise` by the earliest one's name.
+    running = sorted({node["release"] for node in status["nodes"] if node["release"]} | {upgrade["next"]})
     return (
-        f"{line}; all nodes run {upgrade['next']}, and can go back until `corrow finalise {upgrade['next']}`"
+        f"{line}; all nodes run {' or '.join(running)}, and can go back until `corrow finalise {running[0]}`"
     )
 
 
