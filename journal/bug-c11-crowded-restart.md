@@ -52,6 +52,9 @@ That did not make the experiment better. It was run in pairs, each cluster on on
 So on a saturated core 0.6.1 may be worse. The likely reason is the [third witness](bug-two-voters-err-alike.md), which stays because it prevents a wrong answer.
 Most of the later complaints were statuses that reached no voter within their 500 ms. The changes were not measured singly.
 
+No test is marked as expected to fail, because none would show the bug. The failure counts only where the same cluster is well on the same cores without a fault.
+That takes an idle core and five minutes or more, and on a shared machine the control fails as often as the restart. The experiment is the test.
+
 **Cost.** From 20 nodes on, a call may wait up to 1.25 s longer after an election, and some 3 s after a longer outage.
 
 **Tests.** `test_a_crowd_that_waits_for_the_catalog_leaves_it_room_to_start`, which fails on 0.6.0; `KvTest.ANodeOfALargeClusterTriesAFailingCatalogOnlyAFewTimes`.

@@ -76,6 +76,11 @@ void remove_again(Transaction& transaction, const std::string& removal) {
   transaction.erase(token_key);
 }
 
+void recall_removal(Catalog& catalog, const std::string& removal) {
+  if (catalog.view().find(removal) == nullptr)
+    catalog.transact([&](Transaction& transaction) { remove_again(transaction, removal); });
+}
+
 Users::Users(std::string admin_token_sha256, Duration trust, Catalog& catalog, Transport& transport,
              const Directory& directory, MemberUntil member_until)
     : admin_token_sha256_(std::move(admin_token_sha256)),

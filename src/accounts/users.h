@@ -17,6 +17,8 @@ std::optional<Caller> find_admin(std::string_view token, std::string_view admin_
 std::vector<std::string> removals_in(const CatalogView& view);
 // For a restored catalog, which may not know of that one.
 void remove_again(Transaction& transaction, const std::string& removal);
+// The same for a node that the recovery may not have heard. Throws kRetry.
+void recall_removal(Catalog& catalog, const std::string& removal);
 
 // Accounts. The catalog holds only a hash of each token. Close `transport` before destroying it.
 class Users {

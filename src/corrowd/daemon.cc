@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kLongestWaitInScrape = 100ms;
 constexpr Duration kPingTimeout = 100ms;
 constexpr Duration kAdmissionTimeout = 1s;
-constexpr Duration kAdmissionPeriod = 3s;
+constexpr Duration kAdmissionPeriod = 10s;
 constexpr Duration kKeptOutPause = 10s;  // Each try to join reads the whole catalog.
 
 // The leader's node may not yet know that `nodes` have failed.

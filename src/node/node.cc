@@ -6,6 +6,11 @@ namespace {
 constexpr Duration kTrustInOldAccounts = 10s;
 constexpr Duration kLongestCatchUp = 1s;
 
+StorageOptions wired(StorageOptions options, Catalog& catalog) {
+  options.recall_removal = std::bind_front(recall_removal, std::ref(catalog));
+  return options;
+}
+
 DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* monitor) {
   options.cluster_clock = std::bind_front(&Monitor::cluster_clock, monitor);
   options.writers_clock = std::bind_front(&Monitor::writers_clock, monitor);
@@ -22,7 +27,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, 
       restore_(catalog_, options.lineage),
       upgrade_(catalog_),
       keys_(options.keys, options.storage.self.id, catalog_, peers, directory),
-      storage_(options.storage, files, kv, catalog_, peers, directory, counters),
+      storage_(wired(options.storage, catalog_), files, kv, catalog_, peers, directory, counters),
       datasets_(wired(options.datasets, storage_, &monitor_), catalog_, storage_.writer(), storage_.reader(),
                 storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, options.skim_after, counters),

@@ -32,6 +32,8 @@ struct StorageOptions {
   uint64_t repair_bytes_per_second = uint64_t{std::min(12 * core_count(), 200U)} << 20;
   uint64_t scrub_bytes_per_second = 16 << 20;
 
+  // Told at the start of each removal of a user that this node's memo shows, before a newer memo replaces it.
+  std::function<void(const std::string&)> recall_removal = [](const std::string&) {};
   // Told again and again whether this node is draining.
   std::function<void(bool)> note_draining = [](bool) {};
   // Told again and again, once another process has started as this node. This one can then change nothing in

@@ -250,3 +250,24 @@ def test_a_retired_machine_does_not_hold_up_the_removal_of_a_user(make_cluster):
     with cluster.connect() as db:
         db.add_user("bob")
     assert operate(cluster, "--timeout", 8, "user", "remove", "bob") == 0
+
+
+def test_a_users_removal_that_only_a_late_disk_knows_of_holds(make_cluster, tmp_path):
+    cluster = make_cluster(6, down_after_seconds=3)
+    probes.commit(cluster, "eve")
+    probes.command(cluster, "backup", tmp_path / "backup")
+    with cluster.connect() as db:
+        db.remove_user("eve")
+    prepare_restore(cluster, tmp_path / "backup")
+    content = next(content for each in probes.memos(cluster) if b"landmark" in (content := each.read_bytes()))
+    for each in probes.memos(cluster):
+        each.unlink()
+    late = cluster.nodes[5]
+    (late.data / "memo").write_bytes(content)
+    probes.start(cluster, range(5))
+    cluster.wait_ready(cluster.nodes[:5])
+    eventually(lambda: has_recovered(cluster, "node 5 does not answer"))
+    assert "eve" in probes.committed(cluster)
+
+    late.start()
+    eventually(lambda: "eve" not in probes.committed(cluster))
