@@ -1,4 +1,4 @@
-"""The release before and this one, side by side, and the conversion of an older one's segments."""
+"""Earlier releases and this one, side by side, and the conversion of an older one's segments."""
 
 import itertools
 import shutil
@@ -22,7 +22,7 @@ from .record import Record
 from .transitions import PATIENCE, destroy_two
 from .workload import Workload
 
-OLD, NEW = previous_release.NAME, corrow.__version__
+OLD, SIBLING, NEW = previous_release.NAME, previous_release.SIBLING, corrow.__version__
 LONGEST_STALL_SECONDS = 2
 
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
@@ -31,6 +31,11 @@ pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
 @pytest.fixture(scope="module")
 def old_checkout():
     return previous_release.checkout()
+
+
+@pytest.fixture(scope="module")
+def sibling_checkout():
+    return previous_release.checkout(previous_release.SIBLING_COMMIT)
 
 
 @pytest.fixture(scope="module")
@@ -53,6 +58,16 @@ def restart(machine, program):
     machine.start()
 
 
+def replace_in_turn(machines, workload, program, numbers, killed=()):
+    for number in numbers:
+        workload.note("fault", kind="restart", node=number, seconds=0)
+        if number in killed:
+            machines[number].node.kill()
+        restart(machines[number], program)
+        machines.recover()
+        workload.await_batches(5)
+
+
 def finalise(cluster):
     assert command(["finalise", NEW, "--config", str(cluster.config)]) == 0
 
@@ -62,10 +77,15 @@ def expect_no_violation(folder):
     assert not problems, "\n".join(map(str, problems[:20]))
 
 
-def expect_no_pause(folder):
+def expect_no_failed_read(folder):
     record = Record(folder)
     assert record.answered("search") and record.answered("fetch") and record.answered("reprocess")
     assert not [call for call in record.sent("snapshot", "search", "count", "fetch") if "error" in call]
+
+
+def expect_no_pause(folder):
+    expect_no_failed_read(folder)
+    record = Record(folder)
     saved = sorted(call["end"] for call in record.answered("append", "resend", "open_run", "close_run"))
     longest = max(later - earlier for earlier, later in itertools.pairwise(saved))
     print(f"{folder.name}: {len(record.answered('search', 'count'))} searches; longest stall {longest:.2f} s")
@@ -81,11 +101,7 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
         workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0)
 
         def move(numbers, release):
-            for number in numbers:
-                workload.note("fault", kind="restart", node=number, seconds=0)
-                restart(machines[number], programs[release])
-                machines.recover()
-                workload.await_batches(5)
+            replace_in_turn(machines, workload, programs[release], numbers)
 
         def upgrade():
             workload.await_batches(20)
@@ -122,6 +138,37 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
     expect_no_violation(tmp_path / "new-clients")
     expect_no_pause(tmp_path / "new-clients")
     expect_no_pause(tmp_path / "old-clients")
+
+
+def test_a_release_of_the_same_format_goes_forth_back_and_forth_under_load(sibling_checkout, tmp_path):
+    programs = {SIBLING: previous_release.server(sibling_checkout), NEW: shutil.which("corrowd")}
+    with (
+        faulty_cluster(tmp_path / "cluster", 5, program=programs[SIBLING]) as machines,
+        machines.cluster.connect(timeout=PATIENCE) as db,
+        previous_release.busy_clients(
+            sibling_checkout, machines.cluster.config, tmp_path / "old-clients", SIBLING
+        ),
+    ):
+        workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0, readers=1)
+
+        def upgrade():
+            workload.await_batches(20)
+            # An orderly stop under load takes some seconds, so each release makes only one.
+            for release, numbers, killed in [
+                (NEW, [0, 1], [0]),
+                (SIBLING, [0, 1], [0]),
+                (NEW, [4, 3, 2, 1, 0], range(5)),
+            ]:
+                replace_in_turn(machines, workload, programs[release], numbers, killed)
+                releases = [node["release"] for node in db.status()["nodes"]]
+                assert releases == [release if number in numbers else SIBLING for number in range(5)]
+                workload.audit(np.random.default_rng(0))  # Each reads all that the other wrote.
+
+        workload.run(upgrade)
+
+    expect_no_violation(tmp_path / "new-clients")
+    expect_no_failed_read(tmp_path / "new-clients")
+    expect_no_failed_read(tmp_path / "old-clients")
 
 
 @pytest.mark.parametrize(("finalised", "has_backup"), [(False, False), (False, True), (True, True)])
