@@ -23,7 +23,7 @@ A node of 0.6.0 or earlier does not renew its labels. Users whose removal only a
 **What was turned down.** A new label at each start needs a commit at each start, and a crash between the two looks like a strange disk. A digest of a disk's
 contents changes with every write. Beginning the recovery again would stop the detector, and wait for an administrator.
 
-**Cost.** Two syncs for each disk in a recovery. A disk that takes no writes keeps no new label, so after a restore it is read and reviewed again at each start.
+**Cost.** Two syncs for each disk in a recovery. A disk that takes no writes [keeps no new label](bug-full-disk-forgets-label.md), so after a restore it is read and reviewed again at each start.
 Two new fields in the restore's record, which 0.6.0 ignores, and `doubts` in the status. A segment that was read for a write that then could not come back is never deleted.
 
 **Tests.** `TrueDisks`, `test_disks_that_return_after_their_old_images_stood_in_are_read` and `test_disks_that_return_under_running_nodes_lose_no_load_unseen`.

@@ -45,13 +45,21 @@ void Mount::relabel() {
   std::lock_guard lock(labelling_);
   if (std::exchange(relabelled_, true)) return;
   const std::string label = new_label();
-  try {
-    label_ = write_label(label);
-    files_.open_directory(objects_ + "/..")->sync();
-  } catch (const Error& error) {
-    spdlog::debug("{} keeps no new label: {}", objects_, error.what());
-  }
+  unsaved_label_ = label;
+  save_label();
   number_ = leading_number<uint64_t>(label, 16);
+}
+
+// The caller holds `labelling_`.
+void Mount::save_label() {
+  if (!unsaved_label_) return;
+  try {
+    label_ = write_label(*unsaved_label_);
+    files_.open_directory(objects_ + "/..")->sync();
+    unsaved_label_.reset();
+  } catch (const Error& error) {
+    spdlog::debug("{} does not take its new label yet: {}", objects_, error.what());
+  }
 }
 
 // From the disk itself, since the kernel's cache goes on answering for a dead one.
@@ -102,6 +110,7 @@ void Mount::check() {
   try {
     std::lock_guard lock(labelling_);
     if (label_ && read_label() != *label_) fail(Fault::kMissing, "another disk has taken its place");
+    if (store_.writable()) save_label();
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;  // kRetry is a shortage in this process.
   }

@@ -32,7 +32,7 @@ class Mount {
   // Tells this disk from others. 0 if it has none.
   uint64_t label() const { return number_; }
   // Tells it from the images that were made of it too, with a new label. Only the first call does anything.
-  // On a disk that takes no writes that label lasts just for this spell.
+  // A disk that takes no writes gets it once it does, if that is in this spell.
   void relabel();
   // It had no fragment when it was found.
   bool came_empty() const { return came_empty_; }
@@ -42,6 +42,7 @@ class Mount {
   uint64_t stored() const;
 
  private:
+  void save_label();
   std::string read_label();
   bool label_is_short();
   std::string write_label(const std::string& label);
@@ -65,6 +66,7 @@ class Mount {
   const bool came_empty_ = store_.volumes().empty();
   std::mutex labelling_;  // Held while the label is read or written, once it has begun.
   bool relabelled_ = false;
+  std::optional<std::string> unsaved_label_;
   std::atomic<uint64_t> number_ = 0;
 };
 

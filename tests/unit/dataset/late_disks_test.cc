@@ -388,6 +388,21 @@ TEST_F(TrueDisks, ThoseThatAreOnlyReadAgainDoNotReopenTheReview) {
   EXPECT_EQ(site[0].review.status({0, 1, 2}), nullptr);
 }
 
+TEST_F(TrueDisks, OneThatWasFullGetsItsLabelOnceItHasRoom) {
+  old = images();
+  site.disks[5].set_capacity(0);
+  restore_on_old_images();
+  const auto is_known_by_its_label = [&] {
+    std::string label(16, ' ');
+    site.disks[5].open("objects/label")->read(0, label);
+    return std::ranges::contains(last_restore(site[0].catalog.view())->restore().heard(),
+                                 std::stoull(label, nullptr, 16));
+  };
+  EXPECT_FALSE(is_known_by_its_label());
+  site.disks[5].set_capacity(1 << 30);
+  EXPECT_TRUE(eventually(is_known_by_its_label));
+}
+
 TEST_F(TrueDisks, ARestartIsNoReturn) {
   old = images();
   restore_on_old_images();
