@@ -10,6 +10,8 @@
 So no snapshot changes its answer. The made-up appender stands for the later batches too, as it does for single ones.
 
 **Left.** If the recovery took a try that was never committed, snapshots have answered with its rows or addresses, and the true batches are a doubt.
+If the images hid even the memos, nothing tells the recovery that another try followed, so it makes up no appender and the failed try answers under the true one's id. The true disks then put the acknowledged rows back.
+Refusing them would keep the wrong rows and lose the right ones. `ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas` shows it, and is expected to fail.
 
 **Cost.** Such a late reading reads the rows that it brings back, and those that they replace.
 

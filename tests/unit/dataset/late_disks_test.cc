@@ -1,4 +1,6 @@
 // Disks that turn up after a recovery has read old images of them, with writes that it never saw.
+#include <gtest/gtest-spi.h>
+
 #include "membership/node_state.h"
 #include "recovering.h"
 #include "snapshots/records.h"
@@ -63,6 +65,19 @@ class TrueDisks : public testing::Test {
     writer.close();
     ASSERT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
   }
+  // The old images have only that try, whose events it returns.
+  Events record_after_a_failed_try() {
+    const Writer writer{site, 5};
+    writer.open();
+    Events other = part(live, 0, 2);
+    other[0].energy += 1;
+    site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+    EXPECT_THAT([&] { writer.append(other, other[0].time + 1); }, Fails(Fault::kRetry, "died"));
+    old = images();
+    for (size_t batch = 0; batch < 30; ++batch) append(writer, batch);
+    close_and_merge(writer);
+    return other;
+  }
   void revert(int version) { site[0].act("revert", {{"run", 1}, {"version", version}}); }
   Json append(const Writer& writer, size_t batch) const {
     return writer.append(part(live, 2 * batch, 2 * batch + 2), live[2 * batch].time + 1);
@@ -126,20 +141,36 @@ TEST_F(TrueDisks, MergedBatchesFollowOneThatTheRecoveryGaveAnotherId) {
 }
 
 TEST_F(TrueDisks, MergedBatchesDoNotFollowOneThatWasNeverCommitted) {
-  const Writer writer{site, 5};
-  writer.open();
-  Events other = part(live, 0, 2);
-  other[0].energy += 1;
-  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
-  EXPECT_THAT([&] { writer.append(other, other[0].time + 1); }, Fails(Fault::kRetry, "died"));
-  old = images();
-  for (size_t batch = 0; batch < 30; ++batch) append(writer, batch);
-  close_and_merge(writer);
+  const Events other = record_after_a_failed_try();
   restore_with_a_stand_in();
   ASSERT_EQ(site[0].read(), first + other);
 
   EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
   EXPECT_EQ(site[0].read(), first + other);
+}
+
+// A known issue, expected to fail: see journal/bug-late-batches-blocked-by-stand-in.md.
+TEST_F(TrueDisks, ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas) {
+  record_after_a_failed_try();
+  sweep(site);
+  restore_on_old_images();
+  const std::string id = site[0].latest();
+  const Events meanwhile = site[0].read(id);
+  put_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].read(id), meanwhile), "meanwhile");
+}
+
+// A known issue, expected to fail: see journal/bug-late-writes-misjudged.md.
+TEST_F(TrueDisks, AWriteThatChangedNothingOutlivesASecondRestore) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  restore_on_old_images();
+  revert(1);
+  site.restore({});
+  site.start();
+  agree_to_all_doubts();
+  put_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].read(), first), "first");
 }
 
 TEST_F(TrueDisks, RunsComeBackBesideLaterOnesAndNeverInTheirPlace) {
