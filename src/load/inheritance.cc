@@ -58,7 +58,7 @@ void widen_by_unknown(Interval& range, std::span<const Nanos> given, std::span<c
 }  // namespace
 
 Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions)
-    : reader_(reader), versions_(versions), ends_(reader, versions.front().segments) {
+    : reader_(reader), versions_(versions), slips_(reader) {
   for (const Ancestor& version : versions) witnesses_.emplace_back(reader, version.segments);
 }
 
@@ -79,14 +79,13 @@ void Inheritance::fill_addresses(Table& events) {
                         close.compare(row, old, at);
                         taken[row] = stored[row];
                         if (doubted[row] && addresses[row].volume != 0) fail_lost(events, row);
-                        if (!counts_.slip) counts_.slip = find_slip(events, row, old, at);
                       });
     for (size_t row = 0; row < events.rows && !versions_[version].lost.empty(); ++row) {
       if (taken[row] != kNoWatermark || !may_hold(versions_[version].lost, numbers_of(events)[row])) continue;
       if (!versions_[version].has_all_records) fail_lost(events, row);
       doubted[row] = true;
     }
-    if (version == 0) ends_.add(events, stored);
+    slips_.add(events, stored, versions_[version].segments, version == 0);
     std::vector<TimeWitness::Event> found;
     for (const auto rows : std::views::iota(size_t{0}, events.rows) | std::views::chunk(kEventsAtOnce)) {
       found.clear();
@@ -103,15 +102,12 @@ void Inheritance::fill_addresses(Table& events) {
     }
   }
   counts_.unknown_events += unknown;
-  if (unknown == 0) return;
-  widen_by_unknown(counts_.unknown, times_of(events), taken);
-  for (size_t row = 0; row < events.rows; ++row)
-    if (taken[row] == kNoWatermark) ends_.add_unknown(times_of(events)[row]);
+  if (unknown > 0) widen_by_unknown(counts_.unknown, times_of(events), taken);
 }
 
 Inherited Inheritance::result() const {
   Inherited result = counts_;
-  if (!result.slip) result.slip = ends_.possible_slip();
+  result.slip = slips_.slip();
   for (const TimeWitness& witness : witnesses_) {
     if (!result.suspect) result.suspect = witness.suspect();
     if (!result.too_close) result.too_close = witness.too_close();

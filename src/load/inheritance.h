@@ -2,7 +2,7 @@
 
 #include "base/table.h"
 #include "load/lost_index.h"
-#include "load/run_ends.h"
+#include "load/slips.h"
 #include "load/time_witness.h"
 
 namespace corrow::dataset {
@@ -32,7 +32,7 @@ class Inheritance {
   ObjectReader& reader_;
   std::span<const Ancestor> versions_;
   std::vector<TimeWitness> witnesses_;  // One for each version, since each may have its own correction.
-  RunEnds ends_;
+  Slips slips_;
   Inherited counts_;
 };
 

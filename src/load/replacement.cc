@@ -77,7 +77,7 @@ void Replacement::check_same_events(const Consent& consent, bool numbered_by_row
         run_.number, event->number, event->stored, kHowToKeepRecords);
   if (const auto& slip = run_.inherited->slip; slip && slip->column.empty())
     fail(Fault::kInput,
-         "the events of run {} could get other events' raw records: it gains or loses events at an end, and "
+         "the events of run {} could get other events' raw records: it gains or loses events, and "
          "neither its corrected times nor a column tell whether those from event {} on are the saved ones "
          "from event {} on; {}",
          run_.number, slip->event, slip->other, kHowToKeepRecords);

@@ -88,7 +88,6 @@ def test_a_slip_that_keeps_the_count_shows_in_a_recalibrated_column(db):
         db.reprocess(pulses(np.r_[charge * 1.02, 0.5], PULSES + 1))
 
 
-@pytest.mark.xfail(reason="the ends are compared only where they have just the saved numbers", strict=True)
 @pytest.mark.parametrize("gap", ["a threshold", "a trim"])
 def test_a_slip_is_refused_beside_other_gaps_in_the_numbers(db, gap):
     charge = VALUES["a charge"]
