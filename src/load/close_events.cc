@@ -12,18 +12,10 @@ constexpr size_t kFirstField = 3;
 constexpr size_t kMostColumns = 64;
 // Events further apart than this share of the mean gap are left to their times, which saves comparing most.
 constexpr Nanos kCloseInMeanGap = 16;
-constexpr uint32_t kMostTiesTried = 16;  // On each side.
 
 std::string_view value_at(const Column& column, size_t row) {
   const size_t size = width(column.field.type);
   return std::string_view(column.data).substr(row * size, size);
-}
-
-bool is_in_a_tie(std::string_view value, const Column& column, std::span<const Nanos> times, uint32_t row) {
-  const size_t end = std::min<size_t>(row + kMostTiesTried + 1, times.size());
-  for (size_t other = row - std::min(row, kMostTiesTried); other < end; ++other)
-    if (times[other] == times[row] && value_at(column, other) == value) return true;
-  return false;
 }
 
 // Whether it rises with the event numbers throughout, as a count of the rows would whatever their order.
@@ -43,7 +35,7 @@ CloseEvents::CloseEvents(const Table& events)
     : events_(events),
       close_((times_of(events).back() / kCloseInMeanGap - times_of(events).front() / kCloseInMeanGap) /
              static_cast<Nanos>(events.rows)),
-      likeness_(events.rows) {
+      kept_(events.rows) {
   for (size_t index = kFirstField; index < std::min(events.columns.size(), kMostColumns); ++index)
     if (const Column& column = events.columns[index];
         column.field.name != kAddress && !may_count_rows(column, numbers_of(events)))
@@ -65,23 +57,16 @@ void CloseEvents::compare(uint32_t row, const Table& stored, uint32_t stored_row
     const Column& given = events_.columns[index];
     const Column* before = stored.find(given.field.name);
     if (before == nullptr || before->field.type != given.field.type) continue;
-    if (value_at(given, row) == value_at(*before, stored_row))
-      likeness_[row].kept |= uint64_t{1} << index;
-    else if (is_in_a_tie(value_at(given, row), *before, times_of(stored), stored_row))
-      likeness_[row].traded |= uint64_t{1} << index;
+    if (value_at(given, row) == value_at(*before, stored_row)) kept_[row] |= uint64_t{1} << index;
   }
 }
 
 bool CloseEvents::are_distinct(size_t row, size_t other) const {
-  for (uint64_t both = likeness_[row].kept & likeness_[other].kept; both != 0; both &= both - 1) {
+  for (uint64_t both = kept_[row] & kept_[other]; both != 0; both &= both - 1) {
     const Column& column = events_.columns[std::countr_zero(both)];
     if (value_at(column, row) != value_at(column, other)) return true;
   }
   return false;
-}
-
-bool CloseEvents::have_traded(size_t row, size_t other) const {
-  return (likeness_[row].traded & likeness_[other].traded) != 0 && !are_distinct(row, other);
 }
 
 }  // namespace corrow::dataset

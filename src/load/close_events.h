@@ -17,22 +17,14 @@ class CloseEvents {
 
   // Whether some column differs between the two, and is as it was stored in each.
   bool are_distinct(size_t row, size_t other) const;
-  // Whether they are not, and in some column each has the value of another stored event of its own time.
-  bool have_traded(size_t row, size_t other) const;
 
  private:
-  // A bit for each column.
-  struct Likeness {
-    uint64_t kept = 0;
-    uint64_t traded = 0;
-  };
-
   bool is_close(size_t row) const;
 
   const Table& events_;
   std::vector<size_t> telling_;  // The columns that can tell events apart.
   Nanos close_;
-  std::vector<Likeness> likeness_;
+  std::vector<uint64_t> kept_;  // For each row, a bit for each column.
 };
 
 }  // namespace corrow::dataset

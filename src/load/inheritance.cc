@@ -94,8 +94,6 @@ void Inheritance::fill_addresses(Table& events) {
         found.push_back(
             {numbers_of(events)[row], stored[row], times_of(events)[row], gap_to_alike(close, stored, row)});
         counts_.moved_events += stored[row] != times_of(events)[row];
-        if (row > 0 && stored[row - 1] == stored[row] && close.have_traded(row, row - 1))
-          counts_.traded = found.back();
       }
       witnesses_[version].add(found);
       unknown -= found.size();
@@ -107,6 +105,7 @@ void Inheritance::fill_addresses(Table& events) {
 
 Inherited Inheritance::result() const {
   Inherited result = counts_;
+  result.trade = slips_.trade();
   result.slip = slips_.slip();
   for (const TimeWitness& witness : witnesses_) {
     if (!result.suspect) result.suspect = witness.suspect();

@@ -13,7 +13,7 @@ struct Inherited {
   Interval unknown{INT64_MAX, INT64_MIN};  // From the first of those to just after the last.
   uint64_t moved_events = 0;               // They have another time.
   std::optional<TimeWitness::Event> suspect;
-  std::optional<TimeWitness::Event> traded;  // Its columns are those of another event of the same time.
+  std::optional<Slip> trade;
   std::optional<Slip> slip;
   std::optional<TimeWitness::Event> too_close;  // Nothing would show if it had changed places with another.
 };

@@ -69,15 +69,15 @@ void Replacement::check_same_events(const Consent& consent, bool numbered_by_row
          "the events of run {} would get other events' raw records, as their times show: event {} was at {} "
          "and would be at {}; {}",
          run_.number, event->number, event->stored, event->given, kHowToKeepRecords);
-  if (const auto& event = run_.inherited->traded)
+  if (const auto& trade = run_.inherited->trade)
     fail(
         Fault::kInput,
         "the events of run {} would get other events' raw records: event {} has the columns of another event "
-        "of the same time, {}; {}",
-        run_.number, event->number, event->stored, kHowToKeepRecords);
+        "of the same time or nearly so, such as the '{}' of event {}; {}",
+        run_.number, trade->event, trade->column, trade->other, kHowToKeepRecords);
   if (const auto& slip = run_.inherited->slip; slip && slip->column.empty())
     fail(Fault::kInput,
-         "the events of run {} could get other events' raw records: it gains or loses events, and "
+         "the events of run {} could get other events' raw records: "
          "neither its corrected times nor a column tell whether those from event {} on are the saved ones "
          "from event {} on; {}",
          run_.number, slip->event, slip->other, kHowToKeepRecords);

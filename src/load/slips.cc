@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "index/segment_rows.h"
+#include "load/trades.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
 #include "snapshots/run_table.h"
@@ -45,14 +46,23 @@ double quantile(double share, size_t count, auto value) {
   return *wanted;
 }
 
-// The matches at which the correction changes by far more than usual, and by enough for a slip.
-std::vector<size_t> jumps_in(const StretchJudge& judge, Stretch matches, const Table& stored) {
+// Where the correction changes by far more than usual, and by enough for a slip.
+struct Jumps {
+  std::vector<size_t> before;  // Indices of matches.
+  std::vector<size_t> lone;    // Those after which it is as before.
+  double largest_usual = 0;    // Hardly any change is larger.
+  double tolerance = 0;        // Corrections that differ by no more are alike.
+};
+
+Jumps jumps_in(const StretchJudge& judge, Stretch matches) {
+  const Table& stored = judge.stored();
   // In uneven times a slip breaks many gaps, and TimeWitness sees that. But not in so few events at an end.
   constexpr size_t kEndRows = 16;
   if (matches.size() < 2) return {};
   const auto change = [&](size_t from, size_t to) {
     return std::abs(judge.correction_between(matches[from], matches[to]));
   };
+  const auto step = [&](size_t to) { return change(to - 1, to); };
   // From one number to the next, before that stored row.
   const auto spacing = [&](size_t at) -> double {
     if (at == 0 || at == stored.rows) return INFINITY;
@@ -60,12 +70,11 @@ std::vector<size_t> jumps_in(const StretchJudge& judge, Stretch matches, const T
     const long double gap = static_cast<long double>(times_of(stored)[at]) - times_of(stored)[at - 1];
     return static_cast<double>(gap * judge.number_step() / (high - low));
   };
-  // The smaller half, so that one jump between a few events is not the usual change.
-  const double noise =
-      matches.size() == 2 ? 0 : 8 * quantile(0.5, matches.size(), [&](size_t to) { return change(to - 1, to); });
+  const double noise = matches.size() == 2 ? 0 : 8 * quantile(0.5, matches.size(), step);
   const double usual = quantile(0.25, stored.rows, spacing);
   const double least = std::max(noise, usual / 2);
-  std::vector<size_t> jumps;
+  Jumps jumps{.largest_usual = quantile(0.99, matches.size(), step),
+              .tolerance = std::max(noise, usual / 256)};
   for (size_t index = 1; index < matches.size(); ++index) {
     const size_t at = matches[index].at;
     const bool at_end = index < kEndRows || index + kEndRows > matches.size();
@@ -73,10 +82,11 @@ std::vector<size_t> jumps_in(const StretchJudge& judge, Stretch matches, const T
         (at_end ? std::max(noise, std::min({usual / 16, spacing(at) / 2, spacing(at + 1) / 2})) : least))
       continue;
     // One event may be corrected alone.
-    if (index + 1 < matches.size() && change(index - 1, index + 1) <= std::min(least, change(index - 1, index) / 2))
-      ++index;
+    if (index + 1 < matches.size() &&
+        change(index - 1, index + 1) <= std::min(least, change(index - 1, index) / 2))
+      jumps.lone.push_back(index++);
     else
-      jumps.push_back(index);
+      jumps.before.push_back(index);
   }
   return jumps;
 }
@@ -127,23 +137,35 @@ void Slips::add(const Table& events, std::span<const Nanos> taken, std::span<con
     const Table stored = read_version(reader_, version, start, to + kMargin);
     std::vector<Match> matches;
     for (uint32_t at = 0; at < stored.rows; ++at) {
-      if (const auto row = uploaded.find(numbers_of(stored)[at], matches.empty() ? 0 : matches.back().row + 1))
+      if (const auto row =
+              uploaded.find(numbers_of(stored)[at], matches.empty() ? 0 : matches.back().row + 1))
         matches.push_back({*row, at});
     }
     if (matches.empty()) continue;
     has_first_ |= is_current && start + matches.front().at == 0;
     has_last_ |= is_current && start + matches.back().at + 1 == total;
-    judge(StretchJudge(events, stored), matches, stored);
+    judge(StretchJudge(events, stored), matches);
   }
 }
 
-void Slips::judge(const StretchJudge& judge, Stretch matches, const Table& stored) {
-  std::vector<size_t> ends = jumps_in(judge, matches, stored);
+void Slips::judge(const StretchJudge& judge, Stretch matches) {
+  constexpr double kCloseInMeanGap = 16;
+  auto [ends, lone, largest_usual, tolerance] = jumps_in(judge, matches);
+  const std::span<const Nanos> times = times_of(judge.stored());
+  const auto mean_gap =
+      static_cast<double>((static_cast<long double>(times.back()) - times.front()) / times.size());
+  if (!trade_) trade_ = find_trade(judge, matches, std::max(mean_gap / kCloseInMeanGap, 2 * largest_usual));
+  for (const size_t index : lone)
+    note_shown(judge.rival_like(matches.subspan(index, 1), matches[index - 1], tolerance));
   ends.push_back(matches.size());
   for (size_t first = 0; const size_t end : ends) {
-    if (slip_ && !slip_->column.empty()) return;
-    judge_piece(judge, matches.subspan(first, end - first),
-                first == 0 ? std::nullopt : std::optional(matches[first - 1]));
+    if (found_) return;
+    const Stretch piece = matches.subspan(first, end - first);
+    const auto before = first == 0 ? std::nullopt : std::optional(matches[first - 1]);
+    judge_piece(judge, piece, before);
+    // A short piece may have too few events to show a slip, so one that would end its jump is enough.
+    if (!found_ && piece.size() < std::min(kStretchRows, matches.size() / 2))
+      found_ = judge.rival_like(piece, before ? *before : matches[end], tolerance);
     first = end;
   }
 }
@@ -163,17 +185,22 @@ void Slips::judge_piece(const StretchJudge& judge, Stretch piece, std::optional<
       followed |= evidence >= StretchJudge::kFollows;
     }
     for (const Stretch stretch : changes)
-      if (auto slip = judge.judge(stretch); slip && !slip->column.empty()) return note(std::move(slip));
+      if (!found_) note_shown(judge.judge(stretch));
   }
 }
 
+void Slips::note_shown(std::optional<Slip> slip) {
+  if (slip && !slip->column.empty()) note(std::move(slip));
+}
+
 void Slips::note(std::optional<Slip> slip) {
-  if (slip && (!slip_ || (slip_->column.empty() && !slip->column.empty()))) slip_ = std::move(slip);
+  if (!slip) return;
+  std::optional<Slip>& kind = slip->column.empty() ? possible_ : found_;
+  if (!kind) kind = std::move(slip);
 }
 
 std::optional<Slip> Slips::slip() const {
-  if (slip_ && slip_->column.empty() && !gains_ && has_first_ && has_last_) return std::nullopt;
-  return slip_;
+  return found_ || (!gains_ && has_first_ && has_last_) ? found_ : possible_;
 }
 
 }  // namespace corrow::dataset

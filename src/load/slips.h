@@ -15,19 +15,24 @@ class Slips {
  public:
   explicit Slips(ObjectReader& reader) : reader_(reader) {}
 
-  // `events` are in event order, and calls may come in any. `taken` has the stored time of each that takes its
-  // record from `version`, and else kNoWatermark. The others count as witnesses if the version has them.
+  // `events` are in event order, and calls may come in any. `taken` has the stored time of each that takes
+  // its record from `version`, and else kNoWatermark. The others count as witnesses if the version has them.
   void add(const Table& events, std::span<const Nanos> taken, std::span<const SegmentInfo> version,
            bool is_current);
   std::optional<Slip> slip() const;
+  // An event that has changed places with one close to it.
+  const std::optional<Slip>& trade() const { return trade_; }
 
  private:
-  void judge(const StretchJudge& judge, Stretch matches, const Table& stored);
+  void judge(const StretchJudge& judge, Stretch matches);
   void judge_piece(const StretchJudge& judge, Stretch piece, std::optional<Match> before);
+  void note_shown(std::optional<Slip> slip);
   void note(std::optional<Slip> slip);
 
   ObjectReader& reader_;
-  std::optional<Slip> slip_;
+  std::optional<Slip> trade_;
+  std::optional<Slip> found_;
+  std::optional<Slip> possible_;
   // Without a gain or a lost end, a slip would take as many new events as lost ones.
   bool gains_ = false;
   bool has_first_ = false;

@@ -14,9 +14,8 @@ namespace corrow::dataset {
 namespace {
 
 constexpr size_t kFirstField = 3;
-// The evidence that shows a slip to one of all the rivals, and to the one that would end a jump.
+// The evidence that shows a slip. Some of the many rivals reach less by chance.
 constexpr double kShows = 40;
-constexpr double kShowsExpected = 8;
 // A correction is not taken for a slip if that would need one so many times larger.
 constexpr double kFarLarger = 16;
 // So many events of a stretch suggest far rivals, since the stored rows may lack some.
@@ -56,14 +55,17 @@ RowsByNumber::RowsByNumber(const Table& events)
 
 std::optional<uint32_t> RowsByNumber::find(uint64_t number, size_t guess) const {
   if (guess < numbers_.size() && numbers_[guess] == number) return guess;
-  const auto found = std::ranges::lower_bound(order_, number, {}, [this](uint32_t row) { return numbers_[row]; });
+  const auto found =
+      std::ranges::lower_bound(order_, number, {}, [this](uint32_t row) { return numbers_[row]; });
   if (found == order_.end() || numbers_[*found] != number) return std::nullopt;
   return *found;
 }
 
+std::string_view SharedColumn::given(uint32_t row) const { return value_at(*given_, row); }
+std::string_view SharedColumn::stored(uint32_t at) const { return value_at(*stored_, at); }
+
 bool SharedColumn::keeps(Match match) const {
-  return given_->field.type == stored_->field.type &&
-         value_at(*given_, match.row) == value_at(*stored_, match.at);
+  return given_->field.type == stored_->field.type && given(match.row) == stored(match.at);
 }
 
 bool SharedColumn::keeps(Stretch stretch) const {
@@ -72,17 +74,17 @@ bool SharedColumn::keeps(Stretch stretch) const {
 
 SharedColumn::Fit SharedColumn::fit(Stretch stretch) const {
   if (stretch.size() < 2) return {};
-  const std::vector<uint8_t> given = steps_of(*given_, stretch, &Match::row);
-  const std::vector<uint8_t> stored = steps_of(*stored_, stretch, &Match::at);
+  const std::vector<uint8_t> given_steps = steps_of(*given_, stretch, &Match::row);
+  const std::vector<uint8_t> stored_steps = steps_of(*stored_, stretch, &Match::at);
   std::array<size_t, 3> given_kinds{};
   std::array<size_t, 3> stored_kinds{};
   size_t hits = 0;
-  for (const auto [ours, theirs] : std::views::zip(given, stored)) {
+  for (const auto [ours, theirs] : std::views::zip(given_steps, stored_steps)) {
     ++given_kinds[ours];
     ++stored_kinds[theirs];
     hits += ours == theirs;
   }
-  const auto steps = static_cast<double>(given.size());
+  const auto steps = static_cast<double>(given_steps.size());
   const double share = static_cast<double>(hits) / steps;
   const double chance =
       std::inner_product(given_kinds.begin(), given_kinds.end(), stored_kinds.begin(), 0.0) / (steps * steps);
@@ -92,7 +94,7 @@ SharedColumn::Fit SharedColumn::fit(Stretch stretch) const {
 
 bool SharedColumn::varies(Stretch stretch) const {
   std::set<std::string_view> values;
-  for (const Match match : stretch) values.insert(value_at(*given_, match.row));
+  for (const Match match : stretch) values.insert(given(match.row));
   return values.size() >= std::max(StretchJudge::kLeastValues, stretch.size() / 2);
 }
 
@@ -108,7 +110,7 @@ bool SharedColumn::rises_around(Stretch stretch) const {
 
 std::optional<uint32_t> SharedColumn::find(uint32_t row) const {
   if (given_->field.type != stored_->field.type) return std::nullopt;
-  const std::string_view value = value_at(*given_, row);
+  const std::string_view value = given(row);
   const std::string_view all = stored_->data;
   for (size_t at = all.find(value); at != all.npos; at = all.find(value, at + 1))
     if (at % value.size() == 0) return at / value.size();
@@ -118,7 +120,8 @@ std::optional<uint32_t> SharedColumn::find(uint32_t row) const {
 // One stretch, against one rival after another.
 class StretchJudge::Trial {
  public:
-  Trial(const StretchJudge& judge, Stretch stretch) : judge_(judge), stretch_(stretch), misfit_(misfit(stretch)) {
+  Trial(const StretchJudge& judge, Stretch stretch)
+      : judge_(judge), stretch_(stretch), misfit_(misfit(stretch)) {
     for (const SharedColumn& column : judge.columns_) {
       const bool kept = column.keeps(stretch);
       own_.push_back({column, column.fit(stretch), kept, kept && !column.rises_around(stretch)});
@@ -126,41 +129,36 @@ class StretchJudge::Trial {
     for (const Match match : stretch) largest_correction_ = std::max(largest_correction_, correction(match));
   }
 
-  // The rival's numbers are higher by `offset`, which wraps around. `enough` evidence shows a slip to it.
-  void hear(uint64_t offset, double enough) {
-    if (offset == 0 || (verdict_ && !verdict_->column.empty())) return;
-    if (!match_rival(offset) || std::ranges::any_of(own_, [this](const Own& own) { return rules_out(own); }))
-      return;
-    Slip slip{"", numbers_of(judge_.events_)[rival_[0].row], numbers_of(judge_.stored_)[rival_[0].at]};
-    const auto shown = std::ranges::find_if(own_, [&](const Own& own) { return shows(own, enough); });
-    if (shown != own_.end()) {
-      slip.column = shown->column.name();
+  // The rival whose numbers are higher by `offset`, which wraps around, unless it is ruled out.
+  // One that is `expected` needs fewer events, being no pick among many.
+  std::optional<Slip> rival(uint64_t offset, bool expected) {
+    // The times can rule out no fewer than two.
+    const size_t least_events = expected ? 1 : std::min<size_t>(stretch_.size(), 2);
+    if (offset == 0 || !match_rival(offset) || rival_.size() < least_events ||
+        std::ranges::any_of(own_, [this](const Own& own) { return rules_out(own); }))
+      return std::nullopt;
+    const auto shown = std::ranges::find_if(own_, [&](const Own& own) { return shows(own, expected); });
+    return Slip{shown == own_.end() ? "" : shown->column.name(), numbers_of(judge_.events_)[rival_[0].row],
+                numbers_of(judge_.stored_)[rival_[0].at]};
+  }
+
+  // Of the rival in which the uploaded event of `match` is the stored row `at`.
+  uint64_t offset_to(Match match, size_t at) const {
+    return numbers_of(judge_.stored_)[at] - numbers_of(judge_.stored_)[match.at];
+  }
+
+  void hear(uint64_t offset) {
+    if (verdict_ && !verdict_->column.empty()) return;
+    const std::optional<Slip> slip = rival(offset, false);
+    if (slip &&
+        (!slip->column.empty() || (!verdict_ && kFarLarger * largest_correction_ > correction(rival_[0]))))
       verdict_ = slip;
-    } else if (!verdict_ && kFarLarger * largest_correction_ > correction(rival_[0])) {
-      verdict_ = slip;
-    }
   }
 
-  // The rival in which the uploaded event of `match` is the stored row `at`.
-  void hear(Match match, size_t at, double enough) {
-    const std::span<const uint64_t> numbers = numbers_of(judge_.stored_);
-    if (at < numbers.size()) hear(numbers[at] - numbers[match.at], enough);
-  }
-
-  // Those in which it would have about that correction of its time.
-  void hear_corrected(Match match, long double correction, double enough) {
-    const std::span<const Nanos> times = times_of(judge_.stored_);
-    const size_t later =
-        std::ranges::lower_bound(times, times_of(judge_.events_)[match.row] - correction, std::less<long double>()) -
-        times.begin();
-    hear(match, later, enough);
-    hear(match, later - 1, enough);
-  }
-
-  // Those in which it would keep the value of a column that has changed.
+  // Those in which the event would keep the value of a column that has changed.
   void hear_kept(Match match) {
     for (const Own& own : own_) {
-      if (const auto at = own.kept ? std::nullopt : own.column.find(match.row)) hear(match, *at, kShows);
+      if (const auto at = own.kept ? std::nullopt : own.column.find(match.row)) hear(offset_to(match, *at));
     }
   }
 
@@ -175,19 +173,17 @@ class StretchJudge::Trial {
     bool vouches;  // It is kept, and is no count of the rows.
   };
 
-  double correction(Match match) const {
-    return static_cast<double>(std::abs(static_cast<long double>(times_of(judge_.events_)[match.row]) -
-                                        times_of(judge_.stored_)[match.at]));
-  }
+  double correction(Match match) const { return static_cast<double>(std::abs(judge_.correction(match))); }
 
   // How much the gaps between the times differ from the stored ones.
   double misfit(Stretch stretch) const {
     double sum = 0;
-    for (const auto [from, to] : stretch | std::views::pairwise) sum += std::abs(judge_.correction_between(from, to));
+    for (const auto [from, to] : stretch | std::views::pairwise)
+      sum += std::abs(judge_.correction_between(from, to));
     return sum;
   }
 
-  // False if there is no such rival, or the times rule it out.
+  // False if the times rule it out.
   bool match_rival(uint64_t offset) {
     const auto far_worse = [](double rival, double own, size_t rows) {
       return rival > 2 * own + static_cast<double>(rows);
@@ -197,14 +193,15 @@ class StretchJudge::Trial {
     double sum = 0;
     for (const Match match : stretch_) {
       const uint64_t number = numbers_of(judge_.stored_)[match.at] + offset;
-      const auto at = judge_.stored_rows_.find(number, rival_.empty() ? match.at + offset : rival_.back().at + 1);
+      const auto at =
+          judge_.stored_rows_.find(number, rival_.empty() ? match.at + offset : rival_.back().at + 1);
       if (!at) continue;
       if (!rival_.empty()) sum += std::abs(judge_.correction_between(rival_.back(), {match.row, *at}));
       if (far_worse(sum, misfit_, stretch_.size())) return false;
       rival_.push_back({match.row, *at});
       shared_.push_back(match);
     }
-    return rival_.size() >= std::min<size_t>(stretch_.size(), 2) && !far_worse(sum, misfit(shared_), rival_.size());
+    return !far_worse(sum, misfit(shared_), rival_.size());
   }
 
   // A column that repeats itself follows some rivals too.
@@ -215,11 +212,12 @@ class StretchJudge::Trial {
     return fit.evidence < kFollows || fit.misses > 2 * own.fit.misses + 0.1;
   }
 
-  bool shows(const Own& own, double enough) const {
+  bool shows(const Own& own, bool expected) const {
     if (own.kept) return false;
-    if (own.column.keeps(rival_) && own.column.varies(rival_) && !own.column.keeps(shared_)) return true;
+    if (own.column.keeps(rival_) && (expected || own.column.varies(rival_)) && !own.column.keeps(shared_))
+      return true;
     const SharedColumn::Fit fit = own.column.fit(rival_);
-    return fit.evidence >= enough && own.column.fit(shared_).misses > 2 * fit.misses + 0.2;
+    return fit.evidence >= kShows && own.column.fit(shared_).misses > 2 * fit.misses + 0.2;
   }
 
   const StretchJudge& judge_;
@@ -242,28 +240,44 @@ StretchJudge::StretchJudge(const Table& events, const Table& stored)
   }
 }
 
+long double StretchJudge::correction(Match match) const {
+  return static_cast<long double>(times_of(events_)[match.row]) - times_of(stored_)[match.at];
+}
+
 double StretchJudge::correction_between(Match from, Match to) const {
-  const auto gap = [](std::span<const Nanos> times, size_t first, size_t second) {
-    return static_cast<long double>(times[second]) - times[first];
-  };
-  return static_cast<double>(gap(times_of(events_), from.row, to.row) - gap(times_of(stored_), from.at, to.at));
+  return static_cast<double>(correction(to) - correction(from));
+}
+
+uint32_t StretchJudge::nearest(uint32_t row, long double correction) const {
+  const std::span<const Nanos> times = times_of(stored_);
+  const long double wanted = times_of(events_)[row] - correction;
+  const size_t later = std::ranges::lower_bound(times, wanted, std::less<long double>()) - times.begin();
+  return later == times.size() || (later > 0 && wanted - times[later - 1] < times[later] - wanted) ? later - 1
+                                                                                                   : later;
 }
 
 std::optional<Slip> StretchJudge::judge(Stretch stretch, std::optional<Match> before) const {
   Trial trial(*this, stretch);
   for (int64_t steps = 1; steps <= kNearRivals; ++steps) {
-    trial.hear(steps * number_step_, kShows);
-    trial.hear(-steps * number_step_, kShows);
+    trial.hear(steps * number_step_);
+    trial.hear(-steps * number_step_);
   }
   for (const Match match : stretch | std::views::take(kGuides)) {
     trial.hear_kept(match);
-    trial.hear_corrected(match, 0, kShows);
-    if (before) {
-      trial.hear_corrected(match, static_cast<long double>(times_of(events_)[before->row]) - times_of(stored_)[before->at],
-                           kShowsExpected);
-    }
+    trial.hear(trial.offset_to(match, nearest(match.row, 0)));
+    if (before) trial.hear(trial.offset_to(match, nearest(match.row, correction(*before))));
   }
   return trial.verdict();
+}
+
+std::optional<Slip> StretchJudge::rival_like(Stretch stretch, Match beside, double tolerance) const {
+  for (const Match match : stretch) {
+    const uint32_t at = nearest(match.row, correction(beside));
+    if (std::abs(correction_between(beside, {match.row, at})) > tolerance) continue;
+    Trial trial(*this, stretch);
+    return trial.rival(trial.offset_to(match, at), true);
+  }
+  return std::nullopt;
 }
 
 }  // namespace corrow::dataset

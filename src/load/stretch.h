@@ -46,6 +46,8 @@ class SharedColumn {
   };
 
   const std::string& name() const { return given_->field.name; }
+  std::string_view given(uint32_t row) const;
+  std::string_view stored(uint32_t at) const;
   bool keeps(Match match) const;
   bool keeps(Stretch stretch) const;
   Fit fit(Stretch stretch) const;
@@ -75,6 +77,7 @@ class StretchJudge {
   // Both are in event order, and outlive this.
   StretchJudge(const Table& events, const Table& stored);
 
+  const Table& stored() const { return stored_; }
   const std::vector<SharedColumn>& columns() const { return columns_; }
   // By how much the numbers count.
   uint64_t number_step() const { return number_step_; }
@@ -83,9 +86,15 @@ class StretchJudge {
   // A rival that a column shows the stretch to be, or else one that nothing rules out. `before` is the match
   // on the other side of a jump in the correction, if the stretch follows one.
   std::optional<Slip> judge(Stretch stretch, std::optional<Match> before = {}) const;
+  // A rival that nothing rules out, and in which it has the correction of `beside` to within `tolerance`.
+  std::optional<Slip> rival_like(Stretch stretch, Match beside, double tolerance) const;
 
  private:
   class Trial;
+
+  long double correction(Match match) const;
+  // The stored row at which `row` would have most nearly that correction.
+  uint32_t nearest(uint32_t row, long double correction) const;
 
   const Table& events_;
   const Table& stored_;

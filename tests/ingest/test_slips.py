@@ -139,3 +139,49 @@ def test_a_slip_of_the_last_few_events_shows_in_random_times(db, from_the_end):
     with pytest.raises(corrow.InputError, match="other events' raw records"):
         db.reprocess(fewer | {"time": np.delete(times, -from_the_end) + 1234})
     assert db.reprocess(fewer | {"time": times[:-1] + HOUR}).runs == {1: 2}
+
+
+def triggers(tie):
+    """Random triggers, each seen by that many modules."""
+    rng = np.random.default_rng(tie)
+    times = EPOCH + np.repeat(np.cumsum(rng.exponential(10**6, ROWS // tie).astype(int) + 1), tie)
+    return pulses(VALUES["a charge"]) | {"time": times, "module": PULSES % (tie if tie > 1 else 4)}
+
+
+@pytest.mark.parametrize(("tie", "delay"), [(2, 30), (3, 30), (5, 30), (1, 3000), (1, 50_000)])
+@pytest.mark.parametrize("gain", [1, np.float32(1.02)], ids=["unchanged", "recalibrated"])
+@pytest.mark.parametrize("threshold", [0, 0.2])
+def test_close_events_that_are_numbered_in_another_order_are_refused(db, tie, delay, gain, threshold):
+    old = triggers(tie)
+    db.load(old | {"raw": [b"%d" % row for row in PULSES]})
+    new = old | {"time": old["time"] - old["module"] * delay, "value": old["value"] * gain}
+    order = np.argsort(new["time"], kind="stable")
+    afresh = {name: column[order] for name, column in new.items()} | {"event": PULSES, "entry": PULSES}
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess({name: column[afresh["value"] > threshold] for name, column in afresh.items()})
+    assert db.reprocess({name: column[new["value"] > threshold] for name, column in new.items()}).runs == {
+        1: 2
+    }
+
+
+def test_close_events_may_get_other_labels(db):
+    old = triggers(3)
+    db.load(old | {"raw": [b"%d" % row for row in PULSES]})
+    db.reprocess(old | {"module": 2 - old["module"]})  # The charges show that the cables were swapped.
+    redrawn = np.random.default_rng(0).integers(0, 3, ROWS)
+    assert db.reprocess(old | {"module": redrawn, "value": old["value"] * 2}).runs == {1: 3}
+
+
+@pytest.mark.xfail(reason="only an unchanged column shows which of two close events is which", strict=True)
+def test_close_events_in_another_order_are_refused_when_every_column_has_changed(db):
+    old = triggers(2)
+    del old["module"]
+    db.load(old | {"raw": [b"%d" % row for row in PULSES]})
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(old | {"value": old["value"][PULSES ^ 1] * 1.02})
+
+
+def test_one_event_in_place_of_another_is_refused(db):
+    load(db, VALUES["a charge"])
+    with pytest.raises(corrow.InputError, match="other events' raw records"):
+        db.reprocess(pulses(VALUES["a charge"], np.where(PULSES == 1000, 1001, PULSES)))
