@@ -74,14 +74,16 @@ class _List:
             self.times = _time_spans(content, self.runs, path, describe_runs())
 
 
-def narrowed(search: Json, runs: Sequence[str] | None, intervals: Any, good_runs: str | None) -> Json:
-    """`search` within these runs, times and list, where given, as well as within its own scope."""
+def narrowed(
+    search: Json, runs: Sequence[str] | None, intervals: Any, good_runs: Sequence[str] | None
+) -> Json:
+    """`search` within these runs, times and lists, where given, as well as within its own scope."""
     spans = united(_run_spans(runs or (), "runs"), touching=False)
     within = intervals and times.intervals(intervals, "times")
     if within and any(start > end for start, end in within):
         raise InputError("times: an interval ends before it starts")
-    if good_runs is not None:
-        search = search | {"good_runs": [*_each_list(search.get("good_runs")), Path(good_runs)]}
+    if good_runs:
+        search = search | {"good_runs": [*_each_list(search.get("good_runs")), *map(Path, good_runs)]}
     return _within(
         search, spans, _names(spans, runs) if runs else None, within and united(within, touching=True)
     )

@@ -41,7 +41,10 @@ class Lookup:
         earlier = self._with_times(wanted.earlier, times=[members.overlapping(own, reach)])
         windows = members.windows(own, earlier["time"].to_numpy(), reach)
         starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
-        return self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
+        found = self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
+        if "time" in wanted.own.column_names:
+            self._refuse_strangers(members.distinct(wanted.own), found)
+        return found
 
     def neighbours(self, wanted: Members) -> pa.Table:
         """The `run`, `event` and `time` of as few earlier members as give the same fetch."""
@@ -81,6 +84,32 @@ class Lookup:
                 f"the event numbers may have lost digits: the table has only numbers that {how} gives, "
                 f"and the snapshot has others between them. {event_numbers.ADVICE}. "
                 f"A column of the events' times would settle it. {_TRUST}"
+            )
+
+    def _refuse_strangers(self, named: pa.Table, found: pa.Table) -> None:
+        """Results of several snapshots may have been joined under the first one's name."""
+        stored = members.distinct(found.filter(np.isin(found["time"], named["time"])))
+        stored = members.distinct(stored, but_not=members.distinct(stored, but_not=named))
+        advice = (
+            "If the table was joined from the results of several snapshots, fetch each by itself, "
+            "or name one that has all its events with --snapshot or Snapshot.fetch"
+        )
+        if len(stored) < len(named):  # The others are an earlier part's, or not there.
+            rest = members.distinct(named, but_not=stored).select(["run", "event"])
+            try:
+                stored = members.distinct(pa.concat_tables([stored, self._located(rest)]))
+            except InputError as error:
+                raise InputError(
+                    f"snapshot {self._snapshot_id} lacks some of the events. {advice}"
+                ) from error
+        same = stored["time"].to_numpy() == named["time"].to_numpy()
+        if "address" in named.column_names:
+            same &= same_records(self._connect(), named["address"], stored["address"])
+        if not same.all():
+            other = named.slice(int(np.argmin(same)), 1).to_pylist()[0]
+            raise InputError(
+                f"run {other['run']}, event {other['event']} has another time or record in snapshot "
+                f"{self._snapshot_id}. {advice}"
             )
 
     def _refuse_renumbered(self, named: pa.Table, found: pa.Table) -> None:

@@ -21,9 +21,11 @@ from corrow.sources.units import is_of_the_index, known_unit
 from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
-_END = re.compile(r"(\w+)_(low|high|first|last)(?:_(um|mm|cm|m|km|ps|ns|us|ms|s|min|h|d|[kMGT]?eV))?")
+_END = re.compile(r"(\w+?)_(low|high|first|last)(?:_([^\W_]+))?", re.IGNORECASE)
 # Without brackets, others are more likely a part of the name, as in `e_min` or `counts/s`.
-_UNIT_IN_HEADING = re.compile(r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ]([kMGT]?eV|[umck]m|[pnum]s))\s*$")
+_UNIT_IN_HEADING = re.compile(
+    r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ](eV|(?i:[kMGT]eV)|[umck]m|[pnum]s|[PNUM]S))\s*$"
+)
 
 
 def read_table(name: str, table: Json, event_columns: Callable[[], Collection[str]]) -> Json:
@@ -37,8 +39,9 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
     file = _opened(os.fspath(path), _digest(path), ReadOptions.of((), decimal=decimal).decimal, spelt)
     try:
         layout = _Layout.of(file, name, by, column, event_columns)
-        _check_unit(file.headings()[layout.values], rest.get("unit"))
-        return rest | _content(file, layout)
+        content = _content(file, layout)
+        _check_units(file, layout, rest.get("unit"))
+        return rest | content
     except InputError as error:
         cause = str(error).removeprefix(f"{path}: ")
         cause = cause.replace("give --decimal ,", 'give the table `decimal = ","`,')
@@ -55,13 +58,20 @@ class _Chosen(ReadOptions):
 
     def inputs(self) -> set[str]:
         """At first those that headings match in any case; and then those whose text is dates."""
-        return {name for name in self.wanted if name.startswith("time_")} if self.found else set(self.spelt)
+        return (
+            {name for name in self.wanted if name.lower().startswith("time_")}
+            if self.found
+            else set(self.spelt)
+        )
 
     def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
         # Those that pandas writes for its index are no data.
         names = [name for name in names if not name.startswith("__index_level_")]
         self.found.clear()
-        self.found.update({identifier(name): (groups or {}).get(name, [name])[-1] for name in names})
+        for name in names:  # A CSV file's own spelling is among the groups.
+            own = identifier(name)
+            spellings = [name, *(groups or {}).get(name, ())]
+            self.found[own] = [each for each in spellings if identifier(each).lower() == own.lower()][-1]
         refuse_repeats([*map(identifier, names)])
         if not self.wanted:
             raise InputError("only the headings are wanted")
@@ -85,6 +95,7 @@ def _opened(path: str, _content: bytes, decimal: str | None, spelt: tuple[str, .
 class _File:
     def __init__(self, path: str, decimal: str | None, spelt: Sequence[str]) -> None:
         self._path, self._decimal, self._spelt = path, decimal, spelt
+        self.units: dict[str, str] = {}  # Those that it states apart from the headings, of what was read.
         self.headings, self.read = cache(self._headings), cache(self._read)
 
     def _headings(self) -> dict[str, str]:
@@ -100,7 +111,9 @@ class _File:
         """Those of the columns that can be read, and for each other one the cause."""
         wanted = set(names)
         unread: dict[str, str] = {}
-        options = _Chosen([], "raw", None, (), self._decimal, wanted=wanted, spelt=self._spelt)
+        options = _Chosen(
+            [], "raw", None, (), self._decimal, units=self.units, wanted=wanted, spelt=self._spelt
+        )
         while wanted:
             options.found.clear()
             try:
@@ -139,7 +152,21 @@ class _Layout:
     ) -> "_Layout":
         """A column that says what a row is for always counts, or one run's values would serve all."""
         names = list(file.headings())
-        ends = {(end[1], end[2]): each for each in names if (end := _END.fullmatch(each))}
+
+        def is_of_events(axis: str) -> bool:
+            return axis in [*by, *STANDARD, "r", "rho"] or axis in event_columns()
+
+        def axis_of(spelt: str) -> str:
+            """As the events spell it."""
+            lowered = spelt.lower()
+            return (
+                lowered if lowered != spelt and not is_of_events(spelt) and is_of_events(lowered) else spelt
+            )
+
+        found = [end for each in names if (end := _END.fullmatch(each))]
+        # Of `r_low` and `r_low_error`, the first is the edge.
+        found.sort(key=lambda end: _has_known_unit(end[0]))
+        ends = {(axis_of(end[1]), end[2].lower()): end[0] for end in found}
         bins, ranges = (
             {
                 axis: (ends[axis, low], ends[axis, high])
@@ -152,24 +179,32 @@ class _Layout:
             identifier(column) if column else next((each for each in (name, "value") if each in names), None)
         )
 
-        def is_of_events(axis: str) -> bool:
-            return axis in [*by, *STANDARD, "r", "rho"] or axis in event_columns()
-
         # Such as `scale_low` and `scale_high`, for an error band.
         bins, ranges = (
             {
                 axis: own
                 for axis, own in each.items()
-                if axis not in (name, value) and (not by or is_of_events(axis))
+                if axis not in (name, value)
+                and ((not by and all(map(_has_known_unit, own))) or is_of_events(axis))
             }
             for each in (bins, ranges)
         )
-        keys = {each: (each, each) for each in names if each in ("run", *by) and each not in bins} | ranges
+        axes = {each: axis_of(each) for each in names}
+        axes = {each: each if axis in names else axis for each, axis in axes.items()}
+        keys = {
+            axis: (each, each) for each, axis in axes.items() if axis in ("run", *by) and axis not in bins
+        }
+        keys |= ranges
         taken = {each for own in (*keys.values(), *bins.values()) for each in own}
         others = [each for each in names if each not in taken and each != value]
         for each in () if by or (value is None and len(others) == 1) else list(others):
-            if each not in STANDARD and file.holds_integers(each) and each in event_columns():
-                keys[each] = each, each
+            axis = axes[each]
+            if (
+                (axis == "event" or axis not in STANDARD)
+                and file.holds_integers(each)
+                and axis in ("event", *event_columns())
+            ):
+                keys[axis] = each, each
                 others.remove(each)
         lacking = [f"`{axis}`, nor `{axis}_low` and `{axis}_high`" for axis in by if axis not in keys | bins]
         lacking += [f"`{value}`"] if value and value not in names else []
@@ -208,22 +243,46 @@ def _content(file: _File, layout: _Layout) -> Json:
     return content
 
 
-def _check_unit(heading: str, given: Any) -> None:
-    """It is not applied unasked, since the search may be converting the values already."""
-    found = _UNIT_IN_HEADING.search(heading)
-    unit = (found[2] or known_unit(found[1].strip())) if found else None
+def _check_units(file: _File, layout: _Layout, given: Any) -> None:
+    """The values' unit is not applied unasked, since the search may be converting them already."""
+    heading = file.headings()[layout.values]
+    if found := _UNIT_IN_HEADING.search(heading):
+        _check_unit(found[1] or found[2], f"its values are headed `{heading}`", given)
+    if stated := file.units.get(layout.values):
+        _check_unit(stated, f"it gives the unit of `{heading}` as {stated!r}", given)
+    for edge in (each for own in layout.bins.values() for each in own):
+        unit, headed = known_unit(file.units.get(edge, "")), _unit(edge)
+        if unit and unit != headed and (headed or not is_of_the_index(unit)):
+            raise InputError(
+                f"it gives the unit of `{edge}` as {unit!r}: put that in the heading, in brackets"
+            )
+
+
+def _check_unit(stated: str, says: str, given: Any) -> None:
+    unit = known_unit(stated.strip())
     if unit and given is None and not is_of_the_index(unit):
         raise InputError(
-            f'its values are headed `{heading}`: give the table `unit = "{unit}"`, '
-            "or if the search converts them, take the unit out of the heading"
+            f'{says}: give the table `unit = "{unit}"`, '
+            "or if the search converts them, take the unit out of the file"
         )
     if unit and given is not None and known_unit(str(given).strip()) not in (unit, None):
-        raise InputError(f"its values are headed `{heading}`, but the table's `unit` is {given!r}")
+        raise InputError(f"{says}, but the table's `unit` is {given!r}")
+
+
+def _suffix(heading: str) -> str | None:
+    end = _END.fullmatch(heading)
+    return end[3] if end and end[3] and end[3].upper() != "UTC" else None
+
+
+def _has_known_unit(heading: str) -> bool:
+    """Or none."""
+    return not (suffix := _suffix(heading)) or known_unit(suffix) is not None
 
 
 def _unit(heading: str) -> str | None:
-    end = _END.fullmatch(heading)
-    return end[3] if end else None
+    if not _has_known_unit(heading):
+        raise InputError(f"`{heading}` seems to be an edge, in a unit that is not known: rename it")
+    return known_unit(_suffix(heading) or "")
 
 
 def _numbers(column: pa.ChunkedArray, *, complete: bool, whole: bool) -> list[Any]:

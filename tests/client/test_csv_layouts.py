@@ -153,3 +153,11 @@ def test_what_a_step_reads_keeps_its_value_at_any_size(path, digits):
         (source,) = open_events(path, ReadOptions.of("half = q / 2"))
         (batch,) = source.batches()
         assert float(batch["q"][1].as_py()) == float(f"{digits}e{power}")
+
+
+@pytest.mark.parametrize(
+    "title", ["# DAQ dump, hall B, by Alice", "# run, time, and all", "Dump, hall B, May"]
+)
+def test_a_title_with_as_many_cells_is_no_header(path, title):
+    write(path, f"{title}\nt,channel,edep", "{},{},{}")
+    assert read(path, "energy = edep").column_names == ["t", "channel", "edep"]

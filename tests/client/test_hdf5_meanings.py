@@ -156,3 +156,12 @@ def test_a_tables_units_refuse_no_member_that_they_leave_right(tmp_path, units):
 def test_a_tables_fill_value_may_be_one_of_its_rows(tmp_path):
     path = write(tmp_path, "events", ROWS, _FillValue=np.array([(700, -999.0)], ROWS.dtype))
     assert read(path).to_pydict() == {"event": [1, 2], "energy": [700, None]}
+
+
+@pytest.mark.parametrize("attribute", [{"Units": "keV"}, {"UNIT": [b"keV"]}, {"Scale_Factor": 0.1}])
+def test_an_arrays_attributes_hold_in_any_case_and_form(tmp_path, attribute):
+    assert refused_columns(write(tmp_path, "energy", [700.0], **attribute)) == ["energy"]
+
+
+def test_a_list_of_one_right_unit_refuses_nothing(tmp_path):
+    assert read(write(tmp_path, "energy", [0.5], units=[b"MeV"]))["energy"].to_pylist() == [0.5]

@@ -94,3 +94,21 @@ def test_records_that_are_uploaded_again_have_not_changed(db):
     again["raw"][5:8] = [b"5;1", None, b""]
     changed = before.compare(db.reprocess(pa.table(again), set=BY_ROW), prompt="true").changed
     assert changed["prompt_name"].to_pylist() == [3, 5, 6, 7]
+
+
+@pytest.mark.parametrize("later", ["a new run", "other times", "other records", "the same"])
+def test_results_of_two_snapshots_that_were_joined_lose_no_record(db, tmp_path, later):
+    first = db.load(events(TIMES, NAMES), set=BY_ROW)
+    if later in ("a new run", "the same"):
+        second = db.load(events(TIMES + 10**9, NAMES + 40), set=["run = 2", "event = row"])
+    else:
+        second = db.reprocess(events(TIMES + (later == "other times") * 10**9, NAMES, 1), set=BY_ROW)
+    first.save(tmp_path / "a.parquet", prompt="name == 3")
+    second.save(tmp_path / "b.parquet", prompt="name == 50" if later == "a new run" else "name == 10")
+    pq.write_table(pq.read_table([tmp_path / "a.parquet", tmp_path / "b.parquet"]), tmp_path / "all.parquet")
+    joined = corrow.read_result(tmp_path / "all.parquet", db)
+    if later == "the same":
+        assert pa.Table.from_batches(joined.fetch(around="1 us"))["raw"].to_pylist() == [b"3;0", b"10;0"]
+    else:
+        with pytest.raises(corrow.InputError, match="joined from the results of several"):
+            joined.fetch(around="1 us")

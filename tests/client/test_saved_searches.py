@@ -145,3 +145,16 @@ def test_a_fetch_does_not_replace_the_file_of_its_tree(snapshot, cli, tmp_path):
 def test_runs_lists_a_live_run_without_any_time(db, snapshot, cli):
     db.open_run(4)
     assert cli("runs").stdout.splitlines()[-1].split() == ["4", "1", "0", "0.000", "live"]
+
+
+def test_no_repeated_option_is_dropped(snapshot, cli, tmp_path):
+    for name, text in {"a.txt": "1\n2\n", "b.txt": "2\n3\n", "q.toml": 'prompt = "energy > 3"'}.items():
+        (tmp_path / name).write_text(text)
+    columns = ["--columns", "prompt_run", "--columns", "prompt_event"]
+    cli("search", "q.toml", "--good-runs", "a.txt", "--good-runs", "b.txt", *columns, "-o", "out.parquet")
+    found = pq.read_table(tmp_path / "out.parquet")
+    assert found.column_names == ["prompt_run", "prompt_event"]
+    assert found["prompt_run"].to_pylist() == [2] * 20
+    twice = cli("search", "q.toml", "--rates", "--volume", "x < 1 m", "--volume", "y < 1 m", status=2)
+    assert "only once" in twice.stderr
+    assert "twice" in cli("sweep", "q.toml", "--vary", "a=1", "--vary", "a=2", status=2).stderr

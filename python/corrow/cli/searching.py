@@ -14,6 +14,15 @@ if TYPE_CHECKING:
     from corrow.snapshot import Snapshot
 
 
+class _Once(argparse.Action):
+    """For an option whose second use could be meant to add to the first."""
+
+    def __call__(self, parser: argparse.ArgumentParser, options: Options, value: Any, _: Any = None) -> None:
+        if getattr(options, self.dest) not in (None, value):
+            raise argparse.ArgumentError(self, "give it only once")
+        setattr(options, self.dest, value)
+
+
 def register(commands: Commands) -> None:
     parser = commands.add("search", search)
     _add_search(parser)
@@ -23,7 +32,7 @@ def register(commands: Commands) -> None:
     )
     answers.add_argument("--explain", action="store_true", help="print how the search would run")
     parser.add_argument(
-        "--by", metavar="COLUMN", help="for --rates: rows for each value of this integer column"
+        "--by", action=_Once, metavar="COLUMN", help="for --rates: rows for each value of this integer column"
     )
 
     parser = commands.add("sweep", sweep)
@@ -117,6 +126,8 @@ def sweep(options: Options) -> None:
         if not isinstance(own, dict):
             raise InputError(f"{options.file} lists its searches under [[sweep]], which --vary would replace")
         varied = {name: _values(text) for name, text in options.vary}
+        if len(varied) < len(options.vary):
+            raise InputError("--vary has one name twice: give all its values at once, as A,B,C")
         arguments["sweep"] = own | varied
     if not arguments.get("sweep"):
         raise InputError(f"{options.file} has no [sweep]: add one, or give --vary")
@@ -189,7 +200,11 @@ def plot(options: Options) -> None:
 def _add_search(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("file", metavar="FILE", help="a search in TOML, or a saved result")
     parser.add_argument(
-        "--columns", type=comma_list, metavar="A,B", help="the result's columns (default: all)"
+        "--columns",
+        action="extend",
+        type=comma_list,
+        metavar="A,B",
+        help="the result's columns (default: all)",
     )
     parser.add_argument(
         "--runs", action="extend", type=comma_list, metavar="A,B-C", help="keep to these runs"
@@ -210,11 +225,17 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--shifts",
+        action=_Once,
         nargs=3,
         metavar=("FROM", "STEP", "COUNT"),
         help='look for the delayed event that much later, as "2 s" "2 ms" 1000',
     )
-    parser.add_argument("--good-runs", metavar="LIST", help="keep to the runs and times in this file")
+    parser.add_argument(
+        "--good-runs",
+        action="append",
+        metavar="LIST",
+        help="keep to the runs and times in this file; repeatable",
+    )
     parser.add_argument(
         "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
     )
@@ -243,9 +264,14 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
         metavar=("OF", "BINS", "LOW", "HIGH"),
         help='print a histogram, as of dt 50 "0 ns" "1 ms"; twice for two axes',
     )
-    parser.add_argument("--weight", metavar="EXPRESSION", help="for --histogram: what each pair adds")
     parser.add_argument(
-        "--volume", metavar="CUT", help="for --live-time and --rates: where pairs occur, if no cut says so"
+        "--weight", action=_Once, metavar="EXPRESSION", help="for --histogram: what each pair adds"
+    )
+    parser.add_argument(
+        "--volume",
+        action=_Once,
+        metavar="CUT",
+        help="for --live-time and --rates: where pairs occur, if no cut says so",
     )
     parser.add_argument(
         "--per", metavar="TIME", help='for --live-time and --rates: a row for each such time, as "1 h"'

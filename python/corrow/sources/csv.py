@@ -57,6 +57,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
         for name, unit in zip(layout.names, layout.units, strict=False)
         if re.search(r"[^\W\d]", unit)
     }
+    options.units.update(stated)
     if causes := unconverted({name: stated[name] for name in names if name in stated}, options.assignments()):
         raise refusal(causes)
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]

@@ -35,8 +35,8 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
     """From the file's first lines. `inputs` are the names that the load's `set` reads."""
     if any("\0" in line for line in lines):
         raise InputError("it is not UTF-8 text: save it as CSV in UTF-8")
-    layouts = [layout for separator in _SEPARATORS if (layout := _with_separator(lines, separator))]
-    if aligned := _with_separator([_squeezed(line) for line in lines], " "):
+    layouts = [layout for separator in _SEPARATORS if (layout := _with_separator(lines, separator, inputs))]
+    if aligned := _with_separator([_squeezed(line) for line in lines], " ", inputs):
         layouts.append(replace(aligned, aligned=True))
     if not layouts:
         raise InputError(
@@ -194,7 +194,7 @@ def _squeezed(line: str) -> str:
     return " ".join(cells[1:] if cells[:1] == ["#"] and not _is_data(cells[1:]) else cells)
 
 
-def _with_separator(lines: list[str], separator: str) -> Layout | None:
+def _with_separator(lines: list[str], separator: str, inputs: set[str]) -> Layout | None:
     """The header is the fullest row of words before the first row of numbers, and as wide as most rows."""
     rows = _rows(lines, separator)
     # A cell in quotes may go on over several lines, and then no one of them is a row.
@@ -212,7 +212,19 @@ def _with_separator(lines: list[str], separator: str) -> Layout | None:
     ]
     if not above:
         return None
-    header = max(above, key=lambda index: (_words(rows[index]), _known(rows[index]), -index))
+    read = {name.lower() for name in inputs}
+    # A comment is the header only if the rows below it hold no more than units.
+    has_plain_header = any(
+        not lines[index].startswith("#") and not any(known_unit(cell.strip(" ()[]")) for cell in rows[index])
+        for index in above
+    )
+
+    def merit(index: int) -> tuple[int, bool, int, int]:
+        row = rows[index]
+        known = _known(row) + sum(identifier(cell).lower() in read for cell in row)
+        return _words(row), not (has_plain_header and lines[index].startswith("#")), known, -index
+
+    header = max(above, key=merit)
     return Layout(separator, rows[header], header + 1)
 
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
-from corrow.sources.hdf5_file import Node, open_root_group
+from corrow.sources.hdf5_file import Node, open_root_group, texts_in
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
 from corrow.sources.units import may_need_converting, unconverted
 
@@ -129,7 +129,7 @@ class _Table:
         self.names = options.choose(self._table.members)
         self.rows = self._table.rows or 0
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
-        self._unconverted = _faults_of_units(self.names, self._unit, options.assignments())
+        self._unconverted = _faults_of_units(self.names, self._unit, options)
 
     def reader(self, start: int, stop: int) -> Read:
         read = self._table.read_table(self.names, start, stop)
@@ -166,7 +166,7 @@ class _Group:
         steps = options.assignments()
         self._fill_is_meant = {options.raw, *(name for name, value in steps if value == name)}
         self.names = options.choose(contents, {name: _above(name) for name in contents})
-        self._unconverted = _faults_of_units(self.names, self._unit, steps)
+        self._unconverted = _faults_of_units(self.names, self._unit, options)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
         lengths = Counter(node.rows for name, node in opened.items() if name.count("/") == depth)
@@ -191,7 +191,8 @@ class _Group:
 
     def _unit(self, name: str) -> str:
         node = self._dataset(name)
-        return str(node.of_values("units") or node.of_values("unit") or "").strip()
+        units = [unit for key in ("units", "unit") for unit in texts_in(node.of_values(key), name) if unit]
+        return next((unit for unit in units if may_need_converting(unit, "")), "".join(units[:1]))
 
 
 def _refuse_packing(node: Node) -> None:
@@ -199,10 +200,10 @@ def _refuse_packing(node: Node) -> None:
         raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
 
 
-def _faults_of_units(
-    names: list[str], stated: Callable[[str], str], steps: list[tuple[str, str]]
-) -> dict[str, str]:
+def _faults_of_units(names: list[str], stated: Callable[[str], str], options: ReadOptions) -> dict[str, str]:
     units, causes = ({identifier(name): each[name] for name in each} for each in try_each(names, stated))
+    options.units.update(units)
+    steps = options.assignments()
     read = {word for _, value in steps for word in re.findall(r"\w+", value)}
     for name, unit in units.items():  # A step names an array's elements and members as `pos_0`.
         own = dict.fromkeys(

@@ -60,16 +60,16 @@ class Node:
             raise InputError(f"it is a link to {file}{link.path}, which leads nowhere") from None
 
     def attribute(self, name: str) -> Any:
-        """None if there is none."""
-        value = self._node.attrs.get(name)
+        """In any case. None if there is none."""
+        attrs = self._node.attrs
+        spelt = name if name in attrs else next((own for own in attrs if own.lower() == name.lower()), name)
+        value = attrs.get(spelt)
         return value.decode(errors="replace") if isinstance(value, bytes) else value
 
     def texts(self, pattern: str, member: str) -> list[str]:
-        """The values of the first attribute whose name matches in any case, split at commas."""
+        """The values of the first attribute whose name matches in any case."""
         name = next((name for name in self._node.attrs if re.fullmatch(pattern, name, re.I)), None)
-        values = _for_member(self._node.attrs[name], member).tolist() if name else []
-        texts = [each.decode(errors="replace") if isinstance(each, bytes) else str(each) for each in values]
-        return [part.strip() for text in texts for part in text.split(",")]
+        return texts_in(self._node.attrs[name], member) if name else []
 
     def of_values(self, name: str) -> Any:
         """An attribute that says what the values mean. A view that has none goes by its sources'."""
@@ -178,6 +178,13 @@ class Node:
         if kind == h5t.UNIX_D64LE:  # PyTables packs seconds and microseconds into it.
             return from_numpy((values >> 32) + values.astype("<i4") * 1e-6)
         return from_numpy(values)
+
+
+def texts_in(attribute: Any, member: str) -> list[str]:
+    """Its values, split at commas."""
+    values = [] if attribute is None else _for_member(attribute, member).tolist()
+    texts = [each.decode(errors="replace") if isinstance(each, bytes) else str(each) for each in values]
+    return [part.strip() for text in texts for part in text.split(",")]
 
 
 def _for_member(attribute: Any, member: str) -> NDArray[Any]:

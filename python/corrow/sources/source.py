@@ -44,6 +44,9 @@ class ReadOptions:
     exact: set[str] = field(
         default_factory=set
     )  # Names that a file has, like `q[1]`, and so are no patterns.
+    units: dict[str, str] = field(
+        default_factory=dict
+    )  # What the files state, by column, as readers find it.
 
     @staticmethod
     def of(
