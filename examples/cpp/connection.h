@@ -42,21 +42,38 @@ class Connection {
     }
   }
 
+  // Each try names the catalog's revision, so that one which arrives late can't undo what came after it.
+  arrow::Result<nlohmann::json> write(const std::string& name, nlohmann::json request) {
+    nlohmann::json answer;
+    ARROW_RETURN_NOT_OK(retrying([&](flight::FlightClient& client, const flight::FlightCallOptions& options) {
+      ARROW_ASSIGN_OR_RAISE(auto now, ask(client, options, "revision", nlohmann::json::object()));
+      request["revision"] = now["revision"];
+      return ask(client, options, name, request).Value(&answer);
+    }));
+    return answer;
+  }
+
   arrow::Result<nlohmann::json> action(const std::string& name, const nlohmann::json& request) {
     nlohmann::json answer;
     ARROW_RETURN_NOT_OK(retrying([&](flight::FlightClient& client, const flight::FlightCallOptions& options) {
-      ARROW_ASSIGN_OR_RAISE(auto results,
-                            client.DoAction(options, {name, arrow::Buffer::FromString(request.dump())}));
-      ARROW_ASSIGN_OR_RAISE(auto result, results->Next());
-      if (!result) return arrow::Status::IOError("no answer");
-      answer = nlohmann::json::parse(result->body->ToString());
-      return results->Drain();
+      return ask(client, options, name, request).Value(&answer);
     }));
     return answer;
   }
 
  private:
   static constexpr int kMostFailures = 100;
+
+  static arrow::Result<nlohmann::json> ask(flight::FlightClient& client,
+                                           const flight::FlightCallOptions& options, const std::string& name,
+                                           const nlohmann::json& request) {
+    ARROW_ASSIGN_OR_RAISE(auto results,
+                          client.DoAction(options, {name, arrow::Buffer::FromString(request.dump())}));
+    ARROW_ASSIGN_OR_RAISE(auto result, results->Next());
+    if (!result) return arrow::Status::IOError("no answer");
+    ARROW_RETURN_NOT_OK(results->Drain());
+    return nlohmann::json::parse(result->body->ToString());
+  }
 
   static bool is_final(const arrow::Status& status) {
     const auto detail = flight::FlightStatusDetail::UnwrapStatus(status);

@@ -58,7 +58,7 @@ arrow::Status record(const std::vector<std::string>& arguments) {
   const nlohmann::json writer = {
       {"dataset", arguments[1]}, {"run", run}, {"writer", std::format("{:08x}{:08x}", random(), random())}};
 
-  ARROW_ASSIGN_OR_RAISE(auto opened, cluster.action("open_run", writer));
+  ARROW_ASSIGN_OR_RAISE(auto opened, cluster.write("open_run", writer));
   const int64_t saved_until = opened["watermark"].is_null() ? start : opened["watermark"].get<int64_t>();
   for (int64_t second = (saved_until - start) / kSecond; second < std::stoll(arguments[4]); ++second) {
     ARROW_ASSIGN_OR_RAISE(auto batch, read_out(run, start, second));

@@ -1,0 +1,13 @@
+# The C++ example of a writer was fenced by its dead predecessor
+
+**Found by** the tester of clients and files.
+
+**How it showed.** A writer was killed while its `open_run` was delayed. The request arrived after the next writer had opened the run, and that one stopped.
+
+**Cause.** The example sent no `revision`, though [the protocol](../docs/protocol.md#writing) asks for one.
+
+**Fix.** `Connection::write` asks for a fresh one in each try.
+
+**Cost.** One more call to open a run.
+
+**Test.** The tester's script, with a proxy that holds the request, now passes. The project has no test of the late request for this example; tests/client/test_cpp_examples.py only runs the new code.
