@@ -17,6 +17,7 @@ It saw only the current version, and only the ends.
 
 **What failed or was turned down.** Rivals by row: a gap breaks the pattern of even times and of a cyclic column, which then seem to prove the place.
 The first version let a small correction excuse a short piece, and asked for 40 nats of evidence from 3 events; 4 of 400 drawn histories got through. It also passed over a single event whose correction differed, until 1 of 500 showed one in its neighbour's place.
+A fixed margin of 256 rows around each part read a run of small segments six times; one of an eighth of the part left too few witnesses for an old version's tail.
 
 **What is left.** A run that loses as many as it gains, with even times and no column that follows the saved values: a corrected clock sends the very same rows.
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kStretchRows = 128;
 constexpr uint64_t kRowsAtOnce = 1 << 16;
+constexpr uint64_t kLeastMargin = 16;
 constexpr uint64_t kMargin = StretchJudge::kNearRivals;
 
 // Keeps the columns that both have. What stands in for a lost segment has no selection fields.
@@ -122,8 +123,9 @@ void Slips::add(const Table& events, std::span<const Nanos> taken, std::span<con
     end += rows_before(reader_, segment, latest + 1);
     total += segment.rows;
   }
-  first -= std::min(first, kMargin);
-  end = std::min(end + kMargin, total);
+  // For rivals and witnesses. A few events need many, but it must add little to what is read for the others.
+  const uint64_t lacking = 2 * (kStretchRows - std::min(kStretchRows, end - first));
+  const uint64_t margin = std::min(std::max({events.rows / 8, lacking, kLeastMargin}), kMargin);
 
   // Wide rows are read in smaller parts, which are all of about one size.
   const SegmentInfo largest = std::ranges::max(version, {}, &SegmentInfo::rows);
@@ -133,8 +135,8 @@ void Slips::add(const Table& events, std::span<const Nanos> taken, std::span<con
   for (uint64_t part = 0; part < parts; ++part) {
     const uint64_t from = first + (end - first) * part / parts;
     const uint64_t to = first + (end - first) * (part + 1) / parts;
-    const uint64_t start = from - std::min(from, kMargin);
-    const Table stored = read_version(reader_, version, start, to + kMargin);
+    const uint64_t start = from - std::min(from, margin);
+    const Table stored = read_version(reader_, version, start, to + margin);
     std::vector<Match> matches;
     for (uint32_t at = 0; at < stored.rows; ++at) {
       if (const auto row =
