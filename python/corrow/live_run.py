@@ -6,6 +6,7 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
 from typing import Any, Self
@@ -16,7 +17,7 @@ from corrow import times, workers
 from corrow.connection import Connection
 from corrow.errors import Error
 from corrow.snapshot import Snapshot
-from corrow.sources import ReadOptions, Steps, common_schema, fit, open_events
+from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
 from corrow.spent import read_once
 from corrow.wire import Call, Json, encode
 
@@ -127,8 +128,11 @@ class LiveRun:
         request["until"] = times.instant(until, "until")
         if since is not None:
             request["since"] = times.instant(since, "since")
-        sources = [] if events is None else open_events(read_once(events), options)
-        pieces = [_copied(piece) for source in sources for piece in source.batches()]
+        events, pieces = None if events is None else read_once(events), None
+        while pieces is None:
+            with suppress(WidenedError):
+                sources = [] if events is None else open_events(events, options)
+                pieces = [_copied(piece) for source in sources for piece in source.batches()]
         if not pieces:
             return _Batch(request, _NO_EVENTS, [])
         return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)

@@ -15,6 +15,7 @@ from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.placeholders import filled
 from corrow.query import Query
+from corrow.times import numpy_kind
 from corrow.wire import Json
 
 OUTPUTS = ("count", "cut_flow", "live_time", "histogram")
@@ -183,9 +184,15 @@ def _same(one: Any, other: Any) -> bool:
         return False
 
 
+def _number_as_printed(value: Any) -> Any:
+    """NumPy's numbers become Python's. Its float32 of 0.1 means 0.1."""
+    kind = {"i": int, "u": int, "f": float}.get(numpy_kind(value))
+    return kind(str(value)) if kind and value.ndim == 0 else value
+
+
 def _steps(name: str, values: Any) -> list[Any]:
-    if isinstance(values, list | tuple | range) and values:
-        return list(values)
+    if (isinstance(values, list | tuple | range) or getattr(values, "ndim", 0) == 1) and len(values):
+        return [*map(_number_as_printed, values)]
     if isinstance(values, dict) and values.keys() == {"from", "step", "count"}:
         first, step, count = values["from"], values["step"], values["count"]
         if {type(first), type(step)} <= {int, float} and type(count) is int and 0 < count <= _MOST_SEARCHES:

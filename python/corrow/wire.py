@@ -295,7 +295,7 @@ def _plain(value: Any) -> Any:
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if times.numpy_kind(value) == "M":
-        return times.numpy_instants(value)
+        return list(value) if hasattr(value.dtype, "tz") else times.numpy_instants(value)
     for method in ("to_pylist", "as_py", "tolist"):
         if hasattr(value, method):
             return getattr(value, method)()

@@ -199,8 +199,8 @@ BUGS = {
     ),
     "sweeps_what_is_written_off": Bug(
         "src/repair/sweeper.cc",
-        "const VolumePtr volume = context_.map.volume(id);",
-        "const VolumePtr volume = without_written_off(context_.map.volume(id));",
+        "must_keep_files);\n    const VolumePtr volume = context_.map.volume(id);",
+        "must_keep_files);\n    const VolumePtr volume = without_written_off(context_.map.volume(id));",
         DURABLE,
         [],
         replaces=True,

@@ -1,6 +1,7 @@
 """What the commands share: how one is declared, and how it reaches the cluster."""
 
 import argparse
+import re
 import sys
 from collections.abc import Callable
 from importlib import import_module
@@ -28,6 +29,7 @@ class Commands:
         """Declares a command, whose help is the handler's docstring."""
         parser = self._parsers.add_parser(name, help=handler.__doc__, description=handler.__doc__)
         parser.set_defaults(handler=handler)
+        parser._negative_number_matcher = re.compile(r"-\.?[0-9]")  # So that `-2e4` and `-20m` are values.
         if connects:
             _add_cluster_options(parser)
         return parser
