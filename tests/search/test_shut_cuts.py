@@ -206,3 +206,31 @@ def test_any_cut_that_shuts_a_place_is_noticed(snapshot, cuts):
 def test_a_mild_map_on_both_members_is_an_efficiency(snapshot):
     mapped = snapshot.live_time(**SEARCH | INSIDE | SUM, tables={"k": by_z(1, 8)})
     assert mapped == snapshot.live_time(**SEARCH | INSIDE)
+
+
+TAG = {"with": "kind == 3", "window": ["-2 us", "0 us"], "where": "other.energy > k"}
+BY_MODULE = {(run, module): 99 if run == 2 and module >= 5 else 0 for run in (1, 2) for module in range(10)}
+SHUT_PARTS = {
+    "half the volume, for most of the time": {
+        "prompt": "kind == 0 and energy > k",
+        "tables": {"k": {"by": ["run", "z"], "edges": ["-9 m", 0, "9 m"], "values": {1: [1, 1], 2: [1, 99]}}},
+        "times": [[EPOCH + 180 * SECOND, EPOCH + SECONDS * SECOND]],
+    },
+    "a bin of tanks": {
+        "prompt": "kind == 0 and energy > k",
+        "tables": {"k": {"by": ["run", "tank"], "edges": [0, 5, 10], "values": {1: [1, 1], 2: [1, 99]}}},
+    },
+    "modules within a tag": {
+        "prompt": "kind == 0 and tagged",
+        "classes": {"tagged": TAG},
+        "tables": {"k": {"by": ["run", "module"], "values": BY_MODULE}},
+    },
+}
+
+
+@pytest.mark.xfail(strict=False, reason="parts are made of the pairs that passed, keys, and the pair's cuts")
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("form", SHUT_PARTS)
+def test_a_part_that_is_shut_in_these_ways_is_noticed(snapshot, form):
+    with pytest.raises(InputError, match="live time"):
+        snapshot.live_time(**SEARCH | SHUT_PARTS[form])
