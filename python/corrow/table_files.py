@@ -163,8 +163,12 @@ class _Layout:
                 lowered if lowered != spelt and not is_of_events(spelt) and is_of_events(lowered) else spelt
             )
 
-        found = [end for each in names if (end := _END.fullmatch(each))]
-        # Of `r_low` and `r_low_error`, the first is the edge.
+        def is_edge(end: re.Match[str]) -> bool:
+            """Not `r_low_error` or `run_first_calib`. What stands in brackets is meant as a unit."""
+            has_unit = _has_known_unit(end[0]) or file.headings()[end[0]].rstrip().endswith((")", "]"))
+            return has_unit and (end[2].islower() or is_of_events(axis_of(end[1])))
+
+        found = [end for each in names if (end := _END.fullmatch(each)) and is_edge(end)]
         found.sort(key=lambda end: _has_known_unit(end[0]))
         ends = {(axis_of(end[1]), end[2].lower()): end[0] for end in found}
         bins, ranges = (

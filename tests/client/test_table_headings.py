@@ -4,6 +4,7 @@ from decimal import Decimal
 
 import corrow
 import h5py
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -82,3 +83,20 @@ def test_a_column_that_says_what_a_row_is_for_counts_or_is_refused(db, tmp_path,
             db.load(events()).count(**search)
     else:
         assert db.load(events()).count(**search) == BINS[text]
+
+
+@pytest.mark.parametrize(
+    "others",
+    [
+        "energy_low_cut,energy_high_cut",
+        "time_first_event,time_last_event",
+        "run_first_calib,run_last_calib",
+        "E_Low,E_High",
+    ],
+)
+def test_a_longer_name_is_no_edge(db, tmp_path, others):
+    row = np.arange(1000)
+    events = {"time": 1_700_000_000 * 10**9 + row, "run": 1 + row // 500, "event": row, "z": row * 1.0}
+    (tmp_path / "k.csv").write_text(f"run,k,{others}\n1,300,2,2\n2,900,1,1\n")
+    snapshot = db.load(events | {"energy": row / 100})
+    assert snapshot.count(prompt="z < k * 1 mm", tables={"k": {"file": tmp_path / "k.csv"}}) == 700
