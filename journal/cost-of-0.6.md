@@ -28,3 +28,4 @@ The other paths that the changelog lists as slower were not timed.
 
 The ranges overlap. But the append at 90 MB/s was 3 to 7 ms slower in each of the three turns, which fits its wait for a memo and a third member of the catalog.
 The rate of a large fetch was not recorded. Live time's samples and the check of sums were not timed.
+Nor were the later fixes of 0.6.1, among them the fixed window of a client's call, hedging by a spare's disk, and the second read of a reprocessing without `raw`.
