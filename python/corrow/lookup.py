@@ -1,6 +1,6 @@
 """The times and addresses that a fetch needs, from the index."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 
 import numpy as np
@@ -22,6 +22,10 @@ _EVENTS_PER_SEARCH = 200_000
 _MOST_NAMED = 3
 _FARTHEST = 2**59  # Nanoseconds between a table's time and the snapshot's, beyond which all are alike.
 _TRUST = "If the numbers are right, say trust_numbers=True (--trust-numbers)"
+_IF_JOINED = (
+    "If the table was joined from the results of several snapshots, fetch each by itself, "
+    "or name one that has all its events with --snapshot or Snapshot.fetch"
+)
 
 
 class Lookup:
@@ -43,7 +47,7 @@ class Lookup:
         starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
         found = self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
         if "time" in wanted.own.column_names:
-            self._refuse_strangers(members.distinct(wanted.own), found)
+            self._refuse_strangers(wanted.own, found)
         return found
 
     def neighbours(self, wanted: Members) -> pa.Table:
@@ -56,14 +60,46 @@ class Lookup:
 
         `events` say by their `time`, which may be null, and any `address`, which events they mean.
         """
-        named = members.distinct(events)
+        named, places = members.versions(events)
         timed = named["time"].is_valid().to_numpy()
         if not timed.all():
             self.refuse_rounded(named.filter(~timed))
-        found = self._located(named.select(["run", "event"]))
+        found = self._located(members.distinct(named.select(["run", "event"])))
         if timed.any():
-            self._refuse_renumbered(named.filter(timed), found.filter(timed))
+            self._refuse_renumbered(named.filter(timed), members.take(found, places[timed]))
         return found
+
+    def confirmed(self, parts: Sequence[pa.Table]) -> pa.Table:
+        """Each of their events once, with its time and address here. Fails if a table gives it others."""
+        events = pa.concat_tables(each.select(["run", "event"]) for each in parts)
+        places, firsts = members.places(events)
+        found = self._located(members.take(events, firsts))
+        for each in parts:
+            self._refuse_others(each, members.take(found, places[: len(each)]))
+            places = places[len(each) :]
+        return found
+
+    def with_two_records(self, wanted: Members) -> Json | None:
+        """An event to which the rows, with those of earlier parts, give different records."""
+        events = wanted.own
+        if "address" in wanted.earlier.column_names:
+            events = pa.concat_tables([events, members.within_span(wanted.earlier, events)])
+        named, places = members.versions(events)
+        first = int(places.max(initial=-1)) + 1
+        if first == len(named):
+            return None
+        others = named[first:]
+        same = same_records(
+            self._connect(), others["address"], members.take(named, places[first:])["address"]
+        )
+        return None if same.all() else dict(others.slice(int(np.argmin(same)), 1).to_pylist()[0])
+
+    def refuse_two_records(self, wanted: Members) -> None:
+        """A fetch gives each event once, and so would leave one of them out."""
+        if event := self.with_two_records(wanted):
+            raise InputError(
+                f"the table gives run {event['run']}, event {event['event']} two records. {_IF_JOINED}"
+            )
 
     def refuse_rounded(self, events: pa.Table) -> None:
         """Round integers may have been floats on the way, unless the events beside them are as round."""
@@ -86,30 +122,34 @@ class Lookup:
                 f"A column of the events' times would settle it. {_TRUST}"
             )
 
-    def _refuse_strangers(self, named: pa.Table, found: pa.Table) -> None:
+    def _refuse_strangers(self, events: pa.Table, found: pa.Table) -> None:
         """Results of several snapshots may have been joined under the first one's name."""
+        versions, places = members.versions(events)
+        named = versions[: int(places.max()) + 1]
         stored = members.distinct(found.filter(np.isin(found["time"], named["time"])))
         stored = members.distinct(stored, but_not=members.distinct(stored, but_not=named))
-        advice = (
-            "If the table was joined from the results of several snapshots, fetch each by itself, "
-            "or name one that has all its events with --snapshot or Snapshot.fetch"
-        )
         if len(stored) < len(named):  # The others are an earlier part's, or not there.
             rest = members.distinct(named, but_not=stored).select(["run", "event"])
             try:
                 stored = members.distinct(pa.concat_tables([stored, self._located(rest)]))
             except InputError as error:
                 raise InputError(
-                    f"snapshot {self._snapshot_id} lacks some of the events. {advice}"
+                    f"snapshot {self._snapshot_id} lacks some of the events. {_IF_JOINED}"
                 ) from error
-        same = stored["time"].to_numpy() == named["time"].to_numpy()
+        self._refuse_others(versions, members.take(stored, places))
+
+    def _refuse_others(self, named: pa.Table, stored: pa.Table) -> None:
+        """Row for row, by whichever of `time` and `address` the table has."""
+        same = np.ones(len(named), bool)
+        if "time" in named.column_names:
+            same &= stored["time"].to_numpy() == named["time"].to_numpy()
         if "address" in named.column_names:
             same &= same_records(self._connect(), named["address"], stored["address"])
         if not same.all():
             other = named.slice(int(np.argmin(same)), 1).to_pylist()[0]
             raise InputError(
                 f"run {other['run']}, event {other['event']} has another time or record in snapshot "
-                f"{self._snapshot_id}. {advice}"
+                f"{self._snapshot_id}. {_IF_JOINED}"
             )
 
     def _refuse_renumbered(self, named: pa.Table, found: pa.Table) -> None:

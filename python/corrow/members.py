@@ -7,6 +7,7 @@ earlier row needs, and jobs that never hear from each other fetch every record o
 import operator
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -49,21 +50,51 @@ def distinct(events: pa.Table, but_not: pa.Table | None = None) -> pa.Table:
     """Each once, by run and then by event number."""
     run, event = events["run"].to_numpy(), events["event"].to_numpy()
     others = 0
-    if but_not is not None and len(but_not) and len(events):
-        other_run, other_event = but_not["run"].to_numpy(), but_not["event"].to_numpy()
-        near = (run.min() <= other_run) & (other_run <= run.max())
-        near &= (event.min() <= other_event) & (other_event <= event.max())
-        run, event = np.concatenate([other_run[near], run]), np.concatenate([other_event[near], event])
-        others = int(near.sum())
-    order = np.lexsort((event, run))  # Stable, so of equal ones the first is one of `but_not`, if any is.
-    first = np.ones(len(order), bool)
-    first[1:] = (np.diff(run[order]) != 0) | (np.diff(event[order]) != 0)
-    return _take(events, order[first & (order >= others)] - others)
+    if but_not is not None:
+        near = within_span(but_not.select(["run", "event"]), events)
+        run, event = np.r_[near["run"].to_numpy(), run], np.r_[near["event"].to_numpy(), event]
+        others = len(near)
+    order, first = _sorted(run, event)  # Stable, so of equal ones the first is one of `but_not`, if any is.
+    return take(events, order[first & (order >= others)] - others)
+
+
+def within_span(others: pa.Table, events: pa.Table) -> pa.Table:
+    """Those of `others` that may be among `events`, by the range of their numbers."""
+    if not len(events):
+        return others[:0]
+    near = np.ones(len(others), bool)
+    for name in ("run", "event"):
+        own, other = events[name].to_numpy(), others[name].to_numpy()
+        near &= (own.min() <= other) & (other <= own.max())
+    return take(others, np.flatnonzero(near))
+
+
+def places(events: pa.Table) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """For each row, its event's row in `distinct`; and for each of those, its first row here."""
+    order, first = _sorted(events["run"].to_numpy(), events["event"].to_numpy())
+    place = np.empty_like(order)
+    place[order] = np.cumsum(first) - 1
+    return place, order[first]
+
+
+def versions(events: pa.Table) -> tuple[pa.Table, NDArray[np.intp]]:
+    """The first row of each event, and any that gives it another time or address; and `places` for these.
+
+    There are such rows in a table that was joined from the results of several snapshots.
+    """
+    place, firsts = places(events)
+    repeats = np.flatnonzero(firsts[place] != np.arange(len(events)))
+    these, those = take(events, repeats), take(events, firsts[place[repeats]])
+    differs = np.zeros(len(repeats), bool)
+    for name in {"time", "address"} & set(events.column_names) if len(repeats) else ():
+        differs |= ~_equal(these[name], those[name])
+    rows = np.r_[firsts, repeats[differs]]
+    return take(events, rows), place[rows]
 
 
 def by_time(events: pa.Table) -> pa.Table:
     """Puts `distinct` events in event order."""
-    return _take(events, np.argsort(events["time"].to_numpy(), kind="stable"))
+    return take(events, np.argsort(events["time"].to_numpy(), kind="stable"))
 
 
 def windows(own: NDArray[np.int64], earlier: NDArray[np.int64], reach: Reach) -> NDArray[np.int64]:
@@ -94,17 +125,34 @@ def neighbours(own: NDArray[np.int64], earlier: pa.Table) -> pa.Table:
     ascending = np.sort(times)
     after = np.searchsorted(ascending, own)
     nearest = np.r_[after[after < len(times)], after[after > 0] - 1]
-    return distinct(_take(earlier, np.flatnonzero(np.isin(times, ascending[nearest]))))
+    return distinct(take(earlier, np.flatnonzero(np.isin(times, ascending[nearest]))))
+
+
+def take(table: pa.Table, rows: NDArray[np.intp]) -> pa.Table:
+    """`pa.array` would import pandas."""
+    return table.take(
+        pa.Array.from_buffers(pa.int64(), len(rows), [None, pa.py_buffer(rows.astype(np.int64))])
+    )
+
+
+def _sorted(run: NDArray[Any], event: NDArray[Any]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """The rows in order, and which of them differ from the one before."""
+    order = np.lexsort((event, run))
+    first = np.ones(len(order), bool)
+    first[1:] = (np.diff(run[order]) != 0) | (np.diff(event[order]) != 0)
+    return order, first
+
+
+def _equal(these: pa.ChunkedArray, those: pa.ChunkedArray) -> NDArray[np.bool_]:
+    """Row for row. Two nulls are equal."""
+    if these.equals(those):
+        return np.ones(len(these), bool)
+    import pyarrow.compute as pc
+
+    return np.asarray(pc.coalesce(pc.equal(these, those), pc.and_(these.is_null(), those.is_null())))
 
 
 def _shifted(times: NDArray[np.int64], by: int) -> NDArray[np.int64]:
     """Stops at the ends of time."""
     by = min(max(by, -_TIMES.max), _TIMES.max)
     return np.clip(times, _TIMES.min - min(by, 0), _TIMES.max - max(by, 0)) + by
-
-
-def _take(table: pa.Table, rows: NDArray[np.intp]) -> pa.Table:
-    """`pa.array` would import pandas."""
-    return table.take(
-        pa.Array.from_buffers(pa.int64(), len(rows), [None, pa.py_buffer(rows.astype(np.int64))])
-    )

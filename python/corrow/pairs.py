@@ -18,6 +18,7 @@ from corrow.times import Around
 from corrow.wire import Json
 
 if TYPE_CHECKING:  # What needs NumPy is imported late, since a count from the command line does not.
+    from corrow.lookup import Lookup
     from corrow.members import Members
 
 
@@ -101,9 +102,10 @@ class Pairs:
         """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads. A part stays a part."""
         origin = self.origin
         if (self._saved_earlier or any(map(len, self._earlier_rows))) and self._names_its_events():
-            from corrow.lookup import Lookup
-
-            nearest = Lookup(lambda: self._db, origin.snapshot).neighbours(self._members())
+            named = self._members()
+            if "address" in named.own.column_names and not self._has_lost_pairs():
+                self._lookup().refuse_two_records(named)  # The saved part can't tell any more.
+            nearest = self._lookup().neighbours(named)
             members = [list(row.values()) for row in nearest.to_pylist()]
             origin = replace(origin, earlier={"rows": len(self), "members": members})
         saved.save_table(path, self.table, origin)
@@ -141,23 +143,31 @@ class Pairs:
         names = self.table.column_names
         return all(f"{member}_{field}" in names for member in self.origin.named for field in ("run", "event"))
 
-    def _to_fetch(self, around: Around | None) -> "Members":
+    def _has_lost_pairs(self) -> bool:
         """A saved comparison names the later snapshot, but its lost pairs are as the earlier one had them."""
+        return "change" in self.table.column_names and -1 in self.table["change"].unique().to_pylist()
+
+    def _lookup(self) -> "Lookup":
         from corrow.lookup import Lookup
-        from corrow.members import Members, distinct
+
+        return Lookup(lambda: self._db, self.origin.snapshot)
+
+    def _to_fetch(self, around: Around | None) -> "Members":
+        from corrow.members import Members
 
         named = self._members()
-        if "change" not in self.table.column_names or -1 not in self.table["change"].unique().to_pylist():
-            return named
         own = named.own
-        if around is None and "address" in own.column_names:
-            records = own.group_by(["run", "event", "address"]).aggregate([])
-            if len(records) == len(distinct(own)):
-                return named
+        if not self._has_lost_pairs():
+            if "address" not in own.column_names:
+                return Members(self._confirmed(own), named.earlier)
+            self._lookup().refuse_two_records(named)
+            return named
+        if around is None and "address" in own.column_names and not self._lookup().with_two_records(named):
+            return named
         if "time" not in own.column_names:
             own = own.append_column("time", pa.nulls(len(own), pa.int64()))
         try:
-            own = Lookup(lambda: self._db, self.origin.snapshot).verified(own)
+            own = self._lookup().verified(own)
         except InputError as error:
             raise InputError(
                 f"{error}. These are pairs of two snapshots: fetch the rows whose `change` is -1 from the "
@@ -165,9 +175,25 @@ class Pairs:
             ) from None
         return Members(own, named.earlier.select(["run", "event"]))
 
+    def _confirmed(self, numbers: pa.Table) -> pa.Table:
+        """Times without addresses, or the reverse, still show if a row is of another snapshot."""
+        from corrow.lookup import EVENTS
+
+        parts = []
+        for index, member in enumerate(self.origin.named):
+            part = numbers.slice(index * len(self), len(self))
+            for field in ("time", "address") if member in self.members else ("address",):
+                column = (
+                    self.table[name] if (name := f"{member}_{field}") in self.table.column_names else None
+                )
+                if column is not None and column.type == EVENTS.field(field).type:
+                    part = part.append_column(field, column)
+            parts.append(part)
+        return self._lookup().confirmed(parts) if any(part.num_columns > 2 for part in parts) else numbers
+
     def _members(self) -> "Members":
         from corrow import event_numbers
-        from corrow.lookup import EVENTS, Lookup
+        from corrow.lookup import EVENTS
         from corrow.members import Members
 
         numbers = self.origin.columns_for("a fetch", ["run", "event"], self.table.column_names)
@@ -186,13 +212,14 @@ class Pairs:
             retyped = pa.concat_tables(event_numbers.read(rows.select(numbers), self.origin.named)).select(
                 ["run", "event"]
             )
-            Lookup(lambda: self._db, self.origin.snapshot).refuse_rounded(retyped)
+            self._lookup().refuse_rounded(retyped)
             return retyped
 
         types = {field.name: field.type for field in self.table.schema}
         own = events(self.table)
-        earlier = pa.concat_tables([own[:0], *map(events, self._earlier_rows)]).select(own.column_names[:3])
+        earlier = pa.concat_tables([own[:0], *map(events, self._earlier_rows)])
         if self._saved_earlier:
+            earlier = earlier.select(own.column_names[:3])
             columns = list(zip(*self._saved_earlier, strict=True))[: earlier.num_columns]
             earlier = pa.concat_tables([earlier, pa.Table.from_arrays(columns, schema=earlier.schema)])
         return Members(own, earlier)

@@ -112,3 +112,51 @@ def test_results_of_two_snapshots_that_were_joined_lose_no_record(db, tmp_path, 
     else:
         with pytest.raises(corrow.InputError, match="joined from the results of several"):
             joined.fetch(around="1 us")
+
+
+def joined_result(db, path, later, columns=None):
+    """Event 10, as one snapshot has it and as the next does."""
+    first = db.load(events(TIMES, NAMES), set=BY_ROW)
+    second = db.reprocess(later, set=BY_ROW)
+    tables = [each.search(prompt="event == 10", columns=columns).table for each in (first, second)]
+    pq.write_table(pa.concat_tables(tables), path)
+    return corrow.read_result(path, db)
+
+
+RENUMBERED = events(np.r_[T0, TIMES], np.r_[99, NAMES])
+
+
+@pytest.mark.parametrize("later", [RENUMBERED, events(TIMES, NAMES, 1)], ids=["renumbered", "other records"])
+def test_an_event_of_two_snapshots_does_not_lose_its_second_record(db, tmp_path, later):
+    joined = joined_result(db, tmp_path / "all.parquet", later)
+    for call in [
+        joined.fetch,
+        lambda: joined.fetch(around="1 us"),
+        lambda: joined.save_records(tmp_path / "raw.parquet"),
+        joined.part(1, 2).fetch,
+        lambda: joined.part(1, 2).save(tmp_path / "part.parquet"),
+    ]:
+        with pytest.raises(corrow.InputError, match=r"event 10 two records\. If the table was joined"):
+            call()
+
+
+@pytest.mark.parametrize("column", ["prompt_time", "prompt_address"])
+def test_either_times_or_addresses_show_a_row_of_another_snapshot(db, tmp_path, column):
+    joined = joined_result(db, tmp_path / "all.parquet", RENUMBERED, [*NUMBERS, column])
+    for rows in (joined, joined.part(1, 2)):
+        with pytest.raises(corrow.InputError, match="another time or record"):
+            rows.fetch()
+    assert fetched(joined.part(0, 2), None) == [10]
+
+
+def test_each_row_of_a_table_must_fit_the_snapshot(db, tmp_path):
+    joined = joined_result(db, tmp_path / "all.parquet", RENUMBERED)
+    with pytest.raises(corrow.InputError, match="other events in snapshot"):
+        joined.snapshot.fetch(joined.to_pandas()[[*NUMBERS, "prompt_time"]])
+
+
+def test_an_event_whose_time_was_corrected_has_one_record_but_no_one_window(db, tmp_path):
+    joined = joined_result(db, tmp_path / "all.parquet", events(TIMES + 7, NAMES))
+    assert fetched(joined, None) == fetched(joined.snapshot, joined) == [10]
+    with pytest.raises(corrow.InputError, match="another time or record"):
+        joined.fetch(around="1 us")
