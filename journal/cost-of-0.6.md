@@ -28,4 +28,18 @@ The other paths that the changelog lists as slower were not timed.
 
 The ranges overlap. But the append at 90 MB/s was 3 to 7 ms slower in each of the three turns, which fits its wait for a memo and a third member of the catalog.
 The rate of a large fetch was not recorded. Live time's samples and the check of sums were not timed.
-Nor were the later fixes of 0.6.1, among them the fixed window of a client's call, hedging by a spare's disk, and the second read of a reprocessing without `raw`.
+
+The released 0.6.1 (`1bd28fc`) adds the fixed window of a client's call and hedging by a spare's disk. It took turns with 0.6.0 again.
+
+| Command | Figure | 0.6.0 | 0.6.1 |
+|---|---|---|---|
+| `search` | Median, ms | 10.8 (10.0-11.9) | 12.1 (11.4-14.0) |
+| `fetch` | GB/s | 1.23 (1.14-1.28) | 1.19 (1.02-1.21) |
+| | Median for 40 records, ms | 15.8 (13.5-16.6) | 15.6 (15.2-15.8) |
+| | Their p99 with a node paused, ms | 214 (183-390) | 291 (287-457) |
+| `ingest` | Median delay at 90 MB/s, ms | 66 (63-70) | 76 (74-78) |
+| | Its p99, ms | 153 (152-156) | 154 (153-163) |
+| | Median delay at 100 kHz, ms | 82 (79-82) | 80 (78-85) |
+
+The append at 90 MB/s is about 10 ms slower, and its ranges are apart. The others overlap, though the search was slower in each turn.
+The second read of a reprocessing without `raw` was not timed.
