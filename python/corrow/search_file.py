@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import Any
 
 from corrow.atomic import PathLike
+from corrow.digits import read_number
 from corrow.errors import InputError
-from corrow.text_files import read_json, read_text, read_toml
+from corrow.text_files import parse_json, read_text, read_toml
 
 # Tables whose keys the user chose, and so keep their case.
 _NAMED = ("classes", "near", "columns", "sums", "define", "tables", "sweep")
@@ -45,7 +46,7 @@ def _beside(path: PathLike, table: Any) -> Any:
 
 def _read_toml(path: PathLike) -> dict[str, Any]:
     try:
-        content = read_toml(path)
+        content = read_toml(path, read_number)
     except InputError as error:
         if not (place := re.search(r"\(at line ([0-9]+),", str(error))):
             raise
@@ -81,7 +82,7 @@ def _check_headings(search: dict[str, Any], path: PathLike) -> None:
 
 
 def _read_json(path: PathLike) -> dict[str, Any]:
-    if not isinstance(content := read_json(path), dict):
+    if not isinstance(content := parse_json(read_text(path), path, read_number), dict):
         raise InputError(f"{path} must hold one JSON object")
     return content
 

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from decimal import Decimal
 from functools import partial
 from itertools import product
@@ -12,6 +13,7 @@ import pyarrow as pa
 
 from corrow import summaries
 from corrow.copies import copied
+from corrow.digits import float_loses
 from corrow.errors import InputError
 from corrow.placeholders import filled
 from corrow.query import Query
@@ -23,6 +25,7 @@ _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."
 _FILES = ("good_runs", "tables")  # The keys that may name one.
+_DECIMAL = re.compile(r"-?[0-9]+(\.[0-9]+)?")
 _SCOPE = ("good_runs", "runs", "times")
 
 
@@ -101,10 +104,19 @@ def labels(searches: Any, count: int) -> pa.Table:
         return pa.table({"search": pa.array(range(count), pa.int64())})
     columns = {}
     for name, values in zip(searches["sweep"], zip(*_points(searches["sweep"]), strict=True), strict=True):
-        columns[name] = list(
-            values if all(type(value) in (int, float) for value in values) else map(str, values)
-        )
+        columns[name] = _labels(values)
     return pa.table(columns)
+
+
+def _labels(values: Sequence[Any]) -> pa.Array:
+    """Numbers, if one type holds them all exactly."""
+    kinds = set(map(type, values))
+    for kind in (
+        [pa.int64(), pa.uint64()] if kinds == {int} else [pa.float64()] if kinds <= {int, float} else []
+    ):
+        with suppress(OverflowError, pa.ArrowInvalid):
+            return pa.array(values, kind)
+    return pa.array(map(str, values))
 
 
 def table(searches: Sequence[Json], found: Sequence[Json], output: str, labelled: pa.Table) -> pa.Table:
@@ -134,7 +146,7 @@ def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
     sweep = search["sweep"]
     if not isinstance(sweep, list):
         if not _has_names({key: rest[key] for key in _FILES if key in rest}, dict.fromkeys(sweep, "")):
-            return read(rest) | {"sweep": sweep}
+            return read(rest) | {"sweep": {name: _as_run(name, values) for name, values in sweep.items()}}
         sweep = [filled(rest, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
     shared, changes = _factored([read(rest | own) for own in sweep])
     return shared | {"sweep": changes}
@@ -184,20 +196,35 @@ def _same(one: Any, other: Any) -> bool:
         return False
 
 
+def _as_run(name: str, values: Any) -> Any:
+    """In a form that JSON keeps, and that gives the same searches again."""
+    if isinstance(values, dict):
+        return {key: _number_as_printed(each) for key, each in values.items()}
+    return _steps(name, values)
+
+
 def _number_as_printed(value: Any) -> Any:
-    """NumPy's numbers become Python's. Its float32 of 0.1 means 0.1."""
-    kind = {"i": int, "u": int, "f": float}.get(numpy_kind(value))
-    return kind(str(value)) if kind and value.ndim == 0 else value
+    """NumPy's numbers become Python's. Its float32 of 0.1 means 0.1. What a float would round is text."""
+    if isinstance(value, Decimal):
+        return f"{value:f}" if float_loses(value) else float(value)
+    kind = {"i": int, "u": int, "f": Decimal}.get(numpy_kind(value))
+    return _number_as_printed(kind(str(value))) if kind and value.ndim == 0 else value
 
 
 def _steps(name: str, values: Any) -> list[Any]:
+    if numpy_kind(values) == "f" and hasattr(values, "to_numpy"):  # pandas would hand out doubles.
+        values = values.to_numpy()
     if (isinstance(values, list | tuple | range) or getattr(values, "ndim", 0) == 1) and len(values):
+        if any(type(each).__name__ == "MaskedConstant" for each in values):
+            raise InputError(f"sweep.{name}: one of its values is masked: leave it out")
         return [*map(_number_as_printed, values)]
     if isinstance(values, dict) and values.keys() == {"from", "step", "count"}:
-        first, step, count = values["from"], values["step"], values["count"]
-        if {type(first), type(step)} <= {int, float} and type(count) is int and 0 < count <= _MOST_SEARCHES:
-            kind = (
-                int if type(first) is type(step) is int else float
-            )  # In decimals, so that 0.1 + 0.2 is 0.3.
-            return [kind(Decimal(str(first)) + Decimal(str(step)) * index) for index in range(count)]
+        first, step, count = (_number_as_printed(values[key]) for key in ("from", "step", "count"))
+        are_numbers = all(
+            type(each) in (int, float) or _DECIMAL.fullmatch(str(each)) for each in (first, step)
+        )
+        if are_numbers and type(count) is int and 0 < count <= _MOST_SEARCHES:
+            # In decimals, so that 0.1 + 0.2 is 0.3.
+            exact = [Decimal(str(first)) + Decimal(str(step)) * index for index in range(count)]
+            return [*map(int if type(first) is type(step) is int else _number_as_printed, exact)]
     raise InputError(f"sweep.{name}: give a list of values, or the numbers `from`, `step` and `count`")

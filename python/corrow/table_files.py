@@ -6,12 +6,16 @@ import os
 import re
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from decimal import Decimal
+from fractions import Fraction
 from functools import cache, lru_cache
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 
+from corrow import times
+from corrow.digits import float_loses
 from corrow.errors import InputError
 from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
@@ -39,7 +43,7 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
     file = _opened(os.fspath(path), _digest(path), ReadOptions.of((), decimal=decimal).decimal, spelt)
     try:
         layout = _Layout.of(file, name, by, column, event_columns)
-        content = _content(file, layout)
+        content = _content(file, layout, rest.get("unit"))
         _check_units(file, layout, rest.get("unit"))
         return rest | content
     except InputError as error:
@@ -54,6 +58,7 @@ class _Chosen(ReadOptions):
 
     wanted: Collection[str] = ()
     spelt: Collection[str] = ()
+    timed: Collection[str] = ()  # Those of `wanted` that count a unit of time.
     found: dict[str, str] = field(default_factory=dict)  # Each column's heading.
 
     def inputs(self) -> set[str]:
@@ -63,6 +68,12 @@ class _Chosen(ReadOptions):
             if self.found
             else set(self.spelt)
         )
+
+    def exact_inputs(self) -> set[str]:
+        return super().exact_inputs() | set(self.timed)
+
+    def time_inputs(self) -> set[str]:
+        return super().time_inputs() | set(self.timed)
 
     def choose(self, names: Iterable[str], groups: Mapping[str, Sequence[str]] | None = None) -> list[str]:
         # Those that pandas writes for its index are no data.
@@ -107,12 +118,20 @@ class _File:
                 raise
         return options.found
 
-    def _read(self, *names: str) -> tuple[pa.Table, dict[str, str]]:
+    def _read(self, *names: str, timed: frozenset[str] = frozenset()) -> tuple[pa.Table, dict[str, str]]:
         """Those of the columns that can be read, and for each other one the cause."""
         wanted = set(names)
         unread: dict[str, str] = {}
         options = _Chosen(
-            [], "raw", None, (), self._decimal, units=self.units, wanted=wanted, spelt=self._spelt
+            [],
+            "raw",
+            None,
+            (),
+            self._decimal,
+            units=self.units,
+            wanted=wanted,
+            spelt=self._spelt,
+            timed=timed,
         )
         while wanted:
             options.found.clear()
@@ -221,11 +240,17 @@ class _Layout:
         return _Layout(keys, bins, value or others[0])
 
 
-def _content(file: _File, layout: _Layout) -> Json:
+def _content(file: _File, layout: _Layout, unit: Any) -> Json:
     keys = {each for own in layout.keys.values() for each in own}
     edges = {each for own in layout.bins.values() for each in own}
     names = [*sorted(keys), *sorted(edges), layout.values]
-    rows, unread = file.read(*names)
+    units = {layout.values: unit} | {
+        each: known_unit(_suffix(each) or "ns" * (axis == "time"))
+        for axis, own in layout.bins.items()
+        for each in own
+    }
+    timed = frozenset(name for name in units if times.size_of(units[name]))
+    rows, unread = file.read(*names, timed=timed)
     columns, causes = try_each(
         (name for name in names if name not in unread),
         lambda name: _numbers(rows[name], complete=name != layout.values, whole=name in keys),
@@ -236,6 +261,10 @@ def _content(file: _File, layout: _Layout) -> Json:
     if not columns[layout.values]:
         raise InputError("it must have rows")
 
+    for name in edges:  # Both ends of a bin must be of one kind, or equal ones would differ.
+        kind = _as_printed if name in timed else float
+        columns[name] = [each if isinstance(each, int) else kind(each) for each in columns[name]]
+
     def ends_of(each: Mapping[str, tuple[str, str]]) -> dict[str, Ends]:
         return {axis: (columns[low], columns[high]) for axis, (low, high) in each.items()}
 
@@ -243,8 +272,20 @@ def _content(file: _File, layout: _Layout) -> Json:
     for own, (low, high) in zip(content.get("edges", ()), layout.bins.values(), strict=True):
         if (unit := _unit(low)) != _unit(high):
             raise InputError(f"`{low}` and `{high}` must have the same unit")
-        own[:] = [f"{edge} {unit}" for edge in own] if unit else own
+        own[:] = [_edge(each, unit) for each in own]
     return content
+
+
+def _as_printed(number: float | Decimal) -> Decimal:
+    return Decimal(str(number))
+
+
+def _edge(number: int | float | Decimal, unit: str | None) -> Any:
+    if isinstance(number, Decimal):
+        if float_loses(number, size := times.size_of(unit) or 1):
+            return f"{round(Fraction(number) * size)} ns"
+        number = float(number)
+    return f"{number} {unit}" if unit else number
 
 
 def _check_units(file: _File, layout: _Layout, given: Any) -> None:
@@ -294,8 +335,6 @@ def _numbers(column: pa.ChunkedArray, *, complete: bool, whole: bool) -> list[An
     if pa.types.is_timestamp(column.type):
         column = column.cast(pa.timestamp("ns", "UTC")).cast(pa.int64())
     values = list((column.cast(pa.float64()) if column.type == pa.bool_() else column).to_pylist())
-    if pa.types.is_decimal(column.type):  # Arrow's own cast does not round to the nearest.
-        values = [None if value is None else float(value) for value in values]
     for row, value in enumerate(values if complete else ()):
         if value is None or math.isnan(value):
             raise InputError(f"it has no value in row {row}, counting from 0")

@@ -4,8 +4,10 @@ import math
 from numbers import Real
 from typing import Any
 
+from corrow.digits import read_number
 from corrow.errors import InputError
 from corrow.table_rows import Ends, from_rows
+from corrow.table_values import in_order, listed
 from corrow.wire import Json
 
 _LABEL_ROUNDING = 0.01  # pandas.cut rounds the ends that it shows, and moves the first.
@@ -13,19 +15,20 @@ _LABEL_ROUNDING = 0.01  # pandas.cut rounds the ends that it shows, and moves th
 
 def from_series(table: Json) -> Json:
     """The same table with plain `values`, and with the `edges` of any intervals in the index."""
-    series = table["values"].stack() if hasattr(table["values"], "columns") else table["values"]
-    index, values = series.index, _exactly(series).tolist()
+    given = table["values"]
+    # As objects, or a column of floats would round another's integers.
+    series = given.astype(object).stack() if hasattr(given, "columns") else given
+    index = series.index
+    values = [read_number(each) if isinstance(each, str) else each for each in listed(series)]
     levels = [index.get_level_values(level).tolist() for level in range(index.nlevels)]
     if not values:
         raise InputError("the Series is empty")
     binned = [hasattr(level[0], "closed") for level in levels]
     if "runs" in table or ("edges" in table and not any(binned)):
-        if not index.is_monotonic_increasing:
-            raise InputError(
-                "the Series' index is out of order, so it is unclear what each value is for. "
-                "Give its sort_index(); or if the values are in order, its to_numpy()"
-            )
-        return table | {"values": _exactly(table["values"]).to_numpy()}
+        if "runs" in table:
+            _refuse_other_order(table["runs"], given.index)
+        in_order(series, "values")
+        return table | {"values": given.to_numpy(object).tolist() if hasattr(given, "columns") else values}
     keys: dict[str, Ends] = {}
     bins: dict[str, Ends] = {}
     for name, level in _in_order_of_by(table.get("by"), list(index.names)).items():
@@ -41,12 +44,17 @@ def from_series(table: Json) -> Json:
     return table | made
 
 
-def _exactly(values: Any) -> Any:
-    """A Series or DataFrame of floats; or of Python's integers, which a float might round, and NaN."""
-    kinds = values.dtypes if hasattr(values, "columns") else [values.dtype]
-    if all(each.kind in "iu" for each in kinds):
-        return values.astype(object).where(values.notna(), math.nan)
-    return values.astype(float)
+def _refuse_other_order(runs: Any, index: Any) -> None:
+    """Values go with `runs` by position, which must not contradict their labels."""
+    labels, own = index.tolist(), list(listed(runs))
+    beside = runs.index.tolist() if hasattr(runs, "sort_index") else labels
+    numbers_rows = index.name is None and labels == list(range(len(labels)))
+    names_runs = index.name in ("run", "prompt_run") or (not numbers_rows and set(labels) == set(own))
+    if (names_runs and labels != own) or (beside != labels and set(beside) == set(labels)):
+        raise InputError(
+            "the Series' index is not in the order of `runs`. To go by an index of runs, leave `runs` out; "
+            "to go by position, give the Series' to_numpy()"
+        )
 
 
 def _in_order_of_by(by: Any, names: list[Any]) -> dict[str, int]:

@@ -9,18 +9,19 @@ from base64 import b64encode
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from itertools import chain
-from numbers import Integral
 from typing import Any
 
 from corrow.errors import InputError
 from corrow.table_rows import nested
 from corrow.table_series import from_series
+from corrow.table_values import in_order, listed, plain
 from corrow.wire import Json
 
 _SEQUENCES = (list, tuple)
 _RANGE = re.compile(r"\s*(-?[0-9]+)\s*(?:-\s*(-?[0-9]+)\s*)?")
 _EXACT_IN_FLOAT = 2**53
-_OF_THE_FILE = ("column", "decimal")  # A result keeps them, for the file that may replace the content.
+# A result keeps them, for the file that may replace the content. The last is the `unit` as it was given.
+_OF_THE_FILE = ("column", "decimal", "file_unit")
 EventColumns = Callable[[], Collection[str]]  # Asked only if a file has columns that may be keys.
 
 
@@ -47,7 +48,9 @@ def with_files(tables: Json, files: Mapping[str, str]) -> Json:
     changed = dict(tables)
     for name, file in files.items():
         old = tables[name] if isinstance(tables.get(name), dict) else {}
-        changed[name] = {key: old[key] for key in old.keys() - {"values", "runs", "edges"}} | {"file": file}
+        old = old | ({"unit": old["file_unit"]} if "file_unit" in old else {})
+        others = old.keys() - {"values", "runs", "edges", "file_unit"}
+        changed[name] = {key: old[key] for key in others} | {"file": file}
     return changed
 
 
@@ -57,6 +60,9 @@ def _prepared(name: str, table: Any, event_columns: EventColumns) -> tuple[Any, 
     if not isinstance(table, Mapping):
         return table, table
     table = dict(table)
+    for key in ("by", "runs", "edges"):
+        if isinstance(table.get(key), set | frozenset) and len(table[key]) > 1:
+            raise InputError(f"the order of `{key}` matters, so give a list, and not a set")
     if isinstance(table.get("values"), str | os.PathLike):
         table["file"] = table.pop("values")
     if "file" in table:
@@ -67,7 +73,9 @@ def _prepared(name: str, table: Any, event_columns: EventColumns) -> tuple[Any, 
         table = from_series(table)
     values = table.get("values")
     if "runs" in table:
-        runs, values = _listed(table.pop("runs")), _listed(values)
+        runs, values = listed(table.pop("runs")), in_order(values, "with `runs`, its values")
+        if isinstance(runs, str):
+            raise InputError(f"`runs` is a list with a run for each value, and not {runs!r}")
         if len(runs) != len(values):
             raise InputError(
                 f"it has {len(values)} values, and must have {len(runs)}: one for each of `runs`"
@@ -92,7 +100,7 @@ def _by_keys(table: Json, keys: list[Any], values: list[Any]) -> tuple[Json, Jso
     axes = _axes(table)
     if len(by) <= len(axes):
         raise InputError("`by` must name the table's keys, and after them whatever has `edges`")
-    cells = _cell_values(values, axes, [len(keys)])
+    cells = _cell_values(table, values, axes, [len(keys)])
     if cells is None:
         raise InputError("give each key a number" + (" for each bin, in lists inside lists" if axes else ""))
     kept, sent = cells[0], table | {"values": cells[1]}
@@ -135,7 +143,7 @@ def _range(part: Any) -> tuple[int, int]:
 
 def _by_edges(table: Json) -> tuple[Json, Json]:
     axes = _axes(table)
-    cells = _cell_values([table.get("values")], axes, []) if axes else None
+    cells = _cell_values(table, [table.get("values")], axes, []) if axes else None
     if cells is None:
         return table, table
     return table | {"values": cells[0]}, table | {"values": cells[1]}
@@ -143,47 +151,42 @@ def _by_edges(table: Json) -> tuple[Json, Json]:
 
 def _axes(table: Json) -> list[Any]:
     """The edges of each. Makes them plain lists in `table` too."""
-    edges = _listed(table.get("edges"))
+    edges = listed(table.get("edges"))
     if not edges or not isinstance(edges, _SEQUENCES):
         return []
-    is_one = not isinstance(_listed(edges[0]), _SEQUENCES)
-    axes = [list(_listed(axis)) for axis in ([edges] if is_one else edges)]
+    is_one = not isinstance(listed(edges[0]), _SEQUENCES)
+    axes = [list(listed(axis)) for axis in ([edges] if is_one else edges)]
     if any(isinstance(edge, float) and not math.isfinite(edge) for edge in chain.from_iterable(axes)):
         raise InputError("an edge is infinite or NaN. For an open bin, give a far edge, such as 1e30")
     table["edges"] = axes[0] if is_one else axes
     return axes
 
 
-def _cell_values(grids: list[Any], axes: list[Any], outer: list[int]) -> tuple[list[Any], Any] | None:
+def _cell_values(
+    table: Json, grids: list[Any], axes: list[Any], outer: list[int]
+) -> tuple[list[Any], Any] | None:
     """The grids as they are kept, within lists of the shape `outer`; and as they are sent.
 
-    None unless each has a number for each bin.
+    None unless each has a number for each bin. If they become nanoseconds, it says so in `table`.
     """
     try:
         for axis in axes:
-            grids = [*map(_listed, grids)]
-            if any(len(part) != len(axis) - 1 for part in grids):
+            grids = [in_order(part, "the values of bins") for part in grids]
+            if any(isinstance(part, str) or len(part) != len(axis) - 1 for part in grids):
                 return None
             grids = list(chain.from_iterable(grids))
-        floats = _floats(grids)
+        grids, changed = plain(grids, table.get("unit"))
     except TypeError:
         return None
+    table |= changed
+    floats = _floats(grids)
     values, shape = _with_nulls(floats), [*outer, *(len(axis) - 1 for axis in axes)]
     if max(map(abs, filter(None, values)), default=0) < _EXACT_IN_FLOAT:
         return nested(values, shape), _packed(floats)
     exact = [
-        int(given) if isinstance(given, Integral) else real for given, real in zip(grids, values, strict=True)
+        int(given) if isinstance(given, int) else real for given, real in zip(grids, values, strict=True)
     ]
     return nested(exact, shape), nested(exact, shape)
-
-
-def _listed(values: Any) -> Any:
-    if getattr(getattr(values, "dtype", None), "kind", "") in ("M", "m"):  # Their lists would lose the unit.
-        return list(values) if values.shape else values
-    for method in ("to_pylist", "tolist"):
-        if hasattr(values, method):
-            return getattr(values, method)()
-    return list(values) if isinstance(values, range) else values
 
 
 def _run_numbers(runs: list[Any]) -> "array[int]":

@@ -3,6 +3,7 @@
 import json
 import tomllib
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -19,9 +20,9 @@ def read_text(path: PathLike) -> str:
         raise InputError(f"{path} is not UTF-8 text (byte {error.start}): save it as UTF-8") from None
 
 
-def read_toml(path: PathLike) -> dict[str, Any]:
+def read_toml(path: PathLike, number: Callable[[str], Any] = float) -> dict[str, Any]:
     try:
-        return tomllib.loads(read_text(path))
+        return tomllib.loads(read_text(path), parse_float=number)
     except tomllib.TOMLDecodeError as error:
         raise InputError(f"{path} is not valid TOML: {error}") from None
 
@@ -32,17 +33,13 @@ def write_toml(path: PathLike, content: dict[str, Any], mode: int = 0o666) -> No
     write_text(path, tomli_w.dumps(content, multiline_strings=True), mode)
 
 
-def read_json(path: PathLike) -> Any:
-    return parse_json(read_text(path), path)
-
-
-def parse_json(text: str, path: PathLike) -> Any:
+def parse_json(text: str, path: PathLike, number: Callable[[str], Any] = float) -> Any:
     def unique(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
         if twice := [key for key, count in Counter(key for key, _ in pairs).items() if count > 1]:
             raise InputError(f"{path} gives the key {twice[0]!r} twice")
         return dict(pairs)
 
     try:
-        return json.loads(text, object_pairs_hook=unique)
+        return json.loads(text, object_pairs_hook=unique, parse_float=number)
     except json.JSONDecodeError as error:
         raise InputError(f"{path} is not valid JSON: {error}") from None

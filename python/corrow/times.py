@@ -3,7 +3,7 @@
 import operator
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from fractions import Fraction
 from numbers import Integral
 from typing import Any
@@ -47,6 +47,9 @@ def numpy_instants(values: Any) -> Any:
     """
     import numpy as np
 
+    is_finer = _NUMPY_UNITS.get(np.datetime_data(values.dtype)[0], 1) < 1
+    if is_finer and np.any(values.astype("datetime64[ns]").astype(values.dtype) != values):
+        raise pa.ArrowInvalid("a time lies between two nanoseconds")
     texts = np.asarray(np.datetime_as_string(values, "ns"))
     nanos = parse_iso(pa.array(texts.ravel(), pa.string())).cast(pa.int64())
     return nanos.to_numpy().reshape(texts.shape).tolist()
@@ -122,28 +125,43 @@ def is_timedelta(value: Any) -> bool:
     return isinstance(value, timedelta) or numpy_kind(value) == "m"
 
 
+def is_time(value: Any) -> bool:
+    """A date or a duration."""
+    return isinstance(value, date | timedelta) or numpy_kind(value) in ("M", "m")
+
+
 def timedelta_nanos(value: Any) -> Any:
     """A timedelta, a timedelta64 or an array of them, as integer nanoseconds in the same shape.
 
     Raises ValueError where a cast would round, wrap round, guess a month's length or let NaT through.
     """
+    if getattr(value, "ndim", 0):
+        import numpy as np
+
+        return [timedelta_nanos(each) for each in np.asarray(value)]
+    if (nanos := exact_nanos(value)).denominator != 1 or abs(nanos) >= 2**63:
+        raise ValueError(f"{value!r} must be a whole number of nanoseconds, and at most 292 years")
+    return int(nanos)
+
+
+def exact_nanos(value: Any) -> Fraction:
+    """Of one timedelta or timedelta64."""
     if isinstance(value, timedelta):  # That of pandas has nanoseconds too.
         nanos = ((value.days * 86_400 + value.seconds) * 10**6 + value.microseconds) * 1000
-        return _whole_nanos(Fraction(nanos + getattr(value, "nanoseconds", 0)), value)
+        return Fraction(nanos + getattr(value, "nanoseconds", 0))
     import numpy as np
 
-    if (values := np.asarray(value)).ndim:
-        return [timedelta_nanos(each) for each in values]
-    unit, step = np.datetime_data(values.dtype)
-    if np.isnat(values) or unit not in _NUMPY_UNITS:
+    unit, step = np.datetime_data(value.dtype)
+    if np.isnat(value) or unit not in _NUMPY_UNITS:
         raise ValueError(f"{value!r} has no fixed length; give a number of weeks, or of a shorter unit")
-    return _whole_nanos(Fraction(int(values.astype("int64")) * step) * _NUMPY_UNITS[unit], value)
+    return Fraction(int(value.astype("int64")) * step) * _NUMPY_UNITS[unit]
 
 
-def _whole_nanos(nanos: Fraction, given: Any) -> int:
-    if nanos.denominator != 1 or abs(nanos) >= 2**63:
-        raise ValueError(f"{given!r} must be a whole number of nanoseconds, and at most 292 years")
-    return int(nanos)
+def size_of(unit: Any) -> int | Fraction | None:
+    """In nanoseconds, if it is a unit of time as an expression spells it."""
+    return (
+        _NUMPY_UNITS[unit] if unit == "ps" else UNITS.get(str(unit).replace("\N{GREEK SMALL LETTER MU}", "u"))
+    )
 
 
 def parse_iso(texts: pa.Array) -> pa.Array:

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, suppress
+from decimal import Decimal
 from functools import cache, partial
 from itertools import cycle
 from typing import Any
@@ -299,6 +300,8 @@ def _plain(value: Any) -> Any:
     for method in ("to_pylist", "as_py", "tolist"):
         if hasattr(value, method):
             return getattr(value, method)()
+    if isinstance(value, Decimal):
+        return int(value) if value.is_finite() and value == int(value) else float(value)
     if isinstance(value, range | set | frozenset):
         return sorted(value)
     raise TypeError(f"it holds a {type(value).__name__}")

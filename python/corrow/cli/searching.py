@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from corrow.cli.commands import Commands, Options, comma_list, connect, import_arrow_without_numpy, instant
+from corrow.digits import read_number
 from corrow.errors import InputError
 
 if TYPE_CHECKING:
@@ -387,7 +388,9 @@ def _number(word: str) -> Any:
     """Or the text, if it is none."""
     if re.fullmatch(r"[-+]?[0-9]+", word):
         return int(word)
-    return float(word) if re.fullmatch(r"[-+]?([0-9]+\.?|[0-9]*\.[0-9]+)(e[-+]?[0-9]+)?", word) else word
+    return (
+        read_number(word) if re.fullmatch(r"[-+]?([0-9]+\.?|[0-9]*\.[0-9]+)(e[-+]?[0-9]+)?", word) else word
+    )
 
 
 def _values(text: str) -> Any:

@@ -15,7 +15,15 @@ from corrow.errors import Error, InputError
 from corrow.sources import memory
 from corrow.sources.columns import to_events, with_small_offsets
 from corrow.sources.faults import cause_of, reading_column
-from corrow.sources.source import BATCH_BYTES, COMPRESSIONS, ReadOptions, Source, Steps, WidenedError
+from corrow.sources.source import (
+    BATCH_BYTES,
+    COMPRESSIONS,
+    ReadOptions,
+    Source,
+    Steps,
+    WidenedError,
+    identifier,
+)
 
 __all__ = [
     "ReadOptions",
@@ -149,6 +157,8 @@ def _prepared(source: Source, index: int, options: ReadOptions) -> Source:
             [pa.nulls(0, kind) for kind in source.schema.types], schema=source.schema
         )
         schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
+    timed = [field.name for field in source.schema if pa.types.is_temporal(field.type)]
+    options.units.update(dict.fromkeys(map(identifier, timed), "ns"))  # As they are after `to_events`.
     is_dated = "time" in schema.names and pa.types.is_timestamp(schema.field("time").type)
     return Source(source.name, schema, source.rows, batches, {}, not is_dated, source.remark)
 

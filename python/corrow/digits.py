@@ -1,0 +1,18 @@
+"""Written numbers with more digits than a float has, as Unix seconds to the nanosecond are."""
+
+import math
+from decimal import Decimal
+from fractions import Fraction
+
+
+def float_loses(number: Decimal, size: int | Fraction = 10**9) -> bool:
+    """Whether the nearest float prints as another nanosecond, in a unit of that many."""
+    if not 2**51 <= abs(near := float(number)) * size < math.inf:
+        return False
+    return 2 * abs(Fraction(number) - Fraction(repr(near))) * size >= 1
+
+
+def read_number(text: str) -> float | Decimal:
+    """A float, unless it would lose the nanoseconds of that many seconds."""
+    near = float(text)
+    return Decimal(text) if 1 < abs(near) < math.inf and float_loses(Decimal(text)) else near
