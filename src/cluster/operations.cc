@@ -101,6 +101,11 @@ std::string serial_in(const Json& request) {
   return serial;
 }
 
+// The undoing of a drain also takes back the key of a removed node, so the two are one subject.
+Order order_about(NodeId node, Catalog& catalog, const Json& request) {
+  return {catalog, request, "drain/" + std::to_string(node)};
+}
+
 void drain(Transaction& transaction, NodeId node, bool draining) {
   Member member = member_of(transaction, node);
   if (member.removed() && draining) revoke_key(transaction, node);
@@ -182,7 +187,7 @@ void add_node_operations(Context context, Api& api) {
                              }};
   api.actions["drain"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
                             const NodeId node = node_in(request);
-                            const Order order(context.catalog, request, "drain/" + std::to_string(node));
+                            const Order order = order_about(node, context.catalog, request);
                             order.carry_out([&](Transaction& in) { drain(in, node, !order.undoes()); });
                             return Json::object();
                           }};
@@ -194,7 +199,7 @@ void add_node_operations(Context context, Api& api) {
                                   const NodeId node = node_in(request);
                                   const std::string serial = serial_in(request);
                                   bool revoked = false;
-                                  context.catalog.transact([&](Transaction& in) {
+                                  order_about(node, context.catalog, request).carry_out([&](Transaction& in) {
                                     remove_node(in, node);
                                     revoked = revoke_key(in, node, serial);
                                   });

@@ -121,6 +121,7 @@ Config read_config(const std::filesystem::path& file) {
   config.etcd.listed_nodes = [list = path("nodes")] { return read_nodes(parse(list)); };
   config.etcd.listen = config.listen;
   config.etcd.directory = path("data") / "etcd";
+  config.etcd.generation_file = path("data") / "generation";
   config.etcd.revoked = path("data") / "etcd/revoked.pem";
   config.etcd.tls = {path("tls.authority"), path("tls.certificate"), path("tls.key")};
   for (const toml::node& founder : list(shared, "founders", toml::node_type::integer)) {

@@ -153,7 +153,7 @@ void Client::call(const Try& attempt, size_t bytes, const std::vector<Link*>& ex
 }
 
 void Client::call_witnesses(const Try& attempt, const Confirmation& confirm, size_t bytes) {
-  const auto give_up = Clock::now() + kCallTimeout;
+  const auto began = Clock::now();
   do {
     std::vector<Link*> asked;
     Duration first_took{};
@@ -172,7 +172,7 @@ void Client::call_witnesses(const Try& attempt, const Confirmation& confirm, siz
     while (agreed && asked.size() < witnesses_needed()) call(ask, bytes, asked);
     if (agreed) return;
     note_dispute(asked);
-  } while (Clock::now() < give_up);
+  } while (!gives_up_disputing(began));
   fail(Fault::kRetry, "too few members of the catalog agree, so their databases are damaged");
 }
 
@@ -199,6 +199,14 @@ void Client::note_dispute(std::vector<Link*> witnesses) {
   std::ranges::shuffle(witnesses, std::mt19937_64(random_id()));
   for (Link* witness : witnesses) blame(*witness);
 }
+
+bool Client::gives_up_disputing(Clock::time_point start) {
+  if (Clock::now() < start + kCallTimeout) return false;
+  deadlocked_until_ = Clock::now() + 2 * kCallTimeout;  // By when the next call has given up too.
+  return true;
+}
+
+bool Client::is_deadlocked() const { return Clock::now() < deadlocked_until_.load(); }
 
 std::vector<NodeId> Client::voters() {
   std::lock_guard lock(mutex_);

@@ -83,6 +83,11 @@ class Client {
   void note_delay(Link& witness, Duration delay);
   // These contradict each other, so other witnesses are tried next.
   void note_dispute(std::vector<Link*> witnesses);
+  // No witnesses have agreed since `start`. Returns whether that has lasted for a call's time, and notes it
+  // if so.
+  bool gives_up_disputing(Clock::time_point start);
+  // That has happened lately, so more databases are damaged than the others can outvote.
+  bool is_deadlocked() const;
   Link& link(NodeId node);
   // Throws kRetry unless the member behind `link` belongs to this cluster.
   void identify(Link& link, Duration timeout);
@@ -133,6 +138,7 @@ class Client {
   std::atomic<bool> outdated_ = false;
   std::atomic<Clock::time_point> passed_over_at_{};
   std::atomic<Clock::time_point> failing_since_ = Clock::time_point::max();
+  std::atomic<Clock::time_point> deadlocked_until_{};
   std::atomic<Duration> usual_latency_{};
   std::atomic<Clock::time_point> reads_stuck_until_{};
   std::optional<Clock::time_point> ask_strangers_at_;  // Set while the known voters fail.

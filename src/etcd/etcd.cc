@@ -234,6 +234,13 @@ Json Etcd::status() {
     known = state_->ask_voters();
     if (known && !(*known)["following"].empty()) break;  // A new leader's node takes a moment to count them.
   } while (Clock::now() < give_up && state_->most_members_run() && sleep_for(kBusyPeriod, {}));
+  if (known && state_->client.is_deadlocked()) {
+    (*known)["quorum"] = false;
+    (*known)["following"].clear();
+    (*known)["waiting"] =
+        "too few voters agree, so their databases are damaged; start any that are down, and if this lasts, "
+        "restore a backup";
+  }
   if (known) return *known;
   return {{"quorum", false},
           {"voters", Json::array()},

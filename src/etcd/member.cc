@@ -47,6 +47,7 @@ Member::Member(const EtcdOptions& options, const Directory& directory, Client& c
       disk_(fs::path(options.directory) / "probe") {
   fs::create_directories(options.directory);
   if (fs::exists(marks_)) load_marks();
+  highest_generation_.note(generation_);
   load_backup();
   if (options.resume) resume();
 }
@@ -200,6 +201,7 @@ void Member::erase_disk(const Order& order) {
   fs::remove_all(discarded);
   if (fs::exists(data_)) fs::rename(data_, discarded);
   generation_ = order.generation();
+  highest_generation_.note(generation_);
   declaration_ = 0;
   save_marks();
   fs::remove_all(discarded);
@@ -251,6 +253,8 @@ Report Member::make_report() {
   report.set_can_defragment(disk_.free_bytes() > 2 * status_.bytes_in_use() + kRoomForLog &&
                             Clock::now() > no_defragmenting_until_);
   report.set_generation(generation_);
+  report.set_highest_generation(highest_generation_.get());
+  report.set_generation_by_clock(generation_by_clock());
   report.set_declaration(declaration_);
   report.set_founded(founded_);
   if (backup_checksum_) report.set_backup(*backup_checksum_);

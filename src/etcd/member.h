@@ -5,6 +5,7 @@
 #include "catalog/kv.h"
 #include "etcd/client.h"
 #include "etcd/disk_probe.h"
+#include "etcd/generations.h"
 #include "etcd/process.h"
 
 namespace corrow::etcd {
@@ -56,6 +57,7 @@ class Member {
   std::mutex mutex_;
   uint64_t ticket_ = random_id();
   uint32_t generation_ = 0;
+  HighestGeneration highest_generation_{options_};
   uint64_t declaration_ = 0;
   bool founded_ = false;
   std::optional<uint32_t> backup_checksum_;

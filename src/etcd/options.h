@@ -15,6 +15,7 @@ struct EtcdOptions {
   // catalog. If it is not given, they are those that the directory has at the start.
   std::function<std::vector<NodeAddress>()> listed_nodes;
   std::string directory;         // For this node's member, if it runs one; made if absent.
+  std::string generation_file;   // Outside `directory`; see generations.h. If empty, there is none.
   std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.
   TlsFiles tls;
   std::string revoked;  // A file that lists the certificates which the member refuses, if there is one.

@@ -30,6 +30,18 @@ uint32_t latest_generation(const Reports& reports) {
   return std::ranges::max(reports | std::views::values | std::views::transform(&Report::generation));
 }
 
+// Above all that any node remembers. In case they have all forgotten one, it also keeps up with most clocks.
+uint32_t next_generation(const Reports& reports) {
+  uint32_t highest = 0;
+  std::vector<uint32_t> clocks;
+  for (const Report& report : reports | std::views::values) {
+    highest = std::max({highest, report.generation(), report.highest_generation()});
+    if (report.has_generation_by_clock()) clocks.push_back(report.generation_by_clock());
+  }
+  std::ranges::sort(clocks);
+  return std::max(highest + 1, clocks.empty() ? 0 : clocks[clocks.size() / 2]);
+}
+
 Plan plan_founding(const std::vector<NodeId>& founders, const Reports& reports) {
   std::set<NodeId> absent;
   size_t running = 0;
@@ -65,7 +77,7 @@ Plan plan_restoring(const std::vector<NodeId>& founders, const Reports& reports,
   }
   return StartPlan{.kind = Order::RESTORE,
                    .nodes = {founders.begin(), founders.end()},
-                   .generation = latest_generation(reports) + 1,
+                   .generation = next_generation(reports),
                    .under_way = running >= quorum(founders.size())};
 }
 
@@ -184,6 +196,22 @@ std::optional<std::set<NodeId>> choose_widely(const std::vector<Roll>& rolls, si
   return holds() && std::ranges::all_of(rolls, has_quorum) ? std::optional(chosen) : std::nullopt;
 }
 
+// Old disks on the many look the same as old disks on the few, if most clocks were wrong at a restore.
+std::string doubt_of_rank(const Reports& reports, uint32_t latest) {
+  std::set<NodeId> few;
+  size_t many = 0;
+  for (const auto& [node, report] : reports) {
+    if (report.generation() == latest) {
+      few.insert(node);
+    } else if (report.generation() > 0 && has_been_led(report)) {
+      ++many;
+    }
+  }
+  if (many <= few.size()) return "";
+  return std::format(
+      ". But if it is nodes {} whose disks are from before the last restore, move their data/etcd away", few);
+}
+
 Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<NodeId>& lost) {
   StartPlan plan{.generation = latest_generation(reports)};
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
@@ -196,8 +224,9 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
     const Roll& roll = rolls.emplace_back(call_roll(voters, reports, lost, plan.generation));
     const size_t needed = roll.needed;
     if (roll.present.size() + roll.absent.size() < needed || roll.gone.size() >= needed) {
-      return wait("nodes {} have lost their logs, which leaves no quorum of the {} voters; restore a backup",
-                  roll.gone, voters.seats_size());
+      return wait(
+          "nodes {} have lost their logs, which leaves no quorum of the {} voters; restore a backup{}",
+          roll.gone, voters.seats_size(), doubt_of_rank(reports, plan.generation));
     }
     if (roll.present.size() < needed ||
         needs_absent(voters.seats_size(), roll.absent.size(), roll.gone.size(), tolerated)) {

@@ -31,14 +31,6 @@ bool may_yet_elect(const Report& report, const StartPlan& plan) {
   return report.running() && report.leaderless_ms() * 1ms < first * (1 << doublings);
 }
 
-// An earlier restore's count may have been lost with the catalog, and still be on an old disk. The new
-// catalog must outrank that one, and only the clock can tell which is later.
-uint32_t generation_by_clock() {
-  constexpr std::chrono::sys_days kOrigin = 2020y / 1 / 1;
-  constexpr int64_t kMost = std::numeric_limits<int32_t>::max();  // It leaves room to count on.
-  return std::clamp<int64_t>((std::chrono::system_clock::now() - kOrigin) / 1s, 0, kMost);
-}
-
 // `order` for each of the nodes that `wanted` picks, with that node's ticket.
 std::map<NodeId, Order> addressed(const Order& order, const Reports& reports,
                                   const std::function<bool(NodeId)>& wanted) {
@@ -160,8 +152,7 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
                std::format("no leader; ordering nodes {} to {}", plan->nodes, Order::Kind_Name(kind)));
 
   auto is_chosen = [&](NodeId node) { return plan->nodes.contains(node); };
-  order.set_generation(kind == Order::RESTORE ? std::max(plan->generation, generation_by_clock())
-                                              : plan->generation);
+  order.set_generation(plan->generation);
   if (kind == Order::RESTORE) {
     order.set_kind(Order::ERASE);
     send_orders(transport_, addressed(order, stopped, std::not_fn(is_chosen)), kOrderTimeout);

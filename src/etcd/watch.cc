@@ -124,6 +124,7 @@ class EtcdKv::Watch {
       try {
         follow(members, stop);
         client_.note_dispute(members);
+        if (!disputed_since_ || client_.gives_up_disputing(*disputed_since_)) disputed_since_ = Clock::now();
       } catch (const Error& error) {
         if (applying_ || error.fault() != Fault::kRetry) throw;
         if (!stop.stop_requested() && !moving_) client_.blame(*awaited_);
@@ -163,6 +164,7 @@ class EtcdKv::Watch {
       kv_.followed_ = ++applied_;
       applying_ = false;
       tries_ = 0;
+      disputed_since_.reset();
       lag_allowed_ = std::max(kShortestLag, client_.patience());
     }
   }
@@ -231,7 +233,8 @@ class EtcdKv::Watch {
   std::atomic<bool> moving_ = false;  // Calls have gone to other members.
   std::atomic<Duration> lag_allowed_ = kShortestLag;
   size_t probes_ = 0;
-  int tries_ = 0;  // Since the last revision.
+  int tries_ = 0;                                    // Since the last revision.
+  std::optional<Clock::time_point> disputed_since_;  // Likewise.
 };
 
 void EtcdKv::watch(Revision after, const std::stop_token& stop, const Watch::Apply& apply) {

@@ -6,9 +6,10 @@ import ssl
 import subprocess
 import tomllib
 from contextlib import suppress
+from unittest import mock
 
 import pytest
-from corrow import RetryableError
+from corrow import ConflictError, RetryableError
 from corrow.cli import run
 from corrow.deploy.authority import serial_of
 from corrow.text_files import read_toml, write_toml
@@ -141,6 +142,18 @@ def test_retiring_a_node_that_is_already_removed_revokes_its_key(make_cluster, c
 
     assert operate(cluster, command, 5) == 0
     eventually(lambda: not any(ports_open_to(cluster, gone).values()))
+
+
+def test_a_late_try_of_a_removal_spares_the_key_that_was_taken_back(make_cluster):
+    cluster = make_cluster(6, down_after_seconds=3)
+    back = retire_last(cluster)
+    with cluster.connect() as db:
+        with mock.patch.object(db.gateways, "write") as held_up:
+            db.action("remove_node", node=5)
+        assert operate(cluster, "drain", 5, "--undo") == 0
+        with pytest.raises(ConflictError, match="the opposite was ordered"):
+            db.gateways.write(*held_up.call_args.args)
+    eventually(lambda: all(ports_open_to(cluster, back).values()))
 
 
 def test_a_node_that_was_removed_while_it_hung_stops_when_it_wakes(make_cluster):

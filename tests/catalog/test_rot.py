@@ -131,6 +131,19 @@ def test_two_rotten_members_of_a_cold_starts_bare_quorum_are_replaced(make_clust
     assert probes.committed(cluster) == {"ada", "bob", "marker", "last"}
 
 
+def test_the_status_names_the_damage_when_too_few_members_agree(make_cluster):
+    cluster, users = make_cluster(5), ["ada", "bob", "eve"]
+    for user in users:
+        probes.commit(cluster, user)
+    settle(cluster, cluster.nodes[:3])
+    probes.kill(cluster)
+    for node, user in zip(cluster.nodes, users, strict=False):
+        catalog_rot.flip(node, [f"user/{user}".encode()], "revision")
+    probes.start(cluster, range(5))
+    status = probes.wait_for(cluster, lambda status: "damaged" in status.get("waiting", ""))
+    assert (status["quorum"], status["following"], status["tolerates"]) == (False, [], None)
+
+
 def test_a_backup_through_a_rotten_member_is_sound(make_cluster, tmp_path):
     cluster = make_cluster(5)
     probes.commit(cluster, "ada")

@@ -186,14 +186,18 @@ BUGS = {
         "src/accounts/users.cc",
         "auto admission = admit(catalog_.view(), key);",
         """static std::mutex guard;
-           static std::map<std::string, std::pair<Clock::time_point, Caller>> seen;
+           static std::map<std::string, std::pair<int, Caller>> seen;
            if (std::lock_guard lock(guard); auto known = catalog_.view().get<proto::User>(key)) {
-             seen[key] = {refreshed_at_.load(), {known->name(), static_cast<Role>(known->role())}};
-           } else if (seen.contains(key) && seen[key].first == refreshed_at_.load()) {
+             seen[key] = {times_told.load(), {known->name(), static_cast<Role>(known->role())}};
+           } else if (seen.contains(key) && seen[key].first == times_told) {
              return seen[key].second;
            }""",
         ACCESS,
         [],
+        also={
+            "constexpr size_t kTokenDigits": "std::atomic<int> times_told;\nconstexpr size_t kTokenDigits",
+            "refresh();\n    return Bytes();": "refresh();\n++times_told;\nreturn Bytes();",
+        },
         options={"situation": arranged.missed_removals},
         trial=when_arranged,
     ),

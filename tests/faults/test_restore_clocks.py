@@ -18,15 +18,19 @@ def restore(machines, backup):
     machines.recover()
 
 
-@pytest.mark.xfail(strict=False, reason="one node's clock ranks the restores")
-def test_an_old_disk_from_a_restore_with_a_fast_clock_does_not_stop_the_catalog(tmp_path):
+@pytest.mark.parametrize("fast", ["one clock, and every count lost", "all clocks"])
+def test_an_old_disk_from_a_restore_with_a_fast_clock_does_not_stop_the_catalog(tmp_path, fast):
     with faulty_cluster(tmp_path / "cluster", 5) as machines:
         cluster, backup = machines.cluster, tmp_path / "backup"
         probes.command(cluster, "backup", backup)
-        machines[0].control("clock_offset_s", 3600)
+        for machine in machines if fast == "all clocks" else [machines[0]]:
+            machine.control("clock_offset_s", 3600)
         restore(machines, backup)
-        machines[0].control("clock_offset_s", 0)
+        for machine in machines:
+            machine.control("clock_offset_s", 0)
         probes.keep_disk(cluster.nodes[4])
+        for node in [] if fast == "all clocks" else cluster.nodes:
+            (node.data / "generation").unlink(missing_ok=True)
         restore(machines, backup)
         probes.commit(cluster, "after")
         machines.cut_power(machines)

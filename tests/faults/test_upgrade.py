@@ -14,6 +14,8 @@ from corrow.cli import run as command
 from corrow.cli.status_report import report
 
 from tests.client.test_changing_nodes import nodes_of
+from tests.catalog.test_retired_keys import ports_open_to
+from tests.client.test_changing_nodes import operate
 from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
@@ -201,6 +203,25 @@ def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(
                     assert old.snapshot(saved).count() == 1
                 status = db.status()
                 assert (status["upgrade"]["finalised"], status["kept_out"]) == (OLD, [])
+
+
+def test_the_key_of_a_node_that_an_old_release_removed_can_still_be_revoked(programs, tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 6, program=programs[OLD], down_after_seconds=3) as machines:
+        cluster, gone = machines.cluster, machines[5].node
+        gone.kill()
+        with cluster.connect(timeout=PATIENCE) as db:
+            eventually(lambda: db.status(counters=False)["nodes"][5]["state"] == "down")
+            db.action("remove_node", node=5)
+            eventually(lambda: db.status(counters=False)["catalog"]["voters"] == list(range(5)))
+        cluster.down()
+        for number in range(5):
+            machines[number].program = programs[NEW]
+            machines[number].start()
+        cluster.wait_ready(cluster.nodes[:5])
+        eventually(lambda: all(ports_open_to(cluster, gone).values()))
+
+        assert operate(cluster, "remove-node", 5) == 0
+        eventually(lambda: not any(ports_open_to(cluster, gone).values()))
 
 
 @pytest.mark.parametrize(

@@ -151,6 +151,25 @@ TEST(StartPlan, RestoresOnlyWhenEveryFounderHasTheSameBackup) {
   EXPECT_EQ(plan_start(kSeven, reports)->generation, 1);
 }
 
+TEST(StartPlan, ARestoreOutranksAllThatANodeRemembersAndGoesByMostClocks) {
+  Reports reports = logs(std::vector(7, kWiped));
+  for (NodeId node : kSeven) {
+    reports[node].set_backup(1);
+    reports[node].set_generation_by_clock(node == 0 ? 9000 : node == 3 ? 5 : 100);
+  }
+  EXPECT_EQ(plan_start(kSeven, reports)->generation, 100);
+  reports[8].set_highest_generation(700);
+  EXPECT_EQ(plan_start(kSeven, reports)->generation, 701);
+}
+
+TEST(StartPlan, NamesTheFewWhoseRestoreOutranksThatOfTheMany) {
+  Reports reports = logs({9, 9, 9, 9, 9, 9, 9});
+  for (NodeId node : kSeven) reports[node].set_generation(node < 5 ? 100 : 700);
+  EXPECT_THAT(plan_start(kSeven, reports).error(), HasSubstr("if it is nodes {5, 6}"));
+  reports[5] = reports[6] = Report();
+  EXPECT_THAT(plan_start(kSeven, reports).value().nodes, ElementsAre(0, 1, 2, 3, 4));
+}
+
 // Every founder was given a backup, and the first `obeyed` have restored it, beside the others' old logs.
 Reports restored_by(NodeId obeyed, uint64_t last_term) {
   Reports reports = logs(std::vector<uint64_t>(7, 9));
