@@ -132,12 +132,12 @@ def test_two_rotten_members_of_a_cold_starts_bare_quorum_are_replaced(make_clust
 
 
 def test_the_status_names_the_damage_when_too_few_members_agree(make_cluster):
-    cluster, users = make_cluster(5), ["ada", "bob", "eve"]
+    cluster, users = make_cluster(5), ["ada", "bob", "eve", "ida", "max"]
     for user in users:
         probes.commit(cluster, user)
-    settle(cluster, cluster.nodes[:3])
+    settle(cluster, cluster.nodes)
     probes.kill(cluster)
-    for node, user in zip(cluster.nodes, users, strict=False):
+    for node, user in zip(cluster.nodes, users, strict=True):
         catalog_rot.flip(node, [f"user/{user}".encode()], "revision")
     probes.start(cluster, range(5))
     status = probes.wait_for(cluster, lambda status: "damaged" in status.get("waiting", ""))

@@ -14,7 +14,8 @@ from corrow.cli import run as command
 from corrow.cli.status_report import report
 
 from tests.client.test_changing_nodes import nodes_of
-from tests.catalog.test_retired_keys import ports_open_to
+from tests.catalog import probes
+from tests.catalog.test_retired_keys import ports_open_to, remove_silent_last
 from tests.client.test_changing_nodes import operate
 from tests.waiting import eventually
 
@@ -209,10 +210,8 @@ def test_the_key_of_a_node_that_an_old_release_removed_can_still_be_revoked(prog
     with faulty_cluster(tmp_path / "cluster", 6, program=programs[OLD], down_after_seconds=3) as machines:
         cluster, gone = machines.cluster, machines[5].node
         gone.kill()
-        with cluster.connect(timeout=PATIENCE) as db:
-            eventually(lambda: db.status(counters=False)["nodes"][5]["state"] == "down")
-            db.action("remove_node", node=5)
-            eventually(lambda: db.status(counters=False)["catalog"]["voters"] == list(range(5)))
+        remove_silent_last(cluster)
+        probes.wait_for_voters(cluster, range(5))
         cluster.down()
         for number in range(5):
             machines[number].program = programs[NEW]
