@@ -13,10 +13,9 @@ from corrow import catalog
 from corrow.cli import run as command
 from corrow.cli.status_report import report
 
-from tests.client.test_changing_nodes import nodes_of
 from tests.catalog import probes
 from tests.catalog.test_retired_keys import ports_open_to, remove_silent_last
-from tests.client.test_changing_nodes import operate
+from tests.client.test_changing_nodes import nodes_of, operate
 from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
