@@ -18,6 +18,7 @@ from corrow.connection import Connection
 from corrow.errors import Error
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
+from corrow.sources.survey import warn_of_remarks
 from corrow.spent import read_once
 from corrow.wire import Call, Json, encode
 
@@ -133,6 +134,7 @@ class LiveRun:
             with suppress(WidenedError):
                 sources = [] if events is None else open_events(events, options)
                 pieces = [_copied(piece) for source in sources for piece in source.batches()]
+        warn_of_remarks(sources, stacklevel=4)
         if not pieces:
             return _Batch(request, _NO_EVENTS, [])
         return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)
@@ -147,7 +149,7 @@ class LiveRun:
             nonlocal furthest, moved
             if after is not None and after >= self._failed_until:
                 raise Error(f"an earlier batch of run {self.run} failed: {self._failure}")
-            fitted = (fit(piece, batch.schema) for piece in batch.pieces)
+            fitted = (fit(piece, batch.schema, batch.request["set"]) for piece in batch.pieces)
             answer: Json = {}
             for sent, message in enumerate(call.upload(command, batch.schema, fitted), 1):
                 if sent > furthest:

@@ -152,7 +152,9 @@ def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source
                 sent += batch.num_rows
                 yield batch
 
-        reading = workers.read_ahead(fit(batch, schema) for source in sources for batch in source.batches())
+        reading = workers.read_ahead(
+            fit(batch, schema, request["set"]) for source in sources for batch in source.batches()
+        )
         lanes = next(tries) < _TRIES_WITH_LANES
         with closing(reading), closing(call.upload(command, schema, batches(reading), lanes)) as upload:
             for answer in upload:

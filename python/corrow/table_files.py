@@ -21,15 +21,16 @@ from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
 from corrow.sources.faults import ColumnsError, try_each
 from corrow.sources.source import identifier, refuse_repeats
-from corrow.sources.units import is_of_the_index, known_unit
+from corrow.sources.units import KINDS, any_of, is_of_the_index, kind_of, known_unit
 from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
+_AXES = {"time": "time", "energy": "energy", **dict.fromkeys(["x", "y", "z", "r", "rho"], "length")}
 _END = re.compile(r"(\w+?)_(low|high|first|last)(?:_([^\W_]+))?", re.IGNORECASE)
 # Without brackets, others are more likely a part of the name, as in `e_min` or `counts/s`.
-_UNIT_IN_HEADING = re.compile(
-    r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ](eV|(?i:[kMGT]eV)|[umck]m|[pnum]s|[PNUM]S))\s*$"
-)
+_UNIT_IN_HEADING = re.compile(r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ](eV|(?i:[kMGT]eV|[umck]m|[pnum]s)))\s*$")
+# These count only against a `unit` of their own kind, as `zmax_m` and `zmaxCm` do against mm.
+_HINT_IN_HEADING = re.compile(r"(?:[_/ ](?!(?i:min|d|h)$)|(?<=[a-z])(?=[A-Z]))([^\W\d_]+)$")
 
 
 def read_table(name: str, table: Json, event_columns: Callable[[], Collection[str]]) -> Json:
@@ -68,6 +69,10 @@ class _Chosen(ReadOptions):
             if self.found
             else set(self.spelt)
         )
+
+    def assignments(self) -> list[tuple[str, str]]:
+        """No column becomes one of the index, so none is held to its units."""
+        return [(name, "0") for name in STANDARD]
 
     def exact_inputs(self) -> set[str]:
         return super().exact_inputs() | set(self.timed)
@@ -160,6 +165,7 @@ class _Layout:
     keys: dict[str, tuple[str, str]]
     bins: dict[str, tuple[str, str]]
     values: str
+    beside: dict[str, str]  # The plain column of an axis that has two ends as well.
 
     @staticmethod
     def of(
@@ -237,7 +243,11 @@ class _Layout:
         if value is None and len(others) != 1:
             raise InputError(f"name the column of values with `column`. It has {', '.join(names)}")
         keys, bins = ({axis: each[axis] for axis in [*by, *each] if axis in each} for each in (keys, bins))
-        return _Layout(keys, bins, value or others[0])
+        value = value or others[0]
+        spans = {axis for axis, own in keys.items() if own[0] != own[1]} | (bins.keys() & {"run"})
+        return _Layout(
+            keys, bins, value, {axis: each for each, axis in axes.items() if axis in spans and each != value}
+        )
 
 
 def _content(file: _File, layout: _Layout, unit: Any) -> Json:
@@ -265,6 +275,9 @@ def _content(file: _File, layout: _Layout, unit: Any) -> Json:
         kind = _as_printed if name in timed else float
         columns[name] = [each if isinstance(each, int) else kind(each) for each in columns[name]]
 
+    for axis, name in layout.beside.items():
+        _refuse_contradiction(file, name, layout.keys.get(axis) or layout.bins[axis], columns)
+
     def ends_of(each: Mapping[str, tuple[str, str]]) -> dict[str, Ends]:
         return {axis: (columns[low], columns[high]) for axis, (low, high) in each.items()}
 
@@ -274,6 +287,19 @@ def _content(file: _File, layout: _Layout, unit: Any) -> Json:
             raise InputError(f"`{low}` and `{high}` must have the same unit")
         own[:] = [_edge(each, unit) for each in own]
     return content
+
+
+def _refuse_contradiction(
+    file: _File, name: str, ends: tuple[str, str], columns: Mapping[str, list[Any]]
+) -> None:
+    """If a row's own key is outside its range, only one of them can say what the row is for."""
+    for column in file.read(name)[0].columns:
+        for key, first, last in zip(column.to_pylist(), columns[ends[0]], columns[ends[1]], strict=True):
+            if key is not None and (key < first or key > last):
+                raise InputError(
+                    f"a row has {key} in `{name}`, but {first} to {last} in `{ends[0]}` and `{ends[1]}`: "
+                    "rename those that don't say what the row is for"
+                )
 
 
 def _as_printed(number: float | Decimal) -> Decimal:
@@ -291,16 +317,35 @@ def _edge(number: int | float | Decimal, unit: str | None) -> Any:
 def _check_units(file: _File, layout: _Layout, given: Any) -> None:
     """The values' unit is not applied unasked, since the search may be converting them already."""
     heading = file.headings()[layout.values]
-    if found := _UNIT_IN_HEADING.search(heading):
-        _check_unit(found[1] or found[2], f"its values are headed `{heading}`", given)
+    if headed := _unit_in(heading, given):
+        _check_unit(headed, f"its values are headed `{heading}`", given)
     if stated := file.units.get(layout.values):
         _check_unit(stated, f"it gives the unit of `{heading}` as {stated!r}", given)
-    for edge in (each for own in layout.bins.values() for each in own):
-        unit, headed = known_unit(file.units.get(edge, "")), _unit(edge)
+    for kind in () if stated or headed else KINDS:
+        general = file.units.get(any_of(kind), "")
+        if _are_of_a_kind(general, given) or (given is None and kind not in map(_AXES.get, layout.bins)):
+            _check_unit(general, f"it gives its unit as {general!r}", given)
+    for axis, edge in ((axis, each) for axis, own in layout.bins.items() for each in own):
+        headed = _unit(edge)
+        names = [edge] if headed else [edge, axis, any_of(_AXES.get(axis, ""))]
+        unit = known_unit(next((file.units[name] for name in names if name in file.units), ""))
         if unit and unit != headed and (headed or not is_of_the_index(unit)):
             raise InputError(
                 f"it gives the unit of `{edge}` as {unit!r}: put that in the heading, in brackets"
             )
+
+
+def _unit_in(heading: str, given: Any) -> str | None:
+    """Without brackets it is none if the table's is of another kind, as for `E_CM` in GeV."""
+    if (found := _UNIT_IN_HEADING.search(heading)) and (found[1] or given is None):
+        return found[1] or found[2]
+    hint = found[2] if found else "".join(_HINT_IN_HEADING.findall(heading))
+    return hint if _are_of_a_kind(hint, given) else None
+
+
+def _are_of_a_kind(stated: str, given: Any) -> bool:
+    one, other = known_unit(stated), known_unit(str(given).strip())
+    return bool(one and other and kind_of(one) == kind_of(other))
 
 
 def _check_unit(stated: str, says: str, given: Any) -> None:

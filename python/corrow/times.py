@@ -84,7 +84,7 @@ def reach(value: Any, what: str) -> tuple[int, int]:
     if not isinstance(value, list | tuple) and not getattr(value, "ndim", 0):
         either = duration(value, what)
         return -either, either
-    ends = [_signed_duration(end, what) for end in value]
+    ends = [signed_duration(end, what) for end in value]
     if len(ends) != 2 or not ends[0] <= 0 <= ends[1]:
         raise InputError(
             f"{what} is one time for both sides, or a start and an end that have the member between them, "
@@ -95,12 +95,12 @@ def reach(value: Any, what: str) -> tuple[int, int]:
 
 def duration(value: Any, what: str) -> int:
     """From text with a unit, a timedelta or integer nanoseconds."""
-    if (nanos := _signed_duration(value, what)) < 0:
+    if (nanos := signed_duration(value, what)) < 0:
         raise InputError(f"{what} must be a whole number of nanoseconds, and not negative: {value!r}")
     return nanos
 
 
-def _signed_duration(value: Any, what: str) -> int:
+def signed_duration(value: Any, what: str) -> int:
     if is_timedelta(value):
         try:
             nanos = Fraction(timedelta_nanos(value))

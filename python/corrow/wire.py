@@ -284,9 +284,22 @@ def _next_answer(answers: flight.FlightMetadataReader) -> Generator[None, None, 
 
 def encode(request: Json) -> bytes:
     try:
-        return _ENCODER.encode(request).encode()
+        try:
+            return _ENCODER.encode(request).encode()
+        except TypeError:
+            return _ENCODER.encode(_with_plain_keys(request)).encode()
     except (TypeError, ValueError) as error:
         raise InputError(f"the request can't be sent: {error}") from None
+
+
+def _with_plain_keys(value: Any) -> Any:
+    """The encoder does not ask `_plain` about keys, which may be NumPy's integers."""
+    if isinstance(value, dict):
+        return {
+            int(key) if times.numpy_kind(key) in ("i", "u") else key: _with_plain_keys(item)
+            for key, item in value.items()
+        }
+    return [*map(_with_plain_keys, value)] if isinstance(value, list | tuple) else value
 
 
 def _plain(value: Any) -> Any:

@@ -161,3 +161,31 @@ def test_what_a_step_reads_keeps_its_value_at_any_size(path, digits):
 def test_a_title_with_as_many_cells_is_no_header(path, title):
     write(path, f"{title}\nt,channel,edep", "{},{},{}")
     assert read(path, "energy = edep").column_names == ["t", "channel", "edep"]
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "# energy [keV]",
+        "# Energy in keV",
+        "Deposited energy (keV)",
+        "# 1: t [ns], 2: channel, 3: energy [keV]",
+        "# energy: what the fit gives, summed; energy/keV",
+        "# energy - what the fit gives (keV)",
+        "# - {name: energy, unit: keV, datatype: float64}",
+        "# all energies are in units of keV",
+    ],
+)
+def test_a_unit_in_words_must_be_converted(path, comment):
+    write(path, f"{comment}\nt,channel,energy", "{},{},{}")
+    with pytest.raises(corrow.InputError, match="its unit as 'keV'"):
+        read(path)
+    assert read(path, "energy = energy * 1 keV").to_pydict() == COLUMNS
+
+
+@pytest.mark.parametrize(
+    "comment",
+    ["# beam energy in GeV", "# energy (GeV): 3", "# energy: min 5 max 20", "# lengths in cm", "# t in ns/m"],
+)
+def test_words_about_other_things_are_no_units(path, comment):
+    assert read(write(path, f"{comment}\nt,channel,energy", "{},{},{}"), "time = t").to_pydict() == COLUMNS

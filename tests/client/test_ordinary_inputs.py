@@ -43,3 +43,10 @@ def test_a_negative_limit_is_no_option(snapshot, cli, tmp_path, low):
         for each in ("-20000", low)
     )
     assert other == plain != ""
+
+
+def test_numpys_integers_may_be_keys(snapshot, tmp_path):
+    run = np.uint32(1)
+    assert snapshot.save(tmp_path / "a.parquet", events={run: [2, 3]}) == 2
+    assert snapshot.save(tmp_path / "a.parquet", good_runs={run: [[EPOCH, EPOCH + SECOND]]}) == 1
+    assert snapshot.sweep([{"events": {run: [2]}}, {"events": {run: [2, 3]}}]) == [1, 2]

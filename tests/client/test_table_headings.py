@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from corrow.table_files import read_table
 
 from tests.client.samples import events, with_column
 
@@ -100,3 +101,49 @@ def test_a_longer_name_is_no_edge(db, tmp_path, others):
     (tmp_path / "k.csv").write_text(f"run,k,{others}\n1,300,2,2\n2,900,1,1\n")
     snapshot = db.load(events | {"energy": row / 100})
     assert snapshot.count(prompt="z < k * 1 mm", tables={"k": {"file": tmp_path / "k.csv"}}) == 700
+
+
+def table_in(path, text, **unit):
+    """The table, as a search would send it."""
+    path.write_text(text + "\n")
+    return read_table("k", {"file": path, **unit}, list)
+
+
+@pytest.mark.parametrize("heading", ["ZMAX_CM", "Zmax_Cm", "zmaxCm", "zmax_m", "ZMAX_M", "zmax in metres"])
+def test_a_unit_in_any_spelling_counts_against_another_of_its_kind(tmp_path, heading):
+    with pytest.raises(corrow.InputError, match=r"its values are headed .* `unit` is 'mm'"):
+        table_in(tmp_path / "k.csv", f"run,{heading}\n1,70", unit="mm")
+
+
+@pytest.mark.parametrize(("heading", "unit"), [("E_CM", "GeV"), ("dt_min", "us"), ("ZMAX_CM", "cm")])
+def test_a_name_that_ends_like_another_unit_passes(tmp_path, heading, unit):
+    assert table_in(tmp_path / "k.csv", f"run,{heading}\n1,70", unit=unit)["values"] == {1: 70}
+
+
+@pytest.mark.parametrize("rows", ["run,k\n1,70", "run k\n1 70", "run,z\n1,70"])
+@pytest.mark.parametrize(
+    "comment", ["# {} [cm]", "# {}: upper limit in cm", "# unit: cm", "# all lengths in cm"]
+)
+def test_a_unit_in_a_comment_is_not_ignored(tmp_path, comment, rows):
+    text = f"{comment.format(rows[4])}\n{rows}"
+    for unit in ({}, {"unit": "mm"}):
+        with pytest.raises(corrow.InputError, match="as 'cm'"):
+            table_in(tmp_path / "k.csv", text, **unit)
+    assert table_in(tmp_path / "k.csv", text, unit="cm")["values"] == {1: 70}
+
+
+@pytest.mark.parametrize("comment", ["# energy in keV", "# energies in keV"])
+def test_a_comments_unit_may_be_that_of_the_edges(tmp_path, comment):
+    with pytest.raises(corrow.InputError, match="put that in the heading"):
+        table_in(tmp_path / "k.csv", f"{comment}\nenergy_low,energy_high,k\n0,3000,2")
+    headed = table_in(tmp_path / "k.csv", f"{comment}\nenergy_low (keV),energy_high (keV),k\n0,3000,2")
+    assert headed["edges"] == [["0 keV", "3000 keV"]]
+
+
+@pytest.mark.parametrize(
+    "ends", ["run_first (calib),run_last (calib)", "run_first,run_last", "run_low,run_high"]
+)
+def test_a_range_does_not_displace_the_rows_own_run(tmp_path, ends):
+    with pytest.raises(corrow.InputError, match="has 1 in `run`, but 3 to 4"):
+        table_in(tmp_path / "k.csv", f"run,k,{ends}\n1,300,3,4\n4,900,1,3")
+    assert table_in(tmp_path / "k.csv", f"run,k,{ends}\n1,300,1,3")["by"] == ["run"]

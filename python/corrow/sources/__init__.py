@@ -11,6 +11,7 @@ from typing import Any
 
 import pyarrow as pa
 
+from corrow.digits import float_loses
 from corrow.errors import Error, InputError
 from corrow.sources import memory
 from corrow.sources.columns import to_events, with_small_offsets
@@ -70,19 +71,53 @@ def common_schema(sources: Sequence[Source]) -> pa.Schema:
                 f"{first.name} and {other.name} hold one run, but only one has {min(different)!r}"
             )
     with _reading("the files"):
-        return pa.unify_schemas([source.schema for source in sources], promote_options="permissive")
+        schema = pa.unify_schemas([source.schema for source in sources], promote_options="permissive")
+    # Beside a float32, Arrow would make that of a decimal too.
+    decimals = {
+        field.name for source in sources for field in source.schema if pa.types.is_decimal(field.type)
+    }
+    return pa.schema(
+        (
+            field.with_type(pa.float64())
+            if field.name in decimals and pa.types.is_floating(field.type)
+            else field
+            for field in schema
+        ),
+        schema.metadata,
+    )
 
 
-def fit(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
+def fit(batch: pa.RecordBatch, schema: pa.Schema, steps: Steps = ()) -> pa.RecordBatch:
+    """`steps` say what the columns are for."""
+    if batch.schema == schema:
+        return batch
+    options = ReadOptions.of(steps)
+
     def cast(field: pa.Field) -> pa.Array:
         with reading_column(field.name):
             column = batch[field.name]
-            # Arrow's cast of decimals does not round to the nearest float, but its parser does.
-            by_text = pa.types.is_decimal(column.type) and pa.types.is_floating(field.type)
-            return (column.cast(pa.string()) if by_text else column).cast(field.type)
+            if pa.types.is_decimal(column.type) and pa.types.is_floating(field.type):
+                if field.name in options.time_inputs():
+                    _refuse_lost_nanoseconds(column)
+                return column.cast(pa.string()).cast(field.type)  # Only Arrow's parser rounds to the nearest.
+            if (
+                pa.types.is_integer(column.type)
+                and pa.types.is_decimal(field.type)
+                and options.kept_as_read(field.name)
+            ):
+                column.cast(pa.float64())  # That is how it will be stored, and this fails rather than round.
+            return column.cast(field.type)
 
     with _reading("the files, whose columns differ in type"):
-        return batch if batch.schema == schema else pa.record_batch([*map(cast, schema)], schema=schema)
+        return pa.record_batch([*map(cast, schema)], schema=schema)
+
+
+def _refuse_lost_nanoseconds(decimals: pa.Array) -> None:
+    for value in decimals.drop_null().to_pylist():
+        if float_loses(value):
+            raise InputError(
+                f"another file has it as a float, which would round {value.normalize():f}: give them one type"
+            )
 
 
 def _open(item: Any, options: ReadOptions) -> list[Source]:

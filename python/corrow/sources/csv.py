@@ -7,7 +7,7 @@ or rounded, are read as text. Every block is held to the same rules as the first
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -25,7 +25,7 @@ from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
 from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
-from corrow.sources.units import unconverted
+from corrow.sources.units import KINDS, any_of, unconverted
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
 # For what a step reads. A float would lose the nanoseconds of decimal seconds.
@@ -52,14 +52,8 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     )
     spellings = {name: [heading.strip()] for name, heading in zip(layout.names, layout.headings, strict=True)}
     names = options.choose((name for name in layout.names if name and name not in layout.blank), spellings)
-    stated = {
-        name: unit
-        for name, unit in zip(layout.names, layout.units, strict=False)
-        if re.search(r"[^\W\d]", unit)
-    }
-    options.units.update(stated)
-    if causes := unconverted({name: stated[name] for name in names if name in stated}, options.assignments()):
-        raise refusal(causes)
+    options.units.update(layout.units)
+    _refuse_unconverted(names, layout.units, options)
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
     layout = replace(layout, blank=blank)
     body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout)
@@ -100,6 +94,16 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
         return workers.in_order(tasks, at_once, at_first=at_once)
 
     return [Source(str(path), schema, None, batches, remark=_remark(path))]
+
+
+def _refuse_unconverted(names: list[str], stated: Mapping[str, str], options: ReadOptions) -> None:
+    steps = options.assignments()
+    causes = unconverted({name: stated[name] for name in names if name in stated}, steps)
+    for kind in KINDS:
+        if unit := stated.get(any_of(kind)):
+            causes |= unconverted({name: unit for name in names if name not in stated}, steps, only=kind)
+    if causes:
+        raise refusal(causes)
 
 
 def _remark(path: Path) -> str:
@@ -180,6 +184,11 @@ def _may_hold(texts: pa.Array, characters: bytes) -> bool:
     return any(character in joined for character in characters)
 
 
+def _may_be_long(texts: pa.Array) -> bool:
+    """Whether a cell has as many digits as an integer that a float rounds."""
+    return (pc.max(pc.binary_length(texts)).as_py() or 0) >= len(str(int(_EXACT_IN_FLOAT)))
+
+
 def _decimal_mark(sample: pa.RecordBatch) -> str:
     doubtful = None
     for name, column in zip(sample.column_names, sample.columns, strict=True):
@@ -245,6 +254,7 @@ class _Cells:
         self._file = file
         self._widened = options.widened
         self._exact_inputs, self._time_inputs = options.exact_inputs(), options.time_inputs()
+        self._kept_as_read = options.kept_as_read
         self.decimal = decimal
 
     def first_type(self, name: str, texts: pa.Array) -> pa.DataType:
@@ -287,6 +297,8 @@ class _Cells:
             self._widened[self._file, field.name] = self._wider(field, whole)
         elif field.type == pa.float64() and _is_huge(numbers):
             _refuse_rounding(texts, numbers)
+        elif pa.types.is_decimal(field.type) and self._kept_as_read(field.name) and _may_be_long(texts):
+            _refuse_rounding(texts, self._cast(texts, pa.float64()))  # That is how it will be stored.
         return numbers
 
     def _loses_a_sign(self, name: str, texts: pa.Array, kind: pa.DataType) -> bool:

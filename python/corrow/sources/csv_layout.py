@@ -3,12 +3,13 @@
 import csv
 import re
 from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from itertools import pairwise, takewhile
 
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
+from corrow.sources.csv_comments import units_in
 from corrow.sources.source import identifier
 from corrow.sources.units import known_unit
 
@@ -27,7 +28,7 @@ class Layout:
     names: Sequence[str] = ()  # A column without a heading is `column_N`, or "" if it is pandas' index.
     blank: Sequence[str] = ()  # Those without a heading that start with no values either.
     remarks: Sequence[str] = ()  # The comments between the header and the first row.
-    units: Sequence[str] = ()  # The cells of a comment or title that gives some of the columns' units.
+    units: Mapping[str, str] = field(default_factory=dict)  # Those that comments and titles give, by column.
     aligned: bool = False  # Any number of spaces lies between cells, and may lie before the first.
 
 
@@ -51,20 +52,39 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
     commented = lines[layout.lines_before_data - 1].startswith("#")
     below = lines[layout.lines_before_data :]
     layout = replace(layout, remarks=[*takewhile(lambda line: line[:1] in ("#", ""), below)])
-    names, units = _names(layout.headings, inputs), _row_of_units(layout, lines)
-    return _with_unheaded(replace(layout, names=names, commented=commented, units=units), lines)
+    layout = _with_unheaded(
+        replace(layout, names=_names(layout.headings, inputs), commented=commented), lines
+    )
+    return replace(layout, units=_units(layout, [*layout.remarks, *lines[: layout.lines_before_data - 1]]))
 
 
-def _row_of_units(layout: Layout, lines: list[str]) -> list[str]:
-    """Among the titles, or the comments right below the header. Most of its cells are units, or no words."""
-    for line in [*layout.remarks, *lines[: layout.lines_before_data - 1]]:
+def _units(layout: Layout, comments: list[str]) -> dict[str, str]:
+    """From the titles, and the comments right below the header."""
+    line, row = _row_of_units(layout, comments)
+    columns = {name.lower(): name for name in layout.names if name}
+    axes = {axis: axis for name in columns for axis in re.findall(r"^(\w+)_low$", name)}  # Of a lookup table.
+    in_words = units_in((each for each in comments if each != line), axes | columns)
+    return in_words | {
+        name: unit for name, unit in zip(layout.names, row, strict=False) if re.search(r"[^\W\d]", unit)
+    }
+
+
+def _row_of_units(layout: Layout, comments: list[str]) -> tuple[str, list[str]]:
+    """Its line and its cells, most of which are units, or no words."""
+    for line in comments:
         row = [
             cell.strip(" ()[]") for cell in _cells([re.sub(r"(?i)^[# ]*(units?: *)?", "", line)], layout)[0]
         ]
         others = [cell for cell in row if re.search(r"\w", cell) and not known_unit(cell)]
-        if len(row) == len(layout.headings) and any(map(known_unit, row)) and 2 * len(others) <= len(row):
-            return row
-    return []
+        is_named = bool(set(others) & set(layout.names[1:]) & set(row[:1]))  # As `k [cm]` above `run k`.
+        if (
+            len(row) == len(layout.headings)
+            and any(map(known_unit, row))
+            and 2 * len(others) <= len(row)
+            and not is_named
+        ):
+            return line, row
+    return "", []
 
 
 def may_head_another_table(comment: str, layout: Layout) -> bool:

@@ -6,13 +6,20 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
+from itertools import permutations
 
 import pyarrow as pa
 
+from corrow import times
 from corrow.errors import Error, InputError
 
 BATCH_BYTES = 4 << 20  # A batch has up to twice this.
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}  # Of text, by how its name ends.
+_YEAR, _MONTH, _DAY = "(?:19[7-9][0-9]|20[0-9][0-9])", "(?:0?[1-9]|1[0-2])", "(?:0?[1-9]|[12][0-9]|3[01])"
+_DATE = re.compile(
+    rf"(?<![\w.*/])(?:{_YEAR}([-/]){_MONTH}\1{_DAY}|{_DAY}([-/]){_DAY}\2{_YEAR}|{_YEAR}-0[1-9])(?![0-9._])"
+    rf"|^{_YEAR}-{_MONTH}$"
+)
 Steps = str | Sequence[str] | Mapping[str, object]
 
 
@@ -56,10 +63,16 @@ class ReadOptions:
         decimal: str | None = None,
     ) -> "ReadOptions":
         if isinstance(steps, Mapping):
-            steps = [f"{name} = {value}" for name, value in steps.items()]
+            steps = [f"{name} = {_written(name, value)}" for name, value in steps.items()]
         if decimal not in (None, ".", ","):
             raise InputError(f"the decimal mark is '.' or ',', not {decimal!r}")
+        if isinstance(steps, set | frozenset) and any(
+            _target(one) in {_target(other), *_names_read(other)} for one, other in permutations(steps, 2)
+        ):
+            raise InputError("the order of these steps matters, so give a list, and not a set")
         steps = _listed(steps or ())
+        for step in steps:
+            _refuse_dates(step)
         records = [identifier(_value(step)) for step in steps if _target(step) == "raw"]
         if len(records) > 1:
             raise InputError(
@@ -87,6 +100,10 @@ class ReadOptions:
             if _target(step) in needed:
                 needed = needed - {_target(step)} | _names_read(step)
         return needed
+
+    def kept_as_read(self, name: str) -> bool:
+        """Whether a column is there for its own values: no step replaces it, or makes `time` from it."""
+        return name not in self.outputs() | self.time_inputs()
 
     def exact_inputs(self) -> set[str]:
         """The columns whose digits a float must not round: `time`, and those that the steps read."""
@@ -148,6 +165,22 @@ def choose_parts(found: list[str], pattern: str, kind: str) -> list[str]:
 
 def rows_per_batch(total_bytes: int, rows: int) -> int:
     return max(1, min(BATCH_BYTES * rows // max(total_bytes, 1), 1 << 18))
+
+
+def _written(name: str, value: object) -> object:
+    """A date prints as a subtraction."""
+    if not times.is_time(value):
+        return value
+    read = times.signed_duration if times.is_timedelta(value) else times.instant
+    return f"{read(value, f'set `{name}`')} ns"
+
+
+def _refuse_dates(step: str) -> None:
+    if found := _DATE.search(re.sub("`[^`]*`", "``", _value(step).strip())):
+        raise InputError(
+            f"set `{_target(step)}`: {found[0]} looks like a date, but would be worked out as arithmetic. "
+            "Write a date as Unix time, such as `1767225600 s` for 2026-01-01; and arithmetic with spaces"
+        )
 
 
 def _target(step: str) -> str:

@@ -18,6 +18,7 @@ for _kind, _powers in {
 _WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "kilo": "k", "[µμ]": "u"}
 _WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours?$": "h", "days?$": "d"}
 _KINDS = {"time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
+KINDS = ("time", "energy", "length")
 _QUANTITY = re.compile(r"(?<![\w.])(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+ *([^\W\d]\w*)")
 _UNIT = "__unit__"
 # Columns that enter a value unconverted, with their own unit's size and their factor, if known.
@@ -38,17 +39,33 @@ def is_of_the_index(unit: str) -> bool:
     return _UNITS[unit][1] == 1
 
 
+def kind_of(unit: str) -> str:
+    return _UNITS[unit][0]
+
+
+def any_of(kind: str) -> str:
+    """In place of a column's name, where a file states a unit for no column in particular."""
+    return f"any {kind}"
+
+
+def may_measure(unit: str, column: str) -> bool:
+    """Unless it is of another kind than that standard column."""
+    return _KINDS.get(column) in (None, kind_of(unit))
+
+
 def may_need_converting(stated: str, column: str) -> bool:
     """Unless it is the index's own unit, or of another kind than that standard column."""
     if not (unit := known_unit(stated)):
         return bool(stated)
-    return not is_of_the_index(unit) and _KINDS.get(column) in (None, _UNITS[unit][0])
+    return not is_of_the_index(unit) and may_measure(unit, column)
 
 
-def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> dict[str, str]:
+def unconverted(
+    stated: Mapping[str, str], steps: Sequence[tuple[str, str]], only: str | None = None
+) -> dict[str, str]:
     """For each column whose stated unit would pass for ns, MeV or mm, the cause.
 
-    `steps` are names and values.
+    `steps` are names and values. With `only`, a kind, it looks just at what becomes one of that.
 
     A step converts a column if it multiplies it by a quantity with a unit, or by exactly the unit's size.
     Any factor converts what is no unit of that kind, such as `ADC`.
@@ -58,7 +75,7 @@ def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> 
         made[name] = _bare_in(value, made)
     causes = {}
     for target, kind in _KINDS.items():
-        for name, size, factor in made.get(target, ()):
+        for name, size, factor in made.get(target, ()) if only in (None, kind) else ():
             unit = known_unit(stated[name])
             if unit and _UNITS[unit][0] == kind:
                 if size == 1:
