@@ -10,4 +10,4 @@
 
 **Cost.** One more call to open a run.
 
-**Test.** The tester's script, with a proxy that holds the request, now passes. The project has no test of the late request for this example; tests/client/test_cpp_examples.py only runs the new code.
+**Test.** tests/client/test_cpp_examples.py: `test_a_dead_writers_late_request_does_not_fence_the_next` keeps the example's request, and delivers it after another writer has opened the run. It fails without the fix.

@@ -1,6 +1,7 @@
 """A first look at a result."""
 
 import math
+from io import BytesIO
 from pathlib import Path
 from typing import Any
 
@@ -49,7 +50,8 @@ def plot(table: pa.Table, origin: Origin, path: PathLike | None) -> Any:
                 f"can't tell the format of {path} from its name: it should end in .png, .pdf or .svg"
             )
         with replacing(path) as draft:
-            figure.savefig(draft, format=kind, dpi=110)
+            figure.savefig(image := BytesIO(), format=kind, dpi=110)  # Its PDF writer hides a full disk.
+            draft.write_bytes(image.getvalue())
     return figure
 
 

@@ -1,13 +1,20 @@
 """The C++ examples, which use plain Arrow Flight."""
 
+import json
 import socket
 import subprocess
+from contextlib import suppress
 from dataclasses import replace
 
+import corrow
 import pyarrow as pa
 from corrow.config import Config
+from corrow.deploy.authority import issue, new_authority
+from corrow.wire import Call, encode
+from pyarrow import flight
 
 from tests.client.samples import SEARCH, SEARCH_TOML, T0
+from tests.client.test_failover import refusal
 
 
 def run(*command):
@@ -40,3 +47,32 @@ def test_the_writer_resumes_a_run_and_the_search_finds_its_pairs(db, cluster, da
     (tmp_path / "search.toml").write_text(SEARCH_TOML.replace("energy > 3", "enregy > 3"))
     refused = run("example_search", cluster.config, dataset, tmp_path / "search.toml")
     assert refused.returncode == 1 and "enregy" in refused.stderr
+
+
+class HoldingGateway(flight.FlightServerBase):
+    """It keeps a request to open a run, and ends the writer. It passes any other action on."""
+
+    def __init__(self, identity, db):
+        certificates = [(identity.certificate.encode(), identity.key.encode())]
+        super().__init__("grpc+tls://127.0.0.1:0", tls_certificates=certificates)
+        self.db, self.held = db, None
+
+    def do_action(self, _context, action):
+        request = json.loads(action.body.to_pybytes())
+        if action.type != "open_run":
+            return [json.dumps(self.db.read(action.type, **request)).encode()]
+        self.held = request
+        raise refusal("input", "held")
+
+
+def test_a_dead_writers_late_request_does_not_fence_the_next(db, dataset, tmp_path):
+    authority = new_authority("test")
+    with HoldingGateway(issue(authority, 0, "127.0.0.1"), db) as gateway:
+        Config([f"127.0.0.1:{gateway.port}"], "token", authority.certificate).write(tmp_path / "client.toml")
+        assert run("example_daq_writer", tmp_path / "client.toml", dataset, 7, T0, 1).stderr.startswith(
+            "held"
+        )
+    successor = db.open_run(7)
+    with suppress(corrow.RetryableError):  # Nobody is left to try again.
+        Call(db.gateways.responsive()).action("open_run", encode(gateway.held))
+    assert successor.append(None, until=T0).watermark == T0
