@@ -21,7 +21,7 @@ A class or near can't be moved with its pair. If a pair needs one whose cuts rea
 - A pair must not vouch for its own moment, or `abs(time - spill) < 1 us` seems to shut all others.
 - With only `time` moved, `time - spill < 1 us` was refused once a source had stopped. Other columns of dates now move with it.
 
-**Still open.** A stretch that holds none of the moments, or in which under about 20 pairs are due, is not noticed. The data can't tell the second from chance.
+**Still open.** A stretch in which under about 20 pairs are due is not noticed, since the data can't tell it from chance. One that holds none of the moments has [a later fix](bug-shut-between-samples.md).
 
 **Cost.** Such a live time took 70 ms for 41 ms on 6 million events, and 210 ms for 35 ms without skims. If pairs are rare it costs up to a count, on at most 500,000 events for each moment.
 `find_pairs` asks its output once for each batch whether it has enough. A threshold by run that costs over 99.9% of the pairs is now refused, and so is a calibrated tag whose pairs truly stop for long. Nodes of 0.6.0 do no waits, and their part is not judged.

@@ -214,6 +214,16 @@ def test_a_module_is_missed_in_part_of_a_run_or_in_most_runs(db, start, end, nam
     assert live_seconds(snapshot, times=[[EPOCH + end * SECOND, EDGES[-1]]]) == 400 - end
 
 
+@pytest.mark.parametrize("names", [[1, 128, 2, 3], [0, 1_270_000, 254, -127], [1.25, 1.5, 1, 2]])
+def test_no_module_hides_another_by_its_number(db, names):
+    events = four_runs()
+    kept = (events["run"] != 2) | (events["module"] != 1)
+    snapshot = load(db, events | {"module": np.array(names)[events["module"]]}, kept)
+    with pytest.raises(InputError, match=f"module {names[1]} seems to be off in run 2"):
+        snapshot.live_time()
+    assert live_seconds(snapshot, runs=[1, 3, 4]) == 300
+
+
 def test_a_source_a_threshold_or_a_stray_number_is_no_module_that_is_off(db):
     events = four_runs()
     events["module"][400:410] = -1

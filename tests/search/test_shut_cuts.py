@@ -106,7 +106,17 @@ def test_any_cut_that_shuts_for_a_while_is_noticed(snapshot, cuts):
 def test_the_verdict_is_the_same_in_small_segments(snapshot, make_cluster):
     small = load(make_cluster(segment_rows=500).connect("shut-cuts"), drawn())
     by_module = SUM | {"tables": {"k": by_run_and("module", 1, 20)}}
-    for cuts in [CHANGING["on both members"], CHANGING["under shifts"], CHANGING["within a tag"], by_module]:
+    by_part = [
+        cuts | {"tables": {"k": table(20)}}
+        for cuts, table in (SHUT_PARTS["an octant"], SHUT_PARTS["a place of the tagging event"])
+    ]
+    for cuts in [
+        CHANGING["on both members"],
+        CHANGING["under shifts"],
+        CHANGING["within a tag"],
+        by_module,
+        *by_part,
+    ]:
         verdicts = set()
         for each in (snapshot, small):
             with pytest.raises(InputError, match="seem to let no") as refused:
@@ -208,29 +218,141 @@ def test_a_mild_map_on_both_members_is_an_efficiency(snapshot):
     assert mapped == snapshot.live_time(**SEARCH | INSIDE)
 
 
-TAG = {"with": "kind == 3", "window": ["-2 us", "0 us"], "where": "other.energy > k"}
-BY_MODULE = {(run, module): 99 if run == 2 and module >= 5 else 0 for run in (1, 2) for module in range(10)}
+LATE = {"times": [[EPOCH + 190 * SECOND, EPOCH + SECONDS * SECOND]]}  # Little of run 1 is left.
+ABOVE = {"prompt": "kind == 0 and energy > k"}
+TAGGED = {"prompt": "kind == 0 and tagged"}
+BEFORE = {"events": "kind == 3", "window": ["prompt - 2 us", "prompt"]}
+
+
+def in_second_run(by, *edges, where):
+    """Gives a table that is 0.5 in run 1, and in run 2 has another value in some cells."""
+
+    def table(value):
+        usual = np.full([len(each) - 1 for each in edges], 0.5)
+        other = usual.copy()
+        other[where] = value
+        return {"by": ["run", *by], "edges": list(edges), "values": {1: usual.tolist(), 2: other.tolist()}}
+
+    return table
+
+
+def metres(*edges):
+    return [f"{edge} m" for edge in edges]
+
+
+HALVES = metres(-9, 0, 9)
 SHUT_PARTS = {
-    "half the volume, for most of the time": {
-        "prompt": "kind == 0 and energy > k",
-        "tables": {"k": {"by": ["run", "z"], "edges": ["-9 m", 0, "9 m"], "values": {1: [1, 1], 2: [1, 99]}}},
-        "times": [[EPOCH + 180 * SECOND, EPOCH + SECONDS * SECOND]],
-    },
-    "a bin of tanks": {
-        "prompt": "kind == 0 and energy > k",
-        "tables": {"k": {"by": ["run", "tank"], "edges": [0, 5, 10], "values": {1: [1, 1], 2: [1, 99]}}},
-    },
-    "modules within a tag": {
-        "prompt": "kind == 0 and tagged",
-        "classes": {"tagged": TAG},
-        "tables": {"k": {"by": ["run", "module"], "values": BY_MODULE}},
-    },
+    "half the volume, mostly": (ABOVE | LATE, in_second_run("z", HALVES, where=1)),
+    "a slab across two eighths": (ABOVE, in_second_run("z", metres(-9, -0.65, 0.65, 9), where=1)),
+    "an octant": (ABOVE, in_second_run("xyz", HALVES, HALVES, HALVES, where=(1, 0, 1))),
+    "every other thin layer": (
+        SUM,
+        in_second_run("z", metres(*np.arange(-600, 601) / 100), where=np.s_[::2]),
+    ),
+    "a formula": (
+        {"where": "prompt.energy > prompt.k * (delayed.x * delayed.y > 0)"},
+        lambda k: by_run(1, k),
+    ),
+    "a bin of tanks": (ABOVE, in_second_run(["tank"], [0, 5, 10], where=1)),
+    "one tank of ten, as a bin": (ABOVE, in_second_run(["tank"], [0, 9, 10], where=1)),
+    "a module within a tag": (
+        TAGGED | {"classes": {"tagged": TAG | {"where": "other.energy * 4 > k"}}},
+        lambda k: by_run_and("module", 0, k),
+    ),
+    "a place of the tagging event": (
+        TAGGED | {"classes": {"tagged": TAG | {"with": "kind == 3 and energy * 4 > k"}}},
+        in_second_run("z", HALVES, where=1),
+    ),
+    "a tank within a near": (
+        {"near": {"mu": BEFORE | {"where": "energy * 4 > delayed.k"}}, "where": "mu_count > 0"},
+        lambda k: by_run_and("tank", 0, k),
+    ),
 }
 
 
-@pytest.mark.xfail(strict=False, reason="parts are made of the pairs that passed, keys, and the pair's cuts")
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("form", SHUT_PARTS)
-def test_a_part_that_is_shut_in_these_ways_is_noticed(snapshot, form):
-    with pytest.raises(InputError, match="live time"):
-        snapshot.live_time(**SEARCH | SHUT_PARTS[form])
+@pytest.mark.filterwarnings("ignore:A pair needs another event")
+@pytest.mark.parametrize(("cuts", "table"), SHUT_PARTS.values(), ids=SHUT_PARTS)
+def test_a_part_that_is_shut_in_these_ways_is_noticed(snapshot, cuts, table):
+    with pytest.raises(InputError, match=r"seem to let nothing with .* pass in run 2"):
+        snapshot.live_time(**SEARCH | cuts, tables={"k": table(20)})
+    assert live_seconds(snapshot, **SEARCH | cuts, tables={"k": table(3.9)}) > 200
+
+
+def test_a_threshold_on_a_column_by_which_a_gain_goes_shuts_no_part(snapshot):
+    gain = in_second_run(["tank"], [0, 5, 10], where=np.s_[:])(0.4)
+    assert live_seconds(snapshot, prompt="tank * k > 1.9", tables={"k": gain}) == SECONDS
+
+
+def test_a_threshold_by_bins_of_hits_is_an_efficiency(db):
+    events = drawn()
+    snapshot = load(db, events | {"hits": (events["energy"] * 10).astype(int)})
+    least = in_second_run(["hits"], [0, 40, 9999], where=np.s_[:])(5)
+    assert live_seconds(snapshot, **ABOVE, tables={"k": least}) == SECONDS
+
+
+@pytest.fixture(scope="module")
+def dense(cluster):
+    """Samples lie 0.1 s apart, and 400 events between two. None starts in the 60 ms after `BRIEFLY`."""
+    rng = np.random.default_rng(4)
+    events = {
+        "time": EPOCH + rng.integers(1024 * SECOND // 10, size=400_000),
+        "energy": rng.uniform(3, 8, 400_000),
+    }
+    events |= {"run": np.ones(400_000, int), "event": np.arange(400_000)}
+    return cluster.connect("shut-briefly").load(events, live=[[EPOCH, EPOCH + 1024 * SECOND // 10]])
+
+
+BRIEFLY = 50_020_000_000
+STEP = 20_000_000
+STEPS = np.arange(5121) * STEP
+
+
+def brief_cuts(k):
+    values = np.where(STEPS[:-1] == BRIEFLY, k, 1 + np.arange(5120) % 7 / 7).tolist()
+    tables = [
+        {
+            "by": "time",
+            "edges": [EPOCH + at for at in (0, BRIEFLY, BRIEFLY + STEP, 10**12)],
+            "values": [1, k, 1],
+        },
+        {"by": "time", "edges": (EPOCH + STEPS).tolist(), "values": values},
+        {"by": f"time - {EPOCH} ns", "edges": [f"{at} ns" for at in STEPS], "values": values},
+    ]
+    formula = f"energy > {k} or abs(time - {EPOCH + BRIEFLY + STEP} ns) > 20 ms"
+    return [{"prompt": formula}] + [{"prompt": "energy > k", "tables": {"k": table}} for table in tables]
+
+
+@pytest.mark.parametrize("form", range(4))
+def test_a_stretch_that_is_shut_between_two_samples_is_noticed(dense, form):
+    with pytest.raises(InputError, match="seem to let no event pass in run 1"):
+        dense.live_time(**brief_cuts(9)[form])
+    assert live_seconds(dense, **brief_cuts(7)[form]) == pytest.approx(102.4)
+
+
+def test_such_a_stretch_is_noticed_in_a_long_scope(dense):
+    times = [[EPOCH + k * SECOND, EPOCH + k * SECOND + 900_000_000] for k in range(100)]
+    with pytest.raises(InputError, match="seem to let no event pass in run 1"):
+        dense.live_time(**brief_cuts(9)[2], times=times)
+
+
+@pytest.mark.xfail(strict=True, reason="the cut lists no edges, and is open at every sample")
+def test_a_formula_that_shuts_between_samples_is_noticed(dense):
+    with pytest.raises(InputError):
+        dense.live_time(prompt=f"energy > 9 * ((time - {EPOCH} ns) % 100 ms > 50 ms)")
+
+
+@pytest.mark.xfail(strict=True, reason="a correction would move as much, and only a tag's own event is moved")
+@pytest.mark.filterwarnings("ignore:A pair needs another event")
+@pytest.mark.parametrize("form", ["a thin slab", "a tag of a tag"])
+def test_any_part_that_is_shut_is_noticed(snapshot, form):
+    inner = {"with": "kind == 1", "window": [0, "3 us"], "where": "other.energy > k"}
+    cuts = {
+        "a thin slab": ABOVE | {"tables": {"k": in_second_run("z", metres(-9, 4.5, 9), where=1)(20)}},
+        "a tag of a tag": TAGGED
+        | {
+            "classes": {"inner": inner, "tagged": TAG | {"with": "kind == 3 and inner"}},
+            "tables": {"k": by_run_and("module", 0, 20)},
+        },
+    }
+    with pytest.raises(InputError, match="seem to let"):
+        snapshot.live_time(**SEARCH | cuts[form])

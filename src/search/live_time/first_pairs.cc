@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/exact/look_steps.h"
 #include "search/exact/near.h"
 #include "search/exact/pairs.h"
 
@@ -14,7 +15,7 @@ using expr::Subject;
 constexpr uint64_t kFirstRows = 64;
 constexpr uint64_t kGrowth = 8;
 
-SearchRequest request_for(const Plan& outer, SearchSpec search) {
+SearchRequest request_for(const Plan& outer, SearchSpec search, const std::optional<LookSpec>& tag) {
   search.vetoes.clear();
   search.sure_vetoes.clear();
   search.runs.reset();
@@ -23,6 +24,10 @@ SearchRequest request_for(const Plan& outer, SearchSpec search) {
   search.scope_of.reset();
   if (const auto near = std::exchange(search.every_third, {}))
     search.near[*near].pick = NearSpec::Pick::kFirst;
+  if (tag) {
+    search.near.push_back({.look = *tag});
+    search.near.back().look.name = "#tag";
+  }
   // The outer plan checks the events.
   search.tables.clear();
   return {.search = std::move(search),
@@ -31,9 +36,29 @@ SearchRequest request_for(const Plan& outer, SearchSpec search) {
           .level = outer.request.level};
 }
 
+// Empty for a pair for which the tag sees no event.
+std::vector<Witnesses::Record> records_with_tag(const Tuples& pairs, const Look& tag,
+                                                const Witnesses& witnesses) {
+  std::vector<Witnesses::Record> records(pairs.size());
+  for_each_chunk(pairs, tag, [&](const Events& events, const Spans& spans) {
+    for_each_batch(pairs, events, spans, tag, OwnEvents(pairs, events), [&](const Matches& matches) {
+      const Matches firsts = matches.take(indices_where(matches.size(), [&](uint32_t match) {
+        return records[matches.anchors[match]].empty() &&
+               (match == 0 || matches.anchors[match - 1] != matches.anchors[match]);
+      }));
+      if (firsts.size() == 0) return;
+      std::vector found = witnesses.records_of(joined(pairs, events, firsts, Subject::kEvent));
+      for (auto [pair, record] : std::views::zip(firsts.anchors, found)) records[pair] = std::move(record);
+    });
+    return std::ranges::any_of(records, &Witnesses::Record::empty);
+  });
+  return records;
+}
+
 class Earliest : public Output {
  public:
-  Earliest(size_t most, const Witnesses& witnesses) : most_(most), witnesses_(witnesses) {}
+  Earliest(size_t most, const Witnesses& witnesses, const NearPlan* tag)
+      : most_(most), witnesses_(witnesses), tag_(tag) {}
 
   bool has_enough() const override { return by_prompt_.size() == most_; }
 
@@ -48,11 +73,9 @@ class Earliest : public Output {
         fresh.push_back(pair);
     }
     if (fresh.empty()) return;
-    Tuples taken = pairs.take(fresh);
-    taken.near = near_columns(taken, prompts.reader().plan());
-    std::vector records = witnesses_.records_of(taken);
+    std::vector records = records_of(pairs.take(fresh));
     for (auto [pair, record] : std::views::zip(fresh, records))
-      by_prompt_[prompts.row(pair)] = std::move(record);
+      if (!record.empty()) by_prompt_[prompts.row(pair)] = std::move(record);
     while (by_prompt_.size() > most_) by_prompt_.erase(std::prev(by_prompt_.end()));
   }
 
@@ -61,8 +84,18 @@ class Earliest : public Output {
   }
 
  private:
+  std::vector<Witnesses::Record> records_of(Tuples pairs) const {
+    if (tag_ != nullptr) {
+      if (tag_->place == Subject::kDelayed) pairs = pairs.in_delayed_place();
+      return records_with_tag(pairs, tag_->looks.front(), witnesses_);
+    }
+    pairs.near = near_columns(pairs, pairs[Subject::kPrompt].reader().plan());
+    return witnesses_.records_of(pairs);
+  }
+
   const size_t most_;
   const Witnesses& witnesses_;
+  const NearPlan* tag_;
   mutable std::map<uint64_t, Witnesses::Record> by_prompt_;
 };
 
@@ -78,12 +111,13 @@ uint64_t row_at(Nanos time, Reader& reader) {
 
 }  // namespace
 
-FirstPairs::FirstPairs(const Plan& outer, SearchSpec search)
-    : plan_(request_for(outer, std::move(search)), outer.timeline, outer.columns.variant_runs()) {}
+FirstPairs::FirstPairs(const Plan& outer, SearchSpec search, const std::optional<LookSpec>& tag)
+    : plan_(request_for(outer, std::move(search), tag), outer.timeline, outer.columns.variant_runs()),
+      tag_(tag ? &plan_.near.back() : nullptr) {}
 
 std::vector<Witnesses::Record> FirstPairs::find(const TimeSet& times, size_t most, const Witnesses& witnesses,
                                                 Reader& reader) const {
-  const Earliest output(most, witnesses);
+  const Earliest output(most, witnesses, tag_);
   const PageLimits unlimited{SIZE_MAX, Clock::time_point::max()};
   uint64_t rows = kFirstRows;
   for (const auto& [start, end] : times) {

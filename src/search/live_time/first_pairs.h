@@ -9,8 +9,9 @@ namespace corrow {
 // page of another plan, and gives the same on any node.
 class FirstPairs {
  public:
-  // `search` reads no more than `outer`'s does.
-  FirstPairs(const Plan& outer, SearchSpec search);
+  // `search` reads no more than `outer`'s does. Given one of its tags, which has no `around`, each witness
+  // comes with the first event of that tag.
+  FirstPairs(const Plan& outer, SearchSpec search, const std::optional<LookSpec>& tag);
 
   const Plan& plan() const { return plan_; }
   // The first pair of each of the first `most` prompts in `times` that have one. `reader` is of plan().
@@ -19,6 +20,7 @@ class FirstPairs {
 
  private:
   const Plan plan_;
+  const NearPlan* tag_;
 };
 
 }  // namespace corrow

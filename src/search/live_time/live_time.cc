@@ -165,7 +165,11 @@ class LiveTime : public Output {
                         kFirstShutCheckKey);
   }
 
-  size_t bins() const override { return cells_.all().size() * kSums * trials_.size() + cells_.rows(); }
+  size_t bins() const override {
+    const size_t of_checks = module_check_->bins() + shut_check_->bins();
+    return cells_.all().size() * kSums * trials_.size() + cells_.rows() +
+           of_checks / std::max<size_t>(variants_, 1);
+  }
 
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override {
     const Interval owned = owned_by(segment);

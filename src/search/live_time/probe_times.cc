@@ -3,12 +3,12 @@
 #include "search/live_time/probe_times.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <ranges>
 
 #include "search/live_time/run_cuts.h"
 #include "search/live_time/run_starts.h"
+#include "search/live_time/time_changes.h"
 #include "search/live_time/vetoes.h"
 
 namespace corrow {
@@ -24,17 +24,6 @@ const Schema kWhen{{"time", Type::kInt64}, {"run", Type::kUInt32}};
 
 bool reads(const Expression& test, std::string_view column) {
   return std::ranges::contains(test.inputs(), column, &Input::name);
-}
-
-// Whether it only ever rises with its one input, or only ever falls.
-bool is_monotonic(const Node& node) {
-  if (node.op == Op::kInput) return true;
-  if (node.op == Op::kNegate) return is_monotonic(*node.operands[0]);
-  const bool divides = node.op == Op::kDivide || node.op == Op::kFloorDivide;
-  if (!divides && node.op != Op::kAdd && node.op != Op::kSubtract && node.op != Op::kMultiply) return false;
-  const Node &left = *node.operands[0], &right = *node.operands[1];
-  return right.op == Op::kNumber ? is_monotonic(left)
-                                 : !divides && left.op == Op::kNumber && is_monotonic(right);
 }
 
 class Stretches {
@@ -96,9 +85,7 @@ class Stretches {
       }
       const expr::Edges& edges = node.table->axes[index - node.table->keys.size()];
       for (size_t edge = 0; edge <= edges.bins(); ++edge) {
-        const Nanos time = edges.whole.empty()
-                               ? static_cast<Nanos>(std::clamp(std::ceil(edges.real[edge]), -0x1p62, 0x1p62))
-                               : edges.whole[edge];
+        const Nanos time = time_of_edge(edges, edge);
         starts_.insert(starts_.end(), {time, shifted(time, -dt_)});
       }
     }

@@ -6,6 +6,7 @@
 #include "search/live_time/cut_parts.h"
 #include "search/live_time/vetoes.h"
 #include "search/spec/implication.h"
+#include "search/spec/look_sides.h"
 
 namespace corrow {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 using expr::Expression;
 using expr::Input;
 using expr::Subject;
+
+constexpr size_t kWitnessesForParts = 16;  // Of each wait. A part has only its share of them.
 
 // `dt` is the same at all times.
 bool reads_when(const Expression& part) {
@@ -52,6 +55,13 @@ bool has_changing_tag(const SearchSpec& search) {
     return reads_when(cut) ||
            (some_class_changes && std::ranges::contains(cut.inputs(), expr::Source::kClass, &Input::source));
   });
+}
+
+Expression all_cuts(const SearchSpec& search) {
+  std::vector cuts{search.pair_cut()};
+  for (const ClassSpec& each : search.classes) cuts.insert(cuts.end(), {each.with, each.where});
+  for (const NearSpec& near : search.near) cuts.insert(cuts.end(), {near.look.events, near.look.where});
+  return Expression::all_of(cuts);
 }
 
 // Variants differ in their plain limits on energy and distance, and perhaps in the names of their classes.
@@ -124,17 +134,30 @@ std::string in_words(const ShutTime& shut, const RunStarts& runs) {
 
 ShutCheck::ShutCheck(const Plan& plan, std::span<const SearchSpec> variants, const LiveCells& cells,
                      Times times, const ProbeVolume* volume, uint64_t first_key)
-    : plan_(plan), waits_(plan, cells), times_(std::move(times)), volume_(volume), next_key_(first_key) {
+    : plan_(plan),
+      waits_(plan, cells, time_changes(all_cuts(plan.search()))),
+      times_(std::move(times)),
+      volume_(volume),
+      next_key_(first_key) {
   if (plan.columns.variants.empty() || plan.timeline->segments.empty()) return;
   const SearchSpec& search = plan.search();
-  add(Subject::kPrompt, variants);
-  if (search.window) add(Subject::kDelayed, variants);
-  if (search.window || !search.classes.empty() || !search.near.empty()) add(std::nullopt, variants);
+  add(Subject::kPrompt, variants, 1);
+  if (search.window) add(Subject::kDelayed, variants, 1);
+  if (search.window || !search.classes.empty() || !search.near.empty()) add(std::nullopt, variants, 1);
+
+  // Release 0.6.1 knows only the keys so far, and reads them as they are laid out here.
+  for (const size_t index : std::views::iota(size_t{0}, selections_.size()))
+    if (const Selection& few = selections_[index]; !few.parts.empty() && few.most_witnesses == 1)
+      add(few.member, variants, kWitnessesForParts);
+  for (const LookSpec& tag : tags_of(search)) add_tag(as_one_side(tag), variants);
+  for (Selection& selection : selections_)
+    selection.first_key_at_changes = take_keys(waits_.changes() * selection.keys_per_wait());
 }
 
-void ShutCheck::add(std::optional<Subject> member, std::span<const SearchSpec> variants) {
+void ShutCheck::add(std::optional<Subject> member, std::span<const SearchSpec> variants,
+                    size_t least_witnesses) {
   const SearchSpec search = search_for(member, plan_.search());
-  Selection selection{.member = member, .has_changing_tag = has_changing_tag(search), .first_key = next_key_};
+  Selection selection{.member = member, .has_changing_tag = has_changing_tag(search)};
   std::vector<Expression> changing;  // A witness passes the others wherever it lies.
   for (const Expression& clause : clauses_of(whole_cut(search))) {
     const auto by_time = change_by_time(clause), by_place = volume_ ? change_by_place(clause) : std::nullopt;
@@ -144,8 +167,25 @@ void ShutCheck::add(std::optional<Subject> member, std::span<const SearchSpec> v
     if (by_time || by_place) changing.push_back(clause);
   }
   if (changing.empty() && !selection.has_changing_tag) return;
-  const Expression cut = Expression::all_of(changing);
+  selection.most_witnesses = selection.parts.has_only_bins() ? least_witnesses : kWitnessesForParts;
+  add(std::move(selection), Expression::all_of(changing), std::nullopt, variants);
+}
 
+void ShutCheck::add_tag(const LookSpec& tag, std::span<const SearchSpec> variants) {
+  std::vector<Expression> changing = clauses_of(Expression::all_of({tag.events, tag.where}));
+  std::erase_if(changing, std::not_fn(reads_when));
+  if (changing.empty()) return;
+  const std::vector<Expression> tests = tests_in(changing.front());
+  Selection selection{.by_time = std::ranges::find_if(tests, reads_when)->root().span};
+  for (const Expression& clause : changing) selection.parts.add(clause);
+  selection.most_witnesses = selection.parts.empty() ? 1 : kWitnessesForParts;
+  add(std::move(selection), Expression::all_of(changing), tag, variants);
+}
+
+void ShutCheck::add(Selection selection, const Expression& cut, const std::optional<LookSpec>& tag,
+                    std::span<const SearchSpec> variants) {
+  const std::optional<Subject> member = selection.member;
+  const SearchSpec search = search_for(member, plan_.search());
   // The variants' limits bear on the verdict only if they are on what the changing cuts read.
   if (std::ranges::none_of(cut.inputs(), is_measured) ||
       std::ranges::none_of(variants, [&](const SearchSpec& variant) {
@@ -153,14 +193,25 @@ void ShutCheck::add(std::optional<Subject> member, std::span<const SearchSpec> v
       }))
     variants = {};
   Selection& own = selections_.emplace_back(std::move(selection));
-  if (variants.empty()) own.searches.emplace_back(plan_, search);
+  if (variants.empty()) own.searches.emplace_back(plan_, search, tag);
   for (const SearchSpec& variant : variants)
-    own.searches.emplace_back(plan_, search_for(member, with_limits_of(variant, plan_.search())));
+    own.searches.emplace_back(plan_, search_for(member, with_limits_of(variant, plan_.search())), tag);
   own.witnesses.emplace(own.searches.front().plan(), cut, own.by_place.has_value());
-  next_key_ = own.key(waits_.indices());
-  if (next_key_ >> kSlotBits != 0)
+  own.first_key = take_keys(waits_.indices() * own.keys_per_wait());
+}
+
+uint64_t ShutCheck::take_keys(size_t count) {
+  if ((next_key_ + count) >> kSlotBits != 0)
     fail(Fault::kInput,
          "live time: the cuts that change read too many columns for so many rows. Ask for fewer.");
+  return std::exchange(next_key_, next_key_ + count);
+}
+
+size_t ShutCheck::bins() const {
+  size_t keys = 0;
+  for (const Selection& selection : selections_)
+    keys += selection.searches.size() * selection.keys_per_wait();
+  return keys == 0 ? 0 : keys * waits_.most();
 }
 
 TimeSet ShutCheck::times_of(const Waits::Wait& wait, const Selection& selection) const {
@@ -175,9 +226,10 @@ void ShutCheck::count(Interval owned, Reader& reader, Page& page) const {
     for (const auto& [variant, search] : std::views::enumerate(selection.searches)) {
       Reader own(search.plan(), reader);
       for (const Waits::Wait& wait : waits) {
+        if (wait.is_at_change && !selection.changes_in_time()) continue;
         const std::vector records =
-            search.find(times_of(wait, selection), selection.most_witnesses(), *selection.witnesses, own);
-        uint64_t key = selection.key(wait.index);
+            search.find(times_of(wait, selection), selection.most_witnesses, *selection.witnesses, own);
+        uint64_t key = selection.key(wait);
         if (selection.searches.size() > 1) key = key_for(variant, key);
         page.count(key, 1 + std::ssize(records));
         for (const int64_t number : records | std::views::join) page.count(++key, number);
@@ -189,15 +241,21 @@ void ShutCheck::count(Interval owned, Reader& reader, Page& page) const {
 std::vector<Waited> ShutCheck::waited(const Selection& selection, const Tally& total) const {
   std::vector<Waited> all;
   for (const Waits::Wait& wait : waits_.starting_in(kAllTime)) {
-    uint64_t key = selection.key(wait.index);
+    uint64_t key = selection.key(wait);
     if (total.at(key) == 0) continue;
     Waited each{times_of(wait, selection)};
     each.witnesses.resize(total.at(key) - 1, Witnesses::Record(selection.witnesses->record_size()));
     for (int64_t& number : each.witnesses | std::views::join) number = total.at(++key);
-    if (each.witnesses.size() == selection.most_witnesses()) {
+    if (each.witnesses.size() == selection.most_witnesses) {
       const Interval until{kAllTime.start, shifted(selection.witnesses->time_of(each.witnesses.back()), 1)};
       each.times = common_times(each.times, {&until, 1});
     }
+    // No time or pair may count twice.
+    const Interval unseen{all.empty() ? kAllTime.start : all.back().times.back().end, kAllTime.end};
+    each.times = common_times(each.times, {&unseen, 1});
+    std::erase_if(each.witnesses, [&](const Witnesses::Record& witness) {
+      return selection.witnesses->time_of(witness) < unseen.start;
+    });
     if (!each.times.empty()) all.push_back(std::move(each));
   }
   return all;
@@ -213,8 +271,9 @@ void ShutCheck::conclude(const Tally& total) const {
       shut = shut_time(*selection.witnesses, waits, runs, [](const auto&) { return true; });
     if (selection.has_changing_tag && !shut) shut = time_without_witness(waits);
     if (shut) refuse_time(*shut, selection.member, runs);
-    for (const DetectorParts::Part& part : selection.parts.among(*selection.witnesses, waits))
-      if (const auto own = shut_time(*selection.witnesses, waits, runs, part.holds))
+    for (const DetectorParts::Part& part : selection.parts.among(*selection.witnesses, waits, runs))
+      if (const auto own = shut_time(*selection.witnesses, waits, runs, part.holds);
+          own && own->share >= part.least_share)
         refuse_part(selection.by_time.value_or(expr::Span()), part.name, *own, runs);
     if (!selection.by_place) continue;
     for (const Subject placed : {Subject::kPrompt, Subject::kDelayed}) {

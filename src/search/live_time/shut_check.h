@@ -13,7 +13,8 @@ namespace corrow {
 // place out. Where that is plain, probes follow it. Otherwise only the events can tell: this runs the search
 // until its first pairs at many times, and then tries those pairs at all the other times and places.
 //
-// Pairs may be too rare to tell, so it does the same for the events that pass each member's own cuts.
+// Pairs may be too rare to tell, so it does the same for the events that pass each member's own cuts. A pair
+// that needs another event is moved with that one.
 class ShutCheck {
  public:
   // When each member of a probe may lie, scope and vetoes aside.
@@ -27,13 +28,16 @@ class ShutCheck {
   ShutCheck(const Plan& plan, std::span<const SearchSpec> variants, const LiveCells& cells, Times times,
             const ProbeVolume* volume, uint64_t first_key);
 
+  // The keys that it may fill, for all variants.
+  size_t bins() const;
+
   // Does the waits that start in `owned`.
   void count(Interval owned, Reader& reader, Page& page) const;
   // Throws kInput if some time or place is shut.
   void conclude(const Tally& total) const;
 
  private:
-  // The pairs, or the events that pass one member's cuts.
+  // The pairs, the events that pass one member's cuts, or the pairs with the events that tag them.
   struct Selection {
     std::optional<expr::Subject> member;
     std::optional<expr::Span> by_time;   // A test that changes so, if there is one.
@@ -42,18 +46,25 @@ class ShutCheck {
     std::deque<FirstPairs> searches;  // One for all variants, or one for each.
     std::optional<Witnesses> witnesses;
     DetectorParts parts;
+    size_t most_witnesses = 1;  // For each wait.
     uint64_t first_key = 0;
+    uint64_t first_key_at_changes = 0;
 
-    // For each wait. A part has only its share of them.
-    size_t most_witnesses() const { return parts.empty() ? 1 : 16; }
-    // Of 1 more than the wait's witnesses, or of 0 if a node of release 0.6.0 had it. They have the keys that
-    // follow.
-    uint64_t key(size_t wait) const {
-      return first_key + wait * (1 + most_witnesses() * witnesses->record_size());
+    bool changes_in_time() const { return by_time || has_changing_tag; }
+    size_t keys_per_wait() const { return 1 + most_witnesses * witnesses->record_size(); }
+    // Of 1 more than the wait's witnesses, or of 0 if a node of an earlier release had it. They have the keys
+    // that follow.
+    uint64_t key(const Waits::Wait& wait) const {
+      return (wait.is_at_change ? first_key_at_changes : first_key) + wait.index * keys_per_wait();
     }
   };
 
-  void add(std::optional<expr::Subject> member, std::span<const SearchSpec> variants);
+  void add(std::optional<expr::Subject> member, std::span<const SearchSpec> variants, size_t least_witnesses);
+  void add_tag(const LookSpec& tag, std::span<const SearchSpec> variants);
+  // `cut` has the clauses that change.
+  void add(Selection selection, const expr::Expression& cut, const std::optional<LookSpec>& tag,
+           std::span<const SearchSpec> variants);
+  uint64_t take_keys(size_t count);
   TimeSet times_of(const Waits::Wait& wait, const Selection& selection) const;
   std::vector<Waited> waited(const Selection& selection, const Tally& total) const;
 

@@ -14,6 +14,8 @@ constexpr double kFewerInTime = 1000;
 constexpr double kFewerInPlace = 10;
 // The moved witnesses are few, and one stray that passes everywhere may be over a thousandth of them.
 constexpr double kDimInTime = 0.01;
+constexpr double kStrays = 3;  // So many more may be found by chance, within that share of those due.
+constexpr size_t kMomentsForWeight = 32;
 constexpr size_t kMovedInTime = 256;  // Witnesses.
 constexpr size_t kMovedInPlace = 64;
 constexpr size_t kSpotsPerWait = 4;
@@ -79,6 +81,35 @@ bool ends_a_level(std::span<const Spot> spots, size_t index) {
   return index + 1 == spots.size() || spots[index + 1].open != spots[index].open;
 }
 
+bool is_next_to_none(double found, double due) {
+  return found <= due / kFewerInTime + kStrays && found <= due * kDimInTime;
+}
+
+// Evenly spread among those of the spots at which a witness was looked for.
+std::vector<Witnesses::Move> some_moments(std::span<const Spot> spots) {
+  std::vector<Witnesses::Move> all, some;
+  for (const Spot& spot : spots)
+    if (spot.exposure > 0) all.push_back(spot.move);
+  for (size_t index = 0; index < kMomentsForWeight; ++index)
+    some.push_back(all[index * all.size() / kMomentsForWeight]);
+  return some;
+}
+
+// Of the witnesses in the waits that have no `shut` spot, or in all waits if that gives more.
+double share_beside(std::span<const Spot> shut, std::span<const Waited> waits,
+                    std::span<const Tester> wanted) {
+  std::vector<uint8_t> is_open(waits.size(), 1);
+  for (const Spot& spot : shut) is_open[spot.wait] = 0;
+  size_t all = 0, all_open = 0, wanted_open = 0;
+  for (const auto& [wait, open] : std::views::zip(waits, is_open)) {
+    all += wait.witnesses.size();
+    all_open += open * wait.witnesses.size();
+  }
+  for (const Tester& each : wanted) wanted_open += is_open[each.wait];
+  return std::max(static_cast<double>(wanted.size()) / static_cast<double>(all),
+                  static_cast<double>(wanted_open) / static_cast<double>(std::max<size_t>(all_open, 1)));
+}
+
 }  // namespace
 
 std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Waited> waits,
@@ -105,12 +136,16 @@ std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Wa
   for (const Spot& spot : spots) all.add(spot);
 
   // One that was long in coming stands for few pairs. Luck may make any wait short, so none counts as very
-  // short.
+  // short. And one that passes at all times had more chances to be found than one that seldom can.
   std::vector<Tester> testers = some_of(found, kMovedInTime);
   std::ranges::stable_sort(testers, {},
                            [&](const Tester& each) { return total_time(waits[each.wait].times); });
   const double short_wait = length_of(waits[testers[testers.size() / 10].wait]);
-  for (Tester& tester : testers) tester.share = 1 / std::max(length_of(waits[tester.wait]), short_wait);
+  const std::vector<Witnesses::Move> anywhen = some_moments(spots);
+  for (Tester& tester : testers) {
+    const size_t chances = 1 + witnesses.passing(*tester.witness, anywhen, std::nullopt, runs).size();
+    tester.share = 1 / std::max(length_of(waits[tester.wait]), short_wait) / static_cast<double>(chances);
+  }
   const std::vector<Spot> dim = dim_spots(
       std::move(spots), testers, kDimInTime,
       [&](const auto& witness, auto moves) { return witnesses.passing(witness, moves, std::nullopt, runs); });
@@ -128,10 +163,11 @@ std::optional<ShutTime> shut_time(const Witnesses& witnesses, std::span<const Wa
     const Part rest{all.found - shut.found,
                     std::max({all.exposure - shut.exposure, waited_in_the_rest, 1.0})};
     if (!ends_a_level(dim, index) || shut.evidence_beside(rest) < kEvidence ||
-        kFewerInTime * shut.found > shut.due_beside(rest))
+        !is_next_to_none(shut.found, shut.due_beside(rest)))
       continue;
     std::ranges::sort(moments);
-    return ShutTime{std::move(moments), shut.due_beside(rest)};
+    return ShutTime{std::move(moments), shut.due_beside(rest),
+                    share_beside(std::span(dim).first(index + 1), waits, found)};
   }
   return std::nullopt;
 }

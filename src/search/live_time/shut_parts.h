@@ -18,6 +18,7 @@ struct Waited {
 struct ShutTime {
   std::vector<Nanos> moments;  // Some of it, ascending.
   double missing = 0;          // Pairs that were due in the waits there.
+  double share = 0;            // That they have of the witnesses at other times.
 };
 
 // Of the witnesses, only those that are `wanted` count.

@@ -33,6 +33,7 @@ Witnesses::Witnesses(const Plan& plan, const expr::Expression& cut, bool with_pl
     carry(own_time(member), plan);
     for (size_t axis = 0; with_places && axis < 3; ++axis) carry(axis_of(member, axis), plan);
   }
+  if (cut.uses(Subject::kEvent)) carry(own_time(Subject::kEvent), plan);
 }
 
 void Witnesses::carry(const Input& input, const Plan& plan) {
@@ -120,14 +121,36 @@ Bytes Witnesses::moved(const Record& witness, const Value& value, std::span<cons
   return bytes;
 }
 
+Bytes Witnesses::at_sites(const Record& witness, const Value& value, std::span<const Move> moves,
+                          std::span<const Input> of_site) const {
+  const auto column = std::ranges::find(of_site, value.input.name, &Input::name);
+  if (column == of_site.end() || value.input.source != expr::Source::kColumn) return {};
+  const size_t at = values_[index_of_value(*column)].at;
+  const bool is_shared = witness[at] == witness[value.at];
+  if (!is_shared && !is_position(value.input)) return {};
+  const double way = number_of(witness, value.input) - number_of(witness, *column);
+  Bytes bytes;
+  visit_type(value.type, [&]<class T>(T each) {
+    if constexpr (std::is_arithmetic_v<T>) {
+      for (const Move& move : moves) {
+        std::memcpy(&each, &(*move.site)[at], sizeof(each));
+        if (!is_shared) each = stored_as<T>(static_cast<double>(each) + way);
+        bytes.append(reinterpret_cast<const char*>(&each), sizeof(each));
+      }
+    }
+  });
+  return bytes;
+}
+
 Indices Witnesses::passing(const Record& witness, std::span<const Move> moves, std::optional<Subject> placed,
-                           const RunStarts& runs) const {
+                           const RunStarts& runs, std::span<const Input> of_site) const {
   static constexpr uint8_t kNull = 0;
   std::vector<Bytes> columns(cut_.inputs().size());
   std::vector<expr::Values> inputs;
   for (size_t index = 0; index < columns.size(); ++index) {
     const Value& value = values_[index];
     columns[index] = moved(witness, value, moves, placed, runs);
+    if (columns[index].empty()) columns[index] = at_sites(witness, value, moves, of_site);
     if (columns[index].empty())
       inputs.push_back({.data = &witness[value.at],
                         .repeated = true,

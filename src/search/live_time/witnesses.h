@@ -13,11 +13,13 @@ class Witnesses {
   // What a Tally holds of one: the bits of each value, and after a near's whether it is null.
   using Record = std::vector<int64_t>;
   struct Move {
-    Nanos time = 0;            // Of the prompt.
-    ProbeVolume::Point place;  // Of `placed`, if that is given. The other member keeps its way from it.
+    Nanos time = 0;                // Of the prompt.
+    ProbeVolume::Point place;      // Of `placed`, if that is given. The other member keeps its way from it.
+    const Record* site = nullptr;  // Another witness, if some columns are to have its values.
   };
 
-  // `cut` is on the pairs of `plan`, which must outlive this. Only if `with_places` can they change place.
+  // `cut` is on the pairs of `plan`, which must outlive this, and perhaps on kEvent, which tags them. Only if
+  // `with_places` can they change place.
   Witnesses(const Plan& plan, const expr::Expression& cut, bool with_places);
 
   size_t record_size() const { return record_size_; }
@@ -28,9 +30,11 @@ class Witnesses {
   Nanos time_of(const Record& witness) const;
   ProbeVolume::Point place_of(const Record& witness, expr::Subject member) const;
 
-  // Those of `moves` after which the witness passes the cut.
+  // Those of `moves` after which the witness passes the cut. It takes the columns `of_site`, which are of one
+  // event, from each move's site. Its other events keep their way from that one, and the values that they
+  // share.
   Indices passing(const Record& witness, std::span<const Move> moves, std::optional<expr::Subject> placed,
-                  const RunStarts& runs) const;
+                  const RunStarts& runs, std::span<const expr::Input> of_site = {}) const;
 
  private:
   struct Value {
@@ -49,6 +53,8 @@ class Witnesses {
   // Empty if the moves leave that value as it is.
   Bytes moved(const Record& witness, const Value& value, std::span<const Move> moves,
               std::optional<expr::Subject> placed, const RunStarts& runs) const;
+  Bytes at_sites(const Record& witness, const Value& value, std::span<const Move> moves,
+                 std::span<const expr::Input> of_site) const;
 
   expr::Program cut_;
   std::vector<Value> values_;  // The cut's inputs come first.

@@ -47,7 +47,7 @@ Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timelin
         places, [&]() -> Planned& { return families_.emplace_back(std::move(family), timeline, slot); });
     searches_ += planned.places.size();
     bins_ += planned.places.size() * (planned.output->bins() + kBinsPerSlot);
-    if (bins_ > kMostBins)
+    if (bins_ > kMostBins && searches_ > 1)
       fail(Fault::kInput, "sweep: its answers are over the limit of {} numbers in all. {}", kMostBins,
            kSplitTheSweep);
   }

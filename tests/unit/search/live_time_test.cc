@@ -152,6 +152,17 @@ TEST(LiveTime, SeesLoneEvents) {
   EXPECT_NEAR(run["live"].get<double>() / run["recorded"].get<double>(), 0.8, 0.01);
 }
 
+TEST(LiveTime, CountsTheSamplesOfAChangingCutAmongItsBins) {
+  const TestSnapshot snapshot(runs_of(three_runs()), [] { return 1000; });
+  Json request = live_time_request(R"({"prompt": "energy / 1 MeV + z / 1 m > run"})");
+  EXPECT_GT(Search(request, snapshot.timeline()).bins(), 1000 * 16);
+  for (int limit = 0; limit < 200; ++limit)
+    request["sweep"].push_back(
+        {{"prompt", std::format("energy / 1 MeV + z / 1 m > run and energy < {}", 9 + limit)}});
+  EXPECT_THAT([&] { Search(request, snapshot.timeline()); },
+              ThrowsMessage<Error>(testing::EndsWith(kSplitTheSweep)));
+}
+
 TEST(LiveTime, RefusesWhatProbesCannotAnswer) {
   TestSnapshot snapshot(steady_run(), [] { return 1000; });
   const char* unbounded =
