@@ -69,6 +69,24 @@ size_t number_length(std::string_view text) {
   return after > power ? after : end;
 }
 
+// 0 unless `text` starts with a date since 1970, such as 2026-1-31 or 31/01/2026. `2048/4/2` is a quotient.
+size_t date_length(std::string_view text) {
+  const size_t first = skip(text, 0, is_digit);
+  if (first == text.size() || (text[first] != '-' && text[first] != '/')) return 0;
+  const size_t second = skip(text, first + 1, is_digit);
+  if (second == text.size() || text[second] != text[first]) return 0;
+  const size_t end = skip(text, second + 1, is_digit);
+  if (second + 1 + number_length(text.substr(second + 1)) != end) return 0;
+  std::string_view year = text.substr(0, first), other = text.substr(second + 1, end - second - 1);
+  if (year.size() != 4) std::swap(year, other);
+  auto is_day_or_month = [&](std::string_view digits) {
+    return digits.size() == 2 ? "01" <= digits && digits <= "31" : digits.size() == 1 && text[first] == '-';
+  };
+  const bool is_date = year.size() == 4 && "1970" <= year && year <= "2099" && is_day_or_month(other) &&
+                       is_day_or_month(text.substr(first + 1, second - first - 1));
+  return is_date ? end : 0;
+}
+
 // 0 if `text` doesn't start with a word. The micro sign may start one, for units.
 size_t word_length(std::string_view text) {
   if (text.starts_with("\u00b5") || text.starts_with("\u03bc")) return skip(text, 2, is_word_part);
@@ -83,6 +101,10 @@ Token read_token(const std::shared_ptr<const Text>& source, uint32_t at) {
     return Token{sort, rest.substr(0, length), span(length)};
   };
 
+  if (const size_t length = date_length(rest))
+    span(length).refuse(
+        "an expression has no dates. Select them with the search's `times`, or write Unix time, such as "
+        "`1767225600 s` for 2026-01-01. If this is arithmetic, put spaces in it.");
   if (is_digit(rest[0]) || (rest[0] == '.' && rest.size() > 1 && is_digit(rest[1])))
     return token(kNumber, number_length(rest));
   if (size_t length = word_length(rest)) {

@@ -43,6 +43,12 @@ TEST(Parser, AcceptsWhatAnalystsWrite) {
             "(accepted)");
 }
 
+TEST(Parser, NumbersThatSpellNoDateAreArithmetic) {
+  for (const char* text : {"a > 2026 - 1 - 1", "a > 2048/4/2", "a > 4100-1-2", "a > 2000-1-2.5",
+                           "a > 2000-1-", "a > 2000-50-2", "a > 2000-10"})
+    EXPECT_THAT(refused(text), testing::Not(HasSubstr("no dates"))) << text;
+}
+
 TEST(Parser, RefusalsGiveThePlaceAndTheFix) {
   EXPECT_EQ(refused("energy > 1 and r < 17.2"),
             "cut, column 20: `r` is a length, but `17.2` is a bare number. Give it a unit, as in `17.2 m` or "
@@ -72,6 +78,9 @@ TEST(Parser, RefusalsGiveThePlaceAndTheFix) {
                            {"(energy > 1", "`)` is missing"},
                            {"r < 17.7 - 0.5", "`(17.7 - 0.5) * 1 m`"},
                            {"time > 2026-01-01", "`times`"},
+                           {"energy > 2027-10-12", "no dates"},
+                           {"day == 2026-1-3", "no dates"},
+                           {"day - 31/01/2026 > 0", "no dates"},
                            {"energy > 1 AND r < 1 m", "lower case"},
                            {"(a Or b)", "lower case"},
                            {"NOT a", "lower case"},
