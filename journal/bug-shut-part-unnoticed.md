@@ -13,7 +13,7 @@
 
 **Fix.** The cut itself now draws the parts (src/search/live_time/dark_sites.h). A pair's site is its position, its module, and the columns by which a changing table goes.
 64 other pairs are put at each site at one moment, and the sites at which fewer than two pass are a part. That is then judged as the other parts are, by the pairs that it lacks.
-A pair that needs another event travels with the first such event, and the tag's own changing clauses are tried on both.
+A pair that needs another event travels with the first such event, and the tag's own changing clauses are tried on both. If that event needs a class, the event behind that comes too.
 A moved pair weighs less the more times it passes at, and three strays are allowed if they are under a hundredth of those due.
 
 **What failed or was turned down.**
@@ -23,7 +23,7 @@ A moved pair weighs less the more times it passes at, and three strays are allow
 - Letting a site's own pair vouch for it. The pairs that a calibration brings in would drop out of their part, which then seems shut.
 - For a class within a tag, a search for that class alone. It would refuse a search of one module for another's bad run, with no way on.
 
-**Still open.** A place with under a tenth of the pairs is not judged, since a correction of positions by 1% moves 3% of a sphere, and more of the events near its wall. A class within a tag is judged only for whole stretches of time: moving a chain of events was not tried.
+**Still open.** A place with under a tenth of the pairs is not judged, since a correction of positions by 1% moves 3% of a sphere, and more of the events near its wall. The third class of a chain is judged only for whole stretches of time, since an expression can name only two events beside its pair.
 
 **Cost.** With the two fixes that came with it, the median of 400 drawn live times with changing cuts rose from 0.12 to 0.24 s, on a busy machine, and the slowest from 1.4 to 4.5 s. None of them changed its answer.
 Each changing tag, and a table by bins alone, takes one more search for first pairs. Their keys in the tally follow those of 0.6.1, so both releases can run together, and what a node of 0.6.1 had is judged as before.

@@ -221,6 +221,7 @@ def test_a_mild_map_on_both_members_is_an_efficiency(snapshot):
 LATE = {"times": [[EPOCH + 190 * SECOND, EPOCH + SECONDS * SECOND]]}  # Little of run 1 is left.
 ABOVE = {"prompt": "kind == 0 and energy > k"}
 TAGGED = {"prompt": "kind == 0 and tagged"}
+INNER = {"with": "kind == 1", "window": [0, "3 us"], "where": "other.energy * 2 > k"}
 BEFORE = {"events": "kind == 3", "window": ["prompt - 2 us", "prompt"]}
 
 
@@ -262,6 +263,10 @@ SHUT_PARTS = {
     "a place of the tagging event": (
         TAGGED | {"classes": {"tagged": TAG | {"with": "kind == 3 and energy * 4 > k"}}},
         in_second_run("z", HALVES, where=1),
+    ),
+    "a module within a tag of a tag": (
+        TAGGED | {"classes": {"inner": INNER, "tagged": TAG | {"with": "kind == 3 and inner"}}},
+        lambda k: by_run_and("module", 0, k),
     ),
     "a tank within a near": (
         {"near": {"mu": BEFORE | {"where": "energy * 4 > delayed.k"}}, "where": "mu_count > 0"},
@@ -341,16 +346,16 @@ def test_a_formula_that_shuts_between_samples_is_noticed(dense):
         dense.live_time(prompt=f"energy > 9 * ((time - {EPOCH} ns) % 100 ms > 50 ms)")
 
 
-@pytest.mark.xfail(strict=True, reason="a correction would move as much, and only a tag's own event is moved")
+@pytest.mark.xfail(strict=True, reason="a correction would move as much, and only two tags are followed")
 @pytest.mark.filterwarnings("ignore:A pair needs another event")
-@pytest.mark.parametrize("form", ["a thin slab", "a tag of a tag"])
+@pytest.mark.parametrize("form", ["a thin slab", "three tags deep"])
 def test_any_part_that_is_shut_is_noticed(snapshot, form):
-    inner = {"with": "kind == 1", "window": [0, "3 us"], "where": "other.energy > k"}
+    middle = {"with": "kind == 0 and inner", "window": [0, "2 us"]}
     cuts = {
         "a thin slab": ABOVE | {"tables": {"k": in_second_run("z", metres(-9, 4.5, 9), where=1)(20)}},
-        "a tag of a tag": TAGGED
+        "three tags deep": TAGGED
         | {
-            "classes": {"inner": inner, "tagged": TAG | {"with": "kind == 3 and inner"}},
+            "classes": {"inner": INNER, "middle": middle, "tagged": TAG | {"with": "kind == 3 and middle"}},
             "tables": {"k": by_run_and("module", 0, 20)},
         },
     }

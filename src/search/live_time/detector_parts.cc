@@ -20,7 +20,7 @@ constexpr size_t kFewestWitnesses = 16;
 constexpr size_t kMostValues = 256;  // One with a smaller share of the pairs hardly moves a rate.
 // A correction of positions moves the edge of the volume by less.
 constexpr double kLeastShareByPlace = 0.1;
-constexpr std::array kEvents = {Subject::kPrompt, Subject::kDelayed, Subject::kEvent};
+constexpr std::array kEvents = {Subject::kPrompt, Subject::kDelayed, Subject::kEvent, Subject::kOther};
 
 // Ascending.
 std::vector<double> values_among(std::span<const Waited> waits, const Measure& of) {

@@ -15,7 +15,7 @@ using expr::Subject;
 constexpr uint64_t kFirstRows = 64;
 constexpr uint64_t kGrowth = 8;
 
-SearchRequest request_for(const Plan& outer, SearchSpec search, const std::optional<LookSpec>& tag) {
+SearchRequest request_for(const Plan& outer, SearchSpec search, const std::optional<FirstPairs::Tag>& tag) {
   search.vetoes.clear();
   search.sure_vetoes.clear();
   search.runs.reset();
@@ -25,7 +25,7 @@ SearchRequest request_for(const Plan& outer, SearchSpec search, const std::optio
   if (const auto near = std::exchange(search.every_third, {}))
     search.near[*near].pick = NearSpec::Pick::kFirst;
   if (tag) {
-    search.near.push_back({.look = *tag});
+    search.near.push_back({.look = tag->look});
     search.near.back().look.name = "#tag";
   }
   // The outer plan checks the events.
@@ -36,18 +36,25 @@ SearchRequest request_for(const Plan& outer, SearchSpec search, const std::optio
           .level = outer.request.level};
 }
 
-// Empty for a pair for which the tag sees no event.
-std::vector<Witnesses::Record> records_with_tag(const Tuples& pairs, const Look& tag,
-                                                const Witnesses& witnesses) {
+// Joins each pair with the first event that each look sees, one after the other. Empty if one sees none.
+std::vector<Witnesses::Record> records_with(const Tuples& pairs, std::span<const Look* const> looks,
+                                            const Witnesses& witnesses) {
+  if (looks.empty()) return witnesses.records_of(pairs);
+  const Look& look = *looks.front();
+  // A class looks from its one event, and may well see a member of the pair.
+  const Tuples anchors = pairs.has(Subject::kEvent)
+                             ? Tuples(Subject::kEvent, pairs[Subject::kEvent].part(0, pairs.size()))
+                             : pairs.take(all_below(pairs.size()));
   std::vector<Witnesses::Record> records(pairs.size());
-  for_each_chunk(pairs, tag, [&](const Events& events, const Spans& spans) {
-    for_each_batch(pairs, events, spans, tag, OwnEvents(pairs, events), [&](const Matches& matches) {
+  for_each_chunk(anchors, look, [&](const Events& events, const Spans& spans) {
+    for_each_batch(anchors, events, spans, look, OwnEvents(anchors, events), [&](const Matches& matches) {
       const Matches firsts = matches.take(indices_where(matches.size(), [&](uint32_t match) {
         return records[matches.anchors[match]].empty() &&
                (match == 0 || matches.anchors[match - 1] != matches.anchors[match]);
       }));
       if (firsts.size() == 0) return;
-      std::vector found = witnesses.records_of(joined(pairs, events, firsts, Subject::kEvent));
+      std::vector found =
+          records_with(joined(pairs, events, firsts, look.condition.visitor), looks.subspan(1), witnesses);
       for (auto [pair, record] : std::views::zip(firsts.anchors, found)) records[pair] = std::move(record);
     });
     return std::ranges::any_of(records, &Witnesses::Record::empty);
@@ -57,8 +64,8 @@ std::vector<Witnesses::Record> records_with_tag(const Tuples& pairs, const Look&
 
 class Earliest : public Output {
  public:
-  Earliest(size_t most, const Witnesses& witnesses, const NearPlan* tag)
-      : most_(most), witnesses_(witnesses), tag_(tag) {}
+  Earliest(size_t most, const Witnesses& witnesses, std::span<const Look* const> looks)
+      : most_(most), witnesses_(witnesses), looks_(looks) {}
 
   bool has_enough() const override { return by_prompt_.size() == most_; }
 
@@ -85,17 +92,17 @@ class Earliest : public Output {
 
  private:
   std::vector<Witnesses::Record> records_of(Tuples pairs) const {
-    if (tag_ != nullptr) {
-      if (tag_->place == Subject::kDelayed) pairs = pairs.in_delayed_place();
-      return records_with_tag(pairs, tag_->looks.front(), witnesses_);
-    }
-    pairs.near = near_columns(pairs, pairs[Subject::kPrompt].reader().plan());
-    return witnesses_.records_of(pairs);
+    const Plan& plan = pairs[Subject::kPrompt].reader().plan();
+    if (looks_.empty())
+      pairs.near = near_columns(pairs, plan);
+    else if (plan.near.back().place == Subject::kDelayed)
+      pairs = pairs.in_delayed_place();
+    return records_with(pairs, looks_, witnesses_);
   }
 
   const size_t most_;
   const Witnesses& witnesses_;
-  const NearPlan* tag_;
+  const std::span<const Look* const> looks_;
   mutable std::map<uint64_t, Witnesses::Record> by_prompt_;
 };
 
@@ -111,13 +118,16 @@ uint64_t row_at(Nanos time, Reader& reader) {
 
 }  // namespace
 
-FirstPairs::FirstPairs(const Plan& outer, SearchSpec search, const std::optional<LookSpec>& tag)
-    : plan_(request_for(outer, std::move(search), tag), outer.timeline, outer.columns.variant_runs()),
-      tag_(tag ? &plan_.near.back() : nullptr) {}
+FirstPairs::FirstPairs(const Plan& outer, SearchSpec search, const std::optional<Tag>& tag)
+    : plan_(request_for(outer, std::move(search), tag), outer.timeline, outer.columns.variant_runs()) {
+  if (!tag) return;
+  looks_.push_back(&plan_.near.back().looks.front());
+  if (tag->inner_class) looks_.push_back(&plan_.classes[*tag->inner_class].look);
+}
 
 std::vector<Witnesses::Record> FirstPairs::find(const TimeSet& times, size_t most, const Witnesses& witnesses,
                                                 Reader& reader) const {
-  const Earliest output(most, witnesses, tag_);
+  const Earliest output(most, witnesses, looks_);
   const PageLimits unlimited{SIZE_MAX, Clock::time_point::max()};
   uint64_t rows = kFirstRows;
   for (const auto& [start, end] : times) {

@@ -9,9 +9,14 @@ namespace corrow {
 // page of another plan, and gives the same on any node.
 class FirstPairs {
  public:
-  // `search` reads no more than `outer`'s does. Given one of its tags, which has no `around`, each witness
-  // comes with the first event of that tag.
-  FirstPairs(const Plan& outer, SearchSpec search, const std::optional<LookSpec>& tag);
+  // Each witness then comes with the first event that `look` sees, as kEvent.
+  struct Tag {
+    LookSpec look;                      // That its pair needs. It has no `around`.
+    std::optional<size_t> inner_class;  // That this event must be in. The first that it sees comes as kOther.
+  };
+
+  // `search` reads no more than `outer`'s does.
+  FirstPairs(const Plan& outer, SearchSpec search, const std::optional<Tag>& tag);
 
   const Plan& plan() const { return plan_; }
   // The first pair of each of the first `most` prompts in `times` that have one. `reader` is of plan().
@@ -20,7 +25,7 @@ class FirstPairs {
 
  private:
   const Plan plan_;
-  const NearPlan* tag_;
+  std::vector<const Look*> looks_;  // Of the tag, and of its inner class.
 };
 
 }  // namespace corrow

@@ -57,6 +57,13 @@ bool has_changing_tag(const SearchSpec& search) {
   });
 }
 
+// Whether only an event of that class can pass.
+bool needs_class(const Expression& cut, const ClassSpec& spec) {
+  const Input input{.source = expr::Source::kClass, .name = spec.name};
+  return std::ranges::contains(cut.inputs(), input) &&
+         !expr::can_pass(cut, {{input, expr::ValueSet::between(0, 0)}});
+}
+
 Expression all_cuts(const SearchSpec& search) {
   std::vector cuts{search.pair_cut()};
   for (const ClassSpec& each : search.classes) cuts.insert(cuts.end(), {each.with, each.where});
@@ -149,7 +156,15 @@ ShutCheck::ShutCheck(const Plan& plan, std::span<const SearchSpec> variants, con
   for (const size_t index : std::views::iota(size_t{0}, selections_.size()))
     if (const Selection& few = selections_[index]; !few.parts.empty() && few.most_witnesses == 1)
       add(few.member, variants, kWitnessesForParts);
-  for (const LookSpec& tag : tags_of(search)) add_tag(as_one_side(tag), variants);
+  for (const LookSpec& tag : tags_of(search) | std::views::transform(as_one_side)) {
+    const Expression cut = Expression::all_of({tag.events, tag.where});
+    add_tag({tag}, cut, variants);
+    for (const auto& [index, inner] : std::views::enumerate(search.classes))
+      if (needs_class(cut, inner))
+        add_tag({tag, index},
+                Expression::all_of({inner.with.with_subject(Subject::kEvent, Subject::kOther), inner.where}),
+                variants);
+  }
   for (Selection& selection : selections_)
     selection.first_key_at_changes = take_keys(waits_.changes() * selection.keys_per_wait());
 }
@@ -171,8 +186,9 @@ void ShutCheck::add(std::optional<Subject> member, std::span<const SearchSpec> v
   add(std::move(selection), Expression::all_of(changing), std::nullopt, variants);
 }
 
-void ShutCheck::add_tag(const LookSpec& tag, std::span<const SearchSpec> variants) {
-  std::vector<Expression> changing = clauses_of(Expression::all_of({tag.events, tag.where}));
+void ShutCheck::add_tag(const FirstPairs::Tag& tag, const Expression& cut,
+                        std::span<const SearchSpec> variants) {
+  std::vector<Expression> changing = clauses_of(cut);
   std::erase_if(changing, std::not_fn(reads_when));
   if (changing.empty()) return;
   const std::vector<Expression> tests = tests_in(changing.front());
@@ -182,7 +198,7 @@ void ShutCheck::add_tag(const LookSpec& tag, std::span<const SearchSpec> variant
   add(std::move(selection), Expression::all_of(changing), tag, variants);
 }
 
-void ShutCheck::add(Selection selection, const Expression& cut, const std::optional<LookSpec>& tag,
+void ShutCheck::add(Selection selection, const Expression& cut, const std::optional<FirstPairs::Tag>& tag,
                     std::span<const SearchSpec> variants) {
   const std::optional<Subject> member = selection.member;
   const SearchSpec search = search_for(member, plan_.search());

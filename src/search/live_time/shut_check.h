@@ -60,9 +60,9 @@ class ShutCheck {
   };
 
   void add(std::optional<expr::Subject> member, std::span<const SearchSpec> variants, size_t least_witnesses);
-  void add_tag(const LookSpec& tag, std::span<const SearchSpec> variants);
+  void add_tag(const FirstPairs::Tag& tag, const expr::Expression& cut, std::span<const SearchSpec> variants);
   // `cut` has the clauses that change.
-  void add(Selection selection, const expr::Expression& cut, const std::optional<LookSpec>& tag,
+  void add(Selection selection, const expr::Expression& cut, const std::optional<FirstPairs::Tag>& tag,
            std::span<const SearchSpec> variants);
   uint64_t take_keys(size_t count);
   TimeSet times_of(const Waits::Wait& wait, const Selection& selection) const;

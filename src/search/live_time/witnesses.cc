@@ -33,7 +33,8 @@ Witnesses::Witnesses(const Plan& plan, const expr::Expression& cut, bool with_pl
     carry(own_time(member), plan);
     for (size_t axis = 0; with_places && axis < 3; ++axis) carry(axis_of(member, axis), plan);
   }
-  if (cut.uses(Subject::kEvent)) carry(own_time(Subject::kEvent), plan);
+  for (const Subject tagging : {Subject::kEvent, Subject::kOther})
+    if (cut.uses(tagging)) carry(own_time(tagging), plan);
 }
 
 void Witnesses::carry(const Input& input, const Plan& plan) {

@@ -18,8 +18,8 @@ class Witnesses {
     const Record* site = nullptr;  // Another witness, if some columns are to have its values.
   };
 
-  // `cut` is on the pairs of `plan`, which must outlive this, and perhaps on kEvent, which tags them. Only if
-  // `with_places` can they change place.
+  // `cut` is on the pairs of `plan`, which must outlive this, and perhaps on the events that tag them. Only
+  // if `with_places` can they change place.
   Witnesses(const Plan& plan, const expr::Expression& cut, bool with_places);
 
   size_t record_size() const { return record_size_; }
