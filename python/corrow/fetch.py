@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import CancelledError
 from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
@@ -17,6 +18,7 @@ from corrow.connection import Connection
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import LANES, Pace, Work
 from corrow.progress import Progress
+from corrow.transfer import Share, Transfer
 from corrow.wire import Call, Json, Node, encode
 
 ADDRESS = pa.binary(32)
@@ -26,6 +28,7 @@ _CHUNK_BYTES = 8 << 20
 _FIRST_CHUNK_BYTES = 512 << 10
 _CHUNK_RECORDS = 16384
 _CHUNKS_AT_ONCE = 16
+_BYTES_BESIDE_RECORD = 100  # Its address, in the request and in the answer.
 _FIRST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
 _LEAST_PATIENCE_SECONDS = 0.15  # A sound gateway takes 0.1 s to go round a paused holder.
 
@@ -149,13 +152,15 @@ def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatc
     request = {"op": "fetch", "dataset": db.dataset, "bulk": size > _CHUNK_BYTES}
     abandoned, started = Event(), time.monotonic()
     patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
+    transfer = Transfer(_CHUNKS_AT_ONCE)
 
     def tasks() -> Iterator[Callable[[], list[pa.RecordBatch]]]:
         rest = Wanted.of(addresses)
         for lane, chunk in enumerate(chunks(addresses)):
             wanted, rest = rest.split(len(chunk) - chunk.null_count)
             gateway = partial(db.gateways.responsive, lane, since=started)
-            yield partial(_fetch_chunk, db, request, chunk, wanted, gateway, patience, abandoned)
+            share = Share(transfer, lane, int(lengths(chunk).sum()) + _BYTES_BESIDE_RECORD * len(chunk))
+            yield partial(_fetch_chunk, db, request, chunk, wanted, gateway, patience, share, abandoned)
 
     try:
         with Progress("fetching", " records", len(addresses)) as progress:
@@ -174,16 +179,19 @@ def _fetch_chunk(
     wanted: Wanted,
     gateway: Callable[[], Node],
     patience: Pace,
+    share: Share,
     abandoned: Event,
 ) -> list[pa.RecordBatch]:
     batches: list[pa.RecordBatch] = []
     if len(wanted):
 
         def resume() -> Work[pa.RecordBatch]:
+            if abandoned.is_set():
+                raise CancelledError
             return partial(_download, request, wanted.split(sum(batch.num_rows for batch in batches))[1])
 
         stream = db.gateways.stream(
-            resume, patience, _has_rows, gateway(), moved=lambda: patience.last_answer
+            resume, patience, _has_rows, gateway(), moved=lambda: patience.last_answer, share=share
         )
         with closing(stream):
             for batch in stream:

@@ -18,6 +18,7 @@ from typing import Any, Generic, TypeVar
 from corrow import workers
 from corrow.config import Config
 from corrow.errors import DeniedError, RetryableError
+from corrow.transfer import SLOW_SECONDS, Share
 from corrow.wire import (
     PING_SECONDS,
     Call,
@@ -36,6 +37,9 @@ Work = Callable[[Call], Generator[T, None, None]]
 LANES = 8  # The most nodes that one client spreads its streams over.
 _AVOID_SECONDS = 10.0
 _JUST_NOW_SECONDS = 0.05
+_LOOK_SECONDS = 0.5  # Between counts of a request's bytes.
+_STEADY_LOOKS = 4  # Fewer may be bursts of other calls to the same node.
+_LONGEST_SILENCE_SECONDS = 60.0
 _MESSAGES_AHEAD = 4
 _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
 _OVERLOAD_PAUSE_SECONDS = 0.25, 10.0  # The least and the most.
@@ -158,14 +162,17 @@ class Gateways:
         patience: Patience,
         first: Node | None = None,
         moved: Callable[[], float] = lambda: 0,
+        share: Share | None = None,
     ) -> T:
-        """`moved` says when it last got on without a message, as when a request ahead of it succeeded."""
+        """`moved` says when it last got on without a message, as when a request ahead of it succeeded.
+
+        With a `share` in a transfer, it takes turns on a slow link, and is not silent while its bytes move.
+        """
 
         def work(call: Call) -> Generator[T, None, None]:
             yield ask(call)
 
-        race = _Race(self, lambda: work, patience, first, moved)
-        with closing(race.messages(_always, _always)) as answers:
+        with closing(self.stream(lambda: work, patience, first=first, moved=moved, share=share)) as answers:
             return next(answers)
 
     def stream(
@@ -176,14 +183,17 @@ class Gateways:
         first: Node | None = None,
         shows_work: Callable[[T], bool] = _always,
         moved: Callable[[], float] = lambda: 0,
+        share: Share | None = None,
     ) -> Generator[T, None, None]:
         """Yields a request's messages, moving from node to node. Closing it cancels the request.
 
         `resume` is called for each try, and must give work that starts after the last message yielded.
         A message `is_progress` if no other try would have to earn it again. Others may still show work,
-        which keeps the request from timing out. `moved` is as for `once`.
+        which keeps the request from timing out. `moved` and `share` are as for `once`.
         """
-        return _Race(self, resume, patience, first, moved).messages(is_progress, shows_work)
+        request = self, resume, patience, first, moved
+        race: _Race[T] = _Race(*request) if share is None else _SharingRace(share, *request)
+        return race.messages(is_progress, shows_work)
 
     def pick(self, busy: list[Node], lane: int = 0) -> Node | None:
         """Goes beyond the usual nodes only in place of those that are busy or avoided."""
@@ -217,6 +227,8 @@ class _Try:
     started: float
     taken: SimpleQueue[None]
     answered: bool = False
+    carried: int = 0  # Bytes, where they are counted.
+    looks: int = 0  # At which it had moved some.
 
     def pump(self, work: Work[Any], inbox: SimpleQueue[tuple["_Try", Any]]) -> None:
         try:
@@ -305,16 +317,30 @@ class _Race(Generic[T]):
             now = time.monotonic()
             if self._last_message > deadline():  # Messages may come without end, and show no work.
                 raise self._give_up()
+            next_look = self._look(now)
             if now >= self._next_try and self._inbox.empty():
                 self._start(now)
             try:
-                sender, message = self._wait(until=min(self._next_try, deadline(), now + 60))
+                sender, message = self._wait(until=min(self._next_try, deadline(), next_look))
             except Empty:
                 if time.monotonic() >= deadline():
                     raise self._give_up() from None
                 continue
             if sender in self._tries:
                 return sender, message
+
+    def nodes(self) -> list[Node]:
+        return [attempt.call.node for attempt in self._tries.copy()]
+
+    def _look(self, now: float) -> float:
+        """Sees what the tries do between messages, and returns when to look again."""
+        return now + 60
+
+    def _may_race(self, silent: list[Node]) -> bool:
+        return self._patience.may_race(silent)
+
+    def _call(self, node: Node) -> Call:
+        return Call(node, self._ping_seconds)
 
     def _wait(self, until: float) -> tuple[_Try, Any]:
         try:
@@ -325,15 +351,15 @@ class _Race(Generic[T]):
             return self._inbox.get(timeout=min(overslept, _JUST_NOW_SECONDS))
 
     def _start(self, now: float) -> None:
-        silent = [attempt.call.node for attempt in self._tries]
-        if silent and not self._patience.may_race(silent):
+        silent = self.nodes()
+        if silent and not self._may_race(silent):
             self._next_try = now + self._patience.first()
             return
         self._next_try = now + self._patience.first() * 2 ** len(self._tries)
         node = self._first or self._gateways.pick(silent)
         self._first = None
         if node is not None:
-            attempt, work = _Try(Call(node, self._ping_seconds), now, SimpleQueue()), self._resume()
+            attempt, work = _Try(self._call(node), now, SimpleQueue()), self._resume()
             self._tries.append(attempt)
             workers.spawn(lambda: attempt.pump(work, self._inbox), attempt.interrupt)
 
@@ -390,3 +416,89 @@ class _Race(Generic[T]):
         if not telling and self._last_message > self._last_work:
             cause = "no node gets on with it, as when the disks that hold its data hang"
         return RetryableError(f"no progress for {self._gateways.timeout:g} s: {cause}")
+
+
+class _SharingRace(_Race[T]):
+    """The same for a request of a transfer, whose copies would starve each other on a slow link."""
+
+    def __init__(self, share: Share, *request: Any) -> None:
+        super().__init__(*request)
+        moved = self._moved
+        self._moved = lambda: max(moved(), self._last_moved, self._last_held)
+        self._share = share
+        self._transfer = share.transfer
+        self._crawls = False  # It stays so, since its tries keep their long pings.
+        self._last_moved = self._last_held = 0.0
+        self._unseen: set[Node] = set()  # They missed a ping, and no bytes were seen ahead of it.
+        self._last_look = time.monotonic()
+        self._longest_silence = min(self._gateways.timeout / 2, _LONGEST_SILENCE_SECONDS)
+
+    def messages(
+        self, is_progress: Callable[[T], bool], shows_work: Callable[[T], bool]
+    ) -> Generator[T, None, None]:
+        with self._transfer.joined(self._share, self):
+            yield from super().messages(is_progress, shows_work)
+
+    def _look(self, now: float) -> float:
+        if now >= self._last_look + _LOOK_SECONDS:
+            self._count_bytes(now)
+            self._last_look = now
+        self._crawls |= self._transfer.crawls
+        if self._tries and self._crawls:  # No missed ping would end the wait.
+            self._next_try = min(self._next_try, max(self._copy_due(), self._last_look + _LOOK_SECONDS))
+        return self._last_look + _LOOK_SECONDS
+
+    def _copy_due(self) -> float:
+        alive = max(self._last_message, self._last_moved, self._tries[-1].started)
+        if len(self._tries) == len(self._gateways):  # It would take the place of a try that may be sound.
+            return alive + self._longest_silence
+        return alive + self._transfer.silence * 2.0 ** (len(self._tries) - 1)
+
+    def _count_bytes(self, now: float) -> None:
+        moved = self._share.moved(self.nodes(), now)
+        moving = [attempt for attempt in self._tries if attempt.call.node in moved]
+        if not moving or self._last_message > self._last_look:  # Then messages tell how it goes.
+            return
+        for attempt in moving:
+            attempt.carried += moved[attempt.call.node]
+            attempt.looks += 1
+        steady = [attempt for attempt in moving if attempt.looks >= _STEADY_LOOKS]
+        if steady and now - steady[0].started >= SLOW_SECONDS:
+            self._transfer.slow_down()
+        if self._crawls or self._transfer.crawls:
+            self._last_moved = now
+            for rival in sorted(steady, key=lambda attempt: -attempt.carried)[1:]:
+                self._drop(rival)
+
+    def _drop(self, attempt: _Try) -> None:
+        attempt.cancel()
+        self._tries.remove(attempt)
+
+    def _start(self, now: float) -> None:
+        if self._transfer.holds_back(self._share):
+            self._last_held, self._next_try = now, now + _JUST_NOW_SECONDS
+            return
+        if self._crawls and len(self._tries) == len(self._gateways) and now >= self._copy_due():
+            self._drop(self._tries[0])  # Its connection may be dead, and no other node is left.
+        super()._start(now)
+
+    def _may_race(self, silent: list[Node]) -> bool:
+        return time.monotonic() >= self._copy_due() if self._crawls else super()._may_race(silent)
+
+    def _call(self, node: Node) -> Call:
+        return Call(node, max(self._ping_seconds, self._transfer.ping_seconds), copy=bool(self._tries))
+
+    def _won(self, winner: _Try) -> None:
+        if not winner.answered and time.monotonic() - winner.started < SLOW_SECONDS:
+            self._transfer.speed_up()
+        super()._won(winner)
+
+    def _failed(self, attempt: _Try, error: BaseException) -> None:
+        super()._failed(attempt, error)
+        if not isinstance(error, MissedPingError):
+            return
+        self._transfer.slow_down(self._ping_seconds)
+        if attempt.looks < _STEADY_LOOKS:
+            self._unseen.add(attempt.call.node)
+        if len(self._unseen) > _IMMEDIATE_RETRIES:  # More than may be down, so a tunnel holds the bytes.
+            self._transfer.slow_down(silence=self._longest_silence)

@@ -20,6 +20,7 @@ from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
 from corrow.sources.survey import warn_of_remarks
 from corrow.spent import read_once
+from corrow.transfer import Share, Transfer
 from corrow.wire import Call, Json, encode
 
 _NO_EVENTS = pa.schema({"time": pa.int64(), "run": pa.uint32(), "event": pa.uint64()})
@@ -58,6 +59,7 @@ class LiveRun:
         self._failed_until: float = math.inf  # The end of the earliest that failed.
         self._last_until: int | None = None  # Of the batch that was acknowledged last.
         self._last_saved = 0.0  # By time.monotonic.
+        self._transfer, self._places = Transfer(_MOST_IN_FLIGHT), count()
         self._lock = threading.Lock()
         # Everything before it is saved. None until the first batch is.
         self.watermark: int | None = db.action("open_run", **self._names)["watermark"]
@@ -70,7 +72,8 @@ class LiveRun:
         starts at its first new event, unless that follows the watermark as closely as events do.
         """
         self.flush()
-        return self._send(self._read(events, until, since, set), self.watermark, lane=0)
+        batch = self._read(events, until, since, set)
+        return self._send(batch, self.watermark, self._share(batch), lane=0)
 
     def submit(self, events: Any, until: Any, *, since: Any = None, set: Steps = ()) -> Future[Snapshot]:
         """As `append`, but returns once the batch is on its way. It is saved when the future has its result.
@@ -79,8 +82,8 @@ class LiveRun:
         call on this writer raises its error: open the run again, and go on from its watermark.
         """
         batch = self._read(events, until, since, set)
-        size = sum(piece.nbytes for piece in batch.pieces)
-        self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - size)
+        share = self._share(batch)
+        self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - share.size)
         ends = [self.watermark, *(earlier.until for earlier in self._in_flight)]
         after = max((end for end in ends if end is not None), default=None)
         # A writer that keeps up stays with one node. One that falls behind spreads over several.
@@ -89,14 +92,15 @@ class LiveRun:
 
         def send() -> Snapshot:
             try:
-                return self._send(batch, after, lane)
+                return self._send(batch, after, share, lane)
             except BaseException as error:
                 with self._lock:
                     self._failure = self._failure or error
                     self._failed_until = min(self._failed_until, batch.request["until"])
                 raise
 
-        self._in_flight.append(_InFlight(lane, size, batch.request["until"], saved := workers.submit(send)))
+        saved = workers.submit(send)
+        self._in_flight.append(_InFlight(lane, share.size, batch.request["until"], saved))
         if after is not None and batch.request["until"] <= after:
             self.flush()  # It moves no watermark, so the cluster would not hold back the next if it failed.
         return saved
@@ -139,7 +143,10 @@ class LiveRun:
             return _Batch(request, _NO_EVENTS, [])
         return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)
 
-    def _send(self, batch: _Batch, after: int | None, lane: int) -> Snapshot:
+    def _share(self, batch: _Batch) -> Share:
+        return Share(self._transfer, next(self._places), sum(piece.nbytes for piece in batch.pieces))
+
+    def _send(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
         if "since" in batch.request and (batch.request["since"], after) == (self._last_until, self.watermark):
             after = self._last_until  # Where saved time is sent again, this shows that `since` means no gap.
         command = encode(batch.request if after is None else batch.request | {"after": after})
@@ -161,7 +168,7 @@ class LiveRun:
         gateways = self._db.gateways
         patience = gateways.patience("append", least=1.0)
         answer = gateways.once(
-            send, patience, gateways.responsive(lane), lambda: max(self._last_saved, moved)
+            send, patience, gateways.responsive(lane), lambda: max(self._last_saved, moved), share
         )
         until = batch.request["until"]
         with self._lock:

@@ -125,11 +125,15 @@ class Node:
 
 
 class Call:
-    """One request to one node. `cancel` may come from any thread."""
+    """One request to one node. `cancel` may come from any thread.
 
-    def __init__(self, node: Node, ping_seconds: float = PING_SECONDS) -> None:
+    An upload that is a `copy` of another goes in small pieces, since it can be stopped only between them.
+    """
+
+    def __init__(self, node: Node, ping_seconds: float = PING_SECONDS, copy: bool = False) -> None:
         self.node = node
         self._line = node.with_pings(ping_seconds)
+        self._piecemeal = copy or self._line is not node
         self.cancelled = False
         self._reader: flight.FlightStreamReader | None = None
 
@@ -192,7 +196,7 @@ class Call:
             descriptor = flight.FlightDescriptor.for_command(request)
             writer, answers = self._client().do_put(descriptor, schema, self.node.options)
             try:
-                batches = iter(batches) if self._line is self.node else _in_small_pieces(batches)
+                batches = _in_small_pieces(batches) if self._piecemeal else iter(batches)
                 for fast in _send(writer, batches):
                     yield None
                     self.check_wanted()

@@ -1,0 +1,98 @@
+"""Telling a slow link from a silent node, and sharing it among the requests of one transfer."""
+
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Protocol
+
+from corrow import sockets
+from corrow.wire import PING_SECONDS, Node
+
+# By then two more nodes have been asked, so it is not one node that is slow. And no ping has been missed yet.
+SLOW_SECONDS = 3.5
+# Pings wait behind the data. Where the bytes are counted, these only clear away tries that were given up.
+_SLOW_PING_SECONDS = 300.0
+_LEAST_BYTES_A_SECOND = 4096  # More than pings and heartbeats.
+_COPIES_COUNTED = 4  # A request that always fails late must end too.
+
+
+class Transfer:
+    """Requests that travel side by side, as of a fetch or a live run. Safe to share between threads.
+
+    On a slow link only the earliest may start a try. Each quick answer lets one more do so.
+    """
+
+    def __init__(self, widest: int) -> None:
+        self.ping_seconds = PING_SECONDS
+        self.silence = PING_SECONDS  # While it crawls, how long a try may seem to stand still.
+        self._width = self._widest = widest
+        self._open: dict[Share, _Trying] = {}
+        self._lock = threading.Lock()
+
+    @property
+    def crawls(self) -> bool:
+        """Whether the link has lately proved slow."""
+        return self.ping_seconds == _SLOW_PING_SECONDS
+
+    @contextmanager
+    def joined(self, share: "Share", request: "_Trying") -> Iterator[None]:
+        with self._lock:
+            self._open[share] = request
+        try:
+            yield
+        finally:
+            with self._lock:
+                del self._open[share]
+
+    def holds_back(self, share: "Share") -> bool:
+        with self._lock:
+            ahead = sum(other.place < share.place for other in self._open)
+            return self._width < self._widest and ahead >= self._width
+
+    def tries(self) -> Counter[Node]:
+        with self._lock:
+            return Counter(node for request in self._open.values() for node in request.nodes())
+
+    def slow_down(self, ping_seconds: float = _SLOW_PING_SECONDS, silence: float = 0) -> None:
+        with self._lock:
+            self._width, self.ping_seconds = 1, max(self.ping_seconds, ping_seconds)
+            self.silence = max(self.silence, silence)
+
+    def speed_up(self) -> None:
+        with self._lock:
+            self._width = min(self._width + 1, self._widest)
+            if self._width == self._widest:
+                self.ping_seconds = self.silence = PING_SECONDS
+
+
+class _Trying(Protocol):
+    def nodes(self) -> list[Node]: ...
+
+
+@dataclass(eq=False)
+class Share:
+    """One request of a transfer. It may depend on those at earlier places, and never on later ones."""
+
+    transfer: Transfer
+    place: int
+    size: int  # In bytes.
+    _counted: int = 0
+    _last_look: tuple[float, sockets.Traffic] | None = None
+
+    def moved(self, nodes: list[Node], now: float) -> dict[Node, int]:
+        """The bytes that its tries have moved since the last call, for those that are moving.
+
+        Flight tells of whole batches only, so the system is asked. It counts by connection, and other calls
+        may use the same. So the count ends at a few times the request's size.
+        """
+        before, self._last_look = self._last_look, (now, traffic := sockets.traffic())
+        if before is None or self._counted > _COPIES_COUNTED * self.size:
+            return {}
+        then, earlier = before
+        sharing = self.transfer.tries()
+        moved = {node: sockets.carried(node.address, earlier, traffic) // sharing[node] for node in nodes}
+        moved = {node: size for node, size in moved.items() if size > _LEAST_BYTES_A_SECOND * (now - then)}
+        self._counted += sum(moved.values())
+        return moved

@@ -1,0 +1,119 @@
+"""Transfers over a slow but sound link, whose rate all connections share."""
+
+import socket
+import threading
+import time
+from contextlib import closing, suppress
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow import RetryableError, sockets
+from corrow.config import Config
+from corrow.database import Database
+
+from tests.ingest.events import assert_holds, make_run, time_at
+
+BYTES_A_SECOND = 500_000
+ROWS, RECORD_BYTES = 800, 10_000
+RECORDS = pa.array([np.random.default_rng(row).bytes(RECORD_BYTES) for row in range(ROWS)], pa.binary())
+EVENTS = make_run(1, ROWS, raw=False).append_column("raw", RECORDS)
+
+
+class Link:
+    """A proxy for each node. `carried` counts the bytes of all, both ways."""
+
+    def __init__(self, addresses):
+        self.addresses, self.carried = [], 0
+        self._turn, self._sockets = threading.Lock(), []
+        self._free = 0.0
+        self.stop_after = None  # The first connection to carry this many bytes falls silent.
+        for address in addresses:
+            listener = self._narrow()
+            listener.bind(("127.0.0.1", 0))
+            listener.listen()
+            self.addresses.append(f"127.0.0.1:{listener.getsockname()[1]}")
+            threading.Thread(target=self._accept, args=(listener, address), daemon=True).start()
+
+    def close(self):
+        for end in self._sockets:
+            with end, suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+    def _narrow(self):
+        """With a real network's packets, or the sender's buffer would grow to megabytes at once."""
+        self._sockets.append(end := socket.socket())
+        end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32 << 10)
+        end.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return end
+
+    def _accept(self, listener, address):
+        host, _, port = address.rpartition(":")
+        with suppress(OSError):
+            while True:
+                ends = listener.accept()[0], self._narrow()
+                self._sockets.append(ends[0])
+                ends[1].connect((host, int(port)))
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=self._copy, args=pair, daemon=True).start()
+
+    def _copy(self, source, sink):
+        own = 0
+        with suppress(OSError):
+            while data := source.recv(8192):
+                with self._turn:
+                    own += len(data)
+                    if self.stop_after and own > self.stop_after:
+                        self.stop_after = None
+                        return
+                    self.carried += len(data)
+                    self._free = due = max(self._free, time.monotonic()) + len(data) / BYTES_A_SECOND
+                time.sleep(max(due - time.monotonic(), 0))
+                sink.sendall(data)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.fixture
+def link(cluster):
+    with closing(Link(Config.read(cluster.config).nodes)) as link:
+        yield link
+
+
+@pytest.fixture
+def far(cluster, dataset, link):
+    """A client at the other end of the link. The events take longer to cross it than its timeout."""
+    with Database(replace(Config.read(cluster.config), nodes=link.addresses), dataset, timeout=15) as db:
+        yield db
+
+
+@pytest.mark.parametrize("batches", [1, 5])
+def test_batches_do_not_starve_each_other(db, far, link, batches):
+    rows = ROWS // batches
+    with far.open_run(1) as run:
+        for first in range(0, ROWS, rows):
+            run.submit(EVENTS[first : first + rows], until=time_at(EVENTS, first + rows - 1) + 1)
+    assert link.carried < 4 * RECORDS.nbytes
+    assert_holds(db.snapshot(), EVENTS)
+
+
+def test_a_fetch_outlasts_its_timeout_and_leaves_a_node_that_stops(db, far, link):
+    addresses = db.load(EVENTS).search().table["prompt_address"]
+    link.stop_after = RECORDS.nbytes // 3
+    assert pa.Table.from_batches(far.fetch(addresses))["raw"] == EVENTS["raw"]
+    assert link.stop_after is None
+
+
+@pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README's known issues")
+@pytest.mark.parametrize("write", ["load", "append outside Linux"])
+def test_one_record_may_take_longer_than_the_timeout(db, far, monkeypatch, write):
+    event = make_run(1, 1, raw=False).append_column("raw", pa.array([b"".join(RECORDS.to_pylist())]))
+    far.gateways.timeout = 6
+    if write == "load":
+        far.load(event)
+    else:
+        monkeypatch.setattr(sockets, "traffic", dict)
+        far.open_run(1).append(event, until=time_at(event, 0) + 1)
+    assert_holds(db.snapshot(), event)
