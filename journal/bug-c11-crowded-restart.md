@@ -52,8 +52,22 @@ That did not make the experiment better. It was run in pairs, each cluster on on
 So on a saturated core 0.6.1 may be worse. The likely reason is the [third witness](bug-two-voters-err-alike.md), which stays because it prevents a wrong answer.
 Most of the later complaints were statuses that reached no voter within their 500 ms. The changes were not measured singly.
 
-No test is marked as expected to fail, because none would show the bug. The failure counts only where the same cluster is well on the same cores without a fault.
-That takes an idle core and five minutes or more, and on a shared machine the control fails as often as the restart. The experiment is the test.
+## A further attempt, which failed
+
+The status, discovery and the watch's probes have fixed timeouts, and each one that expires moves a node's calls and watches to other members. They were made to grow with the calls' patience,
+and a starting node asked less often the slower the answers were. This ran three times on an idle machine, each cluster on one core, asking for 20 s of health within 60 s.
+
+| Nodes | Without the change | With it |
+|---|---|---|
+| 32 | Back after 18, 19 and 24 s | 20, 21 and 23 s |
+| 44 | Back after 30 and 37 s; once not | Back after 49 s; twice not |
+| 56 | Once not back; twice not well even before the cut | Three times not back |
+| 68 | Never well before the cut | Twice not back; once not well before |
+
+The status of a saturated cluster reported a lost quorum less often, but no cluster came back sooner, so the change was not kept. In several runs that ran out of time the number of nodes that were down was still falling.
+
+No test is marked as expected to fail, because no short one would show the bug. The failure counts only where the same cluster is well on the same core without a fault, and a restart that succeeds already takes 18 to 49 s there.
+So a verdict takes an idle core and over two minutes, and on a shared machine the control fails as often as the restart. The experiment is the test.
 
 **Cost.** From 20 nodes on, a call may wait up to 1.25 s longer after an election, and some 3 s after a longer outage.
 

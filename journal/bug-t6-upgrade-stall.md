@@ -20,6 +20,8 @@ Whether the first stall, of 2.4 s, had this cause is not known.
 **What is left.** On a shared machine the test then passed once, with 1.01 s, and failed twice. One stall, of 3.05 s, was the machine's: no node had been stopped, and three other clusters stood
 still in the same three seconds. The record of the other, of 2.32 s, was not kept. So the test still needs a machine that does not stall.
 
+No test is marked as expected to fail. No cause in Corrow is known that one could bring about, and marking the upgrade's own test would hide a new stall.
+
 **Cost.** None.
 
 **Test.** `test_stopping_a_node_leaves_its_member_to_it`.

@@ -30,7 +30,9 @@ def when_arranged(folder, bug):
 
 
 def under_a_write_off(folder, bug):
-    return breaches(write_off.lose_and_find(folder, patience=30), bug)
+    """The audit reads only a few snapshots, which may need none of what is gone."""
+    problems = write_off.lose_and_find(folder, patience=30, site=write_off.FullSite)
+    return breaches(problems, bug) + [each for each in problems if each == write_off.STILL_LOST]
 
 
 def against_the_disks(folder, bug):

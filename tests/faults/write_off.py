@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, defaultdict
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import corrow
@@ -12,8 +12,11 @@ from corrow import cli
 from tests.extents import fragments
 
 from . import checker, large_runs
+from .faults import controlled
 from .machines import SETTINGS, NoRecovery, faulty_cluster, wait_for_redundancy
 from .workload import Workload
+
+STILL_LOST = "data is unreadable, though every machine has come back with its disk"
 
 
 def holders_of_fullest_volume(machines, tier):
@@ -54,6 +57,18 @@ class LocalSite:
 
     def recover(self, seconds):
         self.machines.recover(seconds)
+
+
+class FullSite(LocalSite):
+    """Repair has no room at first for what the three bring back. It would outrun a sweep that deletes it."""
+
+    def find_them(self):
+        with ExitStack() as mend:
+            for machine in self.machines:
+                if machine not in self.lost:
+                    mend.enter_context(controlled(machine, "disk_full", 1))
+            super().find_them()
+            time.sleep(SETTINGS["sweep_grace_seconds"])  # A sweep takes several passes.
 
 
 class OtherSite:
@@ -151,12 +166,14 @@ def run(site, folder, patience):
                 site.recover(patience)
             except NoRecovery as error:
                 problems.append(f"no recovery from the write-off: {error}")
+                if db.status(counters=False)["redundancy"]["tolerates"] < 0:
+                    problems.append(STILL_LOST)
 
     workload.run(strike)
     return problems + checker.check(folder / "record")
 
 
-def lose_and_find(folder, tier="index", patience=120):
+def lose_and_find(folder, tier="index", patience=120, site=LocalSite):
     """On a new local cluster."""
     with faulty_cluster(folder / "cluster", 9) as machines:
-        return run(LocalSite(machines, tier), folder, patience)
+        return run(site(machines, tier), folder, patience)
