@@ -13,7 +13,7 @@
 **Turned down.** Making a real change of such a write would put it on the disks too. But a repeated write would then get another snapshot id, and make others' uploads conflict.
 A repeated `load` leaves no trace: scripts are run again after a restore, and they only ask for the run to be there.
 
-**Left.** `affirmed/` has no note. If the catalog is lost again with no backup since, and the true disks return only after that, the late version comes back. `AWriteThatChangedNothingOutlivesASecondRestore` shows it, and is expected to fail. A note of it would mend that; there was no time to try. A gateway of 0.6.0 enters nothing.
+**Left.** `affirmed/` had no note [until 0.6.2](bug-affirmed-run-forgotten.md). A gateway of 0.6.0 enters nothing.
 
 **Cost.** One key for each dataset and restore, and a field in `Change`. 0.6.0 ignores both.
 

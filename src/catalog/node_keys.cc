@@ -98,6 +98,10 @@ bool is_retired(const CatalogView& view, NodeId node) {
   return revocation && !revocation->serial().empty();
 }
 
+bool is_reinstated(const CatalogView& view, NodeId node) {
+  return view.find(revoked_key(node)) != nullptr && !is_retired(view, node);
+}
+
 Kv::Revision retired_at(const CatalogView& view, NodeId node) {
   return view.find(revoked_key(node))->changed();
 }

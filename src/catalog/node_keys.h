@@ -13,6 +13,8 @@ void record_serial(Catalog& catalog, NodeId node, const std::string& serial);
 
 std::map<NodeId, std::string> revoked_keys(const CatalogView& view);
 bool is_retired(const CatalogView& view, NodeId node);
+// It was retired, and has been let back in.
+bool is_reinstated(const CatalogView& view, NodeId node);
 // For a node that is, or was.
 Kv::Revision retired_at(const CatalogView& view, NodeId node);
 // Throws Retired, and makes the transaction depend on the answer.

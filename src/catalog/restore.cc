@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/mix.h"
+
 namespace corrow {
 namespace {
 
@@ -21,6 +23,13 @@ bool is_agreed(const Lineage::Restore& restore, NodeId node) {
 }
 
 std::string name_of(const Lineage& lineage) { return std::format("{:016x}", lineage.id()); }
+
+// A disk that turns up is either added to those that were heard, or struck off those that were not.
+std::string name_of_files(const Lineage& lineage) {
+  uint64_t digest = mix(lineage.epoch()) + lineage.restore().unheard_size();
+  for (const uint64_t disk : lineage.restore().heard()) digest += mix(disk);
+  return std::format("{:016x}", digest);
+}
 
 // If a disk among the remaining voters was old, the last commits are gone from the catalog, and nothing in it
 // shows that. The disks do. What has been agreed stays so, unless the recovery has doubts.
@@ -79,6 +88,8 @@ void RestoreReview::agree(const Json& request) {
   const bool users = request.value("users", false);
   const auto nodes = request.value("nodes", std::set<NodeId>());
   const auto doubts = request.value("doubts", std::vector<std::string>());
+  const auto files =
+      request.contains("files") ? std::optional(request["files"].get<std::string>()) : std::nullopt;
   catalog_.transact([&](Transaction& transaction) {
     const auto stored = if_restored(transaction.get<Lineage>(kKey));
     if (!stored || name_of(*stored) != id)
@@ -86,6 +97,10 @@ void RestoreReview::agree(const Json& request) {
     if (!nodes.empty()) require_recovered(transaction.unguarded());
     if (!nodes.empty() && stored->restore().late() > 0)
       fail(Fault::kRetry, "disks that the recovery had to do without are back, and are being read");
+    if (!nodes.empty() && files && files != name_of_files(*stored)) {
+      fail(Fault::kConflict,
+           "a disk has turned up since those files were shown; run `corrow catalog review` again");
+    }
     Lineage record = *stored;
     Lineage::Restore& restore = *record.mutable_restore();
     if (users) restore.set_users_agreed(true);
@@ -128,6 +143,11 @@ Json RestoreReview::status(const std::vector<NodeId>& running) const {
           {"doubts", late_doubts},
           {"recovery", recovered ? Json() : recovery},
           {"progress", recovered && !late ? Json() : Json(progress)}};
+}
+
+Json RestoreReview::files() const {
+  const auto lineage = last_restore(catalog_.view());
+  return lineage ? Json(name_of_files(*lineage)) : Json();
 }
 
 std::shared_ptr<const Lineage> pending_recovery(const CatalogView& view) {

@@ -17,6 +17,8 @@ class RestoreReview {
   void add_operations(Api& api);
   // The key "restore" of the status in docs/protocol.md. It names no node beyond `running`.
   Json status(const std::vector<NodeId>& running) const;
+  // Its key "restore_files". It changes whenever the review comes to cover another disk's files.
+  Json files() const;
 
  private:
   void agree(const Json& request);

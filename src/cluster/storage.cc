@@ -93,6 +93,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
   const cluster::Memo memo = state_->memos.kept();
   std::ranges::for_each(memo.removed_users(), state_->options.recall_removal);
+  state_->salvage.retire_late();
   state_->inspector.take_inventory();
   state_->keeper.report();
   state_->witness.tick();

@@ -42,7 +42,7 @@ Keys own_keys(const std::string& operation) {
       {"finalise", {"release"}},
       {"declare_lost", {"nodes"}},
       // The status's `restore` may be sent back whole.
-      {"agree_to_restore", {"id", "users", "nodes", "doubts", "recovery", "progress"}},
+      {"agree_to_restore", {"id", "users", "nodes", "files", "doubts", "recovery", "progress"}},
       {"add_user", {"name", "role", "token"}},
       {"remove_user", {"name", "account"}},
   };

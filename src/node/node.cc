@@ -104,6 +104,7 @@ Json Node::status(bool activity) {
     node["counters"] = nullptr;
     if (node["state"] != "down") running.push_back(node["id"]);
   }
+  status["restore_files"] = restore_.files();  // First, so that it covers no more than is shown.
   status["restore"] = restore_.status(running);
   upgrade_.describe(status);
   status["upgrade"]["to_convert"] = datasets_.to_convert();

@@ -33,17 +33,36 @@ TimeSet recorded_before(const pb::Version& version, Nanos end) {
   return times;
 }
 
+void count_in(pb::Version& sums, const Table& rows) {
+  sums.set_rows(sums.rows() + rows.rows);
+  sums.set_fields_digest(sums.fields_digest() + fields_digest(rows));
+  sums.set_raw_digest(sums.raw_digest() + raw_digest(rows));
+}
+
 // The digests are sums, so those of the further rows must make up the difference.
 bool only_adds_later_rows(ObjectReader& reader, const pb::Version& run, const RunState& later) {
-  uint64_t fields = run.fields_digest();
-  uint64_t raw = run.raw_digest();
+  pb::Version sums = run;
   bool are_later = true;
   read_between(reader, later.segments, run.rows(), later.version.rows(), [&](const Table& rows) {
-    fields += fields_digest(rows);
-    raw += raw_digest(rows);
+    count_in(sums, rows);
     are_later &= times_of(rows).front() >= run.live().span().end();
   });
-  return are_later && fields == later.version.fields_digest() && raw == later.version.raw_digest();
+  return are_later && has_same_rows(sums, later.version);
+}
+
+// Whether those rows make up the difference between `sums` and `total`. nullopt if some are on no disk.
+std::optional<bool> make_up(ObjectReader& reader, const cluster::Findings& findings, const RunState& run,
+                            std::pair<uint64_t, uint64_t> rows, pb::Version sums, const pb::Version& total) {
+  for (const pb::Segment& segment : run.segments) {
+    try {
+      read_between(reader, {&segment, 1}, rows.first, rows.second,
+                   [&](const Table& piece) { count_in(sums, piece); });
+    } catch (const Error&) {
+      if (findings.has(object_of(from_record(segment)))) throw;
+      return std::nullopt;
+    }
+  }
+  return has_same_rows(sums, total);
 }
 
 // Another try of the same batch has other packs.
@@ -62,6 +81,21 @@ bool has_same_addresses(ObjectReader& reader, const pb::Segment& segment, const 
 }
 
 }  // namespace
+
+bool has_same_rows(const pb::Version& a, const pb::Version& b) {
+  return a.rows() == b.rows() && a.fields_digest() == b.fields_digest() && a.raw_digest() == b.raw_digest();
+}
+
+// Either part of the run shows it, so the shorter is tried first.
+std::optional<bool> starts_with(ObjectReader& reader, const cluster::Findings& findings, const RunState& run,
+                                const pb::Version& start) {
+  const uint64_t all = run.version.rows();
+  const auto by_first = [&] { return make_up(reader, findings, run, {0, start.rows()}, {}, start); };
+  const auto by_rest = [&] {
+    return make_up(reader, findings, run, {start.rows(), all}, start, run.version);
+  };
+  return 2 * start.rows() < all ? by_first().or_else(by_rest) : by_rest().or_else(by_first);
+}
 
 bool continues(ObjectReader& reader, const cluster::Findings& findings, const RunState& run,
                const RunState& later) {

@@ -12,8 +12,10 @@ namespace {
 struct Limits {
   std::optional<std::map<std::string, uint64_t>> revisions;
   std::set<VersionId> superseded;
+  std::map<std::string, uint64_t> affirmed_at;  // These count even if old images hide the restart.
 
   bool allows(const std::string& dataset, uint64_t revision) const {
+    if (affirmed_at.contains(dataset) && revision > affirmed_at.at(dataset)) return false;
     return !revisions || (revisions->contains(dataset) && revision <= revisions->at(dataset));
   }
 
@@ -25,6 +27,13 @@ struct Limits {
     }
     revisions = std::move(kept);
     for (const pb::Note::Run& run : restart.runs()) superseded.insert({run.write(), run.run()});
+  }
+
+  void add_affirmations(const pb::Note& note) {
+    for (const pb::Note::Affirmation& each : note.affirmations()) {
+      uint64_t& revision = affirmed_at.try_emplace(note.dataset(), each.revision()).first->second;
+      revision = std::min(revision, each.revision());
+    }
   }
 };
 
@@ -47,6 +56,7 @@ void add_note(Evidence& evidence, const pb::Note& note, ObjectId object, const L
       evidence.steps[note.dataset()].emplace(step.revision(), step);
   }
   if (!limits.revisions) evidence.tags.append_range(note.tags());  // A restart lists those that it kept.
+  if (!note.affirmations().empty()) evidence.affirmations[note.dataset()].append_range(note.affirmations());
   for (const pb::Note::Run& run : note.runs()) {
     const VersionId id{run.write(), run.run()};
     if (limits.superseded.contains(id)) continue;
@@ -129,6 +139,7 @@ Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch)
     for (const auto& [object, note] : notes) add_note(*this, note, object, limits);
     for (const pb::Note& note : notes | std::views::values) {
       if (note.has_restart()) limits.add(note);
+      limits.add_affirmations(note);
     }
   }
   if (findings.memo.epoch() == last_epoch) add_memo(*this, findings.memo);

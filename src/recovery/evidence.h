@@ -46,7 +46,8 @@ struct Evidence {
   std::map<std::string, std::multimap<uint64_t, pb::Note::Step>> steps;  // By dataset and revision.
   std::map<std::string, uint64_t> reached;  // By dataset: the last change that a memo knows to have a note.
   std::map<VersionId, RunEvidence> runs;
-  std::vector<pb::Note::NamedTag> tags;  // The latest epoch first.
+  std::vector<pb::Note::NamedTag> tags;                                    // The latest epoch first.
+  std::map<std::string, std::vector<pb::Note::Affirmation>> affirmations;  // By dataset.
 };
 
 // What the notes that are `wanted` say, for each epoch by itself, whatever a restart has given up.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/mix.h"
 #include "live/live_steps.h"
 #include "recovery/late_runs.h"
 #include "writing/affirmed.h"
@@ -67,6 +68,8 @@ class LateHistory {
 
   // Adds to `lacking` what stays away.
   void bring_back(Lacking& lacking);
+  // Enters the affirmations of versions that are current. Returns the others that the catalog lacks.
+  std::vector<pb::Note::Affirmation> affirm_current();
 
  private:
   std::shared_ptr<const RunTable> latest() const {
@@ -86,6 +89,7 @@ class LateHistory {
   void put_anew(const Step& late, std::span<const Entry> entries,
                 const std::function<bool(const RunTable&, Entry&)>& adapt);
   void add_lacking(std::span<const Step* const> steps, Lacking& lacking) const;
+  bool was_changed_after(const pb::Note::Affirmation& affirmation) const;
 
   Context& context_;
   const Evidence& evidence_;
@@ -316,6 +320,32 @@ bool LateHistory::is_overtaken(const Step& step) const {
   return is_affirmed || step.parent() != now->secret;
 }
 
+std::vector<pb::Note::Affirmation> LateHistory::affirm_current() {
+  std::vector<pb::Note::Affirmation> others;
+  if (!evidence_.affirmations.contains(dataset_)) return others;
+  catalog_.transact([&](Transaction& transaction) {
+    const auto table = context_.tables.latest(transaction, dataset_);
+    std::vector<pb::Note::Affirmation> current;
+    others.clear();
+    for (const pb::Note::Affirmation& each : evidence_.affirmations.at(dataset_)) {
+      if (is_entered(transaction.unguarded(), dataset_, each)) continue;
+      const RunTable::Entry* entry = table->find(each.run());
+      (entry != nullptr && entry->id.write == each.write() ? current : others).push_back(each);
+    }
+    affirm_again(transaction, dataset_, current);
+  });
+  return others;
+}
+
+// In its own history.
+bool LateHistory::was_changed_after(const pb::Note::Affirmation& affirmation) const {
+  if (!evidence_.steps.contains(dataset_)) return false;
+  const auto& steps = evidence_.steps.at(dataset_);
+  return std::any_of(steps.upper_bound(affirmation.revision()), steps.end(), [&](const auto& step) {
+    return std::ranges::contains(step.second.change().runs(), affirmation.run(), &Entry::run);
+  });
+}
+
 void LateHistory::bring_back(Lacking& lacking) {
   const auto table = latest();
   if (table->live) runs_.extend(dataset_, table->live->id, table->watermark);
@@ -329,12 +359,18 @@ void LateHistory::bring_back(Lacking& lacking) {
   // While nobody has written, the rest waits for more disks, and so keeps its ids.
   if (!steps.empty() && is_overtaken(*steps.front())) make_anew(steps);
   add_lacking(steps, lacking);
+  for (const pb::Note::Affirmation& each : affirm_current()) {
+    if (was_changed_after(each)) continue;
+    lacking.runs.insert(each.run());
+    lacking.digest += mix(each.write() + each.run());
+  }
 }
 
 std::set<std::string> datasets_in(const Evidence& evidence) {
   std::set datasets(std::from_range, evidence.steps | std::views::keys);
   for (const RunEvidence& run : evidence.runs | std::views::values)
     datasets.insert(run.batches.empty() ? run.dataset : run.batches.begin()->second.dataset);
+  datasets.insert_range(evidence.affirmations | std::views::keys);
   datasets.erase("");
   return datasets;
 }
@@ -346,12 +382,18 @@ std::vector<std::string> bring_back(Context& context, const cluster::Findings& f
                                     const std::function<bool(ObjectId note, uint32_t epoch)>& is_older) {
   std::map<std::string, Lacking> lacking;
   std::vector<pb::Note::NamedTag> tags;
-  for (const auto& [epoch, evidence] : evidence_by_epoch(findings, is_older)) {
-    LateRuns runs(context, findings, evidence, catalog);
-    for (const std::string& dataset : datasets_in(evidence))
-      LateHistory(context, evidence, catalog, runs, dataset, epoch).bring_back(lacking[dataset]);
-    tags.append_range(evidence.tags);
-  }
+  const std::map<uint32_t, Evidence> epochs = evidence_by_epoch(findings, is_older);
+  const auto for_each_history = [&](const std::function<void(LateHistory, Lacking&)>& visit) {
+    for (const auto& [epoch, evidence] : epochs) {
+      LateRuns runs(context, findings, evidence, catalog);
+      for (const std::string& dataset : datasets_in(evidence))
+        visit(LateHistory(context, evidence, catalog, runs, dataset, epoch), lacking[dataset]);
+    }
+  };
+  // First, since they keep out the changes of earlier epochs.
+  for_each_history([](LateHistory history, Lacking&) { history.affirm_current(); });
+  for_each_history([](LateHistory history, Lacking& away) { history.bring_back(away); });
+  for (const Evidence& evidence : epochs | std::views::values) tags.append_range(evidence.tags);
   std::vector<std::string> doubts = catalog.put_tags(tags);
   for (const auto& [dataset, writes] : lacking) {
     const auto& [runs, digest] = writes;

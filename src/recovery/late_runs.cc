@@ -48,8 +48,9 @@ const pb::Version* furthest_state(const RunEvidence& evidence) {
   return states.empty() ? nullptr : std::ranges::max(states, {}, progress_of);
 }
 
-bool has_same_rows(const pb::Version& a, const pb::Version& b) {
-  return a.rows() == b.rows() && a.fields_digest() == b.fields_digest() && a.raw_digest() == b.raw_digest();
+bool has_same_recorded(const pb::Version& a, const pb::Version& b) {
+  const auto interval = [](const pb::Interval& on) { return from_record(on); };
+  return std::ranges::equal(a.recorded(), b.recorded(), {}, interval, interval);
 }
 
 }  // namespace
@@ -197,8 +198,12 @@ bool LateRuns::has_all_of(VersionId id, VersionId saved, Nanos closed_until) con
   const std::optional<pb::Version> last = last_state(id, closed_until);
   if (!last) return id == saved;
   const RunState run = saved_state(context_.catalog.view(), saved).value_or(RunState());
-  if (!last->has_live()) return has_same_rows(*last, run.version);
-  return last->rows() == 0 || rows_before(run, watermark_of(*last).value()) >= last->rows();
+  if (!last->has_live())
+    return has_same_rows(*last, run.version) && (!last->declared() || has_same_recorded(*last, run.version));
+  if (last->rows() == 0) return true;
+  return rows_before(run, watermark_of(*last).value()) >= last->rows() &&
+         starts_with(context_.reader, findings_, run, *last)
+             .value_or(id == saved && same_history(*last, run.version));
 }
 
 uint64_t LateRuns::digest_of(VersionId id, Nanos closed_until) const {

@@ -20,7 +20,8 @@ class LateRuns {
 
   // Whether a run that is or was live has had no writer and no batch that the notes don't know.
   bool is_untouched(VersionId id, const pb::Version& saved) const;
-  // Whether `saved` has the events that the notes show of `id`.
+  // Whether `saved` has the very events and records that the notes show of `id`, and any live time that its
+  // load declared.
   bool has_all_of(VersionId id, VersionId saved, Nanos closed_until) const;
   // It changes when the notes show more events of it.
   uint64_t digest_of(VersionId id, Nanos closed_until) const;

@@ -17,6 +17,7 @@
 #include "recovery/unread_packs.h"
 #include "repair/relink.h"
 #include "volumes/volume.h"
+#include "writing/affirmed.h"
 #include "writing/notes.h"
 
 namespace corrow::dataset {
@@ -216,6 +217,8 @@ void Recovery::attempt(const Progress& progress) {
   if (!may_go_on(doubts)) return;
   for (Replay& replay : replays) replay.save_last_batches();
   if (!may_go_on(catalog.put_tags(evidence.tags))) return;
+  for (const auto& [dataset, affirmations] : evidence.affirmations)
+    catalog.transact([&](Transaction& transaction) { affirm_again(transaction, dataset, affirmations); });
   // An earlier recovery may have ended without some of these disks.
   const auto is_older = [&](ObjectId, uint32_t epoch) { return epoch < evidence.last_epoch; };
   const std::vector<std::string> late_doubts = bring_back(context_, findings, catalog, is_older);

@@ -357,6 +357,29 @@ void Salvage::retire(const Findings& findings, const Precondition& precondition)
   }
 }
 
+// The memo may be an old one, so it yields to any other word. A node that has run since may hold new data.
+void Salvage::retire_late() const {
+  const Memo memo = memos_.kept();
+  for (const auto& [node, removed] : memo.removed_members()) {
+    const std::string key = member_key(node);
+    const auto is_owed = [&](const CatalogView& view) {
+      if (memo.epoch() >= epoch_of(view) || pending_recovery(view) || is_reinstated(view, node)) return false;
+      const Record* saved = view.find(key);
+      if (saved == nullptr) return true;
+      const auto member = saved->as<Member>();
+      return !member->removed() &&
+             (member->incarnation() == 0 || saved->changed() <= last_restore(view)->restore().revision());
+    };
+    if (!is_owed(context_.catalog.view())) continue;
+    context_.catalog.transact([&](Transaction& transaction) {
+      transaction.get<Member>(key);
+      if (!is_owed(transaction.unguarded())) return;
+      transaction.put(key, removed);
+      revoke_key(transaction, node);
+    });
+  }
+}
+
 void Salvage::enter_absent(const Findings& findings, const Precondition& precondition) const {
   for (const NodeId node : findings.absent) {
     const auto address = directory_.find(node);

@@ -35,6 +35,10 @@ class Salvage {
   // Removes again the nodes that were removed after the backup.
   void retire(const Findings& findings, const Precondition& precondition) const;
 
+  // The same for those that this node's own memo shows, if a recovery has ended without it. Call it before
+  // that memo can be replaced.
+  void retire_late() const;
+
   // Makes members of the absent nodes that the backup lacks, so that they can be drained and removed.
   void enter_absent(const Findings& findings, const Precondition& precondition) const;
 

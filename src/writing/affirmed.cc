@@ -1,38 +1,97 @@
 #include "writing/affirmed.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/text.h"
 #include "catalog/restore.h"
 
 namespace corrow::dataset {
 namespace {
 
+using Affirmation = pb::Note::Affirmation;
+
+std::string prefix_of(const std::string& dataset) { return std::format("affirmed/{}/", dataset); }
+
 std::string key_of(const std::string& dataset, uint32_t epoch) {
-  return std::format("affirmed/{}/{}", dataset, epoch);
+  return std::format("{}{}", prefix_of(dataset), epoch);
+}
+
+void for_each_epoch(const CatalogView& view, const std::string& dataset,
+                    const std::function<void(uint32_t, const pb::Affirmed&)>& visit) {
+  const std::string prefix = prefix_of(dataset);
+  view.scan<pb::Affirmed>(prefix, [&](std::string_view key, const auto& record) {
+    visit(leading_number<uint32_t>(key.substr(prefix.size())), *record);
+  });
+}
+
+std::map<uint32_t, std::set<uint32_t>> runs_by_epoch(const auto& affirmations) {
+  std::map<uint32_t, std::set<uint32_t>> runs;
+  for (const Affirmation& each : affirmations) runs[each.epoch()].insert(each.run());
+  return runs;
+}
+
+// False if it had them all.
+bool add_runs(pb::Affirmed& record, std::set<uint32_t> runs) {
+  if (std::ranges::includes(record.runs(), runs)) return false;
+  runs.insert_range(record.runs());
+  record.mutable_runs()->Assign(runs.begin(), runs.end());
+  return true;
+}
+
+void enter(Transaction& transaction, const std::string& key, const std::set<uint32_t>& runs) {
+  const auto saved = transaction.get<pb::Affirmed>(key);
+  pb::Affirmed record = saved ? *saved : pb::Affirmed();
+  if (add_runs(record, runs)) transaction.put(key, std::move(record));
 }
 
 }  // namespace
 
 void affirm(Transaction& transaction, const std::string& dataset, const std::set<uint32_t>& runs) {
   if (runs.empty() || !last_restore(transaction.unguarded())) return;
-  const std::string key = key_of(dataset, epoch_of(transaction.unguarded()));
-  const auto saved = transaction.get<pb::Affirmed>(key);
-  if (saved && std::ranges::includes(saved->runs(), runs)) return;
-  std::set<uint32_t> all = runs;
-  if (saved) all.insert_range(saved->runs());
-  pb::Affirmed record;
-  record.mutable_runs()->Add(all.begin(), all.end());
-  transaction.put(key, std::move(record));
+  enter(transaction, key_of(dataset, epoch_of(transaction.unguarded())), runs);
 }
 
-// A recovery that old images have hidden may have had the present epoch, or a later one.
+void affirm_again(Transaction& transaction, const std::string& dataset,
+                  std::span<const Affirmation> affirmations) {
+  for (const auto& [epoch, runs] : runs_by_epoch(affirmations))
+    enter(transaction, key_of(dataset, epoch), runs);
+}
+
+bool is_entered(const CatalogView& view, const std::string& dataset, const Affirmation& affirmation) {
+  const auto saved = view.get<pb::Affirmed>(key_of(dataset, affirmation.epoch()));
+  return saved && std::ranges::binary_search(saved->runs(), affirmation.run());
+}
+
+std::vector<Affirmation> unnoted_affirmations(const CatalogView& view, const std::string& dataset,
+                                              const pb::Noted& noted) {
+  std::vector<Affirmation> owed;
+  for_each_epoch(view, dataset, [&](uint32_t epoch, const pb::Affirmed& record) {
+    const auto known = noted.affirmed().find(epoch);
+    for (const uint32_t run : record.runs()) {
+      if (known != noted.affirmed().end() && std::ranges::binary_search(known->second.runs(), run)) continue;
+      owed.emplace_back().set_epoch(epoch);
+      owed.back().set_run(run);
+    }
+  });
+  return owed;
+}
+
+void add_noted_affirmations(pb::Noted& noted, const pb::Note& note) {
+  for (const auto& [epoch, runs] : runs_by_epoch(note.affirmations()))
+    add_runs((*noted.mutable_affirmed())[epoch], runs);
+}
+
+// A recovery that old images have hidden may have had the present epoch, or a later one. While a recovery is
+// pending, the catalog's epoch is only the backup's.
 std::set<uint32_t> affirmed_after(Transaction& transaction, const std::string& dataset, uint32_t epoch) {
-  const uint32_t present = epoch_of(transaction.unguarded());
+  const CatalogView& view = transaction.unguarded();
+  const uint32_t present = epoch_of(view);
+  transaction.get<pb::Affirmed>(key_of(dataset, present));
   std::set<uint32_t> runs;
-  for (uint32_t later = std::min(epoch + 1, present); later <= present; ++later) {
-    if (const auto saved = transaction.get<pb::Affirmed>(key_of(dataset, later)))
-      runs.insert_range(saved->runs());
-  }
+  for_each_epoch(view, dataset, [&](uint32_t each, const pb::Affirmed& record) {
+    if (each > epoch || (each == present && !pending_recovery(view))) runs.insert_range(record.runs());
+  });
   return runs;
 }
 

@@ -11,6 +11,17 @@ namespace corrow::dataset {
 // Does nothing unless the catalog has been restored.
 void affirm(Transaction& transaction, const std::string& dataset, const std::set<uint32_t>& runs);
 
+// Enters what notes say.
+void affirm_again(Transaction& transaction, const std::string& dataset,
+                  std::span<const pb::Note::Affirmation> affirmations);
+bool is_entered(const CatalogView& view, const std::string& dataset,
+                const pb::Note::Affirmation& affirmation);
+
+// Those that have no note yet, with only their epochs and runs.
+std::vector<pb::Note::Affirmation> unnoted_affirmations(const CatalogView& view, const std::string& dataset,
+                                                        const pb::Noted& noted);
+void add_noted_affirmations(pb::Noted& noted, const pb::Note& note);
+
 // The runs that were affirmed after the late writes of `epoch`. The transaction commits only if no more are.
 std::set<uint32_t> affirmed_after(Transaction& transaction, const std::string& dataset, uint32_t epoch);
 

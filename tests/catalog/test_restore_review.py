@@ -1,6 +1,7 @@
 """After a restore nothing is deleted, and no account works, until an administrator has agreed."""
 
 import re
+import shutil
 import subprocess
 import sys
 
@@ -82,6 +83,29 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
     with cluster.connect() as db:
         records = [raw for batch in db.snapshot().search().fetch() for raw in batch["raw"].to_pylist()]
     assert records == [b"record of 1", b"record of 2", b"record of 3"]
+
+
+def test_an_agreement_to_files_does_not_cover_a_disk_that_turns_up_later(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    late = cluster.nodes[4]
+    with cluster.connect() as db:
+        db.load(events(1))
+    probes.command(cluster, "backup", tmp_path / "backup")
+    cluster.down()
+    shutil.copytree(late.data / "objects", tmp_path / "disk")
+    probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
+    _, shown = codes(cluster)
+    with cluster.connect() as db:
+        status = db.status()
+
+    cluster.down()
+    shutil.rmtree(late.data / "objects")
+    (tmp_path / "disk").rename(late.data / "objects")
+    cluster.start()
+    assert "review` again" in probes.command(cluster, "agree", shown, status=2)
+    with cluster.connect() as db, pytest.raises(corrow.ConflictError, match="a disk has turned up"):
+        db.action("agree_to_restore", **status["restore"], files=status["restore_files"])
+    assert awaited(cluster)["nodes"] == [0, 1, 2, 3, 4]
 
 
 def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, tmp_path):

@@ -12,6 +12,18 @@ from corrow.wire import Json
 
 _NOTHING = "No restore awaits a review."
 _COUNTERS = ("restore_unknown_files", "restore_unknown_bytes", "restore_spare_bytes")
+# What stands before and after a list of doubts.
+_DURING_RECOVERY = (
+    "The catalog was restored, and can't recover all that the disks may hold beyond the backup:",
+    "Writes and the latest snapshot wait. The recovery goes on by itself once nothing is in doubt.\n"
+    "Start those nodes and mount those disks if you can. The disks of any two machines can be spared.\n"
+    "To write the missing ones off, and go on as things are:",
+)
+_AFTER_RECOVERY = (
+    "Disks have turned up that a recovery had not read. It can't recover all that they hold:",
+    "Writes go on, and nothing is deleted. Mount any disk that is still away, and this is tried again.\n"
+    "Otherwise make sure that you can load those events again. To give them up:",
+)
 
 
 @dataclass(frozen=True)
@@ -20,6 +32,7 @@ class _Review:
     disks: dict[int, tuple[int, ...]]  # The `_COUNTERS` of each node that awaits the review, and answers.
     absent: list[int]
     unreadable: bool
+    files: str | None  # It changes when a disk turns up. Releases before 0.6.2 have none.
 
     @classmethod
     def of(cls, db: Database, timeout: float | None) -> Self | None:
@@ -30,7 +43,8 @@ class _Review:
             node: tuple(counters[name] for name in _COUNTERS) for node, counters in _awaiting(status).items()
         }
         absent = [node["id"] for node in status["nodes"] if node["counters"] is None]
-        return cls(status["restore"], disks, absent, status["redundancy"]["tolerates"] < 0)
+        unreadable = status["redundancy"]["tolerates"] < 0
+        return cls(status["restore"], disks, absent, unreadable, status.get("restore_files"))
 
     def users_request(self) -> Json:
         return {"id": self.restore["id"], "users": True}
@@ -41,7 +55,8 @@ class _Review:
         return {"id": self.restore["id"], "doubts": doubts}
 
     def disks_request(self) -> Json:
-        return {"id": self.restore["id"], "nodes": sorted(self.disks)}
+        files = {"files": self.files, "ignorable": ["files"]} if self.files else {}
+        return {"id": self.restore["id"], "nodes": sorted(self.disks), **files}
 
 
 def report(db: Database, timeout: float | None) -> str:
@@ -49,9 +64,9 @@ def report(db: Database, timeout: float | None) -> str:
     if review is None:
         return _NOTHING
     if review.restore["recovery"]:
-        sections = _doubts(review)
+        sections = _doubts(review, *_DURING_RECOVERY)
     elif review.restore.get("doubts"):
-        sections = _late_doubts(review)
+        sections = _doubts(review, *_AFTER_RECOVERY)
     else:
         sections = [
             "The catalog was restored, and has recovered the later runs, batches and tags from the disks."
@@ -103,39 +118,26 @@ def _still_working(status: Json) -> str | None:
 
 
 def _code(request: Json) -> str:
-    """It names the restore and the nodes that were shown, so an agreement covers nothing unseen."""
+    """It names the restore, nodes and disks that were shown, so an agreement covers nothing unseen."""
     return hashlib.sha256(repr(request).encode()).hexdigest()[:10]
 
 
-def _doubts(review: _Review) -> list[str]:
-    request = review.doubts_request()
-    return [
-        "The catalog was restored, and can't recover all that the disks may hold beyond the backup:",
-        "\n".join(f"  - {doubt}" for doubt in request["doubts"]),
-        "Writes and the latest snapshot wait. The recovery goes on by itself once nothing is in doubt.\n"
-        "Start those nodes and mount those disks if you can. The disks of any two machines can be spared.\n"
-        "To write the missing ones off, and go on as things are:\n"
-        f"    corrow catalog agree {_code(request)}",
-    ]
+def _offer(advice: str, request: Json) -> str:
+    return f"{advice}\n    corrow catalog agree {_code(request)}"
 
 
-def _late_doubts(review: _Review) -> list[str]:
+def _doubts(review: _Review, heading: str, advice: str) -> list[str]:
     request = review.doubts_request()
-    return [
-        "Disks have turned up that a recovery had not read. It can't recover all that they hold:",
-        "\n".join(f"  - {doubt}" for doubt in request["doubts"]),
-        "Writes go on, and nothing is deleted. Mount any disk that is still away, and this is tried again.\n"
-        "Otherwise make sure that you can load those events again. To give them up:\n"
-        f"    corrow catalog agree {_code(request)}",
-    ]
+    return [heading, "\n".join(f"  - {doubt}" for doubt in request["doubts"]), _offer(advice, request)]
 
 
 def _users(review: _Review, users: dict[str, str]) -> list[str]:
     return [
         "The backup's users are suspended, except admin. Some of these may have been removed since:",
         text_table(["user", "role"], sorted(users.items())),
-        "Remove those with `corrow user remove NAME`. Then let the others in:\n"
-        f"    corrow catalog agree {_code(review.users_request())}",
+        _offer(
+            "Remove those with `corrow user remove NAME`. Then let the others in:", review.users_request()
+        ),
     ]
 
 
@@ -150,5 +152,5 @@ def _disks(review: _Review) -> list[str]:
         "backup: merged segments, notes, and writes that were never acknowledged or that you have given up.\n"
         "The spare ones were moved or merged, or belong to unfinished loads.",
         text_table(["node", "unknown files", "unknown", "spare"], rows),
-        f"To delete them for good:\n    corrow catalog agree {_code(review.disks_request())}",
+        _offer("To delete them for good:", review.disks_request()),
     ]

@@ -18,13 +18,15 @@ class TrueDisks : public testing::Test {
   using Images = std::vector<MemoryFileSystem::Image>;
 
   TrueDisks() {
-    site.stop();
-    for (const NodeId node : {3, 4, 5})
-      site.kv.MemoryKv::commit({}, {{cluster::alive_key(node), std::nullopt}});
-    site.start({3, 4, 5});
+    start_without({3, 4, 5});
     site[0].load(first);
   }
 
+  void start_without(const std::set<NodeId>& nodes) {
+    site.stop();
+    for (const NodeId node : nodes) site.kv.MemoryKv::commit({}, {{cluster::alive_key(node), std::nullopt}});
+    site.start(nodes);
+  }
   Images images() {
     return {std::from_range,
             site.disks | std::views::take(3) | std::views::transform(&MemoryFileSystem::image)};
@@ -43,6 +45,19 @@ class TrueDisks : public testing::Test {
     site.start();
     agree_to_all_doubts();
   }
+  void restore_again() {
+    site.restore({});
+    site.start();
+    agree_to_all_doubts();
+  }
+  void lose_uncommitted_notes() {
+    std::vector notes(std::from_range, site[0].salvage().survey([](size_t) {}).labels | std::views::keys);
+    std::erase_if(notes, [&](ObjectId note) {
+      const auto volume = cluster::find_volume(site[0].catalog.view(), note.volume);
+      return volume && cluster::contains(volume->committed(), note.number);
+    });
+    lose(site, notes);
+  }
   // With three disks lacking, a last batch gets an appender that the recovery makes up.
   void restore_with_a_stand_in() {
     sweep(site);
@@ -50,12 +65,7 @@ class TrueDisks : public testing::Test {
     restore_on_old_images();
   }
   // What is written next outlasts the images.
-  void write_elsewhere() {
-    site.stop();
-    for (const NodeId node : {0, 1, 2})
-      site.kv.MemoryKv::commit({}, {{cluster::alive_key(node), std::nullopt}});
-    site.start({0, 1, 2});
-  }
+  void write_elsewhere() { start_without({0, 1, 2}); }
   std::vector<std::string> put_back() {
     mount(shelf);
     site.start();
@@ -160,17 +170,47 @@ TEST_F(TrueDisks, ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].read(id), meanwhile), "meanwhile");
 }
 
-// A known issue, expected to fail: see journal/bug-late-writes-misjudged.md.
-TEST_F(TrueDisks, AWriteThatChangedNothingOutlivesASecondRestore) {
+TEST_F(TrueDisks, AWriteThatChangedNothingOutlivesFurtherRestores) {
   old = images();
   site[0].reprocess(make_run(1, 20, 2));
   restore_on_old_images();
+  site[0].reprocess(first);
+  restore_again();
+  // Only the notes that this recovery has written are left for the next.
+  lose_uncommitted_notes();
+  restore_again();
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
+  EXPECT_EQ(site[0].read(), first);
+}
+
+TEST_F(TrueDisks, AWriteThatChangedNothingHoldsIfTheyReturnWithASecondRestore) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  restore_on_old_images();
+  write_elsewhere();
   revert(1);
-  site.restore({});
+  mount(shelf);
+  restore_again();
+
+  EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [1]")));
+  EXPECT_EQ(site[0].read(), first);
+}
+
+TEST_F(TrueDisks, AWriteThatChangedNothingIsADoubtIfItTurnsUpAfterAnEarlierOneHasComeBack) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  restore_on_old_images();
+  start_without({3, 4, 5});
+  revert(1);
+  const Images affirmed = images();
+  mount(shelf);
+  restore_again();
+  ASSERT_EQ(site[0].read(), make_run(1, 20, 2));
+
+  mount(affirmed);
   site.start();
-  agree_to_all_doubts();
-  put_back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].read(), first), "first");
+  EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [1]")));
 }
 
 TEST_F(TrueDisks, RunsComeBackBesideLaterOnesAndNeverInTheirPlace) {
@@ -323,6 +363,45 @@ TEST_F(TrueDisks, EventsThatWereSentAgainAreNotMissed) {
 
   EXPECT_THAT(put_back(), IsEmpty());
   EXPECT_EQ(site[0].read(), first + part(live, 0, 6));
+}
+
+TEST_F(TrueDisks, AsManyOtherEventsDoNotStandForThoseOfALiveRun) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  append(writer, 1);
+  restore_on_old_images();
+  write_elsewhere();
+  Events other = part(live, 2, 6);
+  other[0].energy += 1;
+  writer.append(other, live[4].time + 1);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+}
+
+TEST_F(TrueDisks, EventsThatWereLoadedWithoutTheirRecordsDoNotStandForThoseOfALiveRun) {
+  old = images();
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  restore_on_old_images();
+  write_elsewhere();
+  Events bare = live;
+  for (auto& event : bare) event.raw = {};
+  site[0].load(bare);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+}
+
+TEST_F(TrueDisks, TheSameEventsDoNotStandForAVersionWithOtherLiveTime) {
+  old = images();
+  site[0].reprocess(first, {{"live", {{first.front().time - 1, first.back().time + 1}}}});
+  restore_on_old_images();
+  write_elsewhere();
+  revert(1);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
 }
 
 TEST_F(TrueDisks, TheyAreReadAfterImagesThatCameLateThemselves) {

@@ -1,6 +1,7 @@
 // Restores of a cluster that has changed since its backup, or that does so meanwhile.
 #include <gtest/gtest-spi.h>
 
+#include "catalog/node_keys.h"
 #include "recovering.h"
 #include "repair/salvage.h"
 #include "snapshots/records.h"
@@ -120,6 +121,33 @@ TEST(Restores, RemovedNodesAreNotAwaited) {
     EXPECT_THAT(outcome(site), IsEmpty());
     site[0].act("tag", {{"name", "paper"}});
   }
+}
+
+// Whether node 5 is removed and locked out, once node 4 is back with the only memo that shows its removal.
+bool follows_a_late_removal(const std::set<NodeId>& away_from_the_restore) {
+  Site site(kOptions, 6);
+  const Kv::Listing backup = site.kv.list();
+  site.stop();
+  site.kv.MemoryKv::commit({}, {{cluster::alive_key(5), std::nullopt}});
+  site.start({5});
+  site[0].act("remove_node", {{"node", 5}});
+  site[0].load(make_run(1, 20));
+  EXPECT_TRUE(eventually([&] { return site[4].salvage().memos().kept().removed_members().contains(5); }));
+  site.restore(backup);
+  for (const size_t node : {0, 1, 2, 3}) site.disks[node].remove("objects/memo");
+  site.start(away_from_the_restore);
+  agree_to_all_doubts(site);
+  site.stop();
+  site.start({5});
+  const CatalogView view = site[0].catalog.view();
+  const bool is_removed = view.get<cluster::Member>(cluster::member_key(5))->removed();
+  EXPECT_EQ(is_retired(view, 5), is_removed);
+  return is_removed;
+}
+
+TEST(Restores, ARemovalThatOnlyALateMemoShowsHoldsUnlessTheNodeHasRunSince) {
+  EXPECT_TRUE(follows_a_late_removal({4, 5}));
+  EXPECT_FALSE(follows_a_late_removal({4}));
 }
 
 TEST(Restores, AMachineThatWentWithTheCatalogCanBeRemoved) {
