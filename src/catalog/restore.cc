@@ -54,6 +54,7 @@ void note_declaration(Transaction& transaction, uint64_t declaration) {
   restore.clear_heard();
   restore.clear_unlabelled();
   restore.clear_hidden();
+  restore.clear_first_epoch();
   transaction.put(kKey, std::move(record));
 }
 

@@ -43,6 +43,36 @@ pb::Note parse_note(const Bytes& label) {
   return note;
 }
 
+class Claims {
+ public:
+  explicit Claims(const cluster::Findings& findings) {
+    std::multimap<uint32_t, std::pair<ObjectId, pb::Note::Claim>, std::greater<>> found;
+    for (const auto& [object, label] : findings.labels) {
+      const pb::Note note = parse_note(label);
+      if (note.has_claim()) found.emplace(note.epoch(), std::pair(object, note.claim()));
+    }
+    for (const auto& [epoch, each] : found) {
+      const auto& [object, claim] = each;
+      if (!disown(object, epoch))
+        claims_.push_back({claim.first_epoch(), epoch, {std::from_range, claim.volumes()}});
+    }
+  }
+
+  bool disown(ObjectId note, uint32_t epoch) const {
+    return std::ranges::any_of(claims_, [&](const Claim& claim) {
+      return claim.first_epoch <= epoch && epoch < claim.end_epoch && !claim.volumes.contains(note.volume);
+    });
+  }
+
+ private:
+  struct Claim {
+    uint32_t first_epoch;
+    uint32_t end_epoch;
+    std::set<uint64_t> volumes;
+  };
+  std::vector<Claim> claims_;
+};
+
 SegmentInfo own_segment(const pb::Note& note, ObjectId object) {
   SegmentInfo segment = from_record(note.segment());
   segment.footer.volume = object.volume;
@@ -117,10 +147,11 @@ std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings) {
   return all;
 }
 
-std::set<uint64_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch) {
-  std::set<uint64_t> volumes;
+std::map<uint64_t, uint32_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch) {
+  std::map<uint64_t, uint32_t> volumes;
   for (const auto& [object, label] : findings.labels) {
-    if (!volumes.contains(object.volume) && parse_note(label).epoch() >= epoch) volumes.insert(object.volume);
+    const uint32_t own = parse_note(label).epoch();
+    if (own >= epoch) volumes[object.volume] = std::max(volumes[object.volume], own);
   }
   return volumes;
 }
@@ -128,32 +159,44 @@ std::set<uint64_t> volumes_with_notes_from(const cluster::Findings& findings, ui
 Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch)
     : last_epoch(std::max(epoch, findings.memo.epoch())) {
   std::map<uint32_t, std::map<ObjectId, pb::Note>, std::greater<>> epochs;
+  const Claims claims(findings);
   for (const auto& [object, label] : findings.labels) {
     pb::Note note = parse_note(label);
     last_epoch = std::max(last_epoch, note.epoch());
     level = std::max(level, note.level());
-    if (note.epoch() >= epoch) epochs[note.epoch()][object] = std::move(note);
+    if (note.epoch() >= epoch && !claims.disown(object, note.epoch()))
+      epochs[note.epoch()][object] = std::move(note);
   }
   Limits limits;
   for (const auto& notes : epochs | std::views::values) {
     for (const auto& [object, note] : notes) add_note(*this, note, object, limits);
+    std::set<uint64_t> catalogs;
     for (const pb::Note& note : notes | std::views::values) {
-      if (note.has_restart()) limits.add(note);
       limits.add_affirmations(note);
+      if (!note.has_restart()) continue;
+      limits.add(note);
+      catalogs.insert(note.restart().catalog());
     }
+    is_forked |= catalogs.size() > 1;
   }
   if (findings.memo.epoch() == last_epoch) add_memo(*this, findings.memo);
   mark_whole_batches(*this, findings);
 }
 
-std::map<uint32_t, Evidence> evidence_by_epoch(const cluster::Findings& findings,
-                                               const std::function<bool(ObjectId, uint32_t epoch)>& wanted) {
-  std::map<uint32_t, Evidence> epochs;
+std::multimap<uint32_t, Evidence> evidence_by_epoch(
+    const cluster::Findings& findings, const std::function<bool(ObjectId, uint32_t epoch)>& wanted) {
+  const Claims claims(findings);
+  std::map<std::pair<uint32_t, bool>, Evidence> histories;
   for (const auto& [object, label] : findings.labels) {
     const pb::Note note = parse_note(label);
-    if (wanted(object, note.epoch())) add_note(epochs[note.epoch()], note, object, {});
+    if (wanted(object, note.epoch()))
+      add_note(histories[{note.epoch(), claims.disown(object, note.epoch())}], note, object, {});
   }
-  for (Evidence& evidence : epochs | std::views::values) mark_whole_batches(evidence, findings);
+  std::multimap<uint32_t, Evidence> epochs;
+  for (auto& [history, evidence] : histories) {
+    mark_whole_batches(evidence, findings);
+    epochs.emplace(history.first, std::move(evidence));
+  }
   return epochs;
 }
 

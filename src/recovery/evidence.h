@@ -31,17 +31,18 @@ struct Rewritten {
 // All that were found, of whichever epoch.
 std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings);
 
-// Of that epoch or a later one.
-std::set<uint64_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch);
+// Of that epoch or a later one. With each, the last epoch of its notes.
+std::map<uint64_t, uint32_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch);
 
 // The notes on the disks, sorted by what they are about. It leaves out those of histories that an earlier
-// recovery has given up.
+// recovery has given up, or that a claim disowns.
 struct Evidence {
   // The catalog has taken what it wanted from the notes before `epoch`.
   Evidence(const cluster::Findings& findings, uint32_t epoch);
   Evidence() = default;
 
   uint32_t last_epoch = 0;  // Of any note or memo, or of the catalog.
+  bool is_forked = false;   // Two recoveries have had one epoch, and no claim tells their notes apart.
   uint32_t level = 0;       // The highest of any note.
   std::map<std::string, std::multimap<uint64_t, pb::Note::Step>> steps;  // By dataset and revision.
   std::map<std::string, uint64_t> reached;  // By dataset: the last change that a memo knows to have a note.
@@ -50,8 +51,9 @@ struct Evidence {
   std::map<std::string, std::vector<pb::Note::Affirmation>> affirmations;  // By dataset.
 };
 
-// What the notes that are `wanted` say, for each epoch by itself, whatever a restart has given up.
-std::map<uint32_t, Evidence> evidence_by_epoch(const cluster::Findings& findings,
-                                               const std::function<bool(ObjectId, uint32_t epoch)>& wanted);
+// What the notes that are `wanted` say, for each epoch by itself, whatever a restart has given up. Those that
+// a claim disowns are kept apart from the others of their epoch.
+std::multimap<uint32_t, Evidence> evidence_by_epoch(
+    const cluster::Findings& findings, const std::function<bool(ObjectId, uint32_t epoch)>& wanted);
 
 }  // namespace corrow::dataset

@@ -48,6 +48,24 @@ struct MadeAnew {
   Origin origin;
 };
 
+// What the catalog's changes of a dataset say of its runs.
+struct Past {
+  void catch_up(const CatalogView& view, const std::string& dataset) {
+    while (const auto change = view.read<pb::Change>(key::change(dataset, revision + 1))) {
+      ++revision;
+      for (const Entry& entry : change->runs()) {
+        if (entry.has_span()) history[entry.run()].push_back(entry);
+        if (change->has_origin())
+          made[entry.run()] = {revision, {change->origin().epoch(), change->origin().revision()}};
+      }
+    }
+  }
+
+  uint64_t revision = 0;
+  History history;
+  std::map<uint32_t, MadeAnew> made;  // The last for each run.
+};
+
 // What the catalog still lacks of a dataset's late writes.
 struct Lacking {
   std::set<uint32_t> runs;
@@ -75,7 +93,6 @@ class LateHistory {
   std::shared_ptr<const RunTable> latest() const {
     return context_.tables.latest(context_.catalog.view(), dataset_);
   }
-  History history() const;
   bool has_secret(uint64_t revision, uint64_t secret) const;
   void save_runs(std::span<const Entry> entries, Nanos closed_until);
   bool is_saved(Transaction& transaction, const Entry& entry) const;
@@ -85,7 +102,7 @@ class LateHistory {
   void make_anew(std::span<const Step* const> steps);
   bool has_affirmed_run(Transaction& transaction, const pb::Change& change) const;
   bool is_overtaken(const Step& step) const;
-  std::map<uint32_t, MadeAnew> made_anew() const;
+  bool is_whole_since(const Step& first) const { return has_secret(first.revision() - 1, first.parent()); }
   void put_anew(const Step& late, std::span<const Entry> entries,
                 const std::function<bool(const RunTable&, Entry&)>& adapt);
   void add_lacking(std::span<const Step* const> steps, Lacking& lacking) const;
@@ -98,11 +115,6 @@ class LateHistory {
   const std::string dataset_;
   const uint32_t epoch_;
 };
-
-History LateHistory::history() const {
-  const CatalogView view = context_.catalog.view();
-  return read_history(view, dataset_, latest_revision(view, dataset_));
-}
 
 bool LateHistory::has_secret(uint64_t revision, uint64_t secret) const {
   const auto change = context_.catalog.view().read<pb::Change>(key::change(dataset_, revision));
@@ -212,34 +224,40 @@ void LateHistory::put_anew(const Step& late, std::span<const Entry> entries,
 }
 
 // The dataset has gone another way. Each run that only earlier late writes have changed since, if any, gets
-// its last version by a new change.
+// its versions in their order, by new changes.
 void LateHistory::make_anew(std::span<const Step* const> steps) {
-  const uint64_t before = steps.front()->revision() - 1;
-  const uint64_t shared = has_secret(before, steps.front()->parent()) ? before : 0;
-  const History known = history();
+  const uint64_t shared = is_whole_since(*steps.front()) ? steps.front()->revision() - 1 : 0;
   const std::map<uint32_t, Last> last = last_entries(steps);
-  std::map<uint32_t, MadeAnew> made = made_anew();
-  const auto is_owed = [&](const RunTable& table, const Entry& entry) {
+  Past past;
+  const auto is_owed = [&](const Step& step, const RunTable& table, const Entry& entry) {
     if (table.is_live(entry.run())) return entry.has_span() && table.live->id == id_of(entry);
     const RunTable::Entry* saved = table.find(entry.run());
     if (saved == nullptr) return true;
-    if (saved->id == id_of(entry) || !entry.has_span()) return false;
-    const MadeAnew& earlier = made[entry.run()];
-    return saved->changed <= shared ||
-           (saved->changed == earlier.revision &&
-            earlier.origin < Origin(epoch_, last.at(entry.run()).step->revision()));
+    // A revert to the version that the run has is owed too: its origin keeps the writes before it out.
+    const MadeAnew& earlier = past.made[entry.run()];
+    return entry.has_span() &&
+           (saved->changed <= shared ||
+            (saved->changed == earlier.revision && earlier.origin < Origin(epoch_, step.revision())));
   };
-  const auto adapt = [&](const RunTable& table, Entry& entry) {
-    const RunTable::Entry* saved = table.find(entry.run());
-    const Entry* earlier = find_in(known, id_of(entry));
-    entry.set_version(earlier != nullptr ? earlier->version() : saved != nullptr ? saved->versions + 1 : 1);
-    return is_owed(table, entry);
+  const auto is_owed_now = [&](const Step& step, const Entry& entry) {
+    past.catch_up(context_.catalog.view(), dataset_);
+    return is_owed(step, *latest(), entry);
+  };
+  const auto put = [&](const Step& step, std::span<const Entry> entries) {
+    past.catch_up(context_.catalog.view(), dataset_);
+    put_anew(step, entries, [&](const RunTable& table, Entry& entry) {
+      const RunTable::Entry* saved = table.find(entry.run());
+      const Entry* earlier = find_in(past.history, id_of(entry));
+      entry.set_version(earlier != nullptr ? earlier->version() : saved != nullptr ? saved->versions + 1 : 1);
+      return is_owed(step, table, entry);
+    });
   };
   std::optional<Entry> open;
   for (const Step* step : steps) {
     std::vector<Entry> entries;
     for (const Entry& entry : step->change().runs()) {
-      if (last.at(entry.run()).entry == &entry && entry.version() != 0 && is_owed(*latest(), entry))
+      if (entry.version() != 0 && (entry.has_span() || last.at(entry.run()).entry == &entry) &&
+          is_owed_now(*step, entry))
         entries.push_back(entry);
     }
     save_runs(entries, kNoWatermark);
@@ -248,46 +266,38 @@ void LateHistory::make_anew(std::span<const Step* const> steps) {
       open = entries.front();
       continue;
     }
-    put_anew(*step, entries, adapt);
+    put(*step, entries);
     // One that is in the way must not keep the others out.
     for (const Entry& entry : entries) {
-      if (entries.size() > 1 && is_owed(*latest(), entry)) put_anew(*step, {&entry, 1}, adapt);
+      if (entries.size() > 1 && is_owed_now(*step, entry)) put(*step, {&entry, 1});
     }
   }
   // The live run is live again, or else closed where it ended.
   const auto version = open ? context_.catalog.view().read<pb::Version>(key::version(id_of(*open))) : nullptr;
   if (!version || !version->live().has_span()) return;
   const Step& opening = *last.at(open->run()).step;
-  put_anew(opening, {&*open, 1}, adapt);
+  put(opening, {&*open, 1});
   if (latest()->is_live(open->run()) || !runs_.has_all_of(id_of(*open), id_of(*open), kNoWatermark)) return;
   *open->mutable_span() = version->live().span();
-  put_anew(opening, {&*open, 1}, adapt);
-}
-
-// The last for each run.
-std::map<uint32_t, MadeAnew> LateHistory::made_anew() const {
-  std::map<uint32_t, MadeAnew> made;
-  uint64_t revision = 0;
-  context_.catalog.view().scan<pb::Change>(
-      key::changes(dataset_), [&](const std::string&, const auto& change) {
-        ++revision;
-        if (!change->has_origin()) return;
-        for (const Entry& entry : change->runs())
-          made[entry.run()] = {revision, {change->origin().epoch(), change->origin().revision()}};
-      });
-  return made;
+  put(opening, {&*open, 1});
 }
 
 void LateHistory::add_lacking(std::span<const Step* const> steps, Lacking& lacking) const {
-  const History known = history();
-  std::map<uint32_t, MadeAnew> made = made_anew();
+  Past past;
+  past.catch_up(context_.catalog.view(), dataset_);
+  const auto table = latest();
   std::set<VersionId> ids;
-  std::set<VersionId> undone;  // The history has them, but only from before a late revert to them.
+  std::set<VersionId> wanted;  // To be current, by a change that has not come back.
+  for (const Step* step : steps) {
+    for (const Entry& entry : step->change().runs()) {
+      if (entry.has_span()) ids.insert(id_of(entry));
+    }
+  }
   for (const auto& [run, last] : last_entries(steps)) {
     if (last.entry->version() == 0) continue;
-    const VersionId id = id_of(*last.entry);
-    ids.insert(id);
-    if (last.entry->has_span() && made[run].origin < Origin(epoch_, last.step->revision())) undone.insert(id);
+    ids.insert(id_of(*last.entry));
+    if (last.entry->has_span() && past.made[run].origin < Origin(epoch_, last.step->revision()))
+      wanted.insert(id_of(*last.entry));
   }
   for (const auto& [id, run] : evidence_.runs) {
     const bool was_live = std::ranges::any_of(run.states, &pb::Version::has_live);
@@ -295,14 +305,19 @@ void LateHistory::add_lacking(std::span<const Step* const> steps, Lacking& lacki
                             : run.batches.begin()->second.dataset == dataset_)
       ids.insert(id);
   }
-  const auto table = latest();
   for (const VersionId id : ids) {
     const bool is_live = table->is_live(id.run);
     const RunTable::Entry* now = is_live ? &*table->live : table->find(id.run);
-    const bool is_known = find_in(known, id) != nullptr && !undone.contains(id);
-    const VersionId saved = is_known ? id : now != nullptr ? now->id : kNoVersion;
+    const VersionId current = now != nullptr ? now->id : kNoVersion;
     const Nanos closed_until = is_live ? table->watermark : kNoWatermark;
-    if (runs_.has_all_of(id, saved, closed_until)) continue;
+    const auto is_in = [&](VersionId saved) { return runs_.has_all_of(id, saved, closed_until); };
+    const auto is_kept = [&] {
+      // Nothing would keep the missing changes from undoing a revert to the current version.
+      if (wanted.contains(id)) return (id != current || is_whole_since(*steps.front())) && is_in(current);
+      if (find_in(past.history, id) != nullptr) return is_in(id);
+      return is_in(current) || std::ranges::any_of(past.history[id.run], is_in, id_of);
+    };
+    if (is_kept()) continue;
     lacking.runs.insert(id.run);
     lacking.digest += runs_.digest_of(id, closed_until);
   }
@@ -382,7 +397,7 @@ std::vector<std::string> bring_back(Context& context, const cluster::Findings& f
                                     const std::function<bool(ObjectId note, uint32_t epoch)>& is_older) {
   std::map<std::string, Lacking> lacking;
   std::vector<pb::Note::NamedTag> tags;
-  const std::map<uint32_t, Evidence> epochs = evidence_by_epoch(findings, is_older);
+  const std::multimap<uint32_t, Evidence> epochs = evidence_by_epoch(findings, is_older);
   const auto for_each_history = [&](const std::function<void(LateHistory, Lacking&)>& visit) {
     for (const auto& [epoch, evidence] : epochs) {
       LateRuns runs(context, findings, evidence, catalog);

@@ -10,6 +10,7 @@
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
+#include "recovery/hidden_history.h"
 #include "recovery/late_history.h"
 #include "recovery/memo_writer.h"
 #include "recovery/replay.h"
@@ -30,11 +31,18 @@ constexpr int kShowDoubtsAfter = 6;
 // A recovery that waits leaves the disks alone for this many times as long as it took to list them.
 constexpr int kRest = 4;
 constexpr size_t kUsersAtOnce = 256;
+constexpr std::string_view kForked =
+    "the disks hold two histories, since old images hid one restore from the next, and writes of the earlier "
+    "one could take the place of the later one's; take away the disks for which those images stood in until "
+    "the recovery has ended";
 
 pb::Note describe_restart(Context& context) {
   pb::Note note;
   auto& revisions = *note.mutable_restart()->mutable_revisions();
   const CatalogView view = context.catalog.view();
+  const auto lineage = last_restore(view);
+  note.mutable_restart()->set_catalog(
+      std::ranges::fold_left(lineage->declarations(), lineage->id(), std::plus()));
   for (const std::string& dataset : datasets_in(view)) {
     const auto table = context.tables.latest(view, dataset);
     revisions[dataset] = table->revision;
@@ -206,6 +214,7 @@ void Recovery::attempt(const Progress& progress) {
   salvage_.reseat(findings, in_turn);
   catalog.read_unread();
   const Evidence evidence(findings, epoch_of(context_.catalog.view()));
+  if (evidence.is_forked && !may_go_on({std::string(kForked)})) return;
   catalog.transact([&](Transaction& transaction) { finalise_again(transaction, evidence.level); });
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
   datasets.insert_range(evidence.steps | std::views::keys);
@@ -249,10 +258,8 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
                   [&](const auto& map) { return !is_needed(context_.catalog, findings, map.second); });
     relink_recodings(context_.catalog, salvage_, findings, unchanged);
   };
-  const std::set<uint64_t> hidden = hidden_volumes(findings, lineage->epoch(), unchanged);
-  const auto is_older = [&](ObjectId note, uint32_t epoch) {
-    return epoch < lineage->epoch() || hidden.contains(note.volume);
-  };
+  const HiddenHistory hidden(context_, findings, unchanged);
+  const auto is_older = std::bind_front(&HiddenHistory::is_older, &hidden);
   relink();
   salvage_.reseat(findings, unchanged);
   Reinstatement catalog(context_, salvage_, findings, unchanged, progress);
@@ -265,6 +272,7 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
   if (findings.absent.empty() && findings.unread.empty()) catalog.forget_lost_notes(notes, datasets);
   for (const std::string& dataset : datasets) try_to_note_changes(context_, dataset);
+  hidden.disown();
   catalog.transact([&](Transaction& transaction) {
     edit_restore(transaction, [&](Restore& restore) {
       // Whatever this survey has missed is still owed. A disk that it has read early still needs its review.
@@ -280,28 +288,6 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
     });
   });
   spdlog::info("the disks that turned up after the recovery have been read");
-}
-
-// Old images may have hidden an earlier recovery too, and then this one has used its epoch again. That one's
-// notes lie in volumes that the catalog does not know, until any of their segments is read.
-std::set<uint64_t> Recovery::hidden_volumes(const cluster::Findings& findings, uint32_t epoch,
-                                            const cluster::Salvage::Precondition& precondition) const {
-  const std::set<uint64_t> noted = volumes_with_notes_from(findings, epoch);
-  std::set<uint64_t> hidden;
-  context_.catalog.sync();
-  context_.catalog.transact([&](Transaction& transaction) {
-    precondition(transaction);
-    edit_restore(transaction, [&](Restore& restore) {
-      hidden = {std::from_range, restore.hidden()};
-      hidden.insert_range(noted | std::views::filter([&](uint64_t id) {
-                            return cluster::find_volume(transaction.unguarded(), id) == nullptr;
-                          }));
-      const bool grows = std::ssize(hidden) > restore.hidden_size();
-      restore.mutable_hidden()->Assign(hidden.begin(), hidden.end());
-      return grows;
-    });
-  });
-  return hidden;
 }
 
 // Doubts about witnesses are shown once they have stood for a while.

@@ -20,8 +20,6 @@ class Recovery {
  private:
   void attempt(const Progress& progress);
   void hear_late_witnesses(const Progress& progress);
-  std::set<uint64_t> hidden_volumes(const cluster::Findings& findings, uint32_t epoch,
-                                    const cluster::Salvage::Precondition& precondition) const;
   cluster::Findings survey(const Progress& progress) const;
   Progress progress_until(const std::stop_token& stop) const;
   bool hears_most(const cluster::Findings& findings) const;

@@ -49,7 +49,13 @@ void enter(Transaction& transaction, const std::string& key, const std::set<uint
 
 void affirm(Transaction& transaction, const std::string& dataset, const std::set<uint32_t>& runs) {
   if (runs.empty() || !last_restore(transaction.unguarded())) return;
+  require_recovered(transaction);  // So that the epoch still holds.
   enter(transaction, key_of(dataset, epoch_of(transaction.unguarded())), runs);
+}
+
+void carry_affirmed(Transaction& transaction, const std::string& dataset, uint32_t epoch) {
+  const auto saved = transaction.get<pb::Affirmed>(key_of(dataset, epoch_of(transaction.unguarded())));
+  if (saved) enter(transaction, key_of(dataset, epoch), {std::from_range, saved->runs()});
 }
 
 void affirm_again(Transaction& transaction, const std::string& dataset,
@@ -82,15 +88,12 @@ void add_noted_affirmations(pb::Noted& noted, const pb::Note& note) {
     add_runs((*noted.mutable_affirmed())[epoch], runs);
 }
 
-// A recovery that old images have hidden may have had the present epoch, or a later one. While a recovery is
-// pending, the catalog's epoch is only the backup's.
 std::set<uint32_t> affirmed_after(Transaction& transaction, const std::string& dataset, uint32_t epoch) {
   const CatalogView& view = transaction.unguarded();
-  const uint32_t present = epoch_of(view);
-  transaction.get<pb::Affirmed>(key_of(dataset, present));
+  transaction.get<pb::Affirmed>(key_of(dataset, epoch_of(view)));
   std::set<uint32_t> runs;
   for_each_epoch(view, dataset, [&](uint32_t each, const pb::Affirmed& record) {
-    if (each > epoch || (each == present && !pending_recovery(view))) runs.insert_range(record.runs());
+    if (each > epoch) runs.insert_range(record.runs());
   });
   return runs;
 }

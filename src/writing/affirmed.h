@@ -11,6 +11,9 @@ namespace corrow::dataset {
 // Does nothing unless the catalog has been restored.
 void affirm(Transaction& transaction, const std::string& dataset, const std::set<uint32_t>& runs);
 
+// For a catalog that goes on in a later `epoch` without a recovery.
+void carry_affirmed(Transaction& transaction, const std::string& dataset, uint32_t epoch);
+
 // Enters what notes say.
 void affirm_again(Transaction& transaction, const std::string& dataset,
                   std::span<const pb::Note::Affirmation> affirmations);

@@ -92,15 +92,16 @@ def test_an_agreement_to_files_does_not_cover_a_disk_that_turns_up_later(make_cl
         db.load(events(1))
     probes.command(cluster, "backup", tmp_path / "backup")
     cluster.down()
-    shutil.copytree(late.data / "objects", tmp_path / "disk")
+    shutil.copytree(late.data, tmp_path / "disk", ignore=shutil.ignore_patterns("etcd"))
     probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
     _, shown = codes(cluster)
     with cluster.connect() as db:
         status = db.status()
 
     cluster.down()
-    shutil.rmtree(late.data / "objects")
-    (tmp_path / "disk").rename(late.data / "objects")
+    (late.data / "etcd").rename(tmp_path / "disk/etcd")
+    shutil.rmtree(late.data)
+    (tmp_path / "disk").rename(late.data)
     cluster.start()
     assert "review` again" in probes.command(cluster, "agree", shown, status=2)
     with cluster.connect() as db, pytest.raises(corrow.ConflictError, match="a disk has turned up"):

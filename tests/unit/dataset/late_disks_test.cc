@@ -88,6 +88,26 @@ class TrueDisks : public testing::Test {
     close_and_merge(writer);
     return other;
   }
+  // Two restores get the same epoch. The first one's writes are on the shelf. Returns the second one's
+  // events.
+  Events fork_history() {
+    const Writer writer{site, 5};
+    writer.open();
+    append(writer, 0);
+    old = images();
+    site.restore({});
+    site.start({3, 4, 5});
+    agree_to_all_doubts();
+    site[0].load(make_run(3, 20, 2));
+    writer.open();
+    writer.append(part(make_run(5, 60, 2), 2, 6), live[4].time + 1);
+    restore_on_old_images();
+    write_elsewhere();
+    site[0].load(make_run(3, 20));
+    writer.open();
+    append(writer, 1);
+    return first + make_run(3, 20) + part(live, 0, 4);
+  }
   void revert(int version) { site[0].act("revert", {{"run", 1}, {"version", version}}); }
   Json append(const Writer& writer, size_t batch) const {
     return writer.append(part(live, 2 * batch, 2 * batch + 2), live[2 * batch].time + 1);
@@ -248,13 +268,15 @@ TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneDoesNotTakeTheRecordsOf
   old = images();
   events[0].raw = with_own_checksum("b")[0].raw;
   site[0].reprocess(events);
+  const ObjectId skipped = index_of(site).front();
   events[0].energy = 2;
   site[0].reprocess(events, Json::object(), false);
   if (GetParam()) note_as_before_0_6_1(site);
+  lose(site, {skipped});
   restore_on_old_images();
   write_elsewhere();
   site[0].load(make_run(2, 20));
-  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [0]")));
   ASSERT_EQ(site[0].read(), events + first + make_run(2, 20));
 
   write_off(site, {index_of(site).front()});
@@ -276,6 +298,66 @@ TEST_F(TrueDisks, ARevertFollowsTheVersionThatAnEarlierDiskHasBroughtBack) {
 
   EXPECT_THAT(put_back(), IsEmpty());
   EXPECT_EQ(site[0].read(), first + make_run(2, 20));
+}
+
+TEST_F(TrueDisks, ARevertHoldsAgainstAnEarlierDiskThatComesLater) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  const Images middle = images();
+  revert(1);
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(2, 20));
+  EXPECT_THAT(put_back(), IsEmpty());
+
+  mount(middle);
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20));
+}
+
+TEST_F(TrueDisks, ARevertIsADoubtWhileTheWriteThatItUndidIsMissing) {
+  old = images();
+  const std::set<ObjectId> before = notes_in(site[0].catalog.view());
+  site[0].reprocess(make_run(1, 20, 2));
+  std::vector notes(std::from_range, notes_in(site[0].catalog.view()));
+  std::erase_if(notes, [&](ObjectId note) { return before.contains(note); });
+  revert(1);
+  lose(site, notes);
+  restore_on_old_images();
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
+}
+
+TEST_F(TrueDisks, EveryVersionOfARunComesBackOrIsADoubt) {
+  old = images();
+  site[0].load(make_run(2, 20) + make_run(3, 20));
+  site[0].reprocess(make_run(2, 20, 2) + make_run(3, 20, 2));
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(3, 20, 2));
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [3]")));
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20, 2) + make_run(3, 20, 2));
+  site[0].act("revert", {{"run", 2}, {"version", 1}});
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20, 2));
+}
+
+TEST_F(TrueDisks, ALiveRunThatWasClosedAndReprocessedLetsLaterRunsComeBack) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  writer.close();
+  const Events reprocessed = part(make_run(5, 60, 2), 0, 2);
+  site[0].reprocess(reprocessed);
+  site[0].load(make_run(6, 20));
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(2, 20));
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + reprocessed + make_run(6, 20));
 }
 
 TEST_F(TrueDisks, AVersionThatWasChosenSinceStaysThoughItCameBackItself) {
@@ -474,6 +556,29 @@ TEST_F(TrueDisks, ADoubtStaysAsTheyReturnOneByOneThoughTheirImagesHidAnEarlierRe
     EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [3]"))) << node;
     EXPECT_EQ(site[0].read(), first + make_run(2, 1000) + make_run(3, 10));
   }
+}
+
+TEST_F(TrueDisks, AHiddenRestoresWritesDoNotDisplaceLaterOnesInTheNext) {
+  const Events all = fork_history();
+  const std::string id = site[0].latest();
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [3, 5]")));
+
+  for (int restores = 0; restores < 2; ++restores) {
+    site.restore({});
+    site.start();
+    ASSERT_THAT(outcome(site), IsEmpty());
+    EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [3, 5]")));
+    EXPECT_EQ(site[0].read(), all);
+    EXPECT_EQ(site[0].latest(), id);
+  }
+}
+
+TEST_F(TrueDisks, ARestoreThatIsTheFirstToSeeAHiddenOneAsks) {
+  fork_history();
+  mount(shelf);
+  site.restore({});
+  site.start();
+  EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("two histories")));
 }
 
 // As after the upgrade of a node that a recovery has read under release 0.5.0.
