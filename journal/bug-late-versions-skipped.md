@@ -11,6 +11,8 @@
 **Fix.** Every late entry is made anew in its order, each with its `origin`, even if the run has that version. Every version that does not come back is a doubt, unless the run has or had one with the same events.
 So is a revert to the current version while changes before it are missing, since nothing could keep those from undoing it.
 
+That alone was not enough on a real cluster. Disks return one by one, so a reprocessing is often whole before the load with its packs is. Such a version is now entered behind the current one, by two changes in one commit.
+
 **Cost.** While late disks are read, `latest` passes through a run's earlier versions, as it did when they were written.
 
-**Tests.** In `TrueDisks`: `EveryVersionOfARunComesBackOrIsADoubt`, `ALiveRunThatWasClosedAndReprocessedLetsLaterRunsComeBack`, `ARevertHoldsAgainstAnEarlierDiskThatComesLater` and `ARevertIsADoubtWhileTheWriteThatItUndidIsMissing`.
+**Tests.** In `TrueDisks`: `EveryVersionOfARunComesBackOrIsADoubt`, `AVersionThatTurnsUpAfterALaterOneCanBeRevertedTo`, `ALiveRunThatWasClosedAndReprocessedLetsLaterRunsComeBack`, `ARevertHoldsAgainstAnEarlierDiskThatComesLater` and `ARevertIsADoubtWhileTheWriteThatItUndidIsMissing`.

@@ -100,6 +100,7 @@ class LateHistory {
   void commit(const std::function<Step(const RunTable&)>& plan);
   bool follow(const Step& step);
   void make_anew(std::span<const Step* const> steps);
+  void put_behind(const Step& late, Entry entry, Past& past);
   bool has_affirmed_run(Transaction& transaction, const pb::Change& change) const;
   bool is_overtaken(const Step& step) const;
   bool is_whole_since(const Step& first) const { return has_secret(first.revision() - 1, first.parent()); }
@@ -223,6 +224,39 @@ void LateHistory::put_anew(const Step& late, std::span<const Entry> entries,
   });
 }
 
+// For a version that is whole only after a later late write has come back. One commit makes it current, and
+// then that one again, so it is there to revert to.
+void LateHistory::put_behind(const Step& late, Entry entry, Past& past) {
+  const auto is_owed = [&](const CatalogView& view, const RunTable& table) {
+    past.catch_up(view, dataset_);
+    const RunTable::Entry* saved = table.find(entry.run());
+    const MadeAnew& later = past.made[entry.run()];
+    return saved != nullptr && saved->changed == later.revision &&
+           later.origin > Origin(epoch_, late.revision()) && find_in(past.history, id_of(entry)) == nullptr;
+  };
+  if (const auto table = latest(); !is_owed(context_.catalog.view(), *table)) return;
+  save_runs({&entry, 1}, kNoWatermark);
+  catalog_.transact([&](Transaction& transaction) {
+    const auto table = context_.tables.latest(transaction, dataset_);
+    if (!is_owed(transaction.unguarded(), *table)) return;
+    const RunTable::Entry& saved = *table->find(entry.run());
+    entry.set_version(saved.versions + 1);
+    pb::Change change;
+    change.set_secret(random_id());
+    *change.mutable_origin() =
+        transaction.unguarded().read<pb::Change>(key::change(dataset_, saved.changed))->origin();
+    *change.add_runs() = entry;
+    if (!fits(transaction, *table, change)) return;
+    Step step;
+    step.set_revision(table->revision + 1);
+    *step.mutable_change() = change;
+    put_step(transaction, dataset_, step);
+    change.set_secret(random_id());
+    *change.mutable_runs(0) = run_change(saved.id, saved.version, saved.span);
+    put_change(transaction, dataset_, table->revision + 2, std::move(change));
+  });
+}
+
 // The dataset has gone another way. Each run that only earlier late writes have changed since, if any, gets
 // its versions in their order, by new changes.
 void LateHistory::make_anew(std::span<const Step* const> steps) {
@@ -270,6 +304,11 @@ void LateHistory::make_anew(std::span<const Step* const> steps) {
     // One that is in the way must not keep the others out.
     for (const Entry& entry : entries) {
       if (entries.size() > 1 && is_owed_now(*step, entry)) put(*step, {&entry, 1});
+    }
+  }
+  for (const Step* step : steps) {
+    for (const Entry& entry : step->change().runs()) {
+      if (entry.has_span()) put_behind(*step, entry, past);
     }
   }
   // The live run is live again, or else closed where it ended.

@@ -267,6 +267,7 @@ TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneDoesNotTakeTheRecordsOf
   site[0].load(events);
   old = images();
   events[0].raw = with_own_checksum("b")[0].raw;
+  events[0].energy = 3;
   site[0].reprocess(events);
   const ObjectId skipped = index_of(site).front();
   events[0].energy = 2;
@@ -341,6 +342,27 @@ TEST_F(TrueDisks, EveryVersionOfARunComesBackOrIsADoubt) {
   EXPECT_EQ(site[0].read(), first + make_run(2, 20, 2) + make_run(3, 20, 2));
   site[0].act("revert", {{"run", 2}, {"version", 1}});
   EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20, 2));
+}
+
+TEST_F(TrueDisks, AVersionThatTurnsUpAfterALaterOneCanBeRevertedTo) {
+  old = images();
+  site[0].load(make_run(2, 20));
+  const ObjectId loaded = index_of(site).back();
+  site[0].reprocess(make_run(2, 20, 2));
+  site.stop();
+  const Images whole = images();
+  lose(site, {loaded});
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(3, 20));
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [2]")));
+
+  mount(whole);
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20, 2) + make_run(3, 20));
+  site[0].act("revert", {{"run", 2}, {"version", 2}});
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20));
 }
 
 TEST_F(TrueDisks, ALiveRunThatWasClosedAndReprocessedLetsLaterRunsComeBack) {
