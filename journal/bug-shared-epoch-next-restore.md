@@ -3,6 +3,7 @@
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A second restore ran on images from before the first, and writes were acknowledged. The true disks returned, and their files were kept. A third restore, with all disks, put a batch of the first history in place of the acknowledged one, with no doubt. For loads it raised a doubt whose only way out gave up the later runs.
+The hidden history's memos also counted as later than all new ones, so none was kept, and the next restore brought a removed user back.
 
 **Cause.** Only the catalog knew which volumes were the hidden history's. The third recovery merged all notes of that epoch.
 

@@ -91,9 +91,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   // An earlier try may have counted them.
   counters["index_bytes_stored"] = counters["raw_bytes_stored"] = 0;
   state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
-  const cluster::Memo memo = state_->memos.kept();
-  std::ranges::for_each(memo.removed_users(), state_->options.recall_removal);
-  state_->salvage.retire_late();
+  state_->salvage.recall_removals(state_->memos.kept());  // Before a new memo can replace it.
   state_->inspector.take_inventory();
   state_->keeper.report();
   state_->witness.tick();

@@ -58,6 +58,15 @@ Memo Memos::kept() const {
   return kept_;
 }
 
+std::vector<Memo> Memos::on_all_disks() const {
+  std::vector memos{kept()};
+  for (const Disks::Report& disk : context_.store.report()) {
+    if (disk.device && disk.folder != context_.options.directory)
+      memos.push_back(read_memo(files_, disk.folder + "/memo"));
+  }
+  return memos;
+}
+
 // Each is a new file, so no failed sync is tried again.
 void Memos::keep(const Bytes& bytes) {
   Memo memo;

@@ -18,6 +18,8 @@ class Memos {
 
   // This node's own; empty if it has none.
   Memo kept() const;
+  // That one, and those on the other disks in service, which may once have been its own folder.
+  std::vector<Memo> on_all_disks() const;
 
   // Names the processes that would now be sent a memo.
   std::map<NodeId, uint64_t> keepers() const;

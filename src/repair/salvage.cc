@@ -196,7 +196,10 @@ DiskListing Salvage::list_disks(std::string_view request) const {
   }
   if (first_volume == 0) {
     for (const NodeAddress& node : directory_.all()) listing.add_nodes(node.id);
-    *listing.mutable_memo() = memos_.kept();
+    for (const Memo& memo : memos_.on_all_disks()) {
+      recall_removals(memo);
+      if (is_later(memo, listing.memo())) *listing.mutable_memo() = memo;
+    }
   }
   if (stores != context_.store.stores()) fail(Fault::kMissing, "a disk came or went while it was listed");
   return listing;
@@ -357,9 +360,13 @@ void Salvage::retire(const Findings& findings, const Precondition& precondition)
   }
 }
 
+void Salvage::recall_removals(const Memo& memo) const {
+  std::ranges::for_each(memo.removed_users(), context_.options.recall_removal);
+  retire_late(memo);
+}
+
 // The memo may be an old one, so it yields to any other word. A node that has run since may hold new data.
-void Salvage::retire_late() const {
-  const Memo memo = memos_.kept();
+void Salvage::retire_late(const Memo& memo) const {
   for (const auto& [node, removed] : memo.removed_members()) {
     const std::string key = member_key(node);
     const auto is_owed = [&](const CatalogView& view) {

@@ -35,9 +35,8 @@ class Salvage {
   // Removes again the nodes that were removed after the backup.
   void retire(const Findings& findings, const Precondition& precondition) const;
 
-  // The same for those that this node's own memo shows, if a recovery has ended without it. Call it before
-  // that memo can be replaced.
-  void retire_late() const;
+  // Removes again the users and nodes that the memo shows as removed, in case a recovery has missed it.
+  void recall_removals(const Memo& memo) const;
 
   // Makes members of the absent nodes that the backup lacks, so that they can be drained and removed.
   void enter_absent(const Findings& findings, const Precondition& precondition) const;
@@ -55,6 +54,7 @@ class Salvage {
   std::optional<Bytes> read_from(NodeId node, FragmentId id, uint32_t offset, uint32_t length) const;
 
  private:
+  void retire_late(const Memo& memo) const;
   DiskListing list_disks(std::string_view request) const;
   void list_volume(FragmentStore& store, uint64_t volume, size_t& room, DiskListing& listing) const;
   Bytes fetch_label(ObjectId object, const std::map<NodeId, DiskListing::Span>& holders) const;

@@ -65,7 +65,9 @@ bool Sweeper::past_grace(Clock::time_point since) const {
 }
 
 void Sweeper::tick(const std::stop_token& stop) {
-  if (Clock::now() < next_pass_) return;
+  // A review must soon count the files of a disk that has turned up.
+  const size_t disks = context_.store.stores().size();
+  if (std::exchange(disks_, disks) == disks && Clock::now() < next_pass_) return;
   next_pass_ = Clock::now() + pause();
   const bool was_on_hold =
       std::exchange(on_hold_, disk_awaits_review(context_.catalog.view(), context_.self));
@@ -95,7 +97,8 @@ void Sweeper::tick(const std::stop_token& stop) {
 void Sweeper::publish_tally() {
   const auto total = [this](int64_t Tally::* part) {
     int64_t sum = 0;
-    for (const Memory& memory : memories_ | std::views::values) sum += memory.tally.*part;
+    for (const Memory& memory : memories_ | std::views::values)
+      sum += memory.tally.*part + memory.copies.*part;
     return on_hold_ ? sum : 0;
   };
   context_.counters["restore_unknown_files"] = total(&Tally::unknown_files);
@@ -103,12 +106,22 @@ void Sweeper::publish_tally() {
   context_.counters["restore_spare_bytes"] = total(&Tally::spare_bytes);
 }
 
-Sweeper::Tally Sweeper::tally_foreign(uint64_t id) {
+Sweeper::Tally Sweeper::tally_all(uint64_t id, std::span<const Disks::Store> stores) {
   const VolumePtr volume = find_volume(context_.catalog.view(), id);
   Tally tally;
-  for (const FragmentStore::Entry& entry : context_.store.list(id))
-    tally.add(entry, volume && contains(volume->committed(), entry.id.object));
+  for (const Disks::Store& store : stores) {
+    for (const FragmentStore::Entry& entry : store->list(id))
+      tally.add(entry, volume && contains(volume->committed(), entry.id.object));
+  }
   return tally;
+}
+
+void Sweeper::tally_copies(uint64_t id, bool has_changed, Memory& memory) {
+  const std::vector copies(std::from_range, context_.store.copies_of(id) | std::views::drop(1));
+  uint64_t size = 0;
+  for (const Disks::Store& store : copies) size += store->size(id);
+  if (has_changed || size != memory.size_of_copies) memory.copies = tally_all(id, copies);
+  memory.size_of_copies = size;
 }
 
 void Sweeper::visit(uint64_t id, Memory& memory) {
@@ -125,8 +138,11 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
   if (volume) offer_stranded(id, *volume, memory);
   if (volume && !memory.has_last_spare && is_spent(volume, context_.self) && !awaits_reading(context_))
     context_.store.dispense_with(id);
+  if (on_hold_) tally_copies(id, changed, memory);
   if (!slot) {
-    if (on_hold_ && changed) memory.tally = tally_foreign(id);
+    if (on_hold_ && changed)
+      memory.tally =
+          tally_all(id, std::vector(std::from_range, context_.store.copies_of(id) | std::views::take(1)));
     if (sweeps_foreign_) sweep_foreign(id, memory);
   } else if (changed || (!on_hold_ && !memory.leftovers.empty())) {
     memory.foreign_since.reset();

@@ -36,6 +36,8 @@ class Sweeper {
     uint64_t live_bytes = 0;
     std::map<Leftover, Clock::time_point> leftovers;
     Tally tally;
+    Tally copies;  // Its files on other disks than its home.
+    uint64_t size_of_copies = 0;
     std::optional<Clock::time_point> foreign_since;  // Set while this node has no part in it.
     std::optional<Clock::time_point> next_offer;     // Set while another node has made one.
     Clock::time_point next_check;                    // Of this node's own offer.
@@ -48,7 +50,8 @@ class Sweeper {
   void check_offer(uint64_t id, const Volume& volume, int slot, const NumberSet& held, Memory& memory);
   bool has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const;
   bool has_nothing_to_add(uint64_t id, const VolumePtr& volume) const;
-  Tally tally_foreign(uint64_t id);
+  Tally tally_all(uint64_t id, std::span<const Disks::Store> stores);
+  void tally_copies(uint64_t id, bool has_changed, Memory& memory);
   void publish_tally();
   void sweep_foreign(uint64_t id, Memory& memory);
   void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);
@@ -61,6 +64,7 @@ class Sweeper {
   VolumeLocks& locks_;
   std::map<uint64_t, Memory> memories_;
   Clock::time_point next_pass_;
+  size_t disks_ = 0;             // In service, as of this pass.
   bool on_hold_ = false;         // As of this pass.
   bool sweeps_foreign_ = false;  // On hold it does so only for a disk that is retiring.
 };

@@ -7,6 +7,7 @@ import sys
 
 import corrow
 import pytest
+from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
 from tests.catalog.test_backup import events
@@ -107,6 +108,30 @@ def test_an_agreement_to_files_does_not_cover_a_disk_that_turns_up_later(make_cl
     with cluster.connect() as db, pytest.raises(corrow.ConflictError, match="a disk has turned up"):
         db.action("agree_to_restore", **status["restore"], files=status["restore_files"])
     assert awaited(cluster)["nodes"] == [0, 1, 2, 3, 4]
+
+
+def test_a_disk_that_is_mounted_late_is_counted_and_its_removals_hold(make_cluster, tmp_path):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "eve")
+    with cluster.connect() as db:
+        db.load(events(1))
+        probes.command(cluster, "backup", tmp_path / "backup")
+        db.remove_user("eve")
+    cluster.down()
+    for node in cluster.nodes:
+        shutil.copytree(node.data, node.folder / "shelf", ignore=shutil.ignore_patterns("etcd"))
+    for memo in probes.memos(cluster):
+        memo.unlink()
+    probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
+    codes(cluster)
+    assert "eve" in probes.committed(cluster)
+
+    for node in cluster.nodes:
+        config = read_toml(node.folder / "node.toml")
+        write_toml(node.folder / "node.toml", config | {"disks": ["data", "shelf"]})
+    eventually(lambda: "eve" not in probes.committed(cluster))
+    with cluster.connect() as db:
+        eventually(lambda: any(node["counters"]["restore_spare_bytes"] for node in db.status()["nodes"]))
 
 
 def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, tmp_path):

@@ -584,6 +584,8 @@ TEST_F(TrueDisks, AHiddenRestoresWritesDoNotDisplaceLaterOnesInTheNext) {
   const Events all = fork_history();
   const std::string id = site[0].latest();
   EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [3, 5]")));
+  // So its memos give way to new ones, however many commits it had.
+  EXPECT_GT(epoch_of(site[0].catalog.view()), 1);
 
   for (int restores = 0; restores < 2; ++restores) {
     site.restore({});
