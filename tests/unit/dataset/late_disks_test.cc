@@ -498,6 +498,20 @@ TEST_F(TrueDisks, EventsThatWereLoadedWithoutTheirRecordsDoNotStandForThoseOfALi
   EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
 }
 
+// A known issue, expected to fail: see journal/bug-late-events-counted-only.md.
+TEST_F(TrueDisks, OtherRecordsWithTheSameChecksumsAreADoubt) {
+  Events events = with_own_checksum("a");
+  events[0].run = 0;
+  old = images();
+  site[0].load(events);
+  restore_on_old_images();
+  write_elsewhere();
+  events[0].raw = with_own_checksum("b")[0].raw;
+  site[0].load(events);
+  const auto doubts = put_back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, ElementsAre(HasSubstr("writes to runs [0]"))), "doubts");
+}
+
 TEST_F(TrueDisks, TheSameEventsDoNotStandForAVersionWithOtherLiveTime) {
   old = images();
   site[0].reprocess(first, {{"live", {{first.front().time - 1, first.back().time + 1}}}});
