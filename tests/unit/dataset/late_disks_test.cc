@@ -109,6 +109,17 @@ class TrueDisks : public testing::Test {
     return first + make_run(3, 20) + part(live, 0, 4);
   }
   void revert(int version) { site[0].act("revert", {{"run", 1}, {"version", version}}); }
+  // Returns the images from just before it.
+  Images miss_a_revert() {
+    old = images();
+    site[0].reprocess(make_run(1, 20, 2));
+    const Images middle = images();
+    revert(1);
+    restore_on_old_images();
+    write_elsewhere();
+    site[0].load(make_run(2, 20));
+    return middle;
+  }
   Json append(const Writer& writer, size_t batch) const {
     return writer.append(part(live, 2 * batch, 2 * batch + 2), live[2 * batch].time + 1);
   }
@@ -285,13 +296,7 @@ TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneDoesNotTakeTheRecordsOf
 }
 
 TEST_F(TrueDisks, ARevertFollowsTheVersionThatAnEarlierDiskHasBroughtBack) {
-  old = images();
-  site[0].reprocess(make_run(1, 20, 2));
-  const Images middle = images();
-  revert(1);
-  restore_on_old_images();
-  write_elsewhere();
-  site[0].load(make_run(2, 20));
+  const Images middle = miss_a_revert();
   mount(middle);
   site.start();
   EXPECT_THAT(late_doubts(site), IsEmpty());
@@ -302,13 +307,7 @@ TEST_F(TrueDisks, ARevertFollowsTheVersionThatAnEarlierDiskHasBroughtBack) {
 }
 
 TEST_F(TrueDisks, ARevertHoldsAgainstAnEarlierDiskThatComesLater) {
-  old = images();
-  site[0].reprocess(make_run(1, 20, 2));
-  const Images middle = images();
-  revert(1);
-  restore_on_old_images();
-  write_elsewhere();
-  site[0].load(make_run(2, 20));
+  const Images middle = miss_a_revert();
   EXPECT_THAT(put_back(), IsEmpty());
 
   mount(middle);

@@ -107,13 +107,17 @@ TEST_P(OldLists, NodesThatJoinedAfterTheBackupAreAwaited) {
   EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("node 3 does not answer")));
 }
 
-TEST(Restores, RemovedNodesAreNotAwaited) {
-  Site site(kOptions, 6);
-  const Kv::Listing backup = site.kv.list();
+void remove_node_5(Site& site) {
   site.stop();
   site.kv.MemoryKv::commit({}, {{cluster::alive_key(5), std::nullopt}});
   site.start({5});
   site[0].act("remove_node", {{"node", 5}});
+}
+
+TEST(Restores, RemovedNodesAreNotAwaited) {
+  Site site(kOptions, 6);
+  const Kv::Listing backup = site.kv.list();
+  remove_node_5(site);
   site[0].load(make_run(1, 20));
   for (const Kv::Listing& each : {backup, Kv::Listing(), Kv::Listing()}) {
     site.restore(each);
@@ -127,10 +131,7 @@ TEST(Restores, RemovedNodesAreNotAwaited) {
 bool follows_a_late_removal(const std::set<NodeId>& away_from_the_restore) {
   Site site(kOptions, 6);
   const Kv::Listing backup = site.kv.list();
-  site.stop();
-  site.kv.MemoryKv::commit({}, {{cluster::alive_key(5), std::nullopt}});
-  site.start({5});
-  site[0].act("remove_node", {{"node", 5}});
+  remove_node_5(site);
   site[0].load(make_run(1, 20));
   EXPECT_TRUE(eventually([&] { return site[4].salvage().memos().kept().removed_members().contains(5); }));
   site.restore(backup);
@@ -161,10 +162,7 @@ TEST(Restores, AMachineThatWentWithTheCatalogCanBeRemoved) {
 
 TEST(Restores, ANodeThatCameBackAfterItsRemovalIsAwaited) {
   Site site(kOptions, 6);
-  site.stop();
-  site.kv.MemoryKv::commit({}, {{cluster::alive_key(5), std::nullopt}});
-  site.start({5});
-  site[0].act("remove_node", {{"node", 5}});
+  remove_node_5(site);
   const Kv::Listing backup = site.kv.list();
   site[0].act("drain", {{"node", 5}, {"undo", true}});
   site.stop();
