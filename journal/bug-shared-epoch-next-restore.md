@@ -16,6 +16,6 @@ If a restore is the first to see both histories, nothing shows which is the late
 | A restart that voids the shared epoch | Every change would need a new note, and batches under way would be voided too |
 | Listing the hidden volumes | More of them may turn up with the next restore |
 
-**Cost.** A recovery parses its notes twice more. 0.6.0 and 0.6.1 pass over a claim, so a recovery that one of them does still merges the histories. Two restarts that both come from those releases are not told apart.
+**Cost.** A recovery parses its notes twice more. 0.6.0 and 0.6.1 pass over a claim, so a recovery that one of them does still merges the histories. Two restarts that both come from those releases are not told apart, and the recovery asks only if it finds both.
 
 **Tests.** `TrueDisks.AHiddenRestoresWritesDoNotDisplaceLaterOnesInTheNext` and `TrueDisks.ARestoreThatIsTheFirstToSeeAHiddenOneAsks`.

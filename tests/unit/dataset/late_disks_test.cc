@@ -612,7 +612,7 @@ TEST_F(TrueDisks, AHiddenRestoresWritesDoNotDisplaceLaterOnesInTheNext) {
 
 TEST_F(TrueDisks, ARestoreThatIsTheFirstToSeeAHiddenOneAsks) {
   fork_history();
-  mount(shelf);
+  mount({shelf[0]});  // The others keep the second restart.
   site.restore({});
   site.start();
   EXPECT_THAT(outcome(site), ElementsAre(HasSubstr("two histories")));
