@@ -201,6 +201,27 @@ TEST_F(TrueDisks, ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].read(id), meanwhile), "meanwhile");
 }
 
+// A known issue, expected to fail: see journal/bug-late-gap-changes-ids.md.
+TEST_F(TrueDisks, BatchesKeepTheirIdsThoughOneOfThemComesLast) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  for (const size_t batch : {1, 2}) append(writer, batch);
+  const ObjectId last_to_come = index_of(site).back();
+  const std::string id = id_of(append(writer, 3));
+  site.stop();
+  const Images whole = images();
+  lose(site, {last_to_come});
+  restore_on_old_images();
+  put_back();
+  mount(whole);
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 8));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].latest(), id), "latest");
+}
+
 TEST_F(TrueDisks, AWriteThatChangedNothingOutlivesFurtherRestores) {
   old = images();
   site[0].reprocess(make_run(1, 20, 2));
