@@ -9,8 +9,8 @@
 **Fix.** Saved events form a crowd if they lie within a sixteenth of the mean gap, or within twice the usual change of a gap. A column shows a trade if its values in a crowd are the saved ones in another order, and no other column vouches for the event.
 A flag that is made afresh does that by chance, so such crowds must be over two thirds of those that changed.
 
-**What is left.** A trade in which every column has changed too. The order of two recalibrated values is one bit, which an honest new reconstruction flips as well. No fix was tried.
+**What was left.** A trade in which every column has changed too, [since fixed](bug-trades-pass.md).
 
 **Cost.** One more pass over each changed column.
 
-**Test.** tests/ingest/test_slips.py: `test_close_events_that_are_numbered_in_another_order_are_refused`. The case that is left is expected to fail.
+**Test.** tests/ingest/test_slips.py: `test_close_events_that_are_numbered_in_another_order_are_refused`.

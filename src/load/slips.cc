@@ -38,15 +38,6 @@ Table read_version(ObjectReader& reader, std::span<const SegmentInfo> version, u
   return rows;
 }
 
-// Of up to a thousand or so of the values at 1 to `count` - 1.
-double quantile(double share, size_t count, auto value) {
-  std::vector<double> values;
-  for (size_t index = 1; index < count; index += count / 1024 + 1) values.push_back(value(index));
-  const auto wanted = values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size() - 1));
-  std::ranges::nth_element(values, wanted);
-  return *wanted;
-}
-
 // Where the correction changes by far more than usual, and by enough for a slip.
 struct Jumps {
   std::vector<size_t> before;  // Indices of matches.
@@ -146,17 +137,21 @@ void Slips::add(const Table& events, std::span<const Nanos> taken, std::span<con
     if (matches.empty()) continue;
     has_first_ |= is_current && start + matches.front().at == 0;
     has_last_ |= is_current && start + matches.back().at + 1 == total;
-    judge(StretchJudge(events, stored), matches);
+    judge(StretchJudge(events, stored), matches, from - start, to - start);
   }
 }
 
-void Slips::judge(const StretchJudge& judge, Stretch matches) {
+void Slips::judge(const StretchJudge& judge, Stretch matches, uint32_t from, uint32_t to) {
   constexpr double kCloseInMeanGap = 16;
   auto [ends, lone, largest_usual, tolerance] = jumps_in(judge, matches);
   const std::span<const Nanos> times = times_of(judge.stored());
   const auto mean_gap =
       static_cast<double>((static_cast<long double>(times.back()) - times.front()) / times.size());
-  if (!trade_) trade_ = find_trade(judge, matches, std::max(mean_gap / kCloseInMeanGap, 2 * largest_usual));
+  if (!trade_) {
+    Crowds crowds(judge, matches, std::max(mean_gap / kCloseInMeanGap, 2 * largest_usual));
+    trade_ = find_trade(crowds);
+    lookalikes_.add(crowds, from, to);
+  }
   for (const size_t index : lone)
     note_shown(judge.rival_like(matches.subspan(index, 1), matches[index - 1], tolerance));
   ends.push_back(matches.size());

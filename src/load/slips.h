@@ -1,7 +1,7 @@
 #pragma once
 
 #include "index/timeline.h"
-#include "load/stretch.h"
+#include "load/lookalikes.h"
 #include "volumes/objects.h"
 
 namespace corrow::dataset {
@@ -21,16 +21,18 @@ class Slips {
            bool is_current);
   std::optional<Slip> slip() const;
   // An event that has changed places with one close to it.
-  const std::optional<Slip>& trade() const { return trade_; }
+  std::optional<Slip> trade() const { return trade_ ? trade_ : lookalikes_.trade(); }
 
  private:
-  void judge(const StretchJudge& judge, Stretch matches);
+  // The stored rows outside `from` to `to` are a margin.
+  void judge(const StretchJudge& judge, Stretch matches, uint32_t from, uint32_t to);
   void judge_piece(const StretchJudge& judge, Stretch piece, std::optional<Match> before);
   void note_shown(std::optional<Slip> slip);
   void note(std::optional<Slip> slip);
 
   ObjectReader& reader_;
   std::optional<Slip> trade_;
+  Lookalikes lookalikes_;
   std::optional<Slip> found_;
   std::optional<Slip> possible_;
   // Without a gain or a lost end, a slip would take as many new events as lost ones.

@@ -26,6 +26,29 @@ std::string_view value_at(const Column& column, size_t row) {
   return {column.data.data() + row * size, size};
 }
 
+double number_at(const Column& column, size_t row) {
+  constexpr double kLargest = 1e300;  // Differences stay finite too.
+  return visit_type(column.field.type, [&]<class T>(T) -> double {
+    if constexpr (std::is_arithmetic_v<T>)
+      return std::clamp(static_cast<double>(column.values<T>()[row]), -kLargest, kLargest);
+    else
+      return NAN;
+  });
+}
+
+template <class To>
+Column converted(const Column& column, Type type) {
+  Column result{{column.field.name, type}, {}, {}};
+  visit_type(column.field.type, [&]<class T>(T) {
+    if constexpr (std::is_arithmetic_v<T>) {
+      result.data.resize(column.values<T>().size() * sizeof(To));
+      std::ranges::transform(column.values<T>(), result.values<To>().begin(),
+                             [](T value) { return static_cast<To>(value); });
+    }
+  });
+  return result;
+}
+
 // 0, 1 or 2 for each value that is below, at or above the one before.
 std::vector<uint8_t> steps_of(const Column& column, Stretch stretch, uint32_t Match::* side) {
   std::vector<uint8_t> steps(stretch.size() - 1, 1);
@@ -61,12 +84,25 @@ std::optional<uint32_t> RowsByNumber::find(uint64_t number, size_t guess) const 
   return *found;
 }
 
+SharedColumn::SharedColumn(const Column& given, const Column& stored) : given_(&given), stored_(&stored) {
+  if (given.field.type == stored.field.type) return;
+  const auto either_is = [&](Type type) { return given.field.type == type || stored.field.type == type; };
+  for (const Column** side : {&given_, &stored_}) {
+    converted_.push_back(std::make_shared<const Column>(
+        either_is(Type::kFloat32)   ? converted<float>(**side, Type::kFloat32)
+        : either_is(Type::kFloat64) ? converted<double>(**side, Type::kFloat64)
+                                    : converted<int64_t>(**side, Type::kInt64)));
+    *side = converted_.back().get();
+  }
+}
+
+double SharedColumn::given_number(uint32_t row) const { return number_at(*given_, row); }
+double SharedColumn::stored_number(uint32_t at) const { return number_at(*stored_, at); }
+
 std::string_view SharedColumn::given(uint32_t row) const { return value_at(*given_, row); }
 std::string_view SharedColumn::stored(uint32_t at) const { return value_at(*stored_, at); }
 
-bool SharedColumn::keeps(Match match) const {
-  return given_->field.type == stored_->field.type && given(match.row) == stored(match.at);
-}
+bool SharedColumn::keeps(Match match) const { return given(match.row) == stored(match.at); }
 
 bool SharedColumn::keeps(Stretch stretch) const {
   return std::ranges::all_of(stretch, [this](Match match) { return keeps(match); });
@@ -109,7 +145,6 @@ bool SharedColumn::rises_around(Stretch stretch) const {
 }
 
 std::optional<uint32_t> SharedColumn::find(uint32_t row) const {
-  if (given_->field.type != stored_->field.type) return std::nullopt;
   const std::string_view value = given(row);
   const std::string_view all = stored_->data;
   for (size_t at = all.find(value); at != all.npos; at = all.find(value, at + 1))

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -21,6 +23,15 @@ struct Slip {
   uint64_t other = 0;
 };
 
+// Of up to a thousand or so of the values at 1 to `count` - 1.
+double quantile(double share, size_t count, auto value) {
+  std::vector<double> values;
+  for (size_t index = 1; index < count; index += count / 1024 + 1) values.push_back(value(index));
+  const auto wanted = values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, wanted);
+  return *wanted;
+}
+
 // Finds the rows of a table by their event numbers.
 class RowsByNumber {
  public:
@@ -34,10 +45,11 @@ class RowsByNumber {
   std::vector<uint32_t> order_;
 };
 
-// A column that the upload and the stored rows both have.
+// A column that the upload and the stored rows both have. If they differ in its type, values are
+// compared in one that both fit, or in the coarser of two floats.
 class SharedColumn {
  public:
-  SharedColumn(const Column& given, const Column& stored) : given_(&given), stored_(&stored) {}
+  SharedColumn(const Column& given, const Column& stored);
 
   // How well the values rise and fall as the stored ones do. A new calibration keeps nearly all of that.
   struct Fit {
@@ -48,6 +60,9 @@ class SharedColumn {
   const std::string& name() const { return given_->field.name; }
   std::string_view given(uint32_t row) const;
   std::string_view stored(uint32_t at) const;
+  // Finite, or NaN.
+  double given_number(uint32_t row) const;
+  double stored_number(uint32_t at) const;
   bool keeps(Match match) const;
   bool keeps(Stretch stretch) const;
   Fit fit(Stretch stretch) const;
@@ -61,6 +76,7 @@ class SharedColumn {
  private:
   const Column* given_;
   const Column* stored_;
+  std::vector<std::shared_ptr<const Column>> converted_;
 };
 
 // Holds stretches of uploaded events against their rivals: the stored events whose numbers are all higher or

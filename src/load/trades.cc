@@ -9,25 +9,6 @@
 namespace corrow::dataset {
 namespace {
 
-// Stored rows that follow each other closely, and the uploaded events that have their numbers.
-struct Crowd {
-  uint32_t first;
-  uint32_t end;
-  Stretch matches;
-};
-
-Crowd crowd_at_start(Stretch matches, std::span<const Nanos> times, double close) {
-  const auto follows = [&](size_t at) {
-    return at > 0 && at < times.size() && static_cast<long double>(times[at]) - times[at - 1] <= close;
-  };
-  uint32_t first = matches.front().at;
-  uint32_t end = first + 1;
-  while (follows(first)) --first;
-  while (follows(end)) ++end;
-  return {first, end,
-          matches.first(std::ranges::lower_bound(matches, end, {}, &Match::at) - matches.begin())};
-}
-
 // For each event whose value has changed, a stored row of the crowd that has that value to spare. Empty if
 // one has none.
 std::vector<std::pair<Match, uint32_t>> sources_in(const Crowd& crowd, const SharedColumn& column) {
@@ -49,42 +30,41 @@ std::vector<std::pair<Match, uint32_t>> sources_in(const Crowd& crowd, const Sha
   return sources;
 }
 
-// Whether a column shows the event to be itself, and not the stored row `other`.
-bool is_vouched_for(const StretchJudge& judge, Match match, uint32_t other) {
-  return std::ranges::any_of(judge.columns(), [&](const SharedColumn& column) {
-    return column.keeps(match) && !column.keeps(Match{match.row, other}) && !column.rises_around({&match, 1});
-  });
-}
-
-std::optional<Slip> trade_in(const StretchJudge& judge, const SharedColumn& column, Stretch matches,
-                             double close) {
-  // A column that is made afresh has some such crowds by chance, and more of the others.
-  constexpr size_t kTradedPerOther = 2;
+std::optional<Slip> trade_in(Crowds& crowds, size_t index) {
+  // What a crowd counts against one that has traded. A column that is made afresh has some such crowds by
+  // chance, and more of the others. And some that have traded seem only to be refitted.
+  constexpr double kOther = 2;
+  constexpr double kRefitted = 0.25;
+  const SharedColumn& column = crowds.judge().columns()[index];
   std::optional<Slip> first;
-  size_t traded = 0;
-  size_t others = 0;
-  while (!matches.empty() && traded + matches.size() > kTradedPerOther * others) {
-    const Crowd crowd = crowd_at_start(matches, times_of(judge.stored()), close);
+  double lead = 0;
+  for (Stretch matches = crowds.matches();
+       !matches.empty() && lead + static_cast<double>(matches.size()) > 0;) {
+    const Crowd crowd = crowds.at_start(matches);
     matches = matches.subspan(crowd.matches.size());
-    if (column.keeps(crowd.matches)) continue;
+    if (column.keeps(crowd.matches) || crowds.moves_with_position(index, crowd.first)) continue;
     const auto sources = sources_in(crowd, column);
-    const auto trade = std::ranges::find_if(
-        sources, [&](const auto& source) { return !is_vouched_for(judge, source.first, source.second); });
-    ++(trade == sources.end() ? others : traded);
-    if (trade != sources.end() && !first) {
-      const std::span<const uint64_t> numbers = numbers_of(judge.stored());
-      first = {column.name(), numbers[trade->first.at], numbers[trade->second]};
+    size_t traded = 0;
+    size_t refitted = 0;
+    for (const auto& [match, other] : sources) {
+      const Crowds::Testimony testimony = crowds.hear(match, other);
+      refitted += testimony.is_refitted;
+      if (testimony.is_refitted || testimony.for_other <= 0) continue;
+      ++traded;
+      const std::span<const uint64_t> numbers = numbers_of(crowds.judge().stored());
+      if (!first) first = {column.name(), numbers[match.at], numbers[other]};
     }
+    lead += 2 * traded > sources.size() ? 1 : -(refitted > 0 ? kRefitted : kOther);
   }
-  return traded > kTradedPerOther * others ? first : std::nullopt;
+  return lead > 0 ? first : std::nullopt;
 }
 
 }  // namespace
 
-std::optional<Slip> find_trade(const StretchJudge& judge, Stretch matches, double close) {
-  for (const SharedColumn& column : judge.columns()) {
-    if (column.keeps(matches)) continue;
-    if (auto trade = trade_in(judge, column, matches, close)) return trade;
+std::optional<Slip> find_trade(Crowds& crowds) {
+  for (const auto [index, column] : crowds.judge().columns() | std::views::enumerate) {
+    if (column.keeps(crowds.matches())) continue;
+    if (auto trade = trade_in(crowds, index)) return trade;
   }
   return std::nullopt;
 }

@@ -172,7 +172,6 @@ def test_close_events_may_get_other_labels(db):
     assert db.reprocess(old | {"module": redrawn, "value": old["value"] * 2}).runs == {1: 3}
 
 
-@pytest.mark.xfail(reason="only an unchanged column shows which of two close events is which", strict=True)
 def test_close_events_in_another_order_are_refused_when_every_column_has_changed(db):
     old = triggers(2)
     del old["module"]
