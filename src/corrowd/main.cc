@@ -1,5 +1,6 @@
 #include <jemalloc/jemalloc.h>
 #include <malloc.h>
+#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -25,14 +26,16 @@ namespace {
 
 // Each arena keeps its own freed memory, so a machine with one core gets one. By default freed
 // memory serves no block of under a 64th its size, so the pieces of a scan, once merged, were never used
-// again.
+// again. Nothing here may allocate, as core_count() does, or jemalloc starts with its defaults.
 void configure_allocator() {
   constexpr unsigned kMostArenas = 4;
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
   static std::array<char, 128> text;
   std::snprintf(text.data(), text.size(),
                 "background_thread:true,max_background_threads:1,narenas:%u,oversize_threshold:%zu,"
                 "lg_extent_max_active_fit:16",
-                std::min(corrow::core_count(), kMostArenas), corrow::kMappedApart);
+                std::min<unsigned>(CPU_COUNT(&cores), kMostArenas), corrow::kMappedApart);
   malloc_conf = text.data();
 }
 
