@@ -24,6 +24,9 @@ struct Caller {
   std::function<bool()> gone = [] { return false; };
   // Shows a client that waits for an upload's answer that the work is getting on. Any thread may call it.
   std::function<void()> working = [] {};
+  // An action calls this once before it builds an answer that grows with the data, with the memory that it
+  // and its text will take. It waits for room, or throws kRetry.
+  std::function<void(size_t bytes)> make_room = [](size_t) {};
 };
 
 // Rows travelling between a client and a gateway. Raw records are the column `raw` on the wire.

@@ -64,7 +64,7 @@ void Datasets::add_operations(Api& api) {
                          }};
   };
   read("snapshot", &dataset::Snapshots::describe);
-  read("runs", &dataset::Snapshots::runs);
+  api.actions["runs"] = {Role::kRead, std::bind_front(&dataset::Snapshots::runs, &state.snapshots)};
   read("losses", &dataset::Snapshots::losses);
   read("tags", &dataset::Snapshots::tags);
   // Takes the place of the cluster's. A restore numbers the catalog's records anew, but not a dataset's

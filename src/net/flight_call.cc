@@ -26,13 +26,13 @@ grpc::Slice slice_of(const std::shared_ptr<arrow::Buffer>& buffer) {
           [](void* owner) { delete static_cast<Owner*>(owner); }, new Owner(buffer)};
 }
 
-// What comes before a body of this size in a message.
-std::string body_prefix(uint64_t bytes) {
+// What comes before a field of this size in a message.
+std::string field_prefix(uint32_t field, uint64_t bytes) {
   constexpr uint32_t kLengthDelimited = 2;
   std::string prefix;
   google::protobuf::io::StringOutputStream to(&prefix);
   google::protobuf::io::CodedOutputStream out(&to);
-  out.WriteTag((flight::Data::kBodyFieldNumber << 3) | kLengthDelimited);
+  out.WriteTag((field << 3) | kLengthDelimited);
   out.WriteVarint64(bytes);
   out.Trim();
   return prefix;
@@ -57,7 +57,15 @@ std::pair<grpc::StatusCode, std::string_view> code_and_kind(Fault fault) {
 
 }  // namespace
 
-std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+std::string to_text(const Json& json, size_t room) {
+  std::string text;
+  text.reserve(room);
+  // As Json::dump() does, which can't be given room.
+  nlohmann::detail::serializer<Json>(nlohmann::detail::output_adapter<char>(text), ' ',
+                                     Json::error_handler_t::replace)
+      .dump(json, false, false, 0);
+  return text;
+}
 
 std::string FlightCall::bearer_token() const {
   constexpr std::string_view kScheme = "Bearer ";
@@ -123,11 +131,10 @@ void FlightCall::read_request(google::protobuf::MessageLite& message, PortMemory
   if (!received) fail(Fault::kRetry, "the call was cut off before its request");
 }
 
+// The text is not copied.
 bool FlightCall::write(std::string text) {
-  flight::Text message;
-  message.set_text(std::move(text));
-  const grpc::Slice slice(message.SerializeAsString());
-  return send({&slice, 1});
+  const grpc::Slice prefix(field_prefix(flight::Text::kTextFieldNumber, text.size()));
+  return send(std::array{prefix, slice_of(arrow::Buffer::FromString(std::move(text)))});
 }
 
 // The body's buffers are not copied.
@@ -138,7 +145,8 @@ bool FlightCall::write(const arrow::ipc::IpcPayload& payload, std::string metada
   head.set_metadata(std::move(metadata));
   const bool has_body = arrow::ipc::Message::HasBody(payload.type);
   std::vector<grpc::Slice> slices;
-  slices.emplace_back(head.SerializeAsString() + (has_body ? body_prefix(payload.body_length) : ""));
+  slices.emplace_back(head.SerializeAsString() +
+                      (has_body ? field_prefix(flight::Data::kBodyFieldNumber, payload.body_length) : ""));
   for (const auto& buffer : payload.body_buffers) {
     if (!buffer || buffer->size() == 0) continue;
     slices.push_back(slice_of(buffer));

@@ -18,7 +18,8 @@ class Data;
 
 namespace corrow {
 
-std::string to_text(const Json& json);
+// A long text that grew by itself would leave as much again behind in the allocator, so give it `room`.
+std::string to_text(const Json& json, size_t room = 0);
 
 // One call of Arrow Flight, on bare gRPC. Arrow's own server takes in a whole message before it shows the
 // token, decompresses without a limit, and can't end a call that waits. One thread may read while one writes.

@@ -51,6 +51,9 @@ class Session {
   const Api& api() const { return service_->api; }
   const Caller& caller() const { return caller_; }
   void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
+  void count_answer_in(PortMemory::Share& share) {
+    caller_.make_room = [&share](size_t bytes) { share.grow(bytes); };
+  }
   void renew() const { service_->authenticate(token_); }
   // A write asks this before it commits, which may be long after its last message.
   void count_removal_as_gone() {
@@ -205,6 +208,7 @@ class FlightServer::Server : public grpc::Service {
   Server(corrow::Service first, uint16_t port, const PortLimits& limits)
       : service(std::make_shared<const corrow::Service>(std::move(first))),
         memory_(limits.arrived_bytes),
+        answers_(limits.answer_bytes),
         arrivals_(limits.arriving_bytes, port, std::bind_front(&PortMemory::excess, &memory_)),
         watched_([this](const std::string& token) { return is_denied(*service.load(), token); }) {
     route("/arrow.flight.protocol.FlightService/DoAction", &Server::act);
@@ -242,8 +246,15 @@ class FlightServer::Server : public grpc::Service {
     session.count_removal_as_gone();
     flight::Action action;
     call.read_request(action, memory);
-    call.write(
-        to_text(session.run(session.api().actions, action.type(), parse_request(action.body(), memory))));
+    PortMemory::Share room(answers_);
+    session.count_answer_in(room);
+    std::string answer = [&] {
+      const Json json =
+          session.run(session.api().actions, action.type(), parse_request(action.body(), memory));
+      return to_text(json, room.bytes());
+    }();
+    room.shrink_to(2 * answer.size());  // It and its encryption stay for as long as the client takes.
+    call.write(std::move(answer));
   }
 
   void upload(FlightCall& call, Session& session) {
@@ -275,6 +286,7 @@ class FlightServer::Server : public grpc::Service {
   }
 
   PortMemory memory_;
+  PortMemory answers_;  // Apart, so that readers never keep a write out.
   Arrivals arrivals_;
   OpenLanes lanes_;
   WatchedCalls watched_;

@@ -1,5 +1,7 @@
 #include "net/port_memory.h"
 
+#include <utility>
+
 #include "base/error.h"
 #include "base/types.h"
 
@@ -16,10 +18,13 @@ size_t PortMemory::excess() {
   return used_ - std::min(used_, total_);
 }
 
-PortMemory::Share::~Share() {
-  if (counted_ == 0) return;
+PortMemory::Share::~Share() { shrink_to(0); }
+
+void PortMemory::Share::shrink_to(size_t bytes) {
+  bytes_ = std::min(bytes_, bytes);
+  if (counted_ <= bytes) return;
   const std::lock_guard lock(memory_.mutex_);
-  memory_.used_ -= counted_;
+  memory_.used_ -= std::exchange(counted_, bytes) - bytes;
   memory_.freed_.notify_all();
 }
 

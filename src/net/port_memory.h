@@ -5,8 +5,8 @@
 
 namespace corrow {
 
-// Bounds what clients' messages take between their arrival and the operation, which has a budget of its own.
-// Safe to use from many threads.
+// Bounds what clients' messages take between their arrival and the operation, which has a budget of its own,
+// or what answers take until they are sent. Safe to use from many threads.
 class PortMemory {
  public:
   explicit PortMemory(size_t bytes) : total_(bytes) {}
@@ -24,6 +24,7 @@ class PortMemory {
 
     // Call it before allocating. Throws kRetry if other messages leave no room for some seconds.
     void grow(size_t bytes);
+    void shrink_to(size_t bytes);
     size_t bytes() const { return bytes_; }
 
    private:

@@ -68,6 +68,15 @@ Json describe_run(const Snapshot& snapshot, const Timeline::Run& run, bool brief
           {"columns", std::move(columns)}};
 }
 
+// What a run's description takes as JSON and as text, at most.
+size_t bytes_to_describe(const Timeline::Run& run, bool brief) {
+  constexpr size_t kForValue = 200;
+  if (brief) return 3 * kForValue;
+  size_t bytes = (9 + run.recorded.size()) * kForValue;
+  for (const Field& field : *run.schema) bytes += kForValue + 3 * field.name.size();
+  return bytes;
+}
+
 }  // namespace
 
 std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::string& dataset,
@@ -123,10 +132,13 @@ Json Snapshots::describe(const Json& request) {
   return answer;
 }
 
-Json Snapshots::runs(const Json& request) {
+Json Snapshots::runs(const Caller& caller, const Json& request) {
   const Snapshot snapshot = resolve(dataset_of(request), snapshot_of(request));
   Json runs = Json::array();
   const bool brief = is_brief(request);
+  size_t bytes = 0;
+  for (const Timeline::Run& run : snapshot.timeline->runs) bytes += bytes_to_describe(run, brief);
+  caller.make_room(bytes);
   for (const Timeline::Run& run : snapshot.timeline->runs) runs.push_back(describe_run(snapshot, run, brief));
   return {{"runs", std::move(runs)}};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/api.h"
 #include "snapshots/context.h"
 #include "snapshots/timelines.h"
 
@@ -17,7 +18,7 @@ class Snapshots {
   std::vector<std::shared_ptr<const Timeline>> latest_seen();
 
   Json describe(const Json& request);
-  Json runs(const Json& request);
+  Json runs(const Caller& caller, const Json& request);
   Json losses(const Json& request);
   pb::Note::NamedTag tag(const Json& request);
   Json tags(const Json& request);

@@ -132,7 +132,6 @@ def test_a_column_with_a_dictionary_is_named(cluster, dataset):
         load(cluster, dataset, table)
 
 
-@pytest.mark.xfail(strict=False, reason="each call builds its whole answer, and nothing limits how many do")
 def test_many_calls_for_the_runs_take_no_more_memory_than_a_few(small, dataset, request):
     runs = np.arange(300)
     columns = {f"{number}".rjust(128, "c"): runs for number in range(400)}
