@@ -9,7 +9,7 @@ The same went for a late reprocessing that had only changed the live time.
 
 **Fix.** The saved run's first rows must have the late ones' digests, of fields and of records. Digests are sums, so only the shorter part of the run is read. If neither part can be read, the two must be of one history. Declared live time is compared too.
 
-**Left.** Records are compared by length and checksum, which says little of those that end in their own CRC-32. Reading the records of both versions would mend that; there was no time to try. `OtherRecordsWithTheSameChecksumsAreADoubt` shows it, and is expected to fail.
+Digests say too little of records: see [bug-late-records-same-checksums.md](bug-late-records-same-checksums.md).
 
 **Cost.** Reading late disks reads up to half of each run that was written on after the restore. Late events that were sent again with further ones among them are now a doubt.
 

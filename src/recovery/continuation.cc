@@ -7,6 +7,7 @@
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
 #include "writing/digest.h"
+#include "writing/record_digest.h"
 
 namespace corrow::dataset {
 namespace {
@@ -80,6 +81,14 @@ bool has_same_addresses(ObjectReader& reader, const pb::Segment& segment, const 
          digest({&segment, 1}) == digest(later.segments);
 }
 
+std::set<ObjectId> packs_of(Table& rows) {
+  std::set<ObjectId> packs;
+  for (const Address& address : addresses_of(rows)) {
+    if (address.volume != 0) packs.insert({address.volume, address.object});
+  }
+  return packs;
+}
+
 }  // namespace
 
 bool has_same_rows(const pb::Version& a, const pb::Version& b) {
@@ -95,6 +104,43 @@ std::optional<bool> starts_with(ObjectReader& reader, const cluster::Findings& f
     return make_up(reader, findings, run, {start.rows(), all}, start, run.version);
   };
   return 2 * start.rows() < all ? by_first().or_else(by_rest) : by_rest().or_else(by_first);
+}
+
+bool has_same_records(ObjectReader& reader, const cluster::Findings& findings, const Reinstatement& catalog,
+                      const RunState& run, const pb::Segment& other, uint64_t first, uint64_t end) {
+  const auto step = [&] { catalog.report("comparing records that were written twice"); };
+  const auto is_found = [&](ObjectId object) { return findings.has(object); };
+  bool are_same = true;
+  const auto compare = [&](const pb::Segment& segment, uint64_t row, Table& theirs) {
+    std::set<ObjectId> needed{object_of(from_record(segment))};
+    const auto or_lost = [&](const auto& read) {
+      try {
+        read();
+      } catch (const Error&) {
+        if (std::ranges::all_of(needed, is_found)) throw;
+        are_same = false;
+      }
+    };
+    Table own;
+    or_lost([&] {
+      own = read_rows_in_bulk(reader, from_record(segment), row - segment.first_row(), theirs.rows);
+    });
+    if (!are_same || std::ranges::equal(addresses_of(own), addresses_of(theirs))) return;
+    catalog.adopt(packs_of(theirs));
+    const uint64_t digest = read_records_digest(reader, theirs, step);
+    needed = packs_of(own);
+    or_lost([&] { are_same = read_records_digest(reader, own) == digest; });
+  };
+  for (const pb::Segment& segment : run.segments) {
+    if (!are_same || segment.footer() == other.footer()) continue;
+    uint64_t row = std::max(first, segment.first_row());
+    read_between(reader, {&other, 1}, row, std::min(end, segment.first_row() + segment.rows()),
+                 [&](Table theirs) {
+                   if (are_same) compare(segment, row, theirs);
+                   row += theirs.rows;
+                 });
+  }
+  return are_same;
 }
 
 bool continues(ObjectReader& reader, const cluster::Findings& findings, const RunState& run,

@@ -84,6 +84,8 @@ class LateHistory {
         dataset_(std::move(dataset)),
         epoch_(epoch) {}
 
+  // Brings back what follows the catalog's own history, with its ids. Returns the other steps.
+  std::vector<const Step*> follow_all();
   // Adds to `lacking` what stays away.
   void bring_back(Lacking& lacking);
   // Enters the affirmations of versions that are current. Returns the others that the catalog lacks.
@@ -400,7 +402,7 @@ bool LateHistory::was_changed_after(const pb::Note::Affirmation& affirmation) co
   });
 }
 
-void LateHistory::bring_back(Lacking& lacking) {
+std::vector<const Step*> LateHistory::follow_all() {
   const auto table = latest();
   if (table->live) runs_.extend(dataset_, table->live->id, table->watermark);
   std::vector<const Step*> steps;
@@ -410,6 +412,11 @@ void LateHistory::bring_back(Lacking& lacking) {
       if (!has_secret(revision, step.change().secret()) && !follow(step)) steps.push_back(&step);
     }
   }
+  return steps;
+}
+
+void LateHistory::bring_back(Lacking& lacking) {
+  const std::vector<const Step*> steps = follow_all();
   // While nobody has written, the rest waits for more disks, and so keeps its ids.
   if (!steps.empty() && is_overtaken(*steps.front())) make_anew(steps);
   add_lacking(steps, lacking);
@@ -437,16 +444,23 @@ std::vector<std::string> bring_back(Context& context, const cluster::Findings& f
   std::map<std::string, Lacking> lacking;
   std::vector<pb::Note::NamedTag> tags;
   const std::multimap<uint32_t, Evidence> epochs = evidence_by_epoch(findings, is_older);
-  const auto for_each_history = [&](const std::function<void(LateHistory, Lacking&)>& visit) {
-    for (const auto& [epoch, evidence] : epochs) {
+  const auto for_each_history = [&](auto&& histories,
+                                    const std::function<void(LateHistory, Lacking&)>& visit) {
+    for (const auto& [epoch, evidence] : histories) {
       LateRuns runs(context, findings, evidence, catalog);
       for (const std::string& dataset : datasets_in(evidence))
         visit(LateHistory(context, evidence, catalog, runs, dataset, epoch), lacking[dataset]);
     }
   };
   // First, since they keep out the changes of earlier epochs.
-  for_each_history([](LateHistory history, Lacking&) { history.affirm_current(); });
-  for_each_history([](LateHistory history, Lacking& away) { history.bring_back(away); });
+  for_each_history(epochs, [](LateHistory history, Lacking&) { history.affirm_current(); });
+  // Where two histories part, the later one was written without the other, and must not give way to it.
+  const std::set<uint32_t, std::greater<>> numbers(std::from_range, epochs | std::views::keys);
+  for (const uint32_t epoch : numbers) {
+    for_each_history(std::ranges::subrange(epochs.lower_bound(epoch), epochs.upper_bound(epoch)),
+                     [](LateHistory history, Lacking&) { history.follow_all(); });
+  }
+  for_each_history(epochs, [](LateHistory history, Lacking& away) { history.bring_back(away); });
   for (const Evidence& evidence : epochs | std::views::values) tags.append_range(evidence.tags);
   std::vector<std::string> doubts = catalog.put_tags(tags);
   for (const auto& [dataset, writes] : lacking) {

@@ -42,6 +42,15 @@ std::vector<const pb::Version*> committed_states(const RunEvidence& evidence) {
   return states;
 }
 
+// As stand_in_of, unless the notes go on from that very state, since a recovery before them made it up.
+std::optional<uint64_t> unknown_stand_in(const pb::Version& version, const RunEvidence& evidence) {
+  const std::optional<uint64_t> stand_in = stand_in_of(version);
+  const auto is_same = [&](const pb::Version* state) {
+    return stand_in_of(*state) == stand_in && watermark_of(*state) == watermark_of(version);
+  };
+  return std::ranges::any_of(committed_states(evidence), is_same) ? std::nullopt : stand_in;
+}
+
 // Null if there is none.
 const pb::Version* furthest_state(const RunEvidence& evidence) {
   const auto states = committed_states(evidence);
@@ -51,6 +60,16 @@ const pb::Version* furthest_state(const RunEvidence& evidence) {
 bool has_same_recorded(const pb::Version& a, const pb::Version& b) {
   const auto interval = [](const pb::Interval& on) { return from_record(on); };
   return std::ranges::equal(a.recorded(), b.recorded(), {}, interval, interval);
+}
+
+// Up to this watermark, two histories of a live run have the very same batches.
+Nanos shared_until(const pb::Version& saved, const pb::Version& late) {
+  const auto& own = saved.live().appenders();
+  const auto other =
+      std::ranges::mismatch(own, late.live().appenders(), {}, &Appender::process, &Appender::process).in1;
+  if (other == own.end()) return watermark_of(saved).value_or(kNoWatermark);
+  if (other == own.begin()) return kNoWatermark;
+  return other->has_after() ? other->after() : std::prev(other)->first_until();
 }
 
 }  // namespace
@@ -81,7 +100,7 @@ bool LateRuns::is_untouched(VersionId id, const pb::Version& saved) const {
 
 // The furthest of which all is there.
 std::optional<RunState> LateRuns::whole_state(VersionId id, const std::optional<RunState>& saved) const {
-  const bool has_stand_in = saved && stand_in_of(saved->version);
+  const bool has_stand_in = saved && unknown_stand_in(saved->version, evidence_of(id));
   std::vector<const pb::Version*> states;
   for (const pb::Version& state : evidence_of(id).states) {
     if (!saved || (progress_of(&state) > progress_of(&saved->version) &&
@@ -137,7 +156,7 @@ void LateRuns::add_batches(RunState& run, Nanos closed_until) const {
     });
   };
   last.batches.erase(std::ranges::find_if_not(last.batches, is_whole), last.batches.end());
-  add_last_batches(run, last, checks_, findings_, stand_in_of(run.version));
+  add_last_batches(run, last, checks_, findings_, unknown_stand_in(run.version, evidence));
   // The writer's next batch must not vouch for the time of batches that are still missing.
   if (!findings_.is_complete() || watermark_of(run.version) < watermark_of(*furthest))
     run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());
@@ -193,17 +212,63 @@ std::optional<pb::Version> LateRuns::last_state(VersionId id, Nanos closed_until
   return last;
 }
 
+// All that may hold rows of `last` from that time on, in the order of their first rows. `run` has those rows.
+std::vector<pb::Segment> LateRuns::late_segments(VersionId id, const pb::Version& last, const RunState& run,
+                                                 Nanos from) const {
+  std::vector<pb::Segment> segments(std::from_range, evidence_of(id).segments | std::views::values);
+  if (const auto saved = saved_state(context_.catalog.view(), id);
+      saved && id != run.id && same_history(last, saved->version))
+    segments.append_range(saved->segments);
+  for (const FoundBatch& batch : evidence_of(id).batches | std::views::values) {
+    if (!batch.whole || batch.segments.empty() || batch.label.step().end() <= from ||
+        batch.label.step().end() > watermark_of(last))
+      continue;
+    const uint64_t before = rows_before(run, batch.segments.begin()->second.first_time);
+    for (const auto& [row, segment] : batch.segments) segments.push_back(to_record(segment, before + row));
+  }
+  std::ranges::sort(segments, {}, [](const pb::Segment& segment) {
+    return std::pair(segment.first_row(), from_record(segment).footer);
+  });
+  segments.erase(std::ranges::unique(segments, {}, &pb::Segment::footer).begin(), segments.end());
+  return segments;
+}
+
+// `run` starts with rows that have the digests of `last`. Those cover only the records' lengths and
+// checksums.
+bool LateRuns::has_records_of(VersionId id, const pb::Version& last, const RunState& run) const {
+  if (last.raw_digest() == 0 || (id == run.id && same_history(last, run.version))) return true;
+  const Nanos shared = id == run.id ? shared_until(run.version, last) : kNoWatermark;
+  const uint64_t first = rows_before(run, shared);
+  uint64_t shown = first;
+  for (const pb::Segment& segment : late_segments(id, last, run, shared)) {
+    const uint64_t from = std::max(first, segment.first_row());
+    const uint64_t end = std::min(last.rows(), segment.first_row() + segment.rows());
+    if (from >= end) continue;
+    if (from > shown) return false;
+    // One that the run has released has been merged into it.
+    if (id != run.id || !is_released(context_.catalog.view(), object_of(from_record(segment)))) {
+      if (!catalog_.is_whole(segment)) continue;
+      if (!has_same_records(context_.reader, findings_, catalog_, run, segment, from, end)) return false;
+    }
+    shown = std::max(shown, end);
+  }
+  return shown >= last.rows();
+}
+
 // A writer may have sent a live run's events again, in other batches.
 bool LateRuns::has_all_of(VersionId id, VersionId saved, Nanos closed_until) const {
   const std::optional<pb::Version> last = last_state(id, closed_until);
   if (!last) return id == saved;
   const RunState run = saved_state(context_.catalog.view(), saved).value_or(RunState());
-  if (!last->has_live())
-    return has_same_rows(*last, run.version) && (!last->declared() || has_same_recorded(*last, run.version));
+  if (!last->has_live()) {
+    return has_same_rows(*last, run.version) &&
+           (!last->declared() || has_same_recorded(*last, run.version)) && has_records_of(id, *last, run);
+  }
   if (last->rows() == 0) return true;
   return rows_before(run, watermark_of(*last).value()) >= last->rows() &&
          starts_with(context_.reader, findings_, run, *last)
-             .value_or(id == saved && same_history(*last, run.version));
+             .value_or(id == saved && same_history(*last, run.version)) &&
+         has_records_of(id, *last, run);
 }
 
 uint64_t LateRuns::digest_of(VersionId id, Nanos closed_until) const {

@@ -32,6 +32,9 @@ class LateRuns {
   std::optional<RunState> whole_state(VersionId id, const std::optional<RunState>& saved) const;
   void add_batches(RunState& run, Nanos closed_until) const;
   uint64_t rows_before(const RunState& run, Nanos end) const;
+  std::vector<pb::Segment> late_segments(VersionId id, const pb::Version& last, const RunState& run,
+                                         Nanos from) const;
+  bool has_records_of(VersionId id, const pb::Version& last, const RunState& run) const;
 
   Context& context_;
   const cluster::Findings& findings_;

@@ -42,6 +42,8 @@ class Reinstatement {
 
   void transact(const std::function<void(Transaction&)>& body) const;
 
+  void report(const std::string& text) const { progress_(text); }
+
   // Makes the segments readable.
   void adopt(const std::set<ObjectId>& objects) const;
 

@@ -181,6 +181,44 @@ TEST_F(TrueDisks, MergedBatchesFollowOneThatTheRecoveryGaveAnotherId) {
   answers.expect_in(site, {meanwhile});
 }
 
+TEST_F(TrueDisks, BatchesKeepTheirIdsThoughAnEarlierRecoveryGaveAnotherIdToTheOneBefore) {
+  const Writer writer{site, 5};
+  writer.open();
+  site[0].writer.after_next_segment([&] { old = images(); });
+  append(writer, 0);
+  restore_with_a_stand_in();
+  start_without({3, 4, 5});
+  old = images();
+  const std::vector ids{id_of(append(writer, 1)), id_of(append(writer, 2))};
+  const Answers answers(site, ids);
+  restore_on_old_images();
+  ASSERT_EQ(site[0].read(), first + part(live, 0, 2));
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  ASSERT_EQ(site[0].latest(), ids.back());
+  answers.expect_in(site, ids);
+}
+
+TEST_F(TrueDisks, OfTwoRestoresLateWritesTheLaterOneWins) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  restore_on_old_images();
+  write_elsewhere();
+  const auto others = site.disks | std::views::drop(3);
+  Images before = old;
+  before.append_range(others | std::views::transform(&MemoryFileSystem::image));
+  const std::string id = id_of(site[0].reprocess(make_run(1, 20, 3)));
+  site.stop();
+  shelf.append_range(others | std::views::transform(&MemoryFileSystem::image));
+  mount(before);
+  restore_again();
+  ASSERT_EQ(site[0].read(), first);
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
+  EXPECT_EQ(site[0].read(), make_run(1, 20, 3));
+  EXPECT_EQ(site[0].latest(), id);
+}
+
 TEST_F(TrueDisks, MergedBatchesDoNotFollowOneThatWasNeverCommitted) {
   const Events other = record_after_a_failed_try();
   restore_with_a_stand_in();
@@ -518,7 +556,6 @@ TEST_F(TrueDisks, EventsThatWereLoadedWithoutTheirRecordsDoNotStandForThoseOfALi
   EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
 }
 
-// A known issue, expected to fail: see journal/bug-late-events-counted-only.md.
 TEST_F(TrueDisks, OtherRecordsWithTheSameChecksumsAreADoubt) {
   Events events = with_own_checksum("a");
   events[0].run = 0;
@@ -528,8 +565,35 @@ TEST_F(TrueDisks, OtherRecordsWithTheSameChecksumsAreADoubt) {
   write_elsewhere();
   events[0].raw = with_own_checksum("b")[0].raw;
   site[0].load(events);
-  const auto doubts = put_back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, ElementsAre(HasSubstr("writes to runs [0]"))), "doubts");
+
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [0]")));
+}
+
+class TrueDisksOfARunThatWasSentAgain : public TrueDisks,
+                                        public testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(MergedOrNotAndAlikeOrNot, TrueDisksOfARunThatWasSentAgain,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(TrueDisksOfARunThatWasSentAgain, AreADoubtIfOneRecordOnlySharesItsChecksum) {
+  const auto [is_merged, is_alike] = GetParam();
+  Events events = part(live, 0, 8);
+  events[5].raw = with_own_checksum("a")[0].raw;
+  const Writer writer{site, 5};
+  const auto send = [&](size_t from, size_t end) {
+    writer.append(part(events, from, end), events[end - 1].time + 1);
+  };
+  writer.open();
+  send(0, 2);
+  old = images();
+  for (const size_t from : {2, 4}) send(from, from + 2);
+  if (is_merged) close_and_merge(writer);
+  restore_on_old_images();
+  write_elsewhere();
+  if (!is_alike) events[5].raw = with_own_checksum("b")[0].raw;
+  send(2, 8);
+
+  EXPECT_THAT(put_back(), testing::SizeIs(is_alike ? 0 : 1));
+  EXPECT_EQ(site[0].read(), first + events);
 }
 
 TEST_F(TrueDisks, TheSameEventsDoNotStandForAVersionWithOtherLiveTime) {
