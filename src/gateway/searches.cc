@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <future>
 
 #include "gateway/rates.h"
 #include "gateway/scatter.h"
@@ -91,6 +92,7 @@ class Searches::Result : public Download {
         timeline_(std::move(timeline)),
         stretch_(stretch),
         gives_rows_(gives_rows(request)),
+        may_report_slowly_(request.value("output", "rows") == "live_time"),
         search_(request, timeline_),
         unanswered_(std::move(unanswered)),
         ticket_(owner.admission_.admit(caller_.user)),
@@ -108,16 +110,20 @@ class Searches::Result : public Download {
     };
   }
 
+  ~Result() override { abandoned_.request_stop(); }
+
   std::optional<Batch> next() override {
     if (done_) return std::nullopt;
     // The first batch goes out before any work: it pins the snapshot, and shows the client that this node is
     // alive.
     if (!std::exchange(started_, true)) return batch(Table::zeros(search_.schema()), stretch_.from);
-    if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
+    const Clock::time_point until = Clock::now() + kHeartbeat;
+    if (report_.valid()) return with_report(batch(Table::zeros(search_.schema()), {}), until);
+    end_if_cancelled();
 
     if (!scatter_) scatter();
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
-    scatter_->advance(window, Clock::now() + kHeartbeat, caller_.gone);
+    scatter_->advance(window, until, caller_.gone);
     Ledger& ledger = scatter_->ledger();
     search_.check_so_far(ledger.tally());
     Table rows = ledger.take(search_.schema(), kBatchBytes);
@@ -126,14 +132,28 @@ class Searches::Result : public Download {
     if (next.table.rows > 0) next.note["end"] = end_;
     if (scatter_->is_stalled()) next.note["stalled"] = true;
     if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
-    if (ledger.complete()) {
-      next.note["done"] = done_ = true;
-      next.note["report"] = search_.report(ledger.tally());
-    }
-    return next;
+    if (!ledger.complete()) return next;
+    report_ = std::async(may_report_slowly_ ? std::launch::async : std::launch::deferred,
+                         [this, &ledger] { return search_.report(ledger.tally(), abandoned_.get_token()); });
+    return with_report(std::move(next), until);
   }
 
  private:
+  void end_if_cancelled() const {
+    if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
+  }
+
+  // Unless that is still being made, even for a cancelled search. A client that hears nothing asks other
+  // nodes.
+  Batch with_report(Batch next, Clock::time_point until) {
+    if (ticket_->cancel.stop_requested()) abandoned_.request_stop();
+    if (report_.wait_until(until) == std::future_status::timeout) return next;
+    end_if_cancelled();
+    next.note["done"] = done_ = true;
+    next.note["report"] = report_.get();
+    return next;
+  }
+
   void scatter() {
     if (stretch_.from == Cursor{}) search_.check_sample(owner_.cache_);
     std::vector<Slice> slices = search_.slices(stretch_.from);
@@ -155,6 +175,7 @@ class Searches::Result : public Download {
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
   const bool gives_rows_;
+  const bool may_report_slowly_;
   const Search search_;
   Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;
@@ -163,6 +184,8 @@ class Searches::Result : public Download {
   uint64_t end_ = 0;  // Of the last slice.
   bool started_ = false;
   bool done_ = false;
+  std::stop_source abandoned_;
+  std::future<Json> report_;  // Comes last, since its thread reads the others.
 };
 
 Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,

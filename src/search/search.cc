@@ -73,9 +73,13 @@ void Search::check_sample(SegmentCache& cache) const {
     dynamic_cast<const Sweep&>(*state_->output).check_samples(cache);
 }
 
+void end_if(const std::stop_token& abandoned) {
+  if (abandoned.stop_requested()) fail(Fault::kRetry, "the search was abandoned");
+}
+
 void Search::check_so_far(const Tally& total) const { state_->output->check_so_far(total); }
 
-Json Search::report(const Tally& total) const {
+Json Search::report(const Tally& total, const std::stop_token& abandoned) const {
   const Plan& plan = state_->plan;
   const auto& picks = plan.search().events;
   Json report = {{"count", total.at(kCountKey)},
@@ -83,7 +87,7 @@ Json Search::report(const Tally& total) const {
                  {"watermark", plan.timeline->watermark},
                  {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
                  {"warnings", plan.search().warnings}};
-  state_->output->report(total, report);
+  state_->output->report(total, report, abandoned);
   return report;
 }
 

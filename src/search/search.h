@@ -45,6 +45,9 @@ struct PageLimits {
       give_way;  // Called often, since such a page can't end on time. It may wait, or throw.
 };
 
+// Throws kRetry if it is.
+void end_if(const std::stop_token& abandoned);
+
 // Values of `by`, times runs or intervals. A gateway holds about a kilobyte for each.
 inline constexpr size_t kMostRateRows = 500'000;
 
@@ -80,8 +83,9 @@ class Search {
 
   // Throws kInput if the sum of some pages' tallies shows that the answer is beyond a limit.
   void check_so_far(const Tally& total) const;
-  // What the result's trailer says, given the sum of all pages' tallies.
-  Json report(const Tally& total) const;
+  // What the result's trailer says, given the sum of all pages' tallies. That of a live time can take
+  // seconds, and ends with kRetry if it is `abandoned`.
+  Json report(const Tally& total, const std::stop_token& abandoned = {}) const;
 
  private:
   struct State;

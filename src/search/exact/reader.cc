@@ -38,7 +38,7 @@ Reader::~Reader() = default;
 
 void Reader::pause_point() const {
   if (limits_.give_way) limits_.give_way();
-  if (limits_.abandoned.stop_requested()) fail(Fault::kRetry, "the search was abandoned");
+  end_if(limits_.abandoned);
 }
 
 const Timeline::Segment& Reader::segment_at(uint64_t row) {

@@ -93,7 +93,7 @@ class CountsByCell : public Output {
   void check_so_far(const Tally& total) const override { require_few(values_in(total).size()); }
 
   // The keys of the rows of live time, and for each value its count in each of them.
-  void report(const Tally& total, Json& report) const override {
+  void report(const Tally& total, Json& report, const std::stop_token& /*abandoned*/) const override {
     const std::set<int64_t> values = values_in(total);
     require_few(values.size());
     report["variance_per_count"] = variance_per_count(search_);

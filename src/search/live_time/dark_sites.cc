@@ -14,6 +14,7 @@ using Move = Witnesses::Move;
 constexpr size_t kTesters = 64;
 constexpr uint8_t kEnoughPasses = 2;
 constexpr size_t kSitesPerWait = 32;
+constexpr size_t kMovesAtOnce = 1024;  // Their sites stay in the cache for all testers.
 
 class Sites {
  public:
@@ -29,7 +30,15 @@ class Sites {
     return all_[seeded_random(seed, index) % all_.size()];
   }
 
-  std::vector<Move> dark_among(std::vector<Move> moves) const {
+  std::vector<Move> dark_among(std::span<const Move> moves) const {
+    std::vector<Move> dark;
+    for (const auto some : moves | std::views::chunk(kMovesAtOnce))
+      dark.append_range(dark_among_few({std::from_range, some}));
+    return dark;
+  }
+
+ private:
+  std::vector<Move> dark_among_few(std::vector<Move> moves) const {
     std::vector<uint8_t> passes(moves.size());
     for (size_t tester = 0; tester < kTesters && !moves.empty(); ++tester) {
       for (const uint32_t move : witnesses_.passing(*draw(0, tester), moves, std::nullopt, runs_, columns_))
@@ -45,7 +54,6 @@ class Sites {
     return moves;
   }
 
- private:
   const Witnesses& witnesses_;
   const std::span<const expr::Input> columns_;
   const RunStarts& runs_;
@@ -60,7 +68,7 @@ std::vector<Nanos> darkest_moments(const Sites& sites, std::span<const Waited> w
     for (size_t site = 0; site < kSitesPerWait; ++site)
       moves.push_back({.time = moment, .site = sites.draw(moment, site)});
   }
-  const std::vector<Move> dark = sites.dark_among(std::move(moves));
+  const std::vector<Move> dark = sites.dark_among(moves);
   std::vector<std::pair<size_t, Nanos>> counts;
   for (const auto same : dark | std::views::transform(&Move::time) | std::views::chunk_by(std::equal_to()))
     counts.emplace_back(same.size(), same.front());
@@ -82,7 +90,7 @@ std::vector<std::vector<const Record*>> witnesses_at_dark_sites(const Witnesses&
   for (size_t rank = 1; rank <= moments.size(); rank *= 2) {
     std::vector<Move> moves;
     for (const Record* site : sites.all()) moves.push_back({.time = moments[rank - 1], .site = site});
-    std::vector set(std::from_range, sites.dark_among(std::move(moves)) | std::views::transform(&Move::site));
+    std::vector set(std::from_range, sites.dark_among(moves) | std::views::transform(&Move::site));
     if (!std::ranges::contains(sets, set)) sets.push_back(std::move(set));
   }
   return sets;

@@ -104,9 +104,7 @@ std::set<Input> DetectorParts::only_binned() const {
 std::vector<DetectorParts::Part> DetectorParts::among(const Witnesses& witnesses,
                                                       std::span<const Waited> waits,
                                                       const RunStarts& runs) const {
-  auto number = [&](const Input& input) -> Measure {
-    return [&witnesses, input](const auto& witness) { return witnesses.number_of(witness, input); };
-  };
+  auto number = [&](const Input& input) { return witnesses.numbers_of(input); };
   std::vector<Part> parts;
   for (const Input& column : columns_) add_values(column.name, number(column), waits, parts);
   for (const Subject member : kEvents) {

@@ -206,7 +206,7 @@ class LiveTime : public Output {
     return page;
   }
 
-  void report(const Tally& total, Json& report) const override {
+  void report(const Tally& total, Json& report, const std::stop_token& abandoned) const override {
     run_check_->conclude(total);
     module_check_->conclude(total);
     if (place_check_) place_check_->conclude(total);
@@ -214,7 +214,7 @@ class LiveTime : public Output {
     require_cuts_to_ignore_dt();
     for (const Trial& trial : trials_ | std::views::drop(1))
       require_alike(figures, trial, figures_of(trial, total));
-    shut_check_->conclude(total);
+    shut_check_->conclude(total, abandoned);
     report["live_time"] = cells_.report(figures);
   }
 

@@ -277,20 +277,23 @@ std::vector<Waited> ShutCheck::waited(const Selection& selection, const Tally& t
   return all;
 }
 
-void ShutCheck::conclude(const Tally& total) const {
+void ShutCheck::conclude(const Tally& total, const std::stop_token& abandoned) const {
   if (selections_.empty()) return;
   const RunStarts runs(*plan_.timeline);
   for (const Selection& selection : selections_) {
+    end_if(abandoned);
     const std::vector<Waited> waits = waited(selection, total);
     std::optional<ShutTime> shut;
     if (selection.by_time)
       shut = shut_time(*selection.witnesses, waits, runs, [](const auto&) { return true; });
     if (selection.has_changing_tag && !shut) shut = time_without_witness(waits);
     if (shut) refuse_time(*shut, selection.member, runs);
-    for (const DetectorParts::Part& part : selection.parts.among(*selection.witnesses, waits, runs))
+    for (const DetectorParts::Part& part : selection.parts.among(*selection.witnesses, waits, runs)) {
+      end_if(abandoned);
       if (const auto own = shut_time(*selection.witnesses, waits, runs, part.holds);
           own && own->share >= part.least_share)
         refuse_part(selection.by_time.value_or(expr::Span()), part.name, *own, runs);
+    }
     if (!selection.by_place) continue;
     for (const Subject placed : {Subject::kPrompt, Subject::kDelayed}) {
       if (placed == Subject::kDelayed && !selection.searches.front().plan().search().window) break;

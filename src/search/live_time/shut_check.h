@@ -33,8 +33,8 @@ class ShutCheck {
 
   // Does the waits that start in `owned`.
   void count(Interval owned, Reader& reader, Page& page) const;
-  // Throws kInput if some time or place is shut.
-  void conclude(const Tally& total) const;
+  // Throws kInput if some time or place is shut, and kRetry if it is `abandoned`.
+  void conclude(const Tally& total, const std::stop_token& abandoned) const;
 
  private:
   // The pairs, the events that pass one member's cuts, or the pairs with the events that tag them.

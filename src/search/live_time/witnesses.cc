@@ -23,6 +23,17 @@ T stored_as(double value) {
   return static_cast<T>(value);
 }
 
+// The bytes of what `of` gives for each move.
+Bytes column_of(std::span<const Witnesses::Move> moves, const auto& of) {
+  Bytes bytes(moves.size() * sizeof(of(moves.front())), 0);
+  for (char* next = bytes.data(); const Witnesses::Move& move : moves) {
+    const auto each = of(move);
+    std::memcpy(next, &each, sizeof(each));
+    next += sizeof(each);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Witnesses::Witnesses(const Plan& plan, const expr::Expression& cut, bool with_places)
@@ -35,6 +46,7 @@ Witnesses::Witnesses(const Plan& plan, const expr::Expression& cut, bool with_pl
   }
   for (const Subject tagging : {Subject::kEvent, Subject::kOther})
     if (cut.uses(tagging)) carry(own_time(tagging), plan);
+  prompt_time_ = index_of_value(own_time(Subject::kPrompt));
 }
 
 void Witnesses::carry(const Input& input, const Plan& plan) {
@@ -66,11 +78,15 @@ std::vector<Witnesses::Record> Witnesses::records_of(const Tuples& pairs) const 
 
 template <class T>
 T Witnesses::value_of(const Record& witness, const Input& input) const {
-  const size_t index = index_of_value(input);
-  return visit_type(values_[index].type, [&]<class Stored>(Stored value) {
+  return value_of<T>(witness, values_[index_of_value(input)]);
+}
+
+template <class T>
+T Witnesses::value_of(const Record& witness, const Value& value) {
+  return visit_type(value.type, [&]<class Stored>(Stored stored) {
     if constexpr (std::is_arithmetic_v<Stored>) {
-      std::memcpy(&value, &witness[values_[index].at], sizeof(value));
-      return static_cast<T>(value);
+      std::memcpy(&stored, &witness[value.at], sizeof(stored));
+      return static_cast<T>(stored);
     } else {
       return T{};
     }
@@ -81,8 +97,14 @@ double Witnesses::number_of(const Record& witness, const Input& input) const {
   return value_of<double>(witness, input);
 }
 
+std::function<double(const Witnesses::Record&)> Witnesses::numbers_of(const Input& input) const {
+  return [&value = values_[index_of_value(input)]](const Record& witness) {
+    return value_of<double>(witness, value);
+  };
+}
+
 Nanos Witnesses::time_of(const Record& witness) const {
-  return value_of<Nanos>(witness, own_time(Subject::kPrompt));
+  return value_of<Nanos>(witness, values_[prompt_time_]);
 }
 
 ProbeVolume::Point Witnesses::place_of(const Record& witness, Subject member) const {
@@ -103,20 +125,18 @@ Bytes Witnesses::moved(const Record& witness, const Value& value, std::span<cons
                        std::optional<Subject> placed, const RunStarts& runs) const {
   const Input& input = value.input;
   Bytes bytes;
-  auto append = [&](auto each) { bytes.append(reinterpret_cast<const char*>(&each), sizeof(each)); };
   if (is_run_or_time(input) || is_date(witness, value)) {
     const bool is_run = input.name == "run";
     const Nanos later = value_of<Nanos>(witness, is_run ? own_time(input.subject) : input) - time_of(witness);
-    for (const Move& move : moves) {
-      const Nanos time = shifted(move.time, later);
-      is_run ? append(runs.run_at(time)) : append(time);
-    }
+    auto time = [later](const Move& move) { return shifted(move.time, later); };
+    bytes = is_run ? column_of(moves, [&](const Move& move) { return runs.run_at(time(move)); })
+                   : column_of(moves, time);
   } else if (placed && is_position(input)) {
     const size_t axis = input.name[0] - 'x';
     const double way = value_of<double>(witness, input) - place_of(witness, *placed)[axis];
     visit_type(value.type, [&]<class T>(T) {
       if constexpr (std::is_arithmetic_v<T>)
-        for (const Move& move : moves) append(stored_as<T>(move.place[axis] + way));
+        bytes = column_of(moves, [&](const Move& move) { return stored_as<T>(move.place[axis] + way); });
     });
   }
   return bytes;
@@ -131,13 +151,13 @@ Bytes Witnesses::at_sites(const Record& witness, const Value& value, std::span<c
   if (!is_shared && !is_position(value.input)) return {};
   const double way = number_of(witness, value.input) - number_of(witness, *column);
   Bytes bytes;
-  visit_type(value.type, [&]<class T>(T each) {
+  visit_type(value.type, [&]<class T>(T) {
     if constexpr (std::is_arithmetic_v<T>) {
-      for (const Move& move : moves) {
+      bytes = column_of(moves, [&](const Move& move) {
+        T each{};
         std::memcpy(&each, &(*move.site)[at], sizeof(each));
-        if (!is_shared) each = stored_as<T>(static_cast<double>(each) + way);
-        bytes.append(reinterpret_cast<const char*>(&each), sizeof(each));
-      }
+        return is_shared ? each : stored_as<T>(static_cast<double>(each) + way);
+      });
     }
   });
   return bytes;

@@ -27,6 +27,8 @@ class Witnesses {
 
   // `input` is one that the cut reads.
   double number_of(const Record& witness, const expr::Input& input) const;
+  // The same, for many witnesses. It refers to this.
+  std::function<double(const Record&)> numbers_of(const expr::Input& input) const;
   Nanos time_of(const Record& witness) const;
   ProbeVolume::Point place_of(const Record& witness, expr::Subject member) const;
 
@@ -48,6 +50,8 @@ class Witnesses {
   size_t index_of_value(const expr::Input& input) const;
   template <class T>
   T value_of(const Record& witness, const expr::Input& input) const;
+  template <class T>
+  static T value_of(const Record& witness, const Value& value);
   // Whether it seems to be another time since 1970, such as a spill's. That moves with the pair.
   bool is_date(const Record& witness, const Value& value) const;
   // Empty if the moves leave that value as it is.
@@ -59,6 +63,7 @@ class Witnesses {
   expr::Program cut_;
   std::vector<Value> values_;  // The cut's inputs come first.
   size_t record_size_ = 0;
+  size_t prompt_time_ = 0;  // Among `values_`.
 };
 
 }  // namespace corrow

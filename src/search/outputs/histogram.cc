@@ -205,7 +205,7 @@ class Histogram : public Output {
     return page;
   }
 
-  void report(const Tally& total, Json& report) const override {
+  void report(const Tally& total, Json& report, const std::stop_token& /*abandoned*/) const override {
     std::vector<int64_t> counts(cells_);
     for (const auto& [key, count] : total)
       if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_) counts[key - kFirstOutputKey] = count;

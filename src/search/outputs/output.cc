@@ -17,7 +17,7 @@ class CutFlow : public Output {
       steps_.emplace_back(search.vetoes[veto].name, kFirstVetoStepKey + veto);
   }
 
-  void report(const Tally& total, Json& report) const override {
+  void report(const Tally& total, Json& report, const std::stop_token& /*abandoned*/) const override {
     for (const auto& [name, key] : steps_)
       report["cut_flow"].push_back({{"step", name}, {"count", total.at(key)}});
   }

@@ -73,7 +73,7 @@ class Output {
   // Search::check_so_far().
   virtual void check_so_far(const Tally& /*total*/) const {}
   // Adds its own keys to the report.
-  virtual void report(const Tally& /*total*/, Json& /*report*/) const {}
+  virtual void report(const Tally& /*total*/, Json& /*report*/, const std::stop_token& /*abandoned*/) const {}
 };
 
 // The one that the plan's request names.

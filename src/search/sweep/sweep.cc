@@ -102,7 +102,7 @@ Cursor Sweep::add_page(const Planned& family, const Slice& slice, const PageLimi
   return page.resume.value_or(Cursor{slice.end});
 }
 
-void Sweep::report(const Tally& total, Json& report) const {
+void Sweep::report(const Tally& total, Json& report, const std::stop_token& abandoned) const {
   std::vector<std::vector<Increment>> slots(searches_ + families_.size());
   for (const auto& [key, number] : total)
     slots[key >> kSlotBits].emplace_back(key % (uint64_t{1} << kSlotBits), number);
@@ -113,7 +113,7 @@ void Sweep::report(const Tally& total, Json& report) const {
       for (size_t slot : {family.slot, family.slot + 1 + variant}) corrow::add(own, slots[slot]);
       Json& answer = answers[family.places[variant]];
       answer["count"] = own.at(kCountKey);
-      for_place(family.places[variant], [&] { family.output->report(own, answer); });
+      for_place(family.places[variant], [&] { family.output->report(own, answer, abandoned); });
       if (variant == 0) report["entries"] = std::max(report["entries"].get<int64_t>(), own.at(kEntriesKey));
     }
     const Nanos final_until = shifted(family.plan.timeline->watermark, -family.plan.needs.reach.high);

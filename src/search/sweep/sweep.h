@@ -23,7 +23,7 @@ class Sweep : public Output {
   size_t bins() const override { return bins_; }
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override;
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override;
-  void report(const Tally& total, Json& report) const override;
+  void report(const Tally& total, Json& report, const std::stop_token& abandoned) const override;
 
  private:
   struct Planned {

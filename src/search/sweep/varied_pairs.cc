@@ -71,7 +71,9 @@ class VariedPairs : public Output {
     each_->add_sets(pairs, left, tests_.size(), page);
   }
 
-  void report(const Tally& total, Json& report) const override { each_->report(total, report); }
+  void report(const Tally& total, Json& report, const std::stop_token& abandoned) const override {
+    each_->report(total, report, abandoned);
+  }
 
  private:
   // What a variant asks beyond the plan, by the step of its cut flow.

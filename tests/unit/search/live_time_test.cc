@@ -163,6 +163,17 @@ TEST(LiveTime, CountsTheSamplesOfAChangingCutAmongItsBins) {
               ThrowsMessage<Error>(testing::EndsWith(kSplitTheSweep)));
 }
 
+TEST(LiveTime, StopsJudgingAChangingCutOnceAbandoned) {
+  const TestSnapshot snapshot(runs_of(three_runs()), [] { return 1000; });
+  std::stop_source abandoned;
+  abandoned.request_stop();
+  Json request = live_time_request(R"({"prompt": "energy / 1 MeV + z / 1 m > run"})");
+  auto report = [&] { Search(request, snapshot.timeline()).report({}, abandoned.get_token()); };
+  EXPECT_THAT(report, ThrowsMessage<Error>(HasSubstr("abandoned")));
+  request["sweep"] = Json::parse(R"([{}, {"prompt": "energy / 1 MeV + z / 1 m > run and energy < 9"}])");
+  EXPECT_THAT(report, ThrowsMessage<Error>(HasSubstr("abandoned")));
+}
+
 TEST(LiveTime, RefusesWhatProbesCannotAnswer) {
   TestSnapshot snapshot(steady_run(), [] { return 1000; });
   const char* unbounded =
