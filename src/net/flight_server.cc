@@ -51,9 +51,7 @@ class Session {
   const Api& api() const { return service_->api; }
   const Caller& caller() const { return caller_; }
   void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
-  void count_answer_in(PortMemory::Share& share) {
-    caller_.make_room = [&share](size_t bytes) { share.grow(bytes); };
-  }
+  void on_large_answer(std::function<void(size_t)> make_room) { caller_.make_room = std::move(make_room); }
   void renew() const { service_->authenticate(token_); }
   // A write asks this before it commits, which may be long after its last message.
   void count_removal_as_gone() {
@@ -247,11 +245,16 @@ class FlightServer::Server : public grpc::Service {
     flight::Action action;
     call.read_request(action, memory);
     PortMemory::Share room(answers_);
-    session.count_answer_in(room);
+    size_t expected = 0;
+    session.on_large_answer([&](size_t bytes) {
+      expected = bytes;
+      // Two that claim half never fit together, and the rest is for answers that slow clients still hold.
+      room.grow(std::min(bytes, answers_.total() / 2));
+    });
     std::string answer = [&] {
       const Json json =
           session.run(session.api().actions, action.type(), parse_request(action.body(), memory));
-      return to_text(json, room.bytes());
+      return to_text(json, expected);
     }();
     room.shrink_to(2 * answer.size());  // It and its encryption stay for as long as the client takes.
     call.write(std::move(answer));

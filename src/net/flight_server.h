@@ -20,7 +20,7 @@ struct Service {
 struct PortLimits {
   size_t arriving_bytes = 640 << 20;  // One of the largest messages must fit.
   size_t arrived_bytes = 256 << 20;   // Unless it is just one message.
-  size_t answer_bytes = 128 << 20;    // Unless it is just one answer.
+  size_t answer_bytes = 128 << 20;    // One answer may be larger, and counts as half.
   // A client is then told to make its next calls on a new connection.
   Duration connection_age = 5min;
   // AES-GCM allows 390 GB under one key.

@@ -11,6 +11,8 @@ class PortMemory {
  public:
   explicit PortMemory(size_t bytes) : total_(bytes) {}
 
+  size_t total() const { return total_; }
+
   // How far a message that is let in alone has gone beyond the bound.
   size_t excess();
 

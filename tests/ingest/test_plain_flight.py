@@ -142,6 +142,25 @@ def test_many_calls_for_the_runs_take_no_more_memory_than_a_few(small, dataset, 
     assert growth() < 300 * MIB
 
 
+def test_a_reader_that_stalls_keeps_nobody_from_the_longest_list_of_runs(small, dataset):
+    runs = np.arange(1600)
+    columns = {f"column_{number}": runs for number in range(400)}
+    config = Config.read(small.config)
+    options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {config.token}".encode())])
+    action = flight.Action("runs", json.dumps({"dataset": dataset}).encode())
+    with small.connect(dataset) as db:
+        db.through(1).load({"time": EPOCH + runs, "run": runs, "event": runs} | columns)
+    address = f"grpc+tls://{config.nodes[0]}"
+    with (
+        flight.FlightClient(address, tls_root_certs=config.authority.encode()) as stalled,
+        corrow.connect(small.config, dataset=dataset, timeout=30) as db,
+    ):
+        unread = stalled.do_action(action, options)
+        for _ in range(2):  # The first may be ahead of it.
+            assert len(db.through(0).runs()) == len(runs)
+        del unread
+
+
 def test_a_removed_users_idle_upload_gives_up_its_slot(small, dataset):
     with small.connect(dataset) as db:
         events = make_run(1, 10, raw=False)
