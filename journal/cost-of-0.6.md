@@ -43,3 +43,20 @@ The released 0.6.1 (`1bd28fc`) adds the fixed window of a client's call and hedg
 
 The append at 90 MB/s is about 10 ms slower, and its ranges are apart. The others overlap, though the search was slower in each turn.
 The second read of a reprocessing without `raw` was not timed.
+
+## 0.6.2
+
+0.6.1 and `63d754c`, which has the allocator's four arenas and the client's care for slow links, took turns in the same way.
+
+| Command | Figure | 0.6.1 | 0.6.2 |
+|---|---|---|---|
+| `search` | Median, ms | 11.0 (11.0-12.4) | 11.5 (11.3-13.3) |
+| `fetch` | GB/s | 1.22 (1.08-1.23) | 1.36 (1.17-1.37) |
+| | Median for 40 records, ms | 14.1 (13.5-15.0) | 13.9 (13.3-15.6) |
+| | Their p99 with a node paused, ms | 333 (256-520) | 327 (286-360) |
+| | Time with a gateway paused, by that without | 1.9 (1.8-2.3) | 2.4 (2.4-2.7) |
+| `ingest` | Median delay at 90 MB/s, ms | 79 (73-87) | 71 (68-80) |
+| | Its p99, ms | 164 (143-171) | 144 (143-152) |
+| | Median delay at 100 kHz, ms | 81 (80-91) | 84 (84-88) |
+
+Only the ranges of the large fetch past a paused gateway are apart, and part of that ratio is the quicker fetch without the pause.
