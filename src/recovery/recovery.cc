@@ -114,6 +114,15 @@ void note_late_doubts(Restore& restore, std::vector<std::string> doubts) {
   restore.clear_nodes_agreed();
 }
 
+std::set<VersionId> live_runs_in(Context& context) {
+  std::set<VersionId> ids;
+  const CatalogView view = context.catalog.view();
+  for (const std::string& dataset : datasets_in(view)) {
+    if (const auto table = context.tables.latest(view, dataset); table->live) ids.insert(table->live->id);
+  }
+  return ids;
+}
+
 // What the memo says of the keys that it, or the catalog, has as revoked.
 proto::KeyBook keys_in(const cluster::Memo& memo, const CatalogView& view) {
   proto::KeyBook book;
@@ -235,14 +244,36 @@ void Recovery::attempt(const Progress& progress) {
   finish(catalog, findings, evidence.last_epoch + 1, late_doubts);
 }
 
+// No run may follow a live one, so its end can make way for late writes.
+void Recovery::read_again_if_unblocked() {
+  const auto lineage = last_restore(context_.catalog.view());
+  if (!lineage || !lineage->restore().recovered() || lineage->restore().late_doubts().empty())
+    return in_the_way_.reset();
+  const std::set<VersionId> live = live_runs_in(context_);
+  std::set<VersionId> left = in_the_way_.value_or(live);
+  if (std::erase_if(left, [&](VersionId id) { return !live.contains(id); }) > 0 && salvage_.is_first_node()) {
+    context_.catalog.transact([&](Transaction& transaction) {
+      edit_restore(transaction, [](Restore& restore) {
+        if (restore.late_doubts().empty() || restore.late() > 0) return false;
+        restore.set_late(1);
+        restore.set_read_again(1);
+        return true;
+      });
+    });
+  }
+  in_the_way_ = std::move(left);
+}
+
 // Writes go on meanwhile. All that the catalog names becomes readable, if it is there, and the writes that it
 // lacks come back if they still can.
 void Recovery::hear_late_witnesses(const Progress& progress) {
+  read_again_if_unblocked();
   const auto lineage = last_restore(context_.catalog.view());
   if (!lineage || !lineage->restore().recovered() || lineage->restore().late() == 0 ||
       !salvage_.is_first_node())
     return;
   turn_.take_late();
+  const std::set<VersionId> were_live = live_runs_in(context_);
   const auto unchanged = [&](Transaction& transaction) {
     turn_.check_late(transaction);
     if (last_restore(transaction.unguarded())->restore().late() != lineage->restore().late())
@@ -264,13 +295,24 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   salvage_.reseat(findings, unchanged);
   Reinstatement catalog(context_, salvage_, findings, unchanged, progress);
   catalog.read_unread();
-  const std::vector<std::string> doubts = bring_back(context_, findings, catalog, is_older);
+  std::vector<std::string> doubts = bring_back(context_, findings, catalog, is_older);
+  const bool heard_all = findings.absent.empty() && findings.unread.empty();
+  if (lineage->restore().late() > lineage->restore().read_again()) {
+    in_the_way_ = live_runs_in(context_);
+    if (!doubts.empty() && !std::ranges::includes(*in_the_way_, were_live))
+      doubts = bring_back(context_, findings, catalog, is_older);
+  } else if (!heard_all || !findings.is_complete()) {
+    // With no disk more and some fewer, a doubt may only seem to have gone.
+    for (const std::string& doubt : lineage->restore().late_doubts()) {
+      if (!std::ranges::contains(doubts, doubt)) doubts.push_back(doubt);
+    }
+  }
   catalog.replace_lost_segments(listed_from, !doubts.empty());
   relink();  // The segments have named more packs.
   keep_unread_packs(context_, salvage_, findings, catalog, progress);
   // The recovery's own notes may have left with the disks that stood in.
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
-  if (findings.absent.empty() && findings.unread.empty()) catalog.forget_lost_notes(notes, datasets);
+  if (heard_all) catalog.forget_lost_notes(notes, datasets);
   for (const std::string& dataset : datasets) try_to_note_changes(context_, dataset);
   hidden.disown();
   catalog.transact([&](Transaction& transaction) {

@@ -513,6 +513,23 @@ TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {
   EXPECT_EQ(site[0].read(), first + make_run(2, 20) + part(live, 0, 2) + part(live, 4, 6));
 }
 
+TEST_F(TrueDisks, ARunThatFollowsAStaleLiveOneComesBackOnceThatIsClosed) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  writer.close();
+  site[0].load(make_run(6, 20));
+  restore_on_old_images();
+  write_elsewhere();
+  append(writer, 1);
+  ASSERT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [6]")));
+
+  writer.close();
+  ASSERT_TRUE(eventually([&] { return late_doubts(site).empty(); }));
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 4) + make_run(6, 20));
+}
+
 TEST_F(TrueDisks, EventsThatWereSentAgainAreNotMissed) {
   const Writer writer{site, 5};
   writer.open();
