@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 
 import corrow
 import pytest
@@ -25,7 +26,12 @@ def codes(cluster):
 
 
 def files(*nodes):
-    return {each: each.read() for node in nodes for each in fragments(node.data)}
+    found = {}
+    for node in nodes:
+        for each in fragments(node.data):
+            with suppress(FileNotFoundError):  # Deleted since it was listed.
+                found[each] = each.read()
+    return found
 
 
 def restore(cluster, backup):
@@ -198,7 +204,8 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
         runs = iter(range(1, 1000))
         eventually(lambda: db.load(events(next(runs))) and files(late))
     cluster.down()
-    kept, before = files(late), fragments(cluster.folder)
+    kept = files(late)
+    others_notes = {each for each in fragments(cluster.folder) - kept.keys() if each.has_note}
 
     for node in cluster.nodes[:5]:
         (node.data / "etcd/restore.db").write_bytes((tmp_path / "backup").read_bytes())
@@ -213,7 +220,7 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
     cluster.configure(7)  # This one is empty, and needs no review.
     cluster.start()
     eventually(lambda: (awaited(cluster) or {}).get("nodes") == [5])
-    eventually(lambda: not any(each.has_note for each in before & fragments(cluster.folder) - kept.keys()))
+    eventually(lambda: others_notes.isdisjoint(fragments(cluster.folder)))
     assert kept.items() <= files(late).items()
     probes.command(cluster, "agree", *codes(cluster))
     eventually(lambda: kept.keys().isdisjoint(fragments(late.data)))
