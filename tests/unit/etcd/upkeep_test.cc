@@ -31,15 +31,21 @@ class Upkeep : public testing::Test {
     std::ignore = client->link(node).maintenance.Status(&context, {}, &status);
     return status.header().member_id();
   }
+  // A large commit may outlast its deadline on a busy machine, and its caller is then told to try again.
+  void put(const std::vector<Kv::Change>& changes) {
+    std::optional<Fault> fault;
+    eventually([&] { return (fault = fault_of([&] { kv().commit({}, changes); })) != Fault::kRetry; });
+    EXPECT_EQ(fault, std::nullopt);
+  }
   // The values are all alive at once, or a compaction meanwhile would let them share pages.
   void bloat() {
     std::vector<Kv::Change> shrinking;
     for (int i = 0; i < 24; ++i) {
       const std::string key = std::format("big{}", i);
-      kv().commit({}, {{key, Bytes(3 << 20, 'x')}});
+      put({{key, Bytes(3 << 20, 'x')}});
       shrinking.push_back({key, "small"});
     }
-    kv().commit({}, shrinking);
+    put(shrinking);
   }
   // etcd frees pages only as it goes on writing.
   bool while_writing(const std::function<bool()>& holds) {
