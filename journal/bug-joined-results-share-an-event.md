@@ -8,7 +8,7 @@
 
 **Fix.** `members.versions` keeps each row that gives an event another time or address, and the checks of `Result.fetch`, of its parts, of `around` and of `Snapshot.fetch` see them all. Two records for one number are refused. A result with only times or only addresses must agree with its snapshot.
 
-**What failed or was turned down.** Giving both records would break "each event comes once". A joined file with neither times nor addresses holds nothing that could tell.
+**What failed or was turned down.** Giving both records would break "each event comes once". A joined file with neither times nor addresses holds nothing that could tell. That stays open: `test_a_joined_result_of_bare_numbers_does_not_lose_a_record` is expected to fail.
 
 **Cost.** A fetch sorts its members once more in the client. Records whose addresses differ only in their place are read to compare them.
 

@@ -12,6 +12,12 @@ def float_loses(number: Decimal, size: int | Fraction = 10**9) -> bool:
     return 2 * abs(Fraction(number) - Fraction(repr(near))) * size >= 1
 
 
+def prints_a_float(number: Decimal) -> bool:
+    """Whether its digits are just those of the nearest float, as `numpy.savetxt` writes them."""
+    digits = "".join(map(str, number.as_tuple().digits)).rstrip("0")
+    return Decimal(f"{float(number):.{max(len(digits) - 1, 0)}e}") == number
+
+
 def read_number(text: str) -> float | Decimal:
     """A float, unless it would lose the nanoseconds of that many seconds."""
     near = float(text)

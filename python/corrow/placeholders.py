@@ -1,15 +1,18 @@
 """Putting a sweep's values in the place of their names."""
 
 import re
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+from corrow.digits import read_number
 from corrow.wire import Json
 
 # Keys whose text is no expression. Inside a table, only `by` is one.
 _PLAIN_KEYS = ("good_runs", "runs", "times", "per", "columns", "tables")
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _NUMBER = re.compile(r"[-+]?(?:[0-9][\w.]*|\.[0-9]\w*)(?:(?<=[eE])[-+][0-9]+)?(?:\s+[^\W\d]+)?")
+_FRACTION = re.compile(r"-?[0-9]+\.[0-9]+")
 _NAME = re.compile(r"[\w.]+")
 _WORDS = r"\b(?:and|or|not)"
 _ENDS_WITH_OPERAND = re.compile(rf"(?!.*{_WORDS}\s*$).*[\w.)`]\s*", re.S)
@@ -25,7 +28,7 @@ def filled(search: Json, point: Json) -> Json:
 def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:
     if isinstance(value, str):
         if value[1:-1] in point and value[0] + value[-1] == "{}":
-            return point[value[1:-1]]
+            return _whole(point[value[1:-1]], keys)
         plain = (keys[0] in _PLAIN_KEYS and keys[-1] != "by") or keys == ("vetoes", "name")
         text = _PLACEHOLDER.sub(lambda name: _put(name, point, plain), value)
         return value if text == value else text
@@ -43,6 +46,16 @@ def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:
     if all(new is old for new, old in zip(made, items, strict=True)):
         return value
     return dict(zip(value, made, strict=True)) if isinstance(value, dict) else made
+
+
+def _whole(value: Any, keys: tuple[Any, ...]) -> Any:
+    """A long decimal is a number, though a saved sweep has it as text. A quantity takes the text."""
+    if keys[0] == "define":
+        return str(value) if isinstance(value, Decimal) else value
+    is_long = (
+        isinstance(value, str) and _FRACTION.fullmatch(value) and isinstance(read_number(value), Decimal)
+    )
+    return Decimal(value) if is_long else value
 
 
 def _put(name: re.Match[str], point: Json, plain: bool) -> str:

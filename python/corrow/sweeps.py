@@ -109,14 +109,16 @@ def labels(searches: Any, count: int) -> pa.Table:
 
 
 def _labels(values: Sequence[Any]) -> pa.Array:
-    """Numbers, if one type holds them all exactly."""
-    kinds = set(map(type, values))
+    """Numbers, if one type holds them all. Long decimals are floats too, if those tell them apart."""
+    near = [float(each) if isinstance(each, Decimal) else each for each in values]
+    kinds = set(map(type, near))
     for kind in (
         [pa.int64(), pa.uint64()] if kinds == {int} else [pa.float64()] if kinds <= {int, float} else []
     ):
         with suppress(OverflowError, pa.ArrowInvalid):
-            return pa.array(values, kind)
-    return pa.array(map(str, values))
+            if len(set(near)) == len(set(values)):
+                return pa.array(near, kind)
+    return pa.array(str(_kept(each)) for each in values)
 
 
 def table(searches: Sequence[Json], found: Sequence[Json], output: str, labelled: pa.Table) -> pa.Table:
@@ -199,16 +201,24 @@ def _same(one: Any, other: Any) -> bool:
 def _as_run(name: str, values: Any) -> Any:
     """In a form that JSON keeps, and that gives the same searches again."""
     if isinstance(values, dict):
-        return {key: _number_as_printed(each) for key, each in values.items()}
-    return _steps(name, values)
+        return {key: _kept(_number_as_printed(each)) for key, each in values.items()}
+    return [*map(_kept, _steps(name, values))]
+
+
+def _kept(value: Any) -> Any:
+    return f"{value:f}" if isinstance(value, Decimal) else value
 
 
 def _number_as_printed(value: Any) -> Any:
-    """NumPy's numbers become Python's. Its float32 of 0.1 means 0.1. What a float would round is text."""
+    """NumPy's numbers become Python's. Its float32 of 0.1 means 0.1. A long number is a Decimal."""
     if isinstance(value, Decimal):
-        return f"{value:f}" if float_loses(value) else float(value)
+        return int(value) if value.as_tuple().exponent == 0 else _real(value)
     kind = {"i": int, "u": int, "f": Decimal}.get(numpy_kind(value))
     return _number_as_printed(kind(str(value))) if kind and value.ndim == 0 else value
+
+
+def _real(value: Decimal) -> float | Decimal:
+    return value if float_loses(value) else float(value)
 
 
 def _steps(name: str, values: Any) -> list[Any]:
@@ -221,10 +231,10 @@ def _steps(name: str, values: Any) -> list[Any]:
     if isinstance(values, dict) and values.keys() == {"from", "step", "count"}:
         first, step, count = (_number_as_printed(values[key]) for key in ("from", "step", "count"))
         are_numbers = all(
-            type(each) in (int, float) or _DECIMAL.fullmatch(str(each)) for each in (first, step)
+            type(each) in (int, float, Decimal) or _DECIMAL.fullmatch(str(each)) for each in (first, step)
         )
         if are_numbers and type(count) is int and 0 < count <= _MOST_SEARCHES:
             # In decimals, so that 0.1 + 0.2 is 0.3.
             exact = [Decimal(str(first)) + Decimal(str(step)) * index for index in range(count)]
-            return [*map(int if type(first) is type(step) is int else _number_as_printed, exact)]
+            return [*map(int if type(first) is type(step) is int else _real, exact)]
     raise InputError(f"sweep.{name}: give a list of values, or the numbers `from`, `step` and `count`")

@@ -21,7 +21,7 @@ from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
 from corrow.sources.faults import ColumnsError, try_each
 from corrow.sources.source import identifier, refuse_repeats
-from corrow.sources.units import KINDS, any_of, is_of_the_index, kind_of, known_unit
+from corrow.sources.units import KINDS, all_of, alternatives, any_of, is_of_the_index, kind_of, known_unit
 from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
@@ -29,6 +29,7 @@ _AXES = {"time": "time", "energy": "energy", **dict.fromkeys(["x", "y", "z", "r"
 _END = re.compile(r"(\w+?)_(low|high|first|last)(?:_([^\W_]+))?", re.IGNORECASE)
 # Without brackets, others are more likely a part of the name, as in `e_min` or `counts/s`.
 _UNIT_IN_HEADING = re.compile(r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ](eV|(?i:[kMGT]eV|[umck]m|[pnum]s)))\s*$")
+_CENTRE_OF_MASS = re.compile(r"(?i:e|energy)[_ ]CM")
 # These count only against a `unit` of their own kind, as `zmax_m` and `zmaxCm` do against mm.
 _HINT_IN_HEADING = re.compile(r"(?:[_/ ](?!(?i:min|d|h)$)|(?<=[a-z])(?=[A-Z]))([^\W\d_]+)$")
 
@@ -154,8 +155,8 @@ class _File:
                 wanted.difference_update(causes)
         return pa.table({}), unread
 
-    def holds_integers(self, name: str) -> bool:
-        return any(map(pa.types.is_integer, self.read(name)[0].schema.types))
+    def holds(self, name: str, is_of_type: Callable[[pa.DataType], bool]) -> bool:
+        return any(map(is_of_type, self.read(name)[0].schema.types))
 
 
 @dataclass
@@ -230,7 +231,7 @@ class _Layout:
             axis = axes[each]
             if (
                 (axis == "event" or axis not in STANDARD)
-                and file.holds_integers(each)
+                and file.holds(each, pa.types.is_integer)
                 and axis in ("event", *event_columns())
             ):
                 keys[axis] = each, each
@@ -323,20 +324,24 @@ def _check_units(file: _File, layout: _Layout, given: Any) -> None:
         _check_unit(stated, f"it gives the unit of `{heading}` as {stated!r}", given)
     for kind in () if stated or headed else KINDS:
         general = file.units.get(any_of(kind), "")
-        if _are_of_a_kind(general, given) or (given is None and kind not in map(_AXES.get, layout.bins)):
+        is_of_values = all_of(kind) in file.units and kind not in map(_AXES.get, layout.bins)
+        if _are_of_a_kind(alternatives(general)[0], given) or (given is None and is_of_values):
             _check_unit(general, f"it gives its unit as {general!r}", given)
     for axis, edge in ((axis, each) for axis, own in layout.bins.items() for each in own):
         headed = _unit(edge)
         names = [edge] if headed else [edge, axis, any_of(_AXES.get(axis, ""))]
-        unit = known_unit(next((file.units[name] for name in names if name in file.units), ""))
-        if unit and unit != headed and (headed or not is_of_the_index(unit)):
+        stated = next((file.units[name] for name in names if name in file.units), "")
+        if _contradicts(stated, headed) and not file.holds(edge, pa.types.is_timestamp):
             raise InputError(
-                f"it gives the unit of `{edge}` as {unit!r}: put that in the heading, in brackets"
+                f"it gives the unit of `{edge}` as {stated!r}: "
+                "if that is right, put that in the heading, in brackets"
             )
 
 
 def _unit_in(heading: str, given: Any) -> str | None:
-    """Without brackets it is none if the table's is of another kind, as for `E_CM` in GeV."""
+    """Without brackets it is none if the table's is of another kind, as for `P_CM` in GeV."""
+    if _CENTRE_OF_MASS.fullmatch(heading):
+        return None
     if (found := _UNIT_IN_HEADING.search(heading)) and (found[1] or given is None):
         return found[1] or found[2]
     hint = found[2] if found else "".join(_HINT_IN_HEADING.findall(heading))
@@ -348,14 +353,20 @@ def _are_of_a_kind(stated: str, given: Any) -> bool:
     return bool(one and other and kind_of(one) == kind_of(other))
 
 
+def _contradicts(stated: str, unit: str | None) -> bool:
+    """Whether a file's statement rules out that unit, or without one, leaves more than the index's own."""
+    known = [*filter(None, map(known_unit, alternatives(stated.strip())))]
+    return bool(known) and (unit not in known if unit else not all(map(is_of_the_index, known)))
+
+
 def _check_unit(stated: str, says: str, given: Any) -> None:
-    unit = known_unit(stated.strip())
-    if unit and given is None and not is_of_the_index(unit):
+    if given is None and _contradicts(stated, None):
+        ways = " or ".join(f'`unit = "{known_unit(each) or each}"`' for each in alternatives(stated.strip()))
         raise InputError(
-            f'{says}: give the table `unit = "{unit}"`, '
-            "or if the search converts them, take the unit out of the file"
+            f"{says}: give the table {ways} if its values are in that unit, "
+            "and the search does not convert them. Otherwise take the unit out of the file"
         )
-    if unit and given is not None and known_unit(str(given).strip()) not in (unit, None):
+    if (unit := known_unit(str(given).strip())) and _contradicts(stated, unit):
         raise InputError(f"{says}, but the table's `unit` is {given!r}")
 
 

@@ -7,7 +7,7 @@ from typing import Any
 from corrow.digits import read_number
 from corrow.errors import InputError
 from corrow.table_rows import Ends, from_rows
-from corrow.table_values import in_order, listed
+from corrow.table_values import listed, refuse_unsorted
 from corrow.wire import Json
 
 _LABEL_ROUNDING = 0.01  # pandas.cut rounds the ends that it shows, and moves the first.
@@ -25,9 +25,11 @@ def from_series(table: Json) -> Json:
         raise InputError("the Series is empty")
     binned = [hasattr(level[0], "closed") for level in levels]
     if "runs" in table or ("edges" in table and not any(binned)):
-        if "runs" in table:
+        of_one_frame = hasattr(table.get("runs"), "sort_index") and table["runs"].index.equals(given.index)
+        if "runs" in table and not of_one_frame:
             _refuse_other_order(table["runs"], given.index)
-        in_order(series, "values")
+        if not of_one_frame or given is not series:
+            refuse_unsorted(index)
         return table | {"values": given.to_numpy(object).tolist() if hasattr(given, "columns") else values}
     keys: dict[str, Ends] = {}
     bins: dict[str, Ends] = {}
@@ -50,10 +52,15 @@ def _refuse_other_order(runs: Any, index: Any) -> None:
     beside = runs.index.tolist() if hasattr(runs, "sort_index") else labels
     numbers_rows = index.name is None and labels == list(range(len(labels)))
     names_runs = index.name in ("run", "prompt_run") or (not numbers_rows and set(labels) == set(own))
-    if (names_runs and labels != own) or (beside != labels and set(beside) == set(labels)):
+    if names_runs and labels != own:
         raise InputError(
-            "the Series' index is not in the order of `runs`. To go by an index of runs, leave `runs` out; "
-            "to go by position, give the Series' to_numpy()"
+            "the Series' index is not in the order of `runs`. If its values are, give its to_numpy(); "
+            "if its labels are runs, leave `runs` out"
+        )
+    if beside != labels and set(beside) == set(labels) and not names_runs:
+        raise InputError(
+            "`runs` and `values` have their rows in different orders. If equal labels belong together, "
+            "give the sort_index() of both; if equal positions do, their to_numpy()"
         )
 
 

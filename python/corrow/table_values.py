@@ -11,7 +11,7 @@ from typing import Any
 import pyarrow as pa
 
 from corrow import times
-from corrow.digits import float_loses, read_number
+from corrow.digits import float_loses, prints_a_float, read_number
 from corrow.errors import InputError
 from corrow.wire import Json
 
@@ -34,12 +34,25 @@ def in_order(values: Any, what: str) -> Any:
     """As `listed`, where each one's position says what it is for."""
     if isinstance(values, Mapping | set | frozenset | bytes):
         raise InputError(f"{what} go by position, so give a list, and not a {type(values).__name__}")
-    if hasattr(values, "sort_index") and not values.index.is_monotonic_increasing:
-        raise InputError(
-            "the Series' index is out of order, so it is unclear what each value is for. "
-            "Give its sort_index(); or if the values are in order, its to_numpy()"
-        )
+    if hasattr(values, "sort_index") and _may_name_bins(values.index):
+        refuse_unsorted(values.index)
     return listed(values)
+
+
+def refuse_unsorted(index: Any) -> None:
+    if not index.is_monotonic_increasing:
+        raise InputError(
+            "the Series' index is out of order, so it is unclear what each value is for. If the values are "
+            "in order, give its to_numpy(); if its labels say what they are for, its sort_index()"
+        )
+
+
+def _may_name_bins(index: Any) -> bool:
+    """Not if it has a frame's headings, or the numbers of some of its rows."""
+    labels = index.tolist()
+    if index.name is None and all(isinstance(each, int) for each in labels):
+        return min(labels, default=0) <= 1 and max(labels, default=0) - min(labels, default=0) < len(labels)
+    return not all(isinstance(each, str) for each in labels)
 
 
 def plain(values: list[Any], unit: Any) -> tuple[list[Any], Json]:
@@ -56,10 +69,21 @@ def plain(values: list[Any], unit: Any) -> tuple[list[Any], Json]:
             unit is not None or not all(times.is_time(each) for each in values if each is not None)
         ):
             raise InputError("some of its values are times, so `unit` must be a unit of time")
-    elif size is None or not any(isinstance(each, Decimal) and float_loses(each, size) for each in values):
+    elif size is None or not _need_nanos(values, size):
         return [_number(each) if isinstance(each, Decimal) else each for each in values], {}
     nanos = [None if each is None else _nanos(each, size or 1) for each in values]
     return nanos, {"unit": "ns"} | ({} if unit in (None, "ns") else {"file_unit": unit})
+
+
+def _need_nanos(values: list[Any], size: int | Fraction) -> bool:
+    """Beside fractions of a nanosecond all must be floats, which harms only an exact time."""
+    long = [each for each in values if isinstance(each, Decimal) and float_loses(each, size)]
+    if not long:
+        return False
+    nanos = (_nanos(each, size) for each in values if each is not None and math.isfinite(each))
+    return all(isinstance(each, int) for each in nanos) or any(
+        (Fraction(each) * size).denominator == 1 and not prints_a_float(each) for each in long
+    )
 
 
 def _unwrapped(value: Any) -> Any:

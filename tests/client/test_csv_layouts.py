@@ -189,3 +189,63 @@ def test_a_unit_in_words_must_be_converted(path, comment):
 )
 def test_words_about_other_things_are_no_units(path, comment):
     assert read(write(path, f"{comment}\nt,channel,energy", "{},{},{}"), "time = t").to_pydict() == COLUMNS
+
+
+def event_with(path, comment, *steps, time=100):
+    path.write_text(f"{comment}\ntime,run,energy,x,y,z,drift\n{time},1,1.5,1,2,3,4\n")
+    return read(path, *steps)
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "# drift: drift time in us",
+        "# drift time in us",
+        "# time in ns\n# drift: time (us)",
+        "# run time in hours",
+        "# time-of-flight in us",
+        "# source position (cm): (0, 0, 100)",
+        "# Source energy [keV]: Cs-137, 662",
+        "# energy in MeV, converted from the original energy in keV",
+        "# time - sampled at 250 MS/s",
+        "# resolution of x, y and z in cm",
+    ],
+)
+def test_a_columns_name_within_another_is_not_that_column(path, comment):
+    assert len(event_with(path, comment)) == 1
+
+
+def test_dates_have_no_unit(path):
+    assert len(event_with(path, "# time in s", time="2026-01-01T00:00:00")) == 1
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "# x in cm\n# resolution of x in mm",
+        "# x y z in cm",
+        "# x, y and z are given in cm",
+        "# Run 5 of the source, x/y/z coordinates (cm)",
+        "# time: since 1970 (ns), x: to the east (cm)",
+        "# Simulated events with vertex positions in cm",
+        "# energy in MeV and x in cm",
+    ],
+)
+def test_a_plain_statement_counts_among_other_words(path, comment):
+    with pytest.raises(corrow.InputError, match="its unit as 'cm'"):
+        event_with(path, comment)
+
+
+@pytest.mark.parametrize(
+    "comment", ["# x in cm\n# x in mm", "# x in mm\n# x in cm", "# x in cm\n# ns,-,-,mm,-,-,-"]
+)
+def test_of_two_units_neither_wins(path, comment):
+    with pytest.raises(corrow.InputError, match="several units"):
+        event_with(path, comment)
+    assert len(event_with(path, comment, "x = x * 1 mm")) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a comment that names its column in other words is not understood")
+def test_a_unit_of_a_column_in_other_words_is_not_ignored(path):
+    with pytest.raises(corrow.InputError, match="keV"):
+        event_with(path, "# pulse heights in keV")

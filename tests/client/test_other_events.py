@@ -160,3 +160,10 @@ def test_an_event_whose_time_was_corrected_has_one_record_but_no_one_window(db, 
     assert fetched(joined, None) == fetched(joined.snapshot, joined) == [10]
     with pytest.raises(corrow.InputError, match="another time or record"):
         joined.fetch(around="1 us")
+
+
+@pytest.mark.xfail(strict=True, reason="numbers alone don't show that a row is of another snapshot")
+def test_a_joined_result_of_bare_numbers_does_not_lose_a_record(db, tmp_path):
+    joined = joined_result(db, tmp_path / "all.parquet", RENUMBERED, NUMBERS)
+    with pytest.raises(corrow.InputError):
+        joined.fetch()

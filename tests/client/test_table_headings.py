@@ -147,3 +147,30 @@ def test_a_range_does_not_displace_the_rows_own_run(tmp_path, ends):
     with pytest.raises(corrow.InputError, match="has 1 in `run`, but 3 to 4"):
         table_in(tmp_path / "k.csv", f"run,k,{ends}\n1,300,3,4\n4,900,1,3")
     assert table_in(tmp_path / "k.csv", f"run,k,{ends}\n1,300,1,3")["by"] == ["run"]
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "# k: rate in 1/s\nrun,k",
+        "# k: pe/keV\nrun,k",
+        "# k - drift speed in cm / us\nrun,k",
+        "# Gains from the Cs source; energies in keV\nrun,k",
+        "run,E_CM",
+    ],
+)
+def test_a_unit_of_something_else_is_not_that_of_the_values(tmp_path, head):
+    assert table_in(tmp_path / "k.csv", f"{head}\n1,70")["values"] == {1: 70}
+
+
+def test_a_file_with_two_units_needs_one_of_them(tmp_path):
+    text = "# k in cm\n# k in mm\nrun,k\n1,70"
+    for unit in ({}, {"unit": "m"}):
+        with pytest.raises(corrow.InputError, match="as 'cm or mm'"):
+            table_in(tmp_path / "k.csv", text, **unit)
+    assert table_in(tmp_path / "k.csv", text, unit="cm")["values"] == {1: 70}
+
+
+def test_edges_that_are_dates_have_no_unit(tmp_path):
+    table = table_in(tmp_path / "k.csv", "# time in s\ntime_low,time_high,k\n2026-01-01,2026-01-02,7")
+    assert table["edges"][0][0] == 1767225600 * 10**9

@@ -165,3 +165,35 @@ def test_a_sweep_takes_a_top_bit_and_no_masked_value(snapshot):
     assert table.to_pydict() == {"m": [1, 2**63], "count": [500, 0]}
     with pytest.raises(corrow.InputError, match="masked"):
         snapshot.sweep({"prompt": "energy < {e}", "sweep": {"e": np.ma.array([1, 2], mask=[0, 1])}})
+
+
+def test_labels_that_name_neither_runs_nor_bins_do_not_count(snapshot):
+    for rows in ([1, 2], [2, 1]):
+        frame = pd.DataFrame({"run": [2, 1], "low": [7, 5], "high": [8, 6]}, rows)
+        assert looked_up(snapshot, runs=frame.run, values=frame.low) == [5, 7]
+    for values in [dict(frame.set_index("run").iterrows()), {1: pd.Series([5, 6], [2, 0]), 2: [7, 8]}]:
+        assert looked_up(snapshot, **BINS, values=values) == [5, 7]
+
+
+def test_floats_that_were_written_with_all_their_digits_stay_floats(snapshot, tmp_path):
+    path = tmp_path / "k.csv"
+    for age in (2e7 + 0.3, 2e9 + 0.3):
+        path.write_text(f"run,k\n1,{age:.18e}\n2,{86400 / 7:.18e}\n")
+        assert looked_up(snapshot, file=path, unit="s") == pytest.approx([age * 1e9, 86400e9 / 7], rel=1e-15)
+    path.write_text(f"run,k\n1,{SECONDS}\n2,{86400 / 7}\n")
+    with pytest.raises(corrow.InputError, match=f"would round {START}"):
+        looked_up(snapshot, file=path, unit="s")
+
+
+def test_a_sweeps_long_numbers_stay_numbers(snapshot):
+    steps = {"from": 0, "step": 1e7 / 3, "count": 8}
+    labels = snapshot.sweep_table({"prompt": "energy > {v}", "sweep": {"v": steps}})["v"]
+    assert labels.to_pylist() == pytest.approx([index * 1e7 / 3 for index in range(8)], rel=1e-15)
+    table = {"by": "energy", "edges": [0, "{v}"], "values": [2]}
+    edges = [1, Decimal("123456789.123456789"), "123456789.123456789"]
+    assert snapshot.sweep({"prompt": "k > 1", "tables": {"k": table}, "sweep": {"v": edges}}) == [
+        501,
+        1001,
+        1001,
+    ]
+    assert snapshot.sweep({"prompt": "(event & {m}) != 0", "sweep": {"m": [Decimal(1)]}}) == [500]

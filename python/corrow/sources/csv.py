@@ -53,7 +53,6 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     spellings = {name: [heading.strip()] for name, heading in zip(layout.names, layout.headings, strict=True)}
     names = options.choose((name for name in layout.names if name and name not in layout.blank), spellings)
     options.units.update(layout.units)
-    _refuse_unconverted(names, layout.units, options)
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
     layout = replace(layout, blank=blank)
     body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout)
@@ -70,6 +69,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
+    _refuse_unconverted([field.name for field in schema if field.type != pa.string()], layout.units, options)
     # Arrow's CSV reader has no decimals of this width. A column of huge floats would be split twice.
     direct = pa.schema(
         as_text.field(field.name)
@@ -97,6 +97,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
 
 
 def _refuse_unconverted(names: list[str], stated: Mapping[str, str], options: ReadOptions) -> None:
+    """`names` are the columns of numbers, since dates have no unit."""
     steps = options.assignments()
     causes = unconverted({name: stated[name] for name in names if name in stated}, steps)
     for kind in KINDS:

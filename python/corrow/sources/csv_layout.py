@@ -11,7 +11,7 @@ from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
 from corrow.sources.csv_comments import units_in
 from corrow.sources.source import identifier
-from corrow.sources.units import known_unit
+from corrow.sources.units import gathered, known_unit
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
@@ -64,9 +64,8 @@ def _units(layout: Layout, comments: list[str]) -> dict[str, str]:
     columns = {name.lower(): name for name in layout.names if name}
     axes = {axis: axis for name in columns for axis in re.findall(r"^(\w+)_low$", name)}  # Of a lookup table.
     in_words = units_in((each for each in comments if each != line), axes | columns)
-    return in_words | {
-        name: unit for name, unit in zip(layout.names, row, strict=False) if re.search(r"[^\W\d]", unit)
-    }
+    cells = zip(layout.names, row, strict=False)
+    return gathered([*in_words, *((name, unit) for name, unit in cells if re.search(r"[^\W\d]", unit))])
 
 
 def _row_of_units(layout: Layout, comments: list[str]) -> tuple[str, list[str]]:

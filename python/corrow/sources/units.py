@@ -2,7 +2,7 @@
 
 import ast
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from fractions import Fraction
 
 from corrow.times import UNITS as _TIMES
@@ -48,6 +48,23 @@ def any_of(kind: str) -> str:
     return f"any {kind}"
 
 
+def all_of(kind: str) -> str:
+    """As `any_of`, where it also says that the file's numbers are of that kind."""
+    return f"all {kind}"
+
+
+def gathered(statements: Iterable[tuple[str, str]]) -> dict[str, str]:
+    """Each column's unit; or all of them, for `alternatives`, if the file contradicts itself."""
+    found: dict[str, dict[str, str]] = {}
+    for name, unit in statements:
+        found.setdefault(name, {})[known_unit(unit) or unit] = unit
+    return {name: " or ".join(units.values()) for name, units in found.items()}
+
+
+def alternatives(stated: str) -> list[str]:
+    return stated.split(" or ")
+
+
 def may_measure(unit: str, column: str) -> bool:
     """Unless it is of another kind than that standard column."""
     return _KINDS.get(column) in (None, kind_of(unit))
@@ -77,6 +94,12 @@ def unconverted(
     for target, kind in _KINDS.items():
         for name, size, factor in made.get(target, ()) if only in (None, kind) else ():
             unit = known_unit(stated[name])
+            if len(alternatives(stated[name])) > 1:
+                causes[name] = (
+                    f"the file gives it several units, {stated[name]}: multiply it by the right one, "
+                    f"as in --set '{target} = {name} * 1 UNIT'"
+                )
+                continue
             if unit and _UNITS[unit][0] == kind:
                 if size == 1:
                     continue
