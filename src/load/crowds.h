@@ -35,6 +35,9 @@ class Crowds {
   // Whether the column tells of an event's position in its crowd, as the time since the last event does, and
   // the crowd of `at` has lost, gained or reordered events. Its values then move with good reason.
   bool moves_with_position(size_t column, uint32_t at);
+  // Whether the column says how close events compare in a measurement, as a flag on the most energetic does,
+  // and most of them keep it. A refit of that measurement then moves the others' with good reason.
+  bool ranks_by_measurement(size_t column);
 
   struct Testimony {
     // The columns for it less those against it, each by how much nearer its value is.
@@ -45,6 +48,11 @@ class Crowds {
     bool differs = false;
     // Only labels are for it, and a usual change of a measurement may have moved them.
     bool is_refitted = false;
+    // It keeps a value that tells the two apart, in a column that is no count of the rows.
+    bool keeps_own = false;
+    // Its crowd was rearranged, which changes what describes a neighbour. And it keeps several unique values,
+    // more than there are columns for the other.
+    bool has_new_neighbours = false;
   };
   // On whether the event of `match` is the stored row `other`.
   Testimony hear(Match match, uint32_t other);
@@ -53,6 +61,9 @@ class Crowds {
   static constexpr uint32_t kNoRow = UINT32_MAX;
 
   bool follows_position(size_t column);
+  // The closer half of the adjacent events that differ in the stored column. The others may be close by
+  // chance.
+  std::vector<std::pair<Match, Match>> closest_pairs(const SharedColumn& column) const;
 
   const StretchJudge& judge_;
   Stretch matches_;
@@ -60,8 +71,9 @@ class Crowds {
   std::vector<Crowd> crowds_;   // Of several rows.
   std::vector<uint32_t> rows_;  // These two are for each stored row.
   std::vector<bool> rearranged_;
-  std::vector<std::optional<Likeness>> likenesses_;  // These two are filled on demand.
+  std::vector<std::optional<Likeness>> likenesses_;  // These three are filled on demand.
   std::vector<std::optional<bool>> follow_position_;
+  std::vector<std::optional<bool>> rank_by_measurement_;
 };
 
 }  // namespace corrow::dataset

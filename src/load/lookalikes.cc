@@ -192,6 +192,7 @@ class Lookalikes::Search {
     const double owner_moved =
         chance < 1 && owner && !lands_in_time(match, at) ? scale.distance(*owner) : moved;
     if (moved > 2 * owner_moved && owner_moved <= scale.tolerance()) chance = 1;
+    if (chance < 1 && crowds_.hear(match, at).has_new_neighbours) return;
 
     if (!tally.is_copied && scale.is_unique(at) && judge_.columns()[column].keeps(Match{match.row, at}) &&
         is_copy(match, at, chance < 1)) {
@@ -201,7 +202,7 @@ class Lookalikes::Search {
     if (moved > scale.tolerance())
       judge_stray(tally, match, at,
                   missed_by <= scale.tolerance() && owner_moved > scale.tolerance() ? chance : 1);
-    // No column outvotes a measurement here, since the one that stayed may have been made from the numbers.
+    // No one column outvotes a measurement, since the one that stayed may have been made from the numbers.
     if (chance < 1 && scale.is_label(at) && !is_taken_for(match, at)) chance = 1;
     tally.count(moved, chance);
     note(tally, judge_.columns()[column].name(), match, at, chance);

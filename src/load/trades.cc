@@ -30,33 +30,55 @@ std::vector<std::pair<Match, uint32_t>> sources_in(const Crowd& crowd, const Sha
   return sources;
 }
 
-std::optional<Slip> trade_in(Crowds& crowds, size_t index) {
-  // What a crowd counts against one that has traded. A column that is made afresh has some such crowds by
-  // chance, and more of the others. And some that have traded seem only to be refitted.
-  constexpr double kOther = 2;
-  constexpr double kRefitted = 0.25;
-  const SharedColumn& column = crowds.judge().columns()[index];
-  std::optional<Slip> first;
+// What a crowd counts against one that has traded. A column that is made afresh has some such crowds by
+// chance, and more of the others. And some that have traded seem only to be refitted.
+constexpr double kOther = 2;
+constexpr double kRefitted = 0.25;
+
+// The crowds in which a column has changed, for and against a trade.
+struct Vote {
   double lead = 0;
+  std::optional<Slip> first;
+};
+
+// Two votes can refuse. In one, all columns together take the events for each other. In the other, nothing
+// shows them to be themselves, as when they are numbered by a refitted measurement, which then always fits.
+std::optional<Slip> trade_in(Crowds& crowds, size_t index) {
+  const SharedColumn& column = crowds.judge().columns()[index];
+  const std::span<const uint64_t> numbers = numbers_of(crowds.judge().stored());
+  Vote shown;
+  Vote unexplained;
   for (Stretch matches = crowds.matches();
-       !matches.empty() && lead + static_cast<double>(matches.size()) > 0;) {
+       !matches.empty() &&
+       std::max(shown.lead, unexplained.lead) + static_cast<double>(matches.size()) > 0;) {
     const Crowd crowd = crowds.at_start(matches);
     matches = matches.subspan(crowd.matches.size());
-    if (column.keeps(crowd.matches) || crowds.moves_with_position(index, crowd.first)) continue;
+    if (column.keeps(crowd.matches)) continue;
+    const bool is_positional = crowds.moves_with_position(index, crowd.first);
     const auto sources = sources_in(crowd, column);
     size_t traded = 0;
     size_t refitted = 0;
+    bool is_explained = true;
     for (const auto& [match, other] : sources) {
       const Crowds::Testimony testimony = crowds.hear(match, other);
+      const auto note = [&](Vote& vote) {
+        if (!vote.first) vote.first = {column.name(), numbers[match.at], numbers[other]};
+      };
+      if (!testimony.keeps_own && testimony.for_other >= 0 &&
+          (!testimony.is_refitted || !crowds.ranks_by_measurement(index))) {
+        is_explained = false;
+        note(unexplained);
+      }
       refitted += testimony.is_refitted;
-      if (testimony.is_refitted || testimony.for_other <= 0) continue;
+      if (is_positional || testimony.is_refitted || testimony.for_other <= 0) continue;
       ++traded;
-      const std::span<const uint64_t> numbers = numbers_of(crowds.judge().stored());
-      if (!first) first = {column.name(), numbers[match.at], numbers[other]};
+      note(shown);
     }
-    lead += 2 * traded > sources.size() ? 1 : -(refitted > 0 ? kRefitted : kOther);
+    unexplained.lead += is_explained ? -kOther : 1;
+    if (!is_positional) shown.lead += 2 * traded > sources.size() ? 1 : -(refitted > 0 ? kRefitted : kOther);
   }
-  return lead > 0 ? first : std::nullopt;
+  if (shown.lead > 0) return shown.first;
+  return unexplained.lead > 0 ? unexplained.first : std::nullopt;
 }
 
 }  // namespace

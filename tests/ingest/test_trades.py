@@ -90,3 +90,35 @@ def test_a_cut_may_hand_the_first_place_and_its_gap_to_a_tied_event(db):
 
     db.load(calibrated(ROWS, 1) | RAW)
     assert db.reprocess(calibrated(np.delete(ROWS, FIRST), 1.02)).count() == len(ROWS) - len(FIRST)
+
+
+@pytest.mark.parametrize("rough", [[], ["x"]])
+def test_tied_events_that_a_refit_numbers_anew_by_energy_are_refused(db, rough):
+    """Each is still nearest in energy to the saved event of its number, so only its module tells."""
+    rng = np.random.default_rng(1)
+    trigger = np.cumsum(ROWS % 5 != 1)
+    fitted = {"energy": ENERGY, "module": (rng.integers(8, size=len(ROWS))[trigger] + 3 * ROWS) % 8}
+    fitted |= dict.fromkeys(rough, X)
+    refitted = fitted | {name: rng.normal(fitted[name], 0.15) for name in rough}
+    refitted["energy"] = rng.normal(ENERGY, 0.02)
+
+    def numbered(columns, energy):
+        order = np.lexsort((-energy, trigger))
+        return EVENTS | {"time": TIME[trigger]} | {name: values[order] for name, values in columns.items()}
+
+    db.load(numbered(fitted, ENERGY) | RAW)
+    assert_refused(db, numbered(refitted, refitted["energy"]))
+    assert db.reprocess(numbered(refitted, ENERGY)).count() == len(ROWS)
+
+
+def test_a_column_that_describes_the_previous_event_may_change_with_it(db):
+    def described(time, kept):
+        order = kept[np.argsort(time[kept], kind="stable")]
+        measured = {"time": time, "energy": ENERGY, "x": X, "y": X[::-1]}
+        columns = {name: values[order] for name, values in (EVENTS | measured).items()}
+        return columns | {"previous_energy": np.roll(columns["energy"], 1)}
+
+    db.load(described(TIME, ROWS) | RAW)
+    db.reprocess(described(TIME + 1000 * (ROWS % 8 == 4), ROWS), dry_run=True)
+    kept = np.flatnonzero(ENERGY > 0.1)
+    assert db.reprocess(described(TIME, kept)).count() == len(kept)
