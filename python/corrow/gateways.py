@@ -464,6 +464,8 @@ class _SharingRace(_Race[T]):
             attempt.looks += 1
         steady = [attempt for attempt in moving if attempt.looks >= _STEADY_LOOKS]
         if steady and now - steady[0].started >= SLOW_SECONDS:
+            if len(self._tries) == 1 and not (self._crawls or self._transfer.crawls):
+                self._start(now)  # Its patience was long, and it may be this node alone that is slow.
             self._transfer.slow_down()
         if self._crawls or self._transfer.crawls:
             self._last_moved = now
@@ -489,8 +491,8 @@ class _SharingRace(_Race[T]):
         return Call(node, max(self._ping_seconds, self._transfer.ping_seconds), copy=bool(self._tries))
 
     def _won(self, winner: _Try) -> None:
-        if not winner.answered and time.monotonic() - winner.started < SLOW_SECONDS:
-            self._transfer.speed_up()
+        if not winner.answered and (took := time.monotonic() - winner.started) < SLOW_SECONDS:
+            self._transfer.speed_up(at_once=took < _LOOK_SECONDS)
         super()._won(winner)
 
     def _failed(self, attempt: _Try, error: BaseException) -> None:

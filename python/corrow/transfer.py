@@ -60,10 +60,11 @@ class Transfer:
             self._width, self.ping_seconds = 1, max(self.ping_seconds, ping_seconds)
             self.silence = max(self.silence, silence)
 
-    def speed_up(self) -> None:
+    def speed_up(self, at_once: bool) -> None:
+        """After an answer that came `at_once`, the next slow try may be its node's fault, and is raced."""
         with self._lock:
             self._width = min(self._width + 1, self._widest)
-            if self._width == self._widest:
+            if self._width == self._widest or at_once:
                 self.ping_seconds = self.silence = PING_SECONDS
 
 

@@ -12,6 +12,7 @@ import pytest
 from corrow import RetryableError, sockets
 from corrow.config import Config
 from corrow.database import Database
+from corrow.transfer import Transfer
 
 from tests.ingest.events import assert_holds, make_run, time_at
 
@@ -104,6 +105,15 @@ def test_a_fetch_outlasts_its_timeout_and_leaves_a_node_that_stops(db, far, link
     link.stop_after = RECORDS.nbytes // 3
     assert pa.Table.from_batches(far.fetch(addresses))["raw"] == EVENTS["raw"]
     assert link.stop_after is None
+
+
+def test_a_quick_answer_ends_a_slow_spell_so_that_a_slow_node_is_raced_again():
+    transfer = Transfer(8)
+    transfer.slow_down()
+    transfer.speed_up(at_once=False)
+    assert transfer.crawls
+    transfer.speed_up(at_once=True)
+    assert not transfer.crawls
 
 
 @pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README's known issues")
