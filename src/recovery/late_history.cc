@@ -95,6 +95,11 @@ class LateHistory {
   std::shared_ptr<const RunTable> latest() const {
     return context_.tables.latest(context_.catalog.view(), dataset_);
   }
+  // A writer's way to it would wait for the recovery, of which this may be a part.
+  std::shared_ptr<const RunTable> latest(Transaction& transaction) const {
+    transaction.get<pb::Head>(key::head(dataset_));
+    return context_.tables.latest(transaction.unguarded(), dataset_);
+  }
   bool has_secret(uint64_t revision, uint64_t secret) const;
   void save_runs(std::span<const Entry> entries, Nanos closed_until);
   bool is_saved(Transaction& transaction, const Entry& entry) const;
@@ -184,8 +189,7 @@ bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb
 // Does nothing unless the step has runs, follows the table, and fits.
 void LateHistory::commit(const std::function<Step(const RunTable&)>& plan) {
   catalog_.transact([&](Transaction& transaction) {
-    transaction.get<pb::Head>(key::head(dataset_));
-    const auto table = context_.tables.latest(transaction.unguarded(), dataset_);
+    const auto table = latest(transaction);
     const Step step = plan(*table);
     if (step.change().runs().empty() || step.revision() != table->revision + 1 ||
         step.parent() != table->secret || !fits(transaction, *table, step.change()))
@@ -239,7 +243,7 @@ void LateHistory::put_behind(const Step& late, Entry entry, Past& past) {
   if (const auto table = latest(); !is_owed(context_.catalog.view(), *table)) return;
   save_runs({&entry, 1}, kNoWatermark);
   catalog_.transact([&](Transaction& transaction) {
-    const auto table = context_.tables.latest(transaction, dataset_);
+    const auto table = latest(transaction);
     if (!is_owed(transaction.unguarded(), *table)) return;
     const RunTable::Entry& saved = *table->find(entry.run());
     entry.set_version(saved.versions + 1);
@@ -380,7 +384,7 @@ std::vector<pb::Note::Affirmation> LateHistory::affirm_current() {
   std::vector<pb::Note::Affirmation> others;
   if (!evidence_.affirmations.contains(dataset_)) return others;
   catalog_.transact([&](Transaction& transaction) {
-    const auto table = context_.tables.latest(transaction, dataset_);
+    const auto table = latest(transaction);
     std::vector<pb::Note::Affirmation> current;
     others.clear();
     for (const pb::Note::Affirmation& each : evidence_.affirmations.at(dataset_)) {

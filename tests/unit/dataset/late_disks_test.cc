@@ -274,6 +274,30 @@ TEST_F(TrueDisks, AWriteThatChangedNothingOutlivesFurtherRestores) {
   EXPECT_EQ(site[0].read(), first);
 }
 
+TEST_F(TrueDisks, AWriteThatChangedNothingKeepsNoLaterRecoveryFromEnding) {
+  restore_again();
+  revert(1);
+  restore_again();
+  restore_again();
+  EXPECT_EQ(site[0].read(), first);
+}
+
+TEST_F(TrueDisks, ALateWriteThatChangedNothingLetsItsOwnPastComeBack) {
+  old = images();
+  site[0].reprocess(make_run(1, 20, 2));
+  revert(1);
+  const std::string id = id_of(site[0].load(make_run(2, 20)));
+  site.restore({});
+  site.start({3, 4, 5});
+  agree_to_all_doubts();
+  revert(1);
+  restore_on_old_images();
+
+  put_back();
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20));
+  EXPECT_EQ(site[0].latest(), id);
+}
+
 TEST_F(TrueDisks, AWriteThatChangedNothingHoldsIfTheyReturnWithASecondRestore) {
   old = images();
   site[0].reprocess(make_run(1, 20, 2));
