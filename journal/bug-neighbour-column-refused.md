@@ -8,6 +8,6 @@
 
 **Fix.** A landing is not counted if the event's crowd has lost, gained or reordered events, and the event keeps at least two unique values, more than there are columns for the rival. One would not do, since it may be made from the number.
 
-**What is left.** It can still be refused if fewer than two measured columns are unchanged.
+**What is left.** It can still be refused if fewer than two measured columns are unchanged. `test_it_may_also_change_beside_a_single_measured_column` is expected to fail.
 
 **Test.** `test_a_column_that_describes_the_previous_event_may_change_with_it` in tests/ingest/test_trades.py.

@@ -122,3 +122,16 @@ def test_a_column_that_describes_the_previous_event_may_change_with_it(db):
     db.reprocess(described(TIME + 1000 * (ROWS % 8 == 4), ROWS), dry_run=True)
     kept = np.flatnonzero(ENERGY > 0.1)
     assert db.reprocess(described(TIME, kept)).count() == len(kept)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=corrow.InputError, reason="one kept column may be made from the numbers"
+)
+def test_it_may_also_change_beside_a_single_measured_column(db):
+    def described(kept):
+        columns = {name: values[kept] for name, values in (EVENTS | {"energy": ENERGY}).items()}
+        return columns | {"previous_energy": np.roll(columns["energy"], 1)}
+
+    db.load(described(ROWS) | RAW)
+    kept = np.flatnonzero(ENERGY > 0.1)
+    assert db.reprocess(described(kept)).count() == len(kept)
