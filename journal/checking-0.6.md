@@ -1,0 +1,25 @@
+# Checking 0.6.1 and 0.6.2
+
+All on one machine, with 5 to 12 nodes as separate processes. The testers had written none of the code. No run had a violation.
+
+| Code | Run | Checked | Faults |
+|---|---|---|---|
+| `1bd28fc` (0.6.1) | A tester's own workloads and checker | 54,000 calls | 490 on nodes, 11,100 late tries |
+| | `grow`, `convert`, `sketches`, `lose` | 12,400 calls | 28 |
+| | `status` | 9,620 statuses | 60 episodes |
+| `f308286` | A tester's own, with restores | 2,053 snapshots, 626 appends | 30, of them 4 power cuts of all |
+| | The same with full-size segments and restores | 7.2 million events, 47 searches, 306,129 records | 17, of them 4 power cuts of all |
+| | `local` | 3,000 searches, appends and fetches | 13 |
+| `efafc5e` (0.6.2) | `restore --seed 905`, run by a developer | 9,800 calls | 18, of them 8 restores |
+| | `upgrade --seed 906` from 0.6.1, likewise | 2,600 calls | 19 |
+
+Two runs on `f308286` gave no verdict.
+
+- `restore --seed 905` did not end its third recovery. Its logs fit [the bug](bug-third-restore-never-ends.md) that `44e81fe` mended, and it passed after that.
+- `upgrade --seed 906` from 0.5.0 ended with "ingest has stopped". The harness's writer had sent a `trim` in the form of 0.6.0 to a node of 0.5.0, which refused it.
+  Users upgrade their clients last, so the fault seems to be the harness's. It was not mended.
+
+`plant` was not run whole: 13 of its 33 bugs were tried. Two of those were stale, and are caught since they were mended.
+
+Two first cases no longer run as they were written. That of [plain uploads](bug-c10-uploads-pass-budgets.md) gives `open_run` a key that is now refused, and passes without it.
+That of the large note loads more runs than one upload may now have, and passes with 2,010.
