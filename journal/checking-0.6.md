@@ -17,7 +17,7 @@ Two runs on `f308286` gave no verdict.
 
 - `restore --seed 905` did not end its third recovery. Its logs fit [the bug](bug-third-restore-never-ends.md) that `44e81fe` mended, and it passed after that.
 - `upgrade --seed 906` from 0.5.0 ended with "ingest has stopped". The harness's writer had sent a `trim` in the form of 0.6.0 to a node of 0.5.0, which refused it.
-  Users upgrade their clients last, so the fault seems to be the harness's. It was not mended.
+  Users upgrade their clients last, so the fault was the harness's. Its writer now trims as a client of 0.5.0 does, and the same seed passes: 2,500 calls, one trim, 19 faults.
 
 `plant` was not run whole: 13 of its 33 bugs were tried. Two of those were stale, and are caught since they were mended.
 

@@ -75,6 +75,9 @@ class HarshWorkload(Workload):
             answer["watermark"] = writer.watermark
         return writer
 
+    def trim(self, db, run, until):
+        return db.trim(run, until)
+
     def write_live(self, rng):
         db, start = self.connect(self.patience), self.detector.start(LOADED_RUNS.stop)
         for count, run in enumerate(itertools.count(FIRST_LIVE_RUN)):
@@ -93,7 +96,7 @@ class HarshWorkload(Workload):
                     return
             if rng.random() < 0.4:
                 start = ends[-1] - int(rng.integers(2 * BATCH_SPAN, 20 * BATCH_SPAN))
-                trimmed = self.write("trim", partial(db.trim, run, start), run=run, at=start)
+                trimmed = self.write("trim", partial(self.trim, db, run, start), run=run, at=start)
                 self.describe(db, trimmed.id)
             else:
                 start = ends[-1]
