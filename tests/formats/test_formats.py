@@ -3,7 +3,7 @@
 import json
 import shutil
 import tarfile
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
 
@@ -54,7 +54,7 @@ class Stored:
     @contextmanager
     def running(self):
         """On new ports, with new keys."""
-        with LocalCluster(self.folder) as cluster:
+        with ExitStack() as leaving, LocalCluster(self.folder) as cluster:
             disks = list(self.folder.glob("node-*"))
             for disk in disks:
                 (disk / "data").rename(disk / "stored")
@@ -63,13 +63,12 @@ class Stored:
                 config = node.folder / "node.toml"
                 write_toml(config, read_toml(config) | {"cluster": self.contents["cluster"]})
                 (node.folder / "stored").rename(node.data)
+                leaving.callback(shutil.rmtree, node.data)
             catalog.restore(cluster, self.folder / "catalog.db")
             with cluster.connect() as db:
                 db.action("agree_to_restore", **db.status(counters=False)["restore"])
             self.cluster = cluster
             yield self
-        for node in cluster.nodes:
-            shutil.rmtree(node.data)
 
     def version(self, dataset, run, version):
         return pq.read_table(self.folder / "events" / dataset / f"{run}.{version}.parquet")
