@@ -28,6 +28,6 @@ If a try still moves then, the link is slow, and the whole live run or fetch lea
 **Cost.** The first requests on a slow link still waste up to their own size, and a few times that behind deep buffers. After a slow spell or a missed ping, up to 8 batches or 16 requests go with fewer beside them, each on a new connection.
 After a slow spell a silent node is left after 4 s, or behind deep buffers 30 s. No format or protocol changes.
 
-**Open.** Other systems than Linux give no counts here, and there was none to try their own on. Loads and searches don't use the counts: a load's size is not known ahead, and it may rightly be still for long while it reads its files. That was not tried.
+**Open.** Other systems than Linux give no counts here, and there was none to try their own on. Loads and searches were [mended later](bug-slow-link-loads-and-searches.md).
 
 **Test.** `tests/client/test_slow_link.py`.

@@ -6,7 +6,7 @@ import random
 import socket
 import threading
 import time
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable
 from contextlib import closing
 from dataclasses import dataclass
 from hashlib import blake2b
@@ -15,10 +15,10 @@ from itertools import islice
 from queue import Empty, SimpleQueue
 from typing import Any, Generic, TypeVar
 
-from corrow import workers
+from corrow import sockets, workers
 from corrow.config import Config
 from corrow.errors import DeniedError, RetryableError
-from corrow.transfer import SLOW_SECONDS, Share
+from corrow.transfer import LEAST_BYTES_A_SECOND, SLOW_PING_SECONDS, SLOW_SECONDS, Share
 from corrow.wire import (
     PING_SECONDS,
     Call,
@@ -44,6 +44,7 @@ _MESSAGES_AHEAD = 4
 _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
 _OVERLOAD_PAUSE_SECONDS = 0.25, 10.0  # The least and the most.
 _END = object()
+_LAST_HEARD: dict[str, float] = {}  # By address, from any call of this process.
 _RANDOM = random.SystemRandom()  # Scripts that share a seed must not share a gateway.
 
 
@@ -184,15 +185,18 @@ class Gateways:
         shows_work: Callable[[T], bool] = _always,
         moved: Callable[[], float] = lambda: 0,
         share: Share | None = None,
+        watched: bool = False,
     ) -> Generator[T, None, None]:
         """Yields a request's messages, moving from node to node. Closing it cancels the request.
 
         `resume` is called for each try, and must give work that starts after the last message yielded.
         A message `is_progress` if no other try would have to earn it again. Others may still show work,
-        which keeps the request from timing out. `moved` and `share` are as for `once`.
+        which keeps the request from timing out. `moved` and `share` are as for `once`. Without a share,
+        a request that is `watched` does not time out while the bytes of a message move.
         """
         request = self, resume, patience, first, moved
-        race: _Race[T] = _Race(*request) if share is None else _SharingRace(share, *request)
+        alone = _WatchedRace if watched else _Race
+        race: _Race[T] = alone(*request) if share is None else _SharingRace(share, *request)
         return race.messages(is_progress, shows_work)
 
     def pick(self, busy: list[Node], lane: int = 0) -> Node | None:
@@ -229,6 +233,8 @@ class _Try:
     answered: bool = False
     carried: int = 0  # Bytes, where they are counted.
     looks: int = 0  # At which it had moved some.
+    last_moved: float = 0  # Steadily.
+    last_byte: float = 0
 
     def pump(self, work: Work[Any], inbox: SimpleQueue[tuple["_Try", Any]]) -> None:
         try:
@@ -236,6 +242,8 @@ class _Try:
                 for count, message in enumerate(messages):
                     self.call.node.last_heard = time.monotonic()
                     inbox.put((self, message))
+                    if not self.call.cancelled:
+                        _LAST_HEARD[self.call.node.address] = time.monotonic()
                     if count >= _MESSAGES_AHEAD and not self.call.cancelled:
                         self.taken.get()
                     self.call.check_wanted()
@@ -416,6 +424,78 @@ class _Race(Generic[T]):
         if not telling and self._last_message > self._last_work:
             cause = "no node gets on with it, as when the disks that hold its data hang"
         return RetryableError(f"no progress for {self._gateways.timeout:g} s: {cause}")
+
+
+class _WatchedRace(_Race[T]):
+    """The same for a load or search, one of whose messages may take longer than the timeout to cross.
+
+    A new try loses more here than in a transfer, so it starts no copy that `_Race` would not start.
+    """
+
+    def __init__(self, *request: Any) -> None:
+        super().__init__(*request)
+        self._moved = self._last_moved
+        self._traffic: sockets.Traffic | None = None
+        self._last_look = 0.0
+        self._slow_since = math.inf  # Later tries have long pings.
+        self._crawled: dict[Node, float] = {}  # When each was last seen at it.
+        self._moved_before = 0.0  # By tries that have since spoken or ended.
+        self._wasted: list[float] = []  # When tries failed that had moved.
+
+    def _since_progress(self, times: Iterable[float]) -> int:
+        return sum(when > self._last_progress for when in times)
+
+    def _last_moved(self) -> float:
+        if self._since_progress(self._wasted) > _IMMEDIATE_RETRIES:  # One that always fails late must end.
+            return 0
+        return max([self._moved_before, *(attempt.last_moved for attempt in self._tries)])
+
+    def _look(self, now: float) -> float:
+        if now < (due := max(self._last_look, self._last_message) + _LOOK_SECONDS):
+            return due
+        before, self._traffic = self._traffic, sockets.traffic()
+        if before is not None:
+            for attempt in self._tries:
+                self._count(attempt, sockets.carried(attempt.call.node.address, before, self._traffic), now)
+        self._last_look = now
+        return now + _LOOK_SECONDS
+
+    def _count(self, attempt: _Try, size: int, now: float) -> None:
+        node = attempt.call.node
+        if _LAST_HEARD.get(node.address, 0) > self._last_look:  # The bytes so far may have been that message.
+            attempt.looks = attempt.last_moved = 0
+        elif size > LEAST_BYTES_A_SECOND * (now - self._last_look):
+            attempt.looks += 1
+            if attempt.looks >= _STEADY_LOOKS:
+                attempt.last_moved = self._crawled[node] = now
+                self._slow_since = min(self._slow_since, now)
+        if size:  # A node that runs answers a ping every second, unless data is in the way.
+            attempt.last_byte = now
+        alive = max(attempt.started, attempt.last_byte, self._last_message)
+        if attempt.started >= self._slow_since and now - alive > self._ping_seconds:
+            self._inbox.put((attempt, MissedPingError(f"{node.address}: ping timeout")))
+            attempt.cancel()
+
+    def _may_race(self, silent: list[Node]) -> bool:
+        """If more nodes crawl than may be at fault, it is the link, and a copy would only fill it."""
+        crawled = self._since_progress(self._crawled.values())
+        slow_link = crawled > _IMMEDIATE_RETRIES or crawled == len(self._gateways)
+        moves = any(time.monotonic() - attempt.last_moved < self._ping_seconds for attempt in self._tries)
+        return not (slow_link and moves) and super()._may_race(silent)
+
+    def _call(self, node: Node) -> Call:
+        return Call(node, SLOW_PING_SECONDS) if self._slow_since < math.inf else super()._call(node)
+
+    def _won(self, winner: _Try) -> None:
+        self._moved_before = self._last_moved()
+        super()._won(winner)
+
+    def _failed(self, attempt: _Try, error: BaseException) -> None:
+        self._moved_before = max(self._moved_before, attempt.last_moved)
+        ping_was_queued = isinstance(error, MissedPingError) and attempt.started < self._slow_since
+        if self._crawled.get(attempt.call.node, 0) > attempt.started and not ping_was_queued:
+            self._wasted.append(time.monotonic())
+        super()._failed(attempt, error)
 
 
 class _SharingRace(_Race[T]):

@@ -168,7 +168,9 @@ def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source
     total = None if None in counts or not sources else sum(filter(None, counts))
     with db.new_request() as name, Progress("loading", " events", total) as progress:
         command = encode(request | {"request": name, "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS})
-        stream = db.gateways.stream(lambda: work, patience, is_progress, db.gateways.responsive())
+        stream = db.gateways.stream(
+            lambda: work, patience, is_progress, db.gateways.responsive(), watched=True
+        )
         with closing(stream):
             while isinstance(message := next(stream), int):
                 progress.add(max(message - furthest, 0))

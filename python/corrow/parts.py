@@ -68,7 +68,7 @@ def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Gen
 
     kind, least = ("part of a result", 0.25) if first else ("search", 0.02)
     patience = gateways.patience(kind, least, _MISSED_SIGN_OF_LIFE_SECONDS)
-    with closing(gateways.stream(resume, patience, is_progress, first, _shows_work)) as stream:
+    with closing(gateways.stream(resume, patience, is_progress, first, _shows_work, watched=True)) as stream:
         for batch, metadata in stream:
             request["snapshot"] = metadata["snapshot"]
             if request["output"] == "rows" and "cursor" in metadata:

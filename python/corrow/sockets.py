@@ -7,7 +7,6 @@ import sys
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
-from functools import cache
 
 from corrow import workers
 
@@ -19,6 +18,7 @@ _SOCKADDR_BYTES = {socket.AF_INET: 16, socket.AF_INET6: 28}
 _IPV4_AS_IPV6 = bytes(10) + b"\xff\xff"
 _TCP_INFO = struct.Struct("120xQQ")  # Linux's, up to the bytes acknowledged and received.
 _LOOKUP_SECONDS = 0.02
+_lookups: dict[str, Future[set[_Peer]]] = {}
 
 
 def finds_half_made() -> bool:
@@ -62,9 +62,12 @@ def carried(address: str, before: Traffic, after: Traffic) -> int:
     return sum(max(size - before.get(ends, 0), 0) for ends, size in after.items() if ends[0] in peers)
 
 
-@cache
 def _looked_up(address: str) -> Future[set[_Peer]]:
-    return workers.submit(lambda: _peers_at(address))
+    """Made once, and again only if it has failed."""
+    lookup = _lookups.get(address)
+    if lookup is None or (lookup.done() and not lookup.result()):
+        lookup = _lookups[address] = workers.submit(lambda: _peers_at(address))
+    return lookup
 
 
 def _peers_at(address: str) -> set[_Peer]:

@@ -13,8 +13,8 @@ from corrow.wire import PING_SECONDS, Node
 # By then two more nodes have been asked, so it is not one node that is slow. And no ping has been missed yet.
 SLOW_SECONDS = 3.5
 # Pings wait behind the data. Where the bytes are counted, these only clear away tries that were given up.
-_SLOW_PING_SECONDS = 300.0
-_LEAST_BYTES_A_SECOND = 4096  # More than pings and heartbeats.
+SLOW_PING_SECONDS = 300.0
+LEAST_BYTES_A_SECOND = 4096  # More than pings and heartbeats.
 _COPIES_COUNTED = 4  # A request that always fails late must end too.
 
 
@@ -34,7 +34,7 @@ class Transfer:
     @property
     def crawls(self) -> bool:
         """Whether the link has lately proved slow."""
-        return self.ping_seconds == _SLOW_PING_SECONDS
+        return self.ping_seconds == SLOW_PING_SECONDS
 
     @contextmanager
     def joined(self, share: "Share", request: "_Trying") -> Iterator[None]:
@@ -55,7 +55,7 @@ class Transfer:
         with self._lock:
             return Counter(node for request in self._open.values() for node in request.nodes())
 
-    def slow_down(self, ping_seconds: float = _SLOW_PING_SECONDS, silence: float = 0) -> None:
+    def slow_down(self, ping_seconds: float = SLOW_PING_SECONDS, silence: float = 0) -> None:
         with self._lock:
             self._width, self.ping_seconds = 1, max(self.ping_seconds, ping_seconds)
             self.silence = max(self.silence, silence)
@@ -94,6 +94,6 @@ class Share:
         then, earlier = before
         sharing = self.transfer.tries()
         moved = {node: sockets.carried(node.address, earlier, traffic) // sharing[node] for node in nodes}
-        moved = {node: size for node, size in moved.items() if size > _LEAST_BYTES_A_SECOND * (now - then)}
+        moved = {node: size for node, size in moved.items() if size > LEAST_BYTES_A_SECOND * (now - then)}
         self._counted += sum(moved.values())
         return moved

@@ -116,14 +116,18 @@ def test_a_quick_answer_ends_a_slow_spell_so_that_a_slow_node_is_raced_again():
     assert not transfer.crawls
 
 
+def test_a_name_is_looked_up_again_after_the_name_server_has_failed(monkeypatch):
+    peer = bytes([127, 0, 0, 1]), 1
+    answers = [set(), {peer}]
+    monkeypatch.setattr(sockets, "_LOOKUP_SECONDS", None)
+    monkeypatch.setattr(sockets, "_peers_at", lambda name: answers.pop(0) if name == "flaky:1" else set())
+    assert [sockets.carried("flaky:1", {}, {(peer, 2): 100}) for _ in range(3)] == [0, 100, 100]
+
+
 @pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README's known issues")
-@pytest.mark.parametrize("write", ["load", "append outside Linux"])
-def test_one_record_may_take_longer_than_the_timeout(db, far, monkeypatch, write):
+def test_outside_linux_one_record_may_take_longer_than_the_timeout(db, far, monkeypatch):
     event = make_run(1, 1, raw=False).append_column("raw", pa.array([b"".join(RECORDS.to_pylist())]))
     far.gateways.timeout = 6
-    if write == "load":
-        far.load(event)
-    else:
-        monkeypatch.setattr(sockets, "traffic", dict)
-        far.open_run(1).append(event, until=time_at(event, 0) + 1)
+    monkeypatch.setattr(sockets, "traffic", dict)
+    far.open_run(1).append(event, until=time_at(event, 0) + 1)
     assert_holds(db.snapshot(), event)
