@@ -5,6 +5,7 @@ import threading
 import time
 from contextlib import closing, suppress
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +13,8 @@ import pytest
 from corrow import RetryableError, sockets
 from corrow.config import Config
 from corrow.database import Database
-from corrow.transfer import Transfer
+from corrow.gateways import Gateways, Patience
+from corrow.transfer import Share, Transfer
 
 from tests.ingest.events import assert_holds, make_run, time_at
 
@@ -114,6 +116,15 @@ def test_a_quick_answer_ends_a_slow_spell_so_that_a_slow_node_is_raced_again():
     assert transfer.crawls
     transfer.speed_up(at_once=True)
     assert not transfer.crawls
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="Any quick answer ends it: see the README's known issues")
+def test_an_empty_batch_does_not_end_a_slow_spell(monkeypatch):
+    monkeypatch.setattr("corrow.gateways.time", SimpleNamespace(monotonic=lambda: 0.0))
+    transfer, gateways = Transfer(8), Gateways(Config(["a.invalid:1"], "token", ""), timeout=60)
+    transfer.slow_down()
+    gateways.once(lambda _: None, Patience(1), share=Share(transfer, place=0, size=0))
+    assert transfer.crawls
 
 
 def test_a_name_is_looked_up_again_after_the_name_server_has_failed(monkeypatch):
