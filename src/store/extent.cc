@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/error.h"
 #include "base/types.h"
@@ -57,18 +58,38 @@ void Extent::load() {
   const uint64_t size = summary_.size;
   std::vector<Row> rows = table_.read();
 
-  std::vector<std::pair<uint32_t, uint32_t>> listed;
   std::vector<uint32_t> voided;
   for (const auto& [object, frame] : rows) {
-    listed.emplace_back(frame.block, frame.block + (object == Row::kVoid ? frame.length : frame.blocks()));
     if (object == Row::kVoid) voided.push_back(frame.block);
   }
-  std::ranges::sort(listed);
   std::ranges::sort(voided);
-  std::erase_if(rows, [&](const Row& row) {
-    return row.object >= kMostObjects || row.frame.start() + row.frame.size() > size ||
-           std::ranges::binary_search(voided, row.frame.block);
-  });
+  const auto is_void = [&](const Row& row) {
+    return row.object >= kMostObjects || std::ranges::binary_search(voided, row.frame.block);
+  };
+  const auto is_gone = [&](const Row& row) {
+    return is_void(row) || row.frame.start() + row.frame.size() > size;
+  };
+  // A frame that was replaced may be damaged. So if the last is gone, the others are searched for and
+  // checked.
+  std::set<uint32_t> last_is_gone;
+  for (const Row& row : rows) {
+    if (is_gone(row)) {
+      last_is_gone.insert(row.object);
+    } else {
+      last_is_gone.erase(row.object);
+    }
+  }
+  std::erase_if(rows, [&](const Row& row) { return !is_gone(row) && last_is_gone.contains(row.object); });
+
+  std::vector<std::pair<uint32_t, uint32_t>> listed;
+  std::vector<Row> cut_off;
+  for (const Row& row : rows) {
+    const auto& [object, frame] = row;
+    listed.emplace_back(frame.block, frame.block + (object == Row::kVoid ? frame.length : frame.blocks()));
+    if (is_gone(row) && !is_void(row)) cut_off.push_back(Row::void_of(frame.block, frame.blocks()));
+  }
+  std::ranges::sort(listed);
+  std::erase_if(rows, is_gone);
 
   const auto blocks = static_cast<uint32_t>((size + kBlock - 1) / kBlock);
   listed.emplace_back(blocks, blocks);
@@ -99,7 +120,19 @@ void Extent::load() {
   frames_.shrink_to_fit();
   objects_changed_ = true;
   end_ = reserved_ = end;
+  cut_off_ = std::move(cut_off);
+  has_cut_off_ = !cut_off_.empty();
   loaded_ = true;
+}
+
+// Only the file's size shows those frames to be gone, so the table must say it before the file grows.
+void Extent::record_cut_off() {
+  if (!has_cut_off_) return;
+  std::lock_guard table_lock(table_mutex_);
+  if (!has_cut_off_) return;
+  sync_(*record(cut_off_));
+  cut_off_ = {};
+  has_cut_off_ = false;
 }
 
 // Goes through the blocks that the table says nothing of, and returns the rows that it lacks.
@@ -195,6 +228,7 @@ void Extent::reserve_ahead(File& file) {
 bool Extent::write(std::span<const FragmentPart> parts, Caching caching) {
   load();
   const std::shared_ptr<File> file = open_to_change();
+  record_cut_off();
   std::vector<Frame> frames;
   for (const FragmentPart& part : parts) frames.push_back(frame_for(part));
   reserve_ahead(*file);

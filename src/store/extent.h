@@ -77,6 +77,7 @@ class Extent {
   void load();
   std::vector<Row> search(std::span<const std::pair<uint32_t, uint32_t>> gaps,
                           std::vector<Row>& unfinished) const;
+  void record_cut_off();
   void enter(uint32_t object, Frame frame);
   Frame frame_for(const FragmentPart& part);
   void reserve_ahead(File& file);
@@ -94,9 +95,11 @@ class Extent {
   std::atomic<bool> loaded_ = false;
   std::atomic<bool> name_synced_ = true;
   std::atomic<bool> destroyed_ = false;
+  std::atomic<bool> has_cut_off_ = false;
 
   std::mutex table_mutex_;  // Held across calls to the disk, and taken first.
   ExtentTable table_;
+  std::vector<Row> cut_off_;  // What the table has yet to say of frames beyond the end of the file.
 
   mutable std::mutex mutex_;
   std::vector<Frame> frames_;  // By object.

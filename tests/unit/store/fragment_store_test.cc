@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 #include <thread>
 
 #include "base/address.h"
@@ -244,6 +245,61 @@ TEST(Extents, AShorterExtentLacksItsTailWhateverTheSummaryAndTheTableSay) {
   put(again, object(8), 5, 0, "again");
   EXPECT_TRUE(is_whole(again, object(8)));
   EXPECT_FALSE(is_whole(again, object(6)));
+}
+
+TEST(Extents, AFrameThatWasCutOffStaysLostThoughTheFileGrowsOverIt) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 10, 100);
+  store.remove(std::array{store.list(kId.volume)[0]});  // That syncs the table.
+  files.damage(kPath, [](Bytes& file) { file.resize(6 * kBlock + 50); });
+  FragmentStore shorter = store_on(files);
+  put(shorter, object(8), 5, 0, "again");
+  files.cut_power();
+  FragmentStore longer = store_on(files);
+  EXPECT_EQ(bounds_in(longer), (std::vector<uint32_t>{1, 6, 8, 9}));
+}
+
+TEST(Extents, ADamagedFrameDoesNotStandInForItsRepairOnceThatIsCutOff) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 3, 100);
+  files.damage(kPath, [](Bytes& file) { file[kBlock + 50] ^= 1; });
+  for (const uint32_t number : {1, 2}) put(store, object(number), 100 + number, 0, pattern(100 + number));
+  files.damage(kPath, [](Bytes& file) { file.resize(3 * kBlock); });
+  for (const uint32_t number : {3, 4}) {
+    FragmentStore again = store_on(files);
+    EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1, 2, number}));
+    put(again, object(number), 5, 0, "later");
+  }
+}
+
+TEST(Extents, AStartListsJustWhatIsWholeHoweverOftenTheFileWasCutAndMended) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 300; ++round) {
+    MemoryFileSystem files;
+    std::map<uint32_t, size_t> ends;  // Of each object's first frame that is whole.
+    for (int start = 0; start < 6; ++start) {
+      FragmentStore store = store_on(files);
+      std::vector<uint32_t> listed;
+      for (const FragmentEntry& entry : store.list(kId.volume)) {
+        if (entry.finished) listed.push_back(entry.id.object);
+      }
+      ASSERT_EQ(listed, std::vector(std::from_range, ends | std::views::keys)) << round;
+      for (const uint32_t number : listed) ASSERT_TRUE(is_whole(store, object(number))) << round;
+      for (uint32_t writes = 1 + random() % 5; writes > 0; --writes) {
+        const uint32_t number = random() % 6;
+        put(store, object(number), 3000 * number + 9, 0, pattern(3000 * number + 9));
+        ends.try_emplace(number, contents(files, kPath).size());
+      }
+      if (random() % 2) store.save_summary();
+      if (random() % 2) files.cut_power();
+      if (random() % 3 == 0) continue;
+      const size_t size = random() % contents(files, kPath).size();
+      files.damage(kPath, [&](Bytes& file) { file.resize(size); });
+      std::erase_if(ends, [&](const auto& each) { return each.second > size; });
+    }
+  }
 }
 
 TEST(Extents, ATornFrameIsNeverFinishedAndHidesNoLaterOne) {
