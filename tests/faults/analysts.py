@@ -130,6 +130,17 @@ def columns(rng, spec):
     return [*(f"{member}_{name}" for member in members for name in ["run", "event"]), extra]
 
 
+def live_time(snapshot, spec, skims):
+    """A gain by place can leave one half without pairs. That is rightly refused, with sketches as without."""
+    options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt"}
+    try:
+        return snapshot.live_time(**spec, **options, dt=spec.get("window", [0])[0]).to_pylist()
+    except corrow.InputError as error:
+        if "tables" not in spec or "this cut stands for a place" not in str(error):
+            raise
+        return [{"refused": str(error)}]
+
+
 def ask(workload, rng, snapshot, spec):
     request = {"snapshot": snapshot.id, "search": spec, "reach": REACH}
     match rng.integers(10):
@@ -141,9 +152,7 @@ def ask(workload, rng, snapshot, spec):
         case 6 if "vetoes" in spec and "delayed" not in str(spec["vetoes"]):
             with workload.record.call("live_time_both_ways", **request) as answer:
                 for name, skims in [("listed", True), ("plain", False)]:
-                    options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt"}
-                    options["dt"] = spec.get("window", [0])[0]
-                    answer[name] = snapshot.live_time(**spec, **options).to_pylist()
+                    answer[name] = live_time(snapshot, spec, skims)
         case _:
             long_scopes.ask(workload, rng, snapshot, spec, request, ["count", "histogram"], AXIS)
 
