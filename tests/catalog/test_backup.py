@@ -1,10 +1,13 @@
 import hashlib
 import os
 import shutil
+import time
+import tomllib
 
 import corrow
 import pyarrow as pa
 import pytest
+from corrow.text_files import write_toml
 
 from tests.catalog import probes
 from tests.extents import extents, fragments
@@ -68,6 +71,28 @@ def test_a_surviving_members_database_serves_as_a_backup(make_cluster, tmp_path)
     (tmp_path / "catalog.db").write_bytes(content + hashlib.sha256(content).digest())
     probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
     assert "never-backed-up" in probes.committed(cluster)
+
+
+@pytest.mark.xfail(reason="the others take its old member for the catalog", strict=False)
+def test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it(make_cluster, tmp_path):
+    cluster = make_cluster(8)
+    hung, *founders = cluster.nodes
+    ids = [node.id for node in founders]
+    probes.command(cluster, "backup", tmp_path / "catalog.db")
+    hung.pause()
+    probes.kill(cluster, ids)
+    for node in cluster.nodes:
+        write_toml(path := node.folder / "nodes.toml", tomllib.loads(path.read_text()) | {"founders": ids})
+    for node in founders:
+        (node.data / "etcd").mkdir(exist_ok=True)
+        shutil.copy(tmp_path / "catalog.db", node.data / "etcd/restore.db")
+    probes.start(cluster, ids[:-1])
+    time.sleep(2)
+    hung.resume()
+    time.sleep(8)
+    probes.start(cluster, ids[-1:])
+    with cluster.connect(timeout=25) as db:
+        db.snapshot()
 
 
 def give_backup(cluster, backup):
