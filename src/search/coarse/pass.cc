@@ -2,6 +2,7 @@
 
 #include "search/coarse/looks.h"
 #include "search/exact/events.h"
+#include "search/look_room.h"
 
 namespace corrow::coarse {
 namespace {
@@ -79,7 +80,8 @@ Verdicts Pass::judge_class(size_t index, const Entries& events, Indices among) {
   const Class& plan = plan_.classes[index];
   Verdicts verdicts(events.size(), kNo);
   if (among.empty()) return verdicts;
-  for (const uint32_t each : among) verdicts[each] = kYes;
+  for (const uint32_t each : among) verdicts[each] = cramped_ ? kMaybe : kYes;
+  if (cramped_) return verdicts;
   sift(plan.events, events, among, verdicts);
   const Verdicts seen = sees(*this, plan.look, {.event = &events}, among);
   for (size_t at = 0; at < among.size(); ++at) verdicts[among[at]] = std::min(verdicts[among[at]], seen[at]);
@@ -155,6 +157,8 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
   Found found{{&among.layer()}, {}, end};
   if (first >= end || times.empty()) return found;
   const std::optional<TimeSet> narrowed = narrowed_by_class(filter, times);
+  const size_t wanted = most;
+  most = std::min(wanted, room_for_look(held_));
   const Ticks& ticks = among.layer().ticks();
   Indices& entries = found.entries;
   size_t count = 0, words = 0;
@@ -190,6 +194,9 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
     if (found.until != kAllTime.end) break;
   }
   entries.resize(count);
+  cramped_ |= count >= most && most < wanted;
+  held_ += count;
+  found.held = {&held_, Release{count}};
   found.find_times();
   found.verdicts.assign(count, kYes);
   Indices kept = all_below(count);

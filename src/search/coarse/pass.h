@@ -64,14 +64,21 @@ class Pass {
   expr::Estimate estimate(const Formula& formula, const Subjects& subjects,
                           std::span<const expr::Estimate> near = {});
 
+  // Takes a list's events off the count of those held.
+  struct Release {
+    size_t events;
+    void operator()(size_t* held) const { *held -= events; }
+  };
   // Events that may pass a filter, in order.
   struct Found : Entries {
     Verdicts verdicts;
     uint32_t end = 0;  // The entry from which it has not looked.
     Nanos until =
         kAllTime.end;  // Unless it has looked through all the times: no event from `end` on is earlier.
+    std::unique_ptr<size_t, Release> held;
   };
-  // Those in `times`, and perhaps others, from entry `first` to before `end`. It stops soon after `most`.
+  // Those in `times`, and perhaps others, from entry `first` to before `end`. It stops soon after `most`, or
+  // earlier if other lists leave no room for so many.
   Found find(size_t filter, std::span<const Interval> times, size_t most, uint32_t first = 0,
              uint32_t end = UINT32_MAX);
   // About how many of the entries in `times` pass.
@@ -107,6 +114,9 @@ class Pass {
   std::vector<std::unique_ptr<Selection>> selections_;
   ClassMemo class_memo_;  // By the segment's rows.
   size_t unpaused_ = 0;
+  size_t held_ = 0;  // The events in all that are Found, before sifting.
+  // A look has lacked room. Classes would then cost much and settle little, so they get a maybe.
+  bool cramped_ = false;
 };
 
 // The most events that one look holds at a time.

@@ -6,6 +6,7 @@
 
 #include "search/exact/scan.h"
 #include "search/exact/window.h"
+#include "search/look_room.h"
 
 // The steps that vetoes, classes and nears share.
 namespace corrow {
@@ -18,7 +19,7 @@ void for_each_chunk(const Tuples& anchors, const Look& look, Visit visit) {
   Windows windows = Windows::of(anchors, look.from, look.to);
   for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
     Reader::Scope scope(reader);
-    Events events = scan.next(kWindowChunk);
+    Events events = scan.next(kWindowChunk, room_for_look(reader.held_events()));
     if (events.size() > 0 && !visit(events, locate(events, windows))) return;
   }
 }

@@ -72,7 +72,7 @@ coarse::Pass* Reader::coarse(const Timeline::Segment& segment) {
 
 uint32_t Reader::open(const Timeline::Segment& segment, std::vector<uint32_t> rows,
                       const std::set<size_t>& likely) {
-  batches_.push_back({&segment, std::move(rows), &likely});
+  batches_.push_back({&segment, std::move(rows), &likely, held_events()});
   data_.resize(batches_.size() * stride_);
   return batches_.size() - 1;
 }

@@ -85,6 +85,9 @@ class Reader {
   uint32_t open(const Timeline::Segment& segment, std::vector<uint32_t> rows, const std::set<size_t>& likely);
   size_t open_batches() const { return batches_.size(); }
   void close_from(size_t batch);
+  // Notes that so many of the last batch's rows are in a list of events. They count until it is closed.
+  void hold(size_t events) { batches_.back().held_events += events; }
+  size_t held_events() const { return batches_.empty() ? 0 : batches_.back().held_events; }
 
   // A column that the batch's run lacks reads as NaN, or as 0.
   template <class T>
@@ -117,6 +120,7 @@ class Reader {
     const Timeline::Segment* segment;
     std::vector<uint32_t> rows;
     const std::set<size_t>* likely;
+    size_t held_events;  // With those of the batches before it.
     std::vector<Buffer> columns;
     std::map<std::pair<size_t, size_t>, expr::Wide> misfits;  // As they are stored, by column and index.
   };

@@ -37,11 +37,11 @@ Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange ro
       rows_(rows),
       done_(times_.empty()) {}
 
-Events Scan::next(size_t most_events) {
+Events Scan::next(size_t most_events, size_t room) {
   const size_t shrinking = 1 + reader_.open_batches() / kOpenBatchesPerShrinking;
   Chunk chunk;
   for (size_t steps = 0; seek(); ++steps) {
-    if (chunk.places.size() * shrinking >= most_events ||
+    if (chunk.places.size() * shrinking >= most_events || chunk.places.size() >= room ||
         chunk.held * shrinking * shrinking >= kMostHeldRows || steps >= kMostSteps)
       break;
     coarse::Pass* pass = reader_.coarse(*segment_);
@@ -167,6 +167,7 @@ void Scan::add(Indices rows, std::span<const coarse::Verdict> verdicts, std::opt
   if (role.own_cut) drop_failing(*role.own_cut, batch, indices_where(count, std::not_fn(is_sure)), passed);
   if (passed.empty()) return reader_.close_from(batch);
   chunk.held += count;
+  reader_.hold(passed.size());
   for (size_t at = 0; role.class_cut && at < passed.size(); ++at)
     if (!is_sure(passed[at])) chunk.unclassed.push_back(chunk.places.size() + at);
   for (uint32_t& index : passed) index += batch * kBatchRows;

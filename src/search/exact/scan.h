@@ -22,8 +22,9 @@ class Scan {
   // `times` are ascending and disjoint. Events between them may come too; events outside `rows` never do.
   Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows = {});
 
-  // Its batches stay open in the reader. May be empty before the scan is done.
-  Events next(size_t most_events);
+  // Its batches stay open in the reader. May be empty before the scan is done. It ends soon after
+  // `room` events, and after `most_events` or fewer, the more batches are open.
+  Events next(size_t most_events, size_t room = SIZE_MAX);
 
   bool done() const { return done_; }
   // Every event still to come has at least this row and this time.
