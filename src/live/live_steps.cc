@@ -54,12 +54,20 @@ Interval step_of(const LiveBatch& batch, const pb::Version& version, std::span<c
   return {start, batch.until};
 }
 
-void add_step(pb::Version& version, Interval step, uint64_t process) {
-  pb::Version::Live& live = *version.mutable_live();
-  const std::optional<Nanos> before = watermark_of(version);
-  if (!before) live.mutable_span()->set_start(step.start);
+void add_step(pb::Version::Live& live, Interval step, uint64_t process) {
+  if (!std::ranges::contains(live.appenders(), process, &pb::Version::Appender::process)) {
+    pb::Version::Appender& appender = *live.add_appenders();
+    appender.set_process(process);
+    appender.set_first_until(step.end);
+    if (live.has_span()) appender.set_after(live.span().end());
+  }
+  if (!live.has_span()) live.mutable_span()->set_start(step.start);
   live.mutable_span()->set_end(step.end);
   live.clear_resumed();
+}
+
+void add_step(pb::Version& version, Interval step, uint64_t process) {
+  add_step(*version.mutable_live(), step, process);
   if (!version.recorded().empty() && version.recorded().rbegin()->end() == step.start) {
     version.mutable_recorded()->rbegin()->set_end(step.end);
   } else if (step.start < step.end) {
@@ -67,12 +75,6 @@ void add_step(pb::Version& version, Interval step, uint64_t process) {
       fail(Fault::kInput, "a run may have {} gaps; close it and open the next", kMaxRecordedIntervals - 1);
     }
     *version.add_recorded() = to_record(step);
-  }
-  if (!std::ranges::contains(live.appenders(), process, &pb::Version::Appender::process)) {
-    pb::Version::Appender& appender = *live.add_appenders();
-    appender.set_process(process);
-    appender.set_first_until(step.end);
-    if (before) appender.set_after(*before);
   }
 }
 

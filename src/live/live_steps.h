@@ -14,6 +14,8 @@ Interval step_of(const LiveBatch& batch, const pb::Version& version, std::span<c
 
 // `process` is the gateway's. Throws kInput if the run would have too many gaps.
 void add_step(pb::Version& version, Interval step, uint64_t process);
+// The same for its span and appenders alone.
+void add_step(pb::Version::Live& live, Interval step, uint64_t process);
 
 // `added` has a batch's rows and digests, and its schema if they are the first.
 void add_rows(pb::Version& version, const pb::Version& added);

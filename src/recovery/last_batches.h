@@ -19,6 +19,11 @@ struct LastBatches {
     const FoundBatch* batch;
     bool only_try;   // No other that could have been committed would give other addresses or snapshot ids.
     bool confirmed;  // A later label shows the run beyond it.
+
+    // Whether it counts as the very try that was committed.
+    bool keeps_its_id(const cluster::Findings& findings) const {
+      return only_try && (findings.is_complete() || (confirmed && batch->label.added().tries_digest() != 0));
+    }
   };
   std::vector<Entry> batches;  // In order.
   std::string doubt;           // Empty unless an acknowledged batch may follow them.

@@ -6,6 +6,7 @@
 #include "base/mix.h"
 #include "live/live_steps.h"
 #include "recovery/continuation.h"
+#include "recovery/originals.h"
 #include "recovery/replay.h"
 #include "recovery/tiling.h"
 #include "snapshots/bulk_read.h"
@@ -29,6 +30,7 @@ std::optional<uint64_t> stand_in_of(const pb::Version& version) {
 void keep_stand_in(const pb::Version& saved, pb::Version& later) {
   auto& appenders = *later.mutable_live()->mutable_appenders() = saved.live().appenders();
   if (later.tries_digest() != 0) appenders.rbegin()->add_stands_for(later.tries_digest());
+  *later.mutable_live()->mutable_originals() = saved.live().originals();
 }
 
 // Of two at one watermark, the one with the later writer is further.
@@ -157,6 +159,10 @@ void LateRuns::add_batches(RunState& run, Nanos closed_until) const {
   };
   last.batches.erase(std::ranges::find_if_not(last.batches, is_whole), last.batches.end());
   add_last_batches(run, last, checks_, findings_, unknown_stand_in(run.version, evidence));
+  add_originals(run.version, committed_states(evidence));
+  for (const LastBatches::Entry& entry : last.batches) {
+    if (entry.keeps_its_id(findings_)) extend_originals(run.version, entry.batch->label);
+  }
   // The writer's next batch must not vouch for the time of batches that are still missing.
   if (!findings_.is_complete() || watermark_of(run.version) < watermark_of(*furthest))
     run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());
@@ -179,7 +185,9 @@ void LateRuns::extend(const std::string& dataset, VersionId id, Nanos closed_unt
   if (!saved || !saved->version.has_live() || !is_untouched(id, saved->version)) return;
   RunState run = whole_state(id, saved).value();
   add_batches(run, closed_until);
-  if (progress_of(&run.version) > progress_of(&saved->version)) catalog_.extend_run(dataset, *saved, run);
+  if (progress_of(&run.version) > progress_of(&saved->version) ||
+      originals_end(run.version) > originals_end(saved->version))
+    catalog_.extend_run(dataset, *saved, run);
 }
 
 // A segment that can't be read counts in full: nothing shows that it lacks a row.

@@ -15,7 +15,7 @@ class LateRuns {
   // Saves a version that the catalog lacks, if the disks have all of it; of a live run, as much as they have.
   // Its first batch must follow `closed_until`.
   void save(const std::string& dataset, VersionId id, Nanos closed_until);
-  // Gives a live run its further batches, if it is untouched.
+  // Gives a live run its further batches and its original ids, if it is untouched.
   void extend(const std::string& dataset, VersionId id, Nanos closed_until);
 
   // Whether a run that is or was live has had no writer and no batch that the notes don't know.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "live/live_steps.h"
+#include "recovery/originals.h"
 #include "recovery/tiling.h"
 #include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
@@ -25,6 +26,7 @@ bool is_later(const pb::Version& state, const pb::Version& than) {
   // A recovery has given its last batches another appender, and ids have been made from that.
   if (const auto end = watermark_of(state); end && process_at(state, *end) != process_at(than, *end))
     return true;
+  if (takeovers_of(state) == takeovers_of(than) && originals_end(state) > originals_end(than)) return true;
   return std::ranges::contains(state.live().fenced(), than.live().writer()) ||
          state.live().forgotten() > takeovers_of(than);
 }
@@ -174,11 +176,10 @@ std::vector<std::string> Replay::save_facts() {
 // From the first batch that may not be the very try that was committed, snapshots get other ids.
 void add_last_batches(RunState& run, const LastBatches& last, const BatchChecks& checks,
                       const cluster::Findings& findings, std::optional<uint64_t> stand_in) {
-  for (const auto& [batch, only_try, confirmed] : last.batches) {
-    if (!confirmed && !checks.has_new_numbers(run, *batch)) break;
-    const bool none_unseen =
-        findings.is_complete() || (confirmed && batch->label.added().tries_digest() != 0);
-    if (!stand_in && !(only_try && none_unseen)) stand_in = random_id();
+  for (const LastBatches::Entry& entry : last.batches) {
+    const FoundBatch* batch = entry.batch;
+    if (!entry.confirmed && !checks.has_new_numbers(run, *batch)) break;
+    if (!stand_in && !entry.keeps_its_id(findings)) stand_in = random_id();
     for (const auto& [first_row, segment] : batch->segments)
       run.segments.push_back(to_record(segment, run.version.rows() + first_row));
     add_batch(run.version, batch->label, stand_in.value_or(batch->label.process()));

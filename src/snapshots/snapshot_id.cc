@@ -1,10 +1,12 @@
 #include "snapshots/snapshot_id.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <ranges>
 
 #include "base/plain.h"
+#include "membership/upgrade.h"
 
 namespace corrow::dataset {
 namespace {
@@ -12,17 +14,25 @@ namespace {
 // A catalog that is restored from a backup forgets changes and batches, and may then take others with the
 // same numbers. A change is told from its replacement by its secret. A batch is told from its replacement by
 // the newest process that had appended by then, since every process is new after a restore.
-uint64_t digest_of(const RunTable& table, const pb::Version* live, const SnapshotId& id) {
-  const uint64_t process = live ? process_at(*live, id.watermark) : 0;
+uint64_t digest_of(const RunTable& table, const pb::Version::Live& live, const SnapshotId& id) {
+  const uint64_t process = process_at(live, id.watermark);
   const std::array words{id.revision, static_cast<uint64_t>(id.watermark), id.live_rows, process};
   return hash_bytes(bytes_of(std::span<const uint64_t>(words)), table.secret);
 }
 
+const pb::Version::Live& live_of(const pb::Version* version) {
+  return version ? version->live() : pb::Version::Live::default_instance();
+}
+
+bool reaches(Nanos watermark, const pb::Version::Live& original) {
+  return watermark <= original.span().end();
+}
+
 }  // namespace
 
-uint64_t process_at(const pb::Version& version, Nanos watermark) {
+uint64_t process_at(const pb::Version::Live& live, Nanos watermark) {
   uint64_t process = 0;
-  for (const pb::Version::Appender& appender : version.live().appenders()) {
+  for (const pb::Version::Appender& appender : live.appenders()) {
     if (appender.first_until() <= watermark) process = appender.process();
     // Only a history that was lost can have had a watermark within that batch.
     if (appender.has_after() && appender.after() < watermark && watermark < appender.first_until()) return 0;
@@ -51,7 +61,11 @@ SnapshotId current_snapshot(const CatalogView& view, const RunTable& table) {
     id.watermark = live->live().span().end();
     id.live_rows = live->rows();
   }
-  id.digest = digest_of(table, live.get(), id);
+  const pb::Version::Live& own = live_of(live.get());
+  const auto original = std::ranges::find_if(own.originals(), std::bind_front(reaches, id.watermark));
+  // Every node must know the id, and releases before 0.6.2 overlook the originals.
+  const bool is_original = original != own.originals().end() && all_run_this_release(view);
+  id.digest = digest_of(table, is_original ? *original : own, id);
   return id;
 }
 
@@ -61,7 +75,11 @@ bool holds_snapshot(const CatalogView& view, const RunTable& table, const Snapsh
     return false;
   }
   const auto live = table.live ? version_of(view, table.live->id) : nullptr;
-  return id.digest == digest_of(table, live.get(), id);
+  const pb::Version::Live& own = live_of(live.get());
+  return id.digest == digest_of(table, own, id) ||
+         std::ranges::any_of(own.originals(), [&](const pb::Version::Live& original) {
+           return reaches(id.watermark, original) && id.digest == digest_of(table, original, id);
+         });
 }
 
 }  // namespace corrow::dataset

@@ -24,7 +24,10 @@ struct SnapshotId {
 
 // The newest process that had appended to the run by then; 0 if none had. Two histories of a run that agree
 // on it are the same up to there.
-uint64_t process_at(const pb::Version& version, Nanos watermark);
+uint64_t process_at(const pb::Version::Live& live, Nanos watermark);
+inline uint64_t process_at(const pb::Version& version, Nanos watermark) {
+  return process_at(version.live(), watermark);
+}
 
 // The snapshot of `table` with all that its live run holds in `view`.
 SnapshotId current_snapshot(const CatalogView& view, const RunTable& table);

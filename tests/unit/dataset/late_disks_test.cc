@@ -76,14 +76,18 @@ class TrueDisks : public testing::Test {
     ASSERT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
   }
   // The old images have only that try, whose events it returns.
-  Events record_after_a_failed_try() {
-    const Writer writer{site, 5};
-    writer.open();
+  Events fail_a_try(const Writer& writer) {
     Events other = part(live, 0, 2);
     other[0].energy += 1;
     site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
     EXPECT_THAT([&] { writer.append(other, other[0].time + 1); }, Fails(Fault::kRetry, "died"));
     old = images();
+    return other;
+  }
+  Events record_after_a_failed_try() {
+    const Writer writer{site, 5};
+    writer.open();
+    const Events other = fail_a_try(writer);
     for (size_t batch = 0; batch < 30; ++batch) append(writer, batch);
     close_and_merge(writer);
     return other;
@@ -169,6 +173,7 @@ TEST_F(TrueDisks, MergedBatchesFollowOneThatTheRecoveryGaveAnotherId) {
   writer.open();
   site[0].writer.after_next_segment([&] { old = images(); });
   for (size_t batch = 0; batch < 30; ++batch) append(writer, batch);
+  const std::string id = site[0].latest();
   close_and_merge(writer);
   site[0].load(make_run(6, 20));
   restore_with_a_stand_in();
@@ -179,6 +184,7 @@ TEST_F(TrueDisks, MergedBatchesFollowOneThatTheRecoveryGaveAnotherId) {
   EXPECT_THAT(put_back(), IsEmpty());
   EXPECT_EQ(site[0].read(), first + live + make_run(6, 20));
   answers.expect_in(site, {meanwhile});
+  EXPECT_EQ(site[0].read(id), first + live);
 }
 
 TEST_F(TrueDisks, BatchesKeepTheirIdsThoughAnEarlierRecoveryGaveAnotherIdToTheOneBefore) {
@@ -239,25 +245,75 @@ TEST_F(TrueDisks, ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].read(id), meanwhile), "meanwhile");
 }
 
-// A known issue, expected to fail: see journal/bug-late-gap-changes-ids.md.
 TEST_F(TrueDisks, BatchesKeepTheirIdsThoughOneOfThemComesLast) {
   const Writer writer{site, 5};
   writer.open();
   append(writer, 0);
   old = images();
-  for (const size_t batch : {1, 2}) append(writer, batch);
+  std::vector ids{id_of(append(writer, 1)), id_of(append(writer, 2))};
   const ObjectId last_to_come = index_of(site).back();
-  const std::string id = id_of(append(writer, 3));
+  ids.push_back(id_of(append(writer, 3)));
+  site[0].act("tag", {{"name", "paper"}});
+  ids.push_back(id_of(append(writer, 4)));
+  const Answers answers(site, ids);
   site.stop();
   const Images whole = images();
   lose(site, {last_to_come});
   restore_on_old_images();
-  put_back();
+  EXPECT_THAT(put_back(), testing::Contains(HasSubstr("'paper'")));
+  const std::string meanwhile = site[0].latest();
+  ASSERT_EQ(site[0].read(meanwhile), first + part(live, 0, 4));
+  EXPECT_THAT([&] { site[0].read(ids[0]); }, Fails(Fault::kInput, "has no snapshot"));
+
   mount(whole);
   site.start();
-  EXPECT_THAT(late_doubts(site), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + part(live, 0, 8));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].latest(), id), "latest");
+  for (int restores = 0; restores < 2; ++restores) {
+    if (restores > 0) restore_again();
+    EXPECT_THAT(late_doubts(site), IsEmpty());
+    EXPECT_EQ(site[0].read(), first + part(live, 0, 10));
+    ASSERT_EQ(site[0].latest(), ids.back());
+    answers.expect_in(site, ids);
+    EXPECT_EQ(site[0].read(meanwhile), first + part(live, 0, 4));
+  }
+  writer.open();
+  append(writer, 5);
+  close_and_merge(writer);
+  answers.expect_in(site, ids);
+}
+
+TEST_F(TrueDisks, ALastBatchGetsItsIdBackFromTheNoteOfItsTag) {
+  const Writer writer{site, 5};
+  writer.open();
+  site[0].writer.after_next_segment([&] { old = images(); });
+  const std::string id = id_of(append(writer, 0));
+  site[0].act("tag", {{"name", "paper"}});
+  restore_with_a_stand_in();
+  const std::string meanwhile = site[0].latest();
+  ASSERT_NE(meanwhile, id);
+
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_EQ(site[0].latest(), id);
+  EXPECT_EQ(site[0].read("paper"), first + part(live, 0, 2));
+
+  // An earlier release would refuse that id, and with it every search of `latest`.
+  site[0].catalog.transact([&](Transaction& transaction) {
+    cluster::Member member = *transaction.get<cluster::Member>(cluster::member_key(5));
+    member.set_release("0.6.1");
+    transaction.put(cluster::member_key(5), std::move(member));
+  });
+  EXPECT_EQ(site[0].latest(), meanwhile);
+}
+
+TEST_F(TrueDisks, AFailedTryWithAnotherIdDoesNotGetThatOfTheOneThatWasCommitted) {
+  const Writer writer{site, 5};
+  writer.open();
+  fail_a_try(writer);
+  const std::string id = id_of(append(writer, 0));
+  site[0].act("tag", {{"name", "paper"}});
+  restore_with_a_stand_in();
+
+  EXPECT_THAT(put_back(), testing::Contains(HasSubstr("'paper'")));
+  EXPECT_THAT([&] { site[0].read(id); }, Fails(Fault::kInput, "has no snapshot"));
 }
 
 TEST_F(TrueDisks, AWriteThatChangedNothingOutlivesFurtherRestores) {
