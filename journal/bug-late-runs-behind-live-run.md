@@ -10,4 +10,4 @@
 
 **Cost.** One more reading of the disks for each such run.
 
-**Test.** `TrueDisks.ARunThatFollowsAStaleLiveOneComesBackOnceThatIsClosed`.
+**Test.** `TrueDisksBehindALiveRun.ARunThatFollowsAStaleLiveOneComesBackOnceThatIsClosed`.

@@ -109,16 +109,22 @@ void note_late_doubts(Restore& restore, std::vector<std::string> doubts) {
     return std::ranges::contains(restore.doubts_agreed(), doubt);
   });
   restore.mutable_late_doubts()->Assign(doubts.begin(), doubts.end());
-  if (doubts.empty()) return;
+  if (doubts.empty()) return restore.clear_in_the_way();
   restore.clear_all_nodes_agreed();
   restore.clear_nodes_agreed();
 }
 
-std::set<VersionId> live_runs_in(Context& context) {
-  std::set<VersionId> ids;
+void note_in_the_way(Restore& restore, const std::set<uint64_t>& runs) {
+  restore.mutable_in_the_way()->mutable_writes()->Assign(runs.begin(), runs.end());
+}
+
+// By their writes.
+std::set<uint64_t> live_runs_in(Context& context) {
+  std::set<uint64_t> ids;
   const CatalogView view = context.catalog.view();
   for (const std::string& dataset : datasets_in(view)) {
-    if (const auto table = context.tables.latest(view, dataset); table->live) ids.insert(table->live->id);
+    if (const auto table = context.tables.latest(view, dataset); table->live)
+      ids.insert(table->live->id.write);
   }
   return ids;
 }
@@ -245,23 +251,25 @@ void Recovery::attempt(const Progress& progress) {
 }
 
 // No run may follow a live one, so its end can make way for late writes.
-void Recovery::read_again_if_unblocked() {
+void Recovery::read_again_if_unblocked() const {
   const auto lineage = last_restore(context_.catalog.view());
-  if (!lineage || !lineage->restore().recovered() || lineage->restore().late_doubts().empty())
-    return in_the_way_.reset();
-  const std::set<VersionId> live = live_runs_in(context_);
-  std::set<VersionId> left = in_the_way_.value_or(live);
-  if (std::erase_if(left, [&](VersionId id) { return !live.contains(id); }) > 0 && salvage_.is_first_node()) {
-    context_.catalog.transact([&](Transaction& transaction) {
-      edit_restore(transaction, [](Restore& restore) {
-        if (restore.late_doubts().empty() || restore.late() > 0) return false;
-        restore.set_late(1);
-        restore.set_read_again(1);
-        return true;
-      });
-    });
-  }
-  in_the_way_ = std::move(left);
+  if (!lineage || !lineage->restore().recovered() || lineage->restore().late_doubts().empty()) return;
+  const std::set<uint64_t> live = live_runs_in(context_);
+  const auto look = [&](Restore& restore) {
+    if (restore.late_doubts().empty() || restore.late() > 0) return false;
+    if (!restore.has_in_the_way()) {
+      note_in_the_way(restore, live);
+      return true;
+    }
+    std::set<uint64_t> left(std::from_range, restore.in_the_way().writes());
+    if (std::erase_if(left, [&](uint64_t write) { return !live.contains(write); }) == 0) return false;
+    note_in_the_way(restore, left);
+    restore.set_late(1);
+    restore.set_read_again(1);
+    return true;
+  };
+  if (Restore copy = lineage->restore(); !look(copy) || !salvage_.is_first_node()) return;
+  context_.catalog.transact([&](Transaction& transaction) { edit_restore(transaction, look); });
 }
 
 // Writes go on meanwhile. All that the catalog names becomes readable, if it is there, and the writes that it
@@ -273,7 +281,7 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
       !salvage_.is_first_node())
     return;
   turn_.take_late();
-  const std::set<VersionId> were_live = live_runs_in(context_);
+  const std::set<uint64_t> were_live = live_runs_in(context_);
   const auto unchanged = [&](Transaction& transaction) {
     turn_.check_late(transaction);
     if (last_restore(transaction.unguarded())->restore().late() != lineage->restore().late())
@@ -297,9 +305,10 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   catalog.read_unread();
   std::vector<std::string> doubts = bring_back(context_, findings, catalog, is_older);
   const bool heard_all = findings.absent.empty() && findings.unread.empty();
+  std::optional<std::set<uint64_t>> in_the_way;
   if (lineage->restore().late() > lineage->restore().read_again()) {
-    in_the_way_ = live_runs_in(context_);
-    if (!doubts.empty() && !std::ranges::includes(*in_the_way_, were_live))
+    in_the_way = live_runs_in(context_);
+    if (!doubts.empty() && !std::ranges::includes(*in_the_way, were_live))
       doubts = bring_back(context_, findings, catalog, is_older);
   } else if (!heard_all || !findings.is_complete()) {
     // With no disk more and some fewer, a doubt may only seem to have gone.
@@ -323,6 +332,7 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
       heard.erase(std::remove_if(heard.begin(), heard.end(),
                                  [&](uint64_t disk) { return !findings.disks.contains(disk); }),
                   heard.end());
+      if (in_the_way) note_in_the_way(restore, *in_the_way);
       note_late_doubts(restore, doubts);
       restore.clear_late();
       restore.clear_read_again();
@@ -381,6 +391,7 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
   });
   for (const std::string& dataset : datasets) note_changes(context_, dataset);
   keep_note(context_, describe_restart(context_));
+  const std::set<uint64_t> live = live_runs_in(context_);
   edit([&](Restore& restore) {
     restore.set_recovered(true);
     if (!restore.doubts_agreed().empty()) {
@@ -388,6 +399,7 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
       restore.clear_nodes_agreed();
     }
     note_unheard(restore, findings);
+    note_in_the_way(restore, live);
     note_late_doubts(restore, late_doubts);
     restore.set_knows_disks(true);
     restore.mutable_heard()->Assign(findings.disks.begin(), findings.disks.end());

@@ -19,7 +19,7 @@ class Recovery {
 
  private:
   void attempt(const Progress& progress);
-  void read_again_if_unblocked();
+  void read_again_if_unblocked() const;
   void hear_late_witnesses(const Progress& progress);
   cluster::Findings survey(const Progress& progress) const;
   Progress progress_until(const std::stop_token& stop) const;
@@ -37,8 +37,6 @@ class Recovery {
   Clock::time_point next_attempt_;
   std::vector<std::string> unheard_;  // The doubts about witnesses, as of the last try.
   Clock::time_point unheard_since_;
-  // The live runs that may be in the way of late writes. Only `late_` uses it.
-  std::optional<std::set<VersionId>> in_the_way_;
   // Apart from the upkeep, which goes on meanwhile.
   std::jthread late_ =
       run_periodically("late witnesses", context_.options.upkeep_period,

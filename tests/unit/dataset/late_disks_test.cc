@@ -593,7 +593,10 @@ TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {
   EXPECT_EQ(site[0].read(), first + make_run(2, 20) + part(live, 0, 2) + part(live, 4, 6));
 }
 
-TEST_F(TrueDisks, ARunThatFollowsAStaleLiveOneComesBackOnceThatIsClosed) {
+class TrueDisksBehindALiveRun : public TrueDisks, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithARestartOrNot, TrueDisksBehindALiveRun, testing::Bool());
+
+TEST_P(TrueDisksBehindALiveRun, ARunThatFollowsAStaleLiveOneComesBackOnceThatIsClosed) {
   const Writer writer{site, 5};
   writer.open();
   append(writer, 0);
@@ -605,7 +608,9 @@ TEST_F(TrueDisks, ARunThatFollowsAStaleLiveOneComesBackOnceThatIsClosed) {
   append(writer, 1);
   ASSERT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [6]")));
 
-  writer.close();
+  if (GetParam()) site[0].datasets.reset();  // The node that would read them again misses the close.
+  Writer{.site = site, .run = 5, .node = 1}.close();
+  if (GetParam()) start_without({});
   ASSERT_TRUE(eventually([&] { return late_doubts(site).empty(); }));
   EXPECT_EQ(site[0].read(), first + part(live, 0, 4) + make_run(6, 20));
 }

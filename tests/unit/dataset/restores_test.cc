@@ -94,6 +94,13 @@ TEST(Restores, ADiskThatIsLostAfterItWasListedIsRefilled) {
   EXPECT_EQ(site[0].read(), events);
 }
 
+TEST(Restores, AClusterWithoutAWriteStaysFinalised) {
+  Site site(kOptions, 4);
+  ASSERT_TRUE(eventually([&] { return site[0].salvage().memos().kept().revision() != 0; }));
+  recover(site, {});
+  EXPECT_EQ(level_in_force(site[0].catalog.view()), kLevel6);
+}
+
 class OldLists : public testing::TestWithParam<NodeId> {};
 INSTANTIATE_TEST_SUITE_P(OnOneNodeOrAll, OldLists, testing::Values(1, 3));
 
