@@ -121,9 +121,11 @@ class Pairs:
 
     def to_awkward(self) -> Any:
         awkward = require("awkward", "root")
-        table = self.table if len(self) else saved.no_rows(self.table.schema)  # awkward needs a chunk.
+        table = self.table if len(self) else pa.Table.from_batches([saved.no_rows(self.table.schema)])
+        # Copies, since awkward would give a slice the nulls of the first rows.
+        columns = {name: pa.concat_arrays(table[name].chunks) for name in table.column_names}
         return awkward.zip(
-            {name: awkward.from_arrow(table[name], generate_bitmasks=False) for name in table.column_names},
+            {name: awkward.from_arrow(column, generate_bitmasks=False) for name, column in columns.items()},
             depth_limit=1,
         )
 

@@ -324,7 +324,10 @@ def _check_units(file: _File, layout: _Layout, given: Any) -> None:
         _check_unit(stated, f"it gives the unit of `{heading}` as {stated!r}", given)
     for kind in () if stated or headed else KINDS:
         general = file.units.get(any_of(kind), "")
-        is_of_values = all_of(kind) in file.units and kind not in map(_AXES.get, layout.bins)
+        of_bins = [_unit(low) for axis, (low, _) in layout.bins.items() if _AXES.get(axis) == kind]
+        is_of_values = all_of(kind) in file.units and all(
+            own and _contradicts(general, own) for own in of_bins
+        )
         if _are_of_a_kind(alternatives(general)[0], given) or (given is None and is_of_values):
             _check_unit(general, f"it gives its unit as {general!r}", given)
     for axis, edge in ((axis, each) for axis, own in layout.bins.items() for each in own):

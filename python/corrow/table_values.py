@@ -1,6 +1,7 @@
 """A lookup table's values as the cluster takes them, with no digit of an integer or a time lost."""
 
 import math
+import re
 from collections.abc import Mapping
 from contextlib import suppress
 from decimal import Decimal
@@ -20,6 +21,15 @@ _PLAIN = frozenset({int, float, bool, type(None)})
 
 def listed(values: Any) -> Any:
     """An array, or the like, as a list."""
+    library = type(values).__module__.partition(".")[0]
+    if (
+        library == "awkward"
+        and hasattr(values, "ndim")
+        and re.search(r"(datetime|timedelta)64", values.typestr)
+    ):
+        return list(values)  # Its own list would lose the unit.
+    if library == "polars" and hasattr(values, "dtype") and values.dtype.is_temporal():
+        values = pa.chunked_array(values)  # Its items would end at microseconds.
     if isinstance(values, pa.Array | pa.ChunkedArray) and pa.types.is_temporal(values.type):
         values = values.to_numpy(zero_copy_only=False)
     if times.numpy_kind(values) in ("M", "m"):  # Their lists would lose the unit.
@@ -36,6 +46,8 @@ def in_order(values: Any, what: str) -> Any:
         raise InputError(f"{what} go by position, so give a list, and not a {type(values).__name__}")
     if hasattr(values, "sort_index") and _may_name_bins(values.index):
         refuse_unsorted(values.index)
+    if hasattr(values, "iter_columns"):  # A Polars frame would give its columns, and not its rows.
+        return list(zip(*map(listed, values.iter_columns()), strict=True))
     return listed(values)
 
 
@@ -52,7 +64,7 @@ def _may_name_bins(index: Any) -> bool:
     labels = index.tolist()
     if index.name is None and all(isinstance(each, int) for each in labels):
         return min(labels, default=0) <= 1 and max(labels, default=0) - min(labels, default=0) < len(labels)
-    return not all(isinstance(each, str) for each in labels)
+    return getattr(index, "ordered", False) or not all(isinstance(each, str) for each in labels)
 
 
 def plain(values: list[Any], unit: Any) -> tuple[list[Any], Json]:

@@ -87,3 +87,15 @@ def test_a_saved_comparison_fetches_its_lost_pairs_or_says_why_not(db, tmp_path,
     old = db.load(events())
     lost = [record(1, event) for event in range(30) if event % 3 < 2]
     assert fetched(2 * MS) == fetched(10 * MS) == lost
+
+
+@pytest.mark.parametrize("cut", ["energy > 3", "energy < 3", "energy > 1000"])
+def test_a_comparison_with_none_lost_or_none_gained_has_each_row_once_in_csv(db, tmp_path, cut):
+    old = db.load(events())
+    found = old.compare(db.reprocess(corrected(events(), 0, 2)), prompt=cut)
+    for name in ("a.csv", "a.parquet"):
+        found.save(tmp_path / name)
+    from_csv, from_parquet = (
+        corrow.read_result(tmp_path / name, db).table for name in ("a.csv", "a.parquet")
+    )
+    assert from_csv.to_pydict() == from_parquet.to_pydict()

@@ -174,6 +174,13 @@ def test_a_title_with_as_many_cells_is_no_header(path, title):
         "# energy - what the fit gives (keV)",
         "# - {name: energy, unit: keV, datatype: float64}",
         "# all energies are in units of keV",
+        "# energy (in keV)",
+        "# energy [units of keV]",
+        "# energy: in keV",
+        "# energy: 32-bit float (keV)",
+        "# energy: 0 to 3000 [keV]",
+        "# energy_unit = keV",
+        "# energy is expressed in keV",
     ],
 )
 def test_a_unit_in_words_must_be_converted(path, comment):
@@ -209,6 +216,15 @@ def event_with(path, comment, *steps, time=100):
         "# energy in MeV, converted from the original energy in keV",
         "# time - sampled at 250 MS/s",
         "# resolution of x, y and z in cm",
+        "# Time: 300 [s]",
+        "# Time: 3e2 (in s)",
+        "# Time (in s): 300",
+        "# Energy: 662 (keV) Cs-137 source",
+        "# z = -12.5 +/- 0.1 [m]",
+        "# run time (in hours)",
+        "# dead_time_unit = us",
+        "# source position (x, y, z) in cm",
+        "# source: (x, y, z) in cm",
     ],
 )
 def test_a_columns_name_within_another_is_not_that_column(path, comment):
@@ -224,6 +240,8 @@ def test_dates_have_no_unit(path):
     [
         "# x in cm\n# resolution of x in mm",
         "# x y z in cm",
+        "# x, y, z (in cm)",
+        "# position (x, y, z) in cm",
         "# x, y and z are given in cm",
         "# Run 5 of the source, x/y/z coordinates (cm)",
         "# time: since 1970 (ns), x: to the east (cm)",

@@ -365,3 +365,14 @@ def test_a_count_from_the_command_line_starts_without_numpy(snapshot, cli, monke
     assert done.stdout == "10\n"
     assert "pyarrow.lib" in done.stderr
     assert "numpy._core" not in done.stderr
+
+
+def test_a_parts_awkward_array_has_its_nulls_in_their_rows(db):
+    near = {
+        "mu": {"events": "event == 12", "window": ["prompt - 25 ms", "prompt"], "columns": {"n": "event"}}
+    }
+    result = db.load(events()).search(near=near)
+    assert 0 < result.table["mu_n"].null_count < len(result)
+    for index in range(3):
+        part = result.part(index, 3)
+        assert part.to_awkward().tolist() == part.table.to_pylist()

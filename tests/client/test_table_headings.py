@@ -163,6 +163,14 @@ def test_a_unit_of_something_else_is_not_that_of_the_values(tmp_path, head):
     assert table_in(tmp_path / "k.csv", f"{head}\n1,70")["values"] == {1: 70}
 
 
+@pytest.mark.parametrize(("bins", "column"), [("m", "value"), ("cm", "value"), ("m", "k")])
+def test_bins_with_their_own_unit_do_not_take_that_of_the_values(tmp_path, bins, column):
+    text = f"# values in cm\nr_low ({bins}),r_high ({bins}),{column}\n0,20,5"
+    with pytest.raises(corrow.InputError, match="as 'cm'"):
+        table_in(tmp_path / "k.csv", text)
+    assert table_in(tmp_path / "k.csv", text, unit="cm")["values"] == [5]
+
+
 def test_a_file_with_two_units_needs_one_of_them(tmp_path):
     text = "# k in cm\n# k in mm\nrun,k\n1,70"
     for unit in ({}, {"unit": "m"}):

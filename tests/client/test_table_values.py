@@ -4,9 +4,11 @@ import uuid
 from datetime import timedelta
 from decimal import Decimal
 
+import awkward as ak
 import corrow
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -197,3 +199,29 @@ def test_a_sweeps_long_numbers_stay_numbers(snapshot):
         1001,
     ]
     assert snapshot.sweep({"prompt": "(event & {m}) != 0", "sweep": {"m": [Decimal(1)]}}) == [500]
+
+
+@pytest.mark.parametrize("form", [pl.Series, ak.Array])
+def test_times_of_polars_and_awkward_keep_their_nanoseconds(snapshot, form):
+    delays = np.array([[150, 850], [250, 950]], "m8[ns]")
+    assert looked_up(snapshot, "k / 1 ns", runs=[1, 2], values=form(delays[0])) == [150, 850]
+    assert looked_up(snapshot, "k / 1 ns", **BINS, runs=[1, 2], values=form([*map(form, delays)])) == [
+        150,
+        250,
+    ]
+    assert looked_up(snapshot, "time - k", runs=[1, 2], values=form(np.array(DATES))) == [-100, None]
+    assert looked_up(snapshot, runs=[1, 2], values=form([5, 7])) == [5, 7]
+
+
+@pytest.mark.parametrize("form", [np.array, pd.DataFrame, pl.DataFrame])
+def test_a_frames_rows_are_its_first_axis(snapshot, form):
+    assert looked_up(snapshot, **BINS, runs=[1, 2], values=form(np.array([[5, 6], [7, 8]]))) == [5, 7]
+
+
+def test_ordered_categories_name_bins(snapshot):
+    bands = pd.CategoricalIndex(["mid", "low"], ["low", "mid"], ordered=True)
+    shares = pd.Series([6, 5], bands)
+    with pytest.raises(corrow.InputError, match="out of order"):
+        looked_up(snapshot, **BINS, values={1: shares, 2: [7, 8]})
+    for passes in (shares.sort_index(), pd.Series([5, 6], bands.as_unordered())):
+        assert looked_up(snapshot, **BINS, values={1: passes, 2: [7, 8]}) == [5, 7]

@@ -33,9 +33,10 @@ def _write_rows(draft: Path, tables: Iterator[pa.Table]) -> dict[str, str]:
             options = pyarrow.csv.WriteOptions(
                 include_header=index == 0, batch_size=8192, quoting_style=quoting
             )
-            pyarrow.csv.write_csv(
-                pa.table(list(map(_printable, table.columns)), table.column_names), file, options
-            )
+            rows = pa.table(list(map(_printable, table.columns)), table.column_names)
+            # For an empty batch, Arrow would write again what it wrote last.
+            filled = [batch for batch in rows.to_batches() if len(batch)]
+            pyarrow.csv.write_csv(pa.Table.from_batches(filled, rows.schema), file, options)
         file.flush()
         os.fsync(file.fileno())  # It can take minutes, and here an interruption keeps the earlier result.
     return {field.name: "address" if field.type == ADDRESS else str(field.type) for field in first.schema}

@@ -6,21 +6,25 @@ from collections.abc import Iterable, Iterator, Mapping
 from corrow.sources.units import all_of, any_of, kind_of, known_unit, may_measure
 
 _NUMBER = r"[-+]?\.?[0-9]"
+_IN = r"\b(?:(?:in\ )?units?\ of|in)\b"
 _MENTION = re.compile(
-    rf"""(?: (?P<bracket>[(\[]) | [:=/] | \b(?:(?:in\ )?units?\ of|in)\b )
+    rf"""(?: (?: (?P<bracket>[(\[]) | [:=] ) (?: \s*{_IN} )? | / | {_IN} )
     \s* ['"]? (?P<unit>[^\W\d]+) \b (?! \s*[/*^] | -[0-9] | \ per\b )
     # What has a value of its own is no column, as in `live time (s): 3600`.
     (?! [)\]]? (?: \s*(?:[:=]|is\b)[\s(\[]*{_NUMBER} | [\s,;]*{_NUMBER}[0-9.e\s,;]*$ ) | \s+{_NUMBER} )""",
     re.VERBOSE | re.IGNORECASE,
 )
-_LABEL = re.compile(r"(?:^|[,;])[\W0-9]*(\w+) *(?:[:=]|- )[^,;]*$")
+_VALUE = rf"\s*{_NUMBER}[0-9.]*(?:e[-+]?[0-9]+)?\s*"
+# Nor is it a column if its value comes first, as in `time: 300 [s]`.
+_LABEL = re.compile(rf"(?:^|[,;])[\W0-9]*(\w+) *(?:[:=]|- )(?!{_VALUE}(?:(?:±|\+/?-){_VALUE})?$)[^,;]*$")
+_MEMBERS = re.compile(r"(?<=\w) *\((\w+(?:, *\w+)+)\) *$")  # As in `position (x, y, z)`.
 _OF_ALL = {"all", "unit", "units", "value", "values"}
 _OF_A_KIND = {"lengths", "position", "positions", "coordinate", "coordinates", "distances"}
 _OF_A_KIND |= {"energies", "times", "timestamps"}
 # Any other word makes it another thing, as in `drift time`, `source position` or `resolution of x`.
 _NEUTRAL = _OF_ALL | {"the", "of", "and", "is", "are", "in", "given", "stored", "column", "columns", "event"}
 _NEUTRAL |= {"measured", "deposited", "reconstructed", "calibrated", "visible", "total", "fitted"}
-_NEUTRAL |= {"vertex", "hit", "interaction", "trigger", "unix"}
+_NEUTRAL |= {"vertex", "hit", "interaction", "trigger", "unix", "expressed"}
 _CLAUSE = re.compile(r"[;:=(){}\[\]]|\. | - |\b(?:with|that|where)\b")
 
 
@@ -45,6 +49,7 @@ def units_in(comments: Iterable[str], columns: Mapping[str, str]) -> Iterator[tu
 
 def _subjects(before: str, unit: str, columns: Mapping[str, str], *, opens_line: bool) -> list[str]:
     """What the words right before a unit name, if they name nothing else."""
+    before = _MEMBERS.sub(r" \1", re.sub(r"_(?=units? *$)", " ", before))
     words: list[str] = []
     for item in reversed(re.split(r",|\band\b", _CLAUSE.split(before)[-1])):
         own = re.findall(r"\b[^\W\d]\w*", item)
@@ -60,5 +65,6 @@ def _subjects(before: str, unit: str, columns: Mapping[str, str], *, opens_line:
     kind = kind_of(unit)
     is_alone = opens_line and len(words) == len(re.findall(r"\w+", before))
     if _OF_ALL.intersection(words) or (is_alone and _OF_A_KIND.intersection(words)):
-        return [any_of(kind), all_of(kind)]
+        is_of_value = "value" in columns and "values" in words and not {"all", *_OF_A_KIND} & {*words}
+        return [any_of(kind), all_of(kind), *([columns["value"]] if is_of_value else [])]
     return [any_of(kind)] if _OF_A_KIND.intersection(words) else []
