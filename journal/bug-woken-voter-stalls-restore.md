@@ -10,4 +10,4 @@
 **No fix was built.** Two were weighed. Binding only on an answer with a quorum leaves the watch and the lineage unguarded, since they rely on the binding made when a member is identified.
 Starting afresh on a mismatch would restart healthy nodes for as long as the old member runs. Either risks more than a stall that a restart ends. The manual now says to switch such a machine off.
 
-**Test.** `test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it`, expected to fail.
+**Test.** `test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it`, expected to fail. It passes if the voter reboots instead.

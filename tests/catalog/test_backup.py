@@ -78,6 +78,8 @@ def test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it(make_clu
     cluster = make_cluster(8)
     hung, *founders = cluster.nodes
     ids = [node.id for node in founders]
+    with cluster.connect() as db:
+        db.load(events(1))
     probes.command(cluster, "backup", tmp_path / "catalog.db")
     hung.pause()
     probes.kill(cluster, ids)
@@ -92,7 +94,7 @@ def test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it(make_clu
     time.sleep(8)
     probes.start(cluster, ids[-1:])
     with cluster.connect(timeout=25) as db:
-        db.snapshot()
+        assert db.snapshot().count() == 1
 
 
 def give_backup(cluster, backup):
