@@ -1,6 +1,6 @@
 # Checking 0.6.1 and 0.6.2
 
-All on one machine, with 5 to 12 nodes as separate processes. The testers had written none of the code. No run had a violation.
+All on one machine, with 5 to 12 nodes as separate processes. The testers had written none of the code. No run in the table lost a write or gave a wrong answer.
 
 | Code | Run | Checked | Faults |
 |---|---|---|---|
@@ -12,6 +12,14 @@ All on one machine, with 5 to 12 nodes as separate processes. The testers had wr
 | | `local` | 3,000 searches, appends and fetches | 13 |
 | `efafc5e` (0.6.2) | `restore --seed 905`, run by a developer | 9,800 calls | 18, of them 8 restores |
 | | `upgrade --seed 906` from 0.6.1, likewise | 2,600 calls | 19 |
+| `e9e6c7b` | A tester's own workloads and checker, with 4 restores | 41,830 calls | 185 on nodes, 7,545 late tries |
+| | The same with full-size segments, and 4 restores | 18.6 million events, 243 searches, 3.2 million records | 73, of them 14 power cuts of all |
+| | Chains of 184 restores, 67 without a backup | 12,623 writes, 19,601 snapshots | 159 power cuts of all |
+| | `local` twice, `grow`, `sketches`, `lose` | 41,200 calls | 132 |
+| | `status` | 2,626 statuses | 16 episodes |
+
+On `e9e6c7b`, `local --harsh` [flagged a right refusal](bug-harness-live-time-refusal.md), and a chain [stalled](bug-woken-voter-stalls-restore.md). `convert` had no program of 0.3.0 there, and so converted nothing;
+the fixtures of formats 1 and 2 were converted under 14 power cuts instead. A test of the suite, on the same code, [did lose an object](bug-cut-frame-comes-back.md).
 
 Two runs on `f308286` gave no verdict.
 

@@ -60,3 +60,18 @@ The second read of a reprocessing without `raw` was not timed.
 | | Median delay at 100 kHz, ms | 81 (80-91) | 84 (84-88) |
 
 Only the ranges of the large fetch past a paused gateway are apart, and part of that ratio is the quicker fetch without the pause.
+
+The release's last fixes touch the search and the append too: the shared room of nested looks, the watch on slow messages, and original ids. So 0.6.1 and `4632527` took turns again.
+
+| Command | Figure | 0.6.1 | 0.6.2 |
+|---|---|---|---|
+| `search` | Median, ms | 13.2 (10.7-14.9) | 11.4 (10.5-12.6) |
+| `fetch` | GB/s | 1.21 (1.13-1.23) | 1.23 (1.16-1.33) |
+| | Median for 40 records, ms | 16.3 (14.3-16.4) | 16.1 (14.9-18.2) |
+| | Their p99 with a node paused, ms | 310 (170-312) | 326 (277-393) |
+| | Time with a gateway paused, by that without | 1.9 (1.9-2.6) | 1.9 (1.9-3.0) |
+| `ingest` | Median delay at 90 MB/s, ms | 85 (72-90) | 73 (68-79) |
+| | Its p99, ms | 174 (153-191) | 157 (138-160) |
+| | Median delay at 100 kHz, ms | 90 (87-93) | 94 (81-94) |
+
+All ranges overlap.
