@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "base/error.h"
 #include "base/types.h"
@@ -82,11 +81,11 @@ void Extent::load() {
   std::erase_if(rows, [&](const Row& row) { return !is_gone(row) && last_is_gone.contains(row.object); });
 
   std::vector<std::pair<uint32_t, uint32_t>> listed;
-  std::vector<Row> cut_off;
+  std::set<uint32_t> cut_off;
   for (const Row& row : rows) {
     const auto& [object, frame] = row;
     listed.emplace_back(frame.block, frame.block + (object == Row::kVoid ? frame.length : frame.blocks()));
-    if (is_gone(row) && !is_void(row)) cut_off.push_back(Row::void_of(frame.block, frame.blocks()));
+    if (is_gone(row) && !is_void(row)) cut_off.insert(object);
   }
   std::ranges::sort(listed);
   std::erase_if(rows, is_gone);
@@ -125,12 +124,14 @@ void Extent::load() {
   loaded_ = true;
 }
 
-// Only the file's size shows those frames to be gone, so the table must say it before the file grows.
-void Extent::record_cut_off() {
+// Only the file's size shows those frames to be gone, so their rows must go before the file grows.
+// A further row would not do, since the table may lose its end too.
+void Extent::forget_cut_off() {
   if (!has_cut_off_) return;
   std::lock_guard table_lock(table_mutex_);
   if (!has_cut_off_) return;
-  sync_(*record(cut_off_));
+  require_present();
+  sync_(*table_.erase(cut_off_));
   cut_off_ = {};
   has_cut_off_ = false;
 }
@@ -228,7 +229,7 @@ void Extent::reserve_ahead(File& file) {
 bool Extent::write(std::span<const FragmentPart> parts, Caching caching) {
   load();
   const std::shared_ptr<File> file = open_to_change();
-  record_cut_off();
+  forget_cut_off();
   std::vector<Frame> frames;
   for (const FragmentPart& part : parts) frames.push_back(frame_for(part));
   reserve_ahead(*file);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "store/extent_table.h"
 
@@ -77,7 +78,7 @@ class Extent {
   void load();
   std::vector<Row> search(std::span<const std::pair<uint32_t, uint32_t>> gaps,
                           std::vector<Row>& unfinished) const;
-  void record_cut_off();
+  void forget_cut_off();
   void enter(uint32_t object, Frame frame);
   Frame frame_for(const FragmentPart& part);
   void reserve_ahead(File& file);
@@ -99,7 +100,7 @@ class Extent {
 
   std::mutex table_mutex_;  // Held across calls to the disk, and taken first.
   ExtentTable table_;
-  std::vector<Row> cut_off_;  // What the table has yet to say of frames beyond the end of the file.
+  std::set<uint32_t> cut_off_;  // Objects for which the table lists a frame beyond the end of the file.
 
   mutable std::mutex mutex_;
   std::vector<Frame> frames_;  // By object.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/fragment_file.h"
 
 namespace corrow {
@@ -43,8 +45,17 @@ class ExtentTable {
   std::vector<Row> read() const;
   // Returns the file, which is not synced yet.
   std::unique_ptr<File> append(std::span<const Row> rows);
+  // Blanks every row of these objects. Returns the same.
+  std::unique_ptr<File> erase(const std::set<uint32_t>& objects);
 
  private:
+  struct StoredRow {
+    Row row;
+    uint32_t checksum;
+  };
+  static_assert(sizeof(StoredRow) == 16);
+
+  std::vector<StoredRow> read_stored() const;
   uint32_t checksum_of(const Row& row) const;
 
   FileSystem& files_;

@@ -297,6 +297,7 @@ TEST(Extents, AStartListsJustWhatIsWholeHoweverOftenTheFileWasCutAndMended) {
       if (random() % 3 == 0) continue;
       const size_t size = random() % contents(files, kPath).size();
       files.damage(kPath, [&](Bytes& file) { file.resize(size); });
+      if (random() % 2) files.damage(kTable, [&](Bytes& file) { file.resize(random() % (file.size() + 1)); });
       std::erase_if(ends, [&](const auto& each) { return each.second > size; });
     }
   }
