@@ -30,4 +30,4 @@ Linux counts by connection, which other calls share. So a message for any other 
 
 **Open.** A slow message is not seen while other calls get answers from the same node, at under 4 kB/s, or outside Linux. The first needs to know which socket is whose, and pyarrow does not tell.
 
-**Test.** `tests/client/test_slow_messages.py`, on a false clock. It replaces the load's expected failure in `test_slow_link.py`, which ran in real time.
+**Test.** `tests/client/test_slow_messages.py`, on a false clock. The load in `test_slow_link.py`, on a real cluster, is no longer expected to fail.

@@ -135,10 +135,16 @@ def test_a_name_is_looked_up_again_after_the_name_server_has_failed(monkeypatch)
     assert [sockets.carried("flaky:1", {}, {(peer, 2): 100}) for _ in range(3)] == [0, 100, 100]
 
 
-@pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README's known issues")
-def test_outside_linux_one_record_may_take_longer_than_the_timeout(db, far, monkeypatch):
+NOT_COUNTED = pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README")
+
+
+@pytest.mark.parametrize("write", ["load", pytest.param("append outside Linux", marks=NOT_COUNTED)])
+def test_one_record_may_take_longer_than_the_timeout(db, far, monkeypatch, write):
     event = make_run(1, 1, raw=False).append_column("raw", pa.array([b"".join(RECORDS.to_pylist())]))
     far.gateways.timeout = 6
-    monkeypatch.setattr(sockets, "traffic", dict)
-    far.open_run(1).append(event, until=time_at(event, 0) + 1)
+    if write == "load":
+        far.load(event)
+    else:
+        monkeypatch.setattr(sockets, "traffic", dict)
+        far.open_run(1).append(event, until=time_at(event, 0) + 1)
     assert_holds(db.snapshot(), event)
