@@ -10,6 +10,11 @@
 
 **What failed or was turned down.** A range, as in `# energy: 0 to 3000 [keV]`, may describe the column, so it still counts. `# values in cm` above bins in cm and a column of another name may speak of the bins, and is taken so.
 
+The tester of this fix found that it had broken two forms. `# source position (r, z) in cm` was refused, since any bracketed list counted as columns; now only one of x, y and z does.
+And `# energy: 0..3000 [keV]` was ignored, since the range passed for one number.
+
+**Open.** `# energy: 1 [keV] per count` is ignored, as it reads like `# Time: 300 [s]`. `# Energy (in keV) of the source: 662` refuses a right file. Both have a test that is expected to fail.
+
 **Cost.** Such files need `--set` or `unit`.
 
 **Test.** tests/client/test_csv_layouts.py, from `test_a_unit_in_words_must_be_converted`; tests/client/test_table_headings.py: `test_bins_with_their_own_unit_do_not_take_that_of_the_values`.

@@ -179,6 +179,7 @@ def test_a_title_with_as_many_cells_is_no_header(path, title):
         "# energy: in keV",
         "# energy: 32-bit float (keV)",
         "# energy: 0 to 3000 [keV]",
+        "# energy: 0..3000 [keV]",
         "# energy_unit = keV",
         "# energy is expressed in keV",
     ],
@@ -225,6 +226,8 @@ def event_with(path, comment, *steps, time=100):
         "# dead_time_unit = us",
         "# source position (x, y, z) in cm",
         "# source: (x, y, z) in cm",
+        "# source position (r, z) in cm",
+        "# calibration points (channel, energy) in keV",
     ],
 )
 def test_a_columns_name_within_another_is_not_that_column(path, comment):
@@ -264,6 +267,12 @@ def test_of_two_units_neither_wins(path, comment):
 
 
 @pytest.mark.xfail(strict=True, reason="a comment that names its column in other words is not understood")
-def test_a_unit_of_a_column_in_other_words_is_not_ignored(path):
+@pytest.mark.parametrize("comment", ["# pulse heights in keV", "# energy: 1 [keV] per count"])
+def test_a_unit_of_a_column_in_other_words_is_not_ignored(path, comment):
     with pytest.raises(corrow.InputError, match="keV"):
-        event_with(path, "# pulse heights in keV")
+        event_with(path, comment)
+
+
+@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="only words before a unit say whose it is")
+def test_words_after_a_unit_can_make_it_another_things(path):
+    assert len(event_with(path, "# Energy (in keV) of the source: 662")) == 1

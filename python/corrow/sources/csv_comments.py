@@ -14,10 +14,10 @@ _MENTION = re.compile(
     (?! [)\]]? (?: \s*(?:[:=]|is\b)[\s(\[]*{_NUMBER} | [\s,;]*{_NUMBER}[0-9.e\s,;]*$ ) | \s+{_NUMBER} )""",
     re.VERBOSE | re.IGNORECASE,
 )
-_VALUE = rf"\s*{_NUMBER}[0-9.]*(?:e[-+]?[0-9]+)?\s*"
+_VALUE = rf"\s*{_NUMBER}[0-9]*(?:\.[0-9]*)?(?:e[-+]?[0-9]+)?\s*"
 # Nor is it a column if its value comes first, as in `time: 300 [s]`.
 _LABEL = re.compile(rf"(?:^|[,;])[\W0-9]*(\w+) *(?:[:=]|- )(?!{_VALUE}(?:(?:±|\+/?-){_VALUE})?$)[^,;]*$")
-_MEMBERS = re.compile(r"(?<=\w) *\((\w+(?:, *\w+)+)\) *$")  # As in `position (x, y, z)`.
+_MEMBERS = re.compile(r"(?<=\w) *\(([xyz](?:, *[xyz])+)\) *$")  # As in `position (x, y, z)`.
 _OF_ALL = {"all", "unit", "units", "value", "values"}
 _OF_A_KIND = {"lengths", "position", "positions", "coordinate", "coordinates", "distances"}
 _OF_A_KIND |= {"energies", "times", "timestamps"}
