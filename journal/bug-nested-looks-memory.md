@@ -19,4 +19,4 @@ So once a look has lacked room, the coarse pass leaves the classes of that page 
 
 **Cost.** A few additions for each list of events. A search that holds over 262,144 events in its looks at once works in smaller chunks, and uses the sketch less. No answer, format or call changes.
 
-**Test.** tests/unit/search/page_memory_test.cc.
+**Test.** tests/unit/search/page_memory_test.cc. Its tester did not get to run it. A developer who had not written it compared 24 drawn chains and wide nears on 900,000 events, with sketches and without, before and after: the rows were the same.

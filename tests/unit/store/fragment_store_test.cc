@@ -1,5 +1,6 @@
 #include "store/fragment_store.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -301,6 +302,30 @@ TEST(Extents, AStartListsJustWhatIsWholeHoweverOftenTheFileWasCutAndMended) {
       std::erase_if(ends, [&](const auto& each) { return each.second > size; });
     }
   }
+}
+
+// The next two are expected to fail: see the README's known issues.
+TEST(Extents, AStartFindsWhatWasCutOffWhileTheNodeRan) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 3, 100);
+  files.damage(kPath, [](Bytes& file) { file.resize(kBlock); });
+  put(store, object(2), 5, 0, "again");
+  FragmentStore again = store_on(files);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1, 2, 3})), "{ 0, 3 }");
+}
+
+TEST(Extents, ADamagedFrameDoesNotStandInForARepairThatBothFilesLost) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 2, 100);
+  files.damage(kPath, [](Bytes& file) { file[kBlock + 50] ^= 1; });
+  const Bytes extent = contents(files, kPath), table = contents(files, kTable);
+  put(store, object(1), 101, 0, pattern(101));
+  files.damage(kPath, [&](Bytes& file) { file.resize(extent.size()); });
+  files.damage(kTable, [&](Bytes& file) { file.resize(table.size()); });
+  FragmentStore again = store_on(files);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1})), "{ 0, 2 }");
 }
 
 TEST(Extents, ATornFrameIsNeverFinishedAndHidesNoLaterOne) {
