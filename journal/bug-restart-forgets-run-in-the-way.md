@@ -11,3 +11,5 @@
 **Cost.** A new field in that record, which earlier releases overlook.
 
 **Test.** `TrueDisksBehindALiveRun`, with a restart.
+
+A tester of the operator's tools found another form meanwhile: the run was closed just after the first node had died, so no node asked for a reading. That script passes with this fix.

@@ -17,9 +17,17 @@ All on one machine, with 5 to 12 nodes as separate processes. The testers had wr
 | | Chains of 184 restores, 67 without a backup | 12,623 writes, 19,601 snapshots | 159 power cuts of all |
 | | `local` twice, `grow`, `sketches`, `lose` | 41,200 calls | 132 |
 | | `status` | 2,626 statuses | 16 episodes |
+| | Another tester's 589 restores, with upgrades, retirements and late disks | 23,611 writes, 37,661 snapshots | |
+| `4632527` | A tester's own, for under two minutes | 367 writes, 341 snapshots | 4 power cuts of all, 4 restores |
 
 On `e9e6c7b`, `local --harsh` [flagged a right refusal](bug-harness-live-time-refusal.md), and a chain [stalled](bug-woken-voter-stalls-restore.md). `convert` had no program of 0.3.0 there, and so converted nothing;
 the fixtures of formats 1 and 2 were converted under 14 power cuts instead. A test of the suite, on the same code, [did lose an object](bug-cut-frame-comes-back.md).
+
+Of three new seeds of `restore` on `e9e6c7b`, one passed, and two gave no verdict. Neither was repeated.
+
+- `--seed 93101`: two absent disks came back in the eighth restore, and raised a doubt about a live run just as the harness agreed to the files. Its record shows no violation, but lacks the audit.
+  The doubt may be about a batch that was never acknowledged; that is not shown. The harness agrees to any such doubt that it sees in time, and leaves it to the checker to miss a write.
+- `--seed 93103 --changes` stopped with "nothing was written off". It had probably chosen a volume without live data.
 
 Two runs on `f308286` gave no verdict.
 
