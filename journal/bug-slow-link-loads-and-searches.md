@@ -28,6 +28,6 @@ Linux counts by connection, which other calls share. So a message for any other 
 
 **Cost.** An upload can't be stopped inside a record, so one huge record may cross four times. A stuck call can outlast its timeout until another call's slow message from the same node has arrived. No format or protocol changes.
 
-**Open.** A slow message is not seen while other calls get answers from the same node, at under 4 kB/s, or outside Linux. The first needs to know which socket is whose, and pyarrow does not tell.
+**Open.** A slow message is not seen while other calls get answers from the same node, at under 4 kB/s, or outside Linux. Nor are bytes that a tunnel has taken and not yet passed on; that and the 4 kB/s have no test. The first needs to know which socket is whose, and pyarrow does not tell.
 
 **Test.** `tests/client/test_slow_messages.py`, on a false clock. The load in `test_slow_link.py`, on a real cluster, is no longer expected to fail.

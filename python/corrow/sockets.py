@@ -4,6 +4,7 @@ import os
 import socket
 import struct
 import sys
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -19,6 +20,8 @@ _IPV4_AS_IPV6 = bytes(10) + b"\xff\xff"
 _TCP_INFO = struct.Struct("120xQQ")  # Linux's, up to the bytes acknowledged and received.
 _LOOKUP_SECONDS = 0.02
 _lookups: dict[str, Future[set[_Peer]]] = {}
+_count: Future[Traffic] | None = None
+_count_lock = threading.Lock()
 
 
 def finds_half_made() -> bool:
@@ -40,7 +43,19 @@ def shut_down_all_to(address: str) -> None:
 
 
 def traffic() -> Traffic:
-    """What has arrived, at either end, on each of this process's connections. Only Linux tells."""
+    """What has arrived, at either end, on each of this process's connections. Only Linux tells.
+
+    A count visits every open file, so threads share the one that is under way.
+    """
+    global _count
+    with _count_lock:
+        if _count is None or _count.done():
+            _count = workers.submit(_count_all)
+        count = _count
+    return count.result()
+
+
+def _count_all() -> Traffic:
     counts: Traffic = {}
 
     def count(found: socket.socket, peer: _Peer) -> None:

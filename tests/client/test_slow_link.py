@@ -135,6 +135,22 @@ def test_a_name_is_looked_up_again_after_the_name_server_has_failed(monkeypatch)
     assert [sockets.carried("flaky:1", {}, {(peer, 2): 100}) for _ in range(3)] == [0, 100, 100]
 
 
+def test_threads_that_ask_during_a_count_of_the_sockets_share_it(monkeypatch):
+    scans, asking = [], threading.Barrier(32)
+
+    def ask():
+        asking.wait()
+        sockets.traffic()
+
+    monkeypatch.setattr(sockets, "_visit_all", lambda _: scans.append(time.sleep(0.5)))
+    threads = [threading.Thread(target=ask) for _ in range(asking.parties)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert 0 < len(scans) < len(threads) // 2
+
+
 NOT_COUNTED = pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README")
 
 
