@@ -19,6 +19,8 @@ All on one machine, with 5 to 12 nodes as separate processes. The testers had wr
 | | `status` | 2,626 statuses | 16 episodes |
 | | Another tester's 589 restores, with upgrades, retirements and late disks | 23,611 writes, 37,661 snapshots | |
 | `4632527` | A tester's own, for under two minutes | 367 writes, 341 snapshots | 4 power cuts of all, 4 restores |
+| `8c9532e` | A tester's cuts of extents and tables, also beside 0.6.1 | 120 rounds, and 4 runs of the harness | |
+| `36116ce` | `restore --seed 905`, run by a developer | 10,700 calls | 18, of them 8 restores |
 
 On `e9e6c7b`, `local --harsh` [flagged a right refusal](bug-harness-live-time-refusal.md), and a chain [stalled](bug-woken-voter-stalls-restore.md). `convert` had no program of 0.3.0 there, and so converted nothing;
 the fixtures of formats 1 and 2 were converted under 14 power cuts instead. A test of the suite, on the same code, [did lose an object](bug-cut-frame-comes-back.md).
