@@ -4,7 +4,7 @@ namespace corrow {
 
 const Release& this_release() {
   static constexpr Release kRelease{
-      .name = CORROW_VERSION, .oldest = kLevel5, .level = kLevel6, .oldest_name = "0.5.0"};
+      .name = CORROW_VERSION, .oldest = kLevel6, .level = kLevel7, .oldest_name = "0.6.2"};
   return kRelease;
 }
 

@@ -13,6 +13,8 @@ using Level = uint8_t;
 inline constexpr Level kLevel5 = 5;
 // Of release 0.6.0.
 inline constexpr Level kLevel6 = 6;
+// Of release 0.7.0, and stored format 6.
+inline constexpr Level kLevel7 = 7;
 
 struct Release {
   std::string_view name;

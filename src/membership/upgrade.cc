@@ -13,8 +13,6 @@ using cluster::Levels;
 using cluster::Member;
 
 const std::string kKey(Kv::kLevelKey);
-// The releases of one level store and say the same, so there is nothing to finalise between them.
-constexpr std::string_view kFirstOfLevel = "0.6.0";
 
 // The members that last ran a release below `level`, in order.
 std::vector<NodeId> behind(const CatalogView& view, uint32_t level) {
@@ -73,7 +71,7 @@ void finalise(Transaction& transaction, const std::string& release) {
   const Release& own = this_release();
   Levels levels = admit(transaction);
   if (release == levels.release()) return;
-  if (release != own.name && release != kFirstOfLevel) {
+  if (release != own.name) {
     fail(Fault::kConflict, "the node that was asked runs release {}, not {:.40?}; see `corrow status`",
          own.name, release);
   }
