@@ -35,6 +35,7 @@ struct Batch {
   std::optional<RawColumn> raw;
   Json note;  // Travels as the batch's metadata, unless null.
   Decimals decimals;
+  std::vector<std::string> timestamps;  // The uploaded columns whose type gave their unit of time.
 };
 
 // The client's next batch; nullopt once it has ended its upload on purpose. Throws kRetry if it was cut off.
