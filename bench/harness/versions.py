@@ -39,11 +39,6 @@ def built_checkout(commit: str) -> Path:
         subprocess.run(
             ["tar", "-x", "-C", folder], input=subprocess.check_output([*git, "archive", commit]), check=True
         )
-    same_environment = (folder / "environment.yml").read_text() == (CHECKOUT / "environment.yml").read_text()
-    if (folder / ".env").is_symlink():
-        (folder / ".env").unlink()
-    if same_environment and not (folder / ".env").exists():
-        (folder / ".env").symlink_to(CHECKOUT / ".env")
     subprocess.run([folder / "dev", "run", "true"], check=True)
     return folder
 

@@ -1,11 +1,7 @@
 #include "index/bands.h"
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
-#include <numeric>
 
-#include "base/parallel.h"
 #include "index/column_codec.h"
 
 namespace corrow {
@@ -21,18 +17,6 @@ struct Summary {
   uint64_t high = 0;
   uint64_t bits = 0;
 };
-
-Summary any_value_of(Type type) {
-  return visit_type(type, []<class T>(T) -> Summary {
-    if constexpr (std::is_floating_point_v<T>)
-      return {std::bit_cast<uint64_t, double>(-INFINITY), std::bit_cast<uint64_t, double>(INFINITY), 1};
-    else if constexpr (std::is_integral_v<T>)
-      return {static_cast<uint64_t>(+std::numeric_limits<T>::min()), std::numeric_limits<T>::max(),
-              ~uint64_t{0}};
-    else
-      return {};
-  });
-}
 
 size_t rows_in(const Band& band, size_t block) {
   return std::min<size_t>(kBlockRows, band.rows - block * kBlockRows);
@@ -82,22 +66,6 @@ std::vector<BlockBounds> bounds_by_row(const Footer& footer, const SegmentInfo& 
     all[back - 1].last_time = std::min(all[back - 1].last_time, all[back].last_time);
   }
   return all;
-}
-
-// Events mostly count up with the rows, so they are stored less their row number.
-Bytes stored_values(const Table& table, size_t column, uint32_t first, size_t count) {
-  Column stored;
-  if (column == table.columns.size()) {
-    stored.data.resize(count * sizeof(uint32_t));
-    std::ranges::iota(stored.values<uint32_t>(), first);
-    return stored.data;
-  }
-  const Column& from = table.columns[column];
-  const size_t bytes = width(from.field.type);
-  stored.data = from.data.empty() ? Bytes(count * bytes, 0) : from.data.substr(first * bytes, count * bytes);
-  if (column == kEventColumn)
-    for (uint64_t& event : stored.values<uint64_t>()) event -= first++;
-  return stored.data;
 }
 
 class BandSource : public RowSource {
@@ -188,31 +156,6 @@ void parse_bands(WireReader& in, uint32_t version, const SegmentInfo& segment, F
   for (size_t block = 0; block < footer.blocks.size(); ++block) {
     const Nanos next = footer.blocks[std::min(block + 1, footer.blocks.size() - 1)].last_time;
     footer.longest_gap = std::max(footer.longest_gap, time_between(footer.blocks[block].first_time, next));
-  }
-}
-
-void put_bands(const Footer& footer, Bytes& object) {
-  for (const Band& band : footer.bands) {
-    put(object, band.rows);
-    for (const Field& field : footer.schema) put(object, any_value_of(field.type));
-    put_all(object, band.blocks);
-    put_all(object, band.pieces);
-  }
-}
-
-void write_band(const Table& rows, Footer& footer, Bytes& object, ThreadPool* helpers) {
-  Band& band = footer.bands.emplace_back(rows.rows);
-  const size_t blocks = footer.blocks.size();
-  for (uint32_t block = 0; block < blocks; ++block)
-    band.blocks.emplace_back(footer.blocks[block], block * kBlockRows,
-                             block * kBlockRows + rows_in(band, block) - 1);
-  for (size_t column = 0; column <= footer.schema.size(); ++column) {
-    std::vector<Bytes> pieces(blocks);
-    for_each_index(helpers, blocks, [&](size_t block) {
-      encode_piece(type_of(footer, column),
-                   stored_values(rows, column, block * kBlockRows, rows_in(band, block)), pieces[block]);
-    });
-    for (const Bytes& piece : pieces) band.pieces.push_back(append_piece(piece, object));
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/threads.h"
 #include "index/row_source.h"
 
 // The segments of stored formats 1 to 3, which have bands of rows, column after column, and no sketch.
@@ -10,11 +9,6 @@ inline constexpr uint32_t kLastBandedVersion = 2;
 
 // Fills in the footer's bands and blocks.
 void parse_bands(WireReader& in, uint32_t version, const SegmentInfo& segment, Footer& footer);
-void put_bands(const Footer& footer, Bytes& object);
-
-// Appends all rows as one band, for a cluster whose nodes may still go back to release 0.4.0. `footer` has
-// its schema and blocks.
-void write_band(const Table& rows, Footer& footer, Bytes& object, ThreadPool* helpers);
 
 // Those that hold any row from `first` to before `end`.
 std::vector<PiecePlace> band_pieces(const Footer& footer, uint32_t first, uint32_t end);

@@ -83,18 +83,13 @@ Address append_footer(const Footer& footer, Bytes& object) {
     put<uint32_t>(object, field.name.size());
     object += field.name;
   }
-  if (footer.is_banded()) {
-    put_bands(footer, object);
-  } else {
-    put_all(object, footer.blocks);
-    put_all(object, footer.block_places);
-    put(object, footer.unit_table);
-    put(object, footer.ticks);
-    put_all(object, footer.sketch);
-    put(object, footer.longest_gap);
-  }
-  put(object, Trailer{static_cast<uint32_t>(object.size() - contents),
-                      footer.is_banded() ? kLastBandedVersion : kVersion, kMagic});
+  put_all(object, footer.blocks);
+  put_all(object, footer.block_places);
+  put(object, footer.unit_table);
+  put(object, footer.ticks);
+  put_all(object, footer.sketch);
+  put(object, footer.longest_gap);
+  put(object, Trailer{static_cast<uint32_t>(object.size() - contents), kVersion, kMagic});
   if (object.size() > std::numeric_limits<uint32_t>::max())
     fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
          footer.schema.size());

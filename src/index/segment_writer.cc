@@ -5,7 +5,6 @@
 
 #include "base/fresh_pages.h"
 #include "base/parallel.h"
-#include "index/bands.h"
 #include "index/code_column.h"
 #include "index/coder.h"
 #include "index/ticks.h"
@@ -119,7 +118,7 @@ void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, T
 
 }  // namespace
 
-EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helpers, Bytes room) {
+EncodedSegment encode_segment(const Table& rows, Level /*level*/, ThreadPool* helpers, Bytes room) {
   check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
         "a segment has rows, times and events");
   std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
@@ -134,14 +133,14 @@ EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helper
     fresh.fetch(helpers);
   }
   Footer footer{.schema = rows.schema(), .blocks = bounds_of_blocks(rows)};
-  (level < kLevel5 ? write_band : write_sketch_and_units)(rows, footer, segment.bytes, helpers);
+  write_sketch_and_units(rows, footer, segment.bytes, helpers);
   segment.info = {.rows = static_cast<uint32_t>(rows.rows),
                   .first_time = times.front(),
                   .last_time = times.back(),
                   .min_event = std::ranges::min(footer.blocks, {}, &BlockBounds::min_event).min_event,
                   .max_event = std::ranges::max(footer.blocks, {}, &BlockBounds::max_event).max_event,
                   .footer = append_footer(footer, segment.bytes),
-                  .sketched = !footer.is_banded()};
+                  .sketched = true};
   return segment;
 }
 

@@ -15,7 +15,7 @@ struct EncodedSegment {
 // `rows` has a run's schema and at least one row, in event order. The same rows give the same bytes, in the
 // format of `level`. An address column with no data stands for one in which no event has a record. The free
 // threads of `helpers` share the work, and the bytes reuse the memory of `room`.
-EncodedSegment encode_segment(const Table& rows, Level level = kLevel5, ThreadPool* helpers = nullptr,
+EncodedSegment encode_segment(const Table& rows, Level level = kLevel7, ThreadPool* helpers = nullptr,
                               Bytes room = {});
 
 }  // namespace corrow

@@ -5,14 +5,8 @@
 
 #include "catalog/restore.h"
 #include "live/rewrite.h"
-#include "membership/upgrade.h"
 
 namespace corrow::dataset {
-namespace {
-
-bool may_convert(const CatalogView& view) { return may_use(view, kLevel5) && !pending_recovery(view); }
-
-}  // namespace
 
 struct Converter::Job {
   std::string dataset;
@@ -63,7 +57,7 @@ void Converter::convert(const Job& job, const std::stop_token& stop) {
 
 void Converter::upkeep(const std::stop_token& stop) {
   const OldSegments::Totals now = context_.old_segments.totals(context_.catalog.view());
-  if (now.segments == 0 || !may_convert(context_.catalog.view())) {
+  if (now.segments == 0 || pending_recovery(context_.catalog.view())) {
     seen_ = {};
     return;
   }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "index/segment_writer.h"
 
 namespace corrow {
 
@@ -15,6 +16,7 @@ inline Nanos wall_clock() { return std::chrono::system_clock::now().time_since_e
 struct DatasetOptions {
   NodeId self = 0;
   uint32_t segment_rows = 1 << 22;
+  std::function<decltype(encode_segment)> encode = encode_segment;
   // Rows of one run that a load sorts in memory, unless a segment has more.
   uint32_t sort_rows = 1 << 20;
   // Memory for all of the node's loads together. 0 picks it from the machine's cores and memory.

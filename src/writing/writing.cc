@@ -77,8 +77,8 @@ std::vector<EncodedSegment> encode_segments(const Context& context, Table& event
   std::vector<EncodedSegment> segments;
   const auto encode = [&](Table& rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
-    segments.push_back(encode_segment(rows, level, rows.rows > kRowsWorthSharing ? helpers : nullptr,
-                                      std::exchange(room, {})));
+    segments.push_back(context.options.encode(rows, level, rows.rows > kRowsWorthSharing ? helpers : nullptr,
+                                              std::exchange(room, {})));
   };
   if (events.rows <= segment_rows) {
     encode(events);

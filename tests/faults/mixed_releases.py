@@ -1,7 +1,6 @@
 """The harsh workload under faults, at each stage of an upgrade from the release before."""
 
 import shutil
-import uuid
 from random import Random
 
 import corrow
@@ -15,21 +14,13 @@ WHILE_MIXED = [["kill", "pause"], ["wipe", "isolate"], ["power_cut"], ["flip_byt
 ONCE_FINALISED = [["power_cut_and_disks"], ["flip_bytes", "kill"]]
 
 
-class OldClientsWorkload(HarshWorkload):
-    """Clients are upgraded last, so this one trims as those of the release before do."""
-
-    def trim(self, db, run, until):
-        db.open_run(run).close()
-        return corrow.Snapshot.after(db, db.action("trim", run=run, until=until, request=uuid.uuid4().hex))
-
-
 def run(folder, seed, old_program, nodes=7):
     rng, settings = Random(seed), {"segment_rows": large_runs.SEGMENT_ROWS}
     with (
         faulty_cluster(folder / "cluster", nodes, program=old_program, **settings) as machines,
         machines.cluster.connect(timeout=PATIENCE) as db,
     ):
-        workload = OldClientsWorkload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
+        workload = HarshWorkload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
 
         def move(some):
             for machine in some:

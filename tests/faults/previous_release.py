@@ -1,4 +1,4 @@
-"""Earlier releases, built from the history: their servers, and their own workloads on their own clients."""
+"""The release before, built from the history: its server, and its own workload on its own client."""
 
 import fcntl
 import os
@@ -9,9 +9,7 @@ from pathlib import Path
 
 from bench.harness.versions import built_checkout
 
-NAME, COMMIT = "0.5.0", "ef4ee43"  # The last with the stored format before.
-SIBLING, SIBLING_COMMIT = "0.6.0", "6653b54"  # The last with this one.
-LAST_WITH_OLD_SEGMENTS = "70d5247"  # Release 0.4.0.
+NAME, COMMIT = "0.6.2", "4c1d886"
 
 # It works until its input ends, and then checks its record.
 WORKLOAD = """
@@ -29,10 +27,10 @@ sys.exit("\\n".join(map(str, checker.check(record)[:20])) or None)
 """
 
 
-def checkout(commit=COMMIT):
+def checkout():
     with Path(__file__).open() as turn:  # Tests run side by side, and the first builds it.
         fcntl.flock(turn, fcntl.LOCK_EX)
-        return built_checkout(commit)
+        return built_checkout(COMMIT)
 
 
 def server(checkout):
@@ -40,8 +38,8 @@ def server(checkout):
 
 
 @contextmanager
-def busy_clients(checkout, config, record, name=NAME):
-    command = [sys.executable, "-B", "-c", WORKLOAD, name, config, record]
+def busy_clients(checkout, config, record):
+    command = [sys.executable, "-B", "-c", WORKLOAD, NAME, config, record]
     environment = os.environ | {"PYTHONPATH": str(checkout / "python")}
     with subprocess.Popen(command, cwd=checkout, env=environment, stdin=subprocess.PIPE) as clients:
         try:
@@ -49,4 +47,4 @@ def busy_clients(checkout, config, record, name=NAME):
         except BaseException:
             clients.kill()
             raise
-    assert clients.returncode == 0, f"the clients of {name} have found the violations above"
+    assert clients.returncode == 0, f"the clients of {NAME} have found the violations above"

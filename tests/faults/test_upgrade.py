@@ -1,4 +1,4 @@
-"""Earlier releases and this one, side by side, and the conversion of an older one's segments."""
+"""The release before and this one, side by side, and the conversion of old segments."""
 
 import itertools
 import shutil
@@ -15,7 +15,7 @@ from corrow.cli.status_report import report
 
 from tests.catalog import probes
 from tests.catalog.test_retired_keys import ports_open_to, remove_silent_last
-from tests.client.test_changing_nodes import nodes_of, operate
+from tests.client.test_changing_nodes import operate
 from tests.waiting import eventually
 
 from . import checker, previous_release, schedule
@@ -24,7 +24,7 @@ from .record import Record
 from .transitions import PATIENCE, destroy_two
 from .workload import Workload
 
-OLD, SIBLING, NEW = previous_release.NAME, previous_release.SIBLING, corrow.__version__
+OLD, NEW = previous_release.NAME, corrow.__version__
 LONGEST_STALL_SECONDS = 2
 
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
@@ -36,18 +36,8 @@ def old_checkout():
 
 
 @pytest.fixture(scope="module")
-def sibling_checkout():
-    return previous_release.checkout(previous_release.SIBLING_COMMIT)
-
-
-@pytest.fixture(scope="module")
 def programs(old_checkout):
     return {OLD: previous_release.server(old_checkout), NEW: shutil.which("corrowd")}
-
-
-@pytest.fixture(scope="module")
-def writer_of_old_segments():
-    return previous_release.server(previous_release.checkout(previous_release.LAST_WITH_OLD_SEGMENTS))
 
 
 def rows_left(db):
@@ -142,14 +132,11 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
     expect_no_pause(tmp_path / "old-clients")
 
 
-def test_a_release_of_the_same_format_goes_forth_back_and_forth_under_load(sibling_checkout, tmp_path):
-    programs = {SIBLING: previous_release.server(sibling_checkout), NEW: shutil.which("corrowd")}
+def test_killed_nodes_go_forth_back_and_forth_under_load(old_checkout, programs, tmp_path):
     with (
-        faulty_cluster(tmp_path / "cluster", 5, program=programs[SIBLING]) as machines,
+        faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines,
         machines.cluster.connect(timeout=PATIENCE) as db,
-        previous_release.busy_clients(
-            sibling_checkout, machines.cluster.config, tmp_path / "old-clients", SIBLING
-        ),
+        previous_release.busy_clients(old_checkout, machines.cluster.config, tmp_path / "old-clients"),
     ):
         workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0, readers=1)
 
@@ -158,12 +145,12 @@ def test_a_release_of_the_same_format_goes_forth_back_and_forth_under_load(sibli
             # An orderly stop under load takes some seconds, so each release makes only one.
             for release, numbers, killed in [
                 (NEW, [0, 1], [0]),
-                (SIBLING, [0, 1], [0]),
+                (OLD, [0, 1], [0]),
                 (NEW, [4, 3, 2, 1, 0], range(5)),
             ]:
                 replace_in_turn(machines, workload, programs[release], numbers, killed)
                 releases = [node["release"] for node in db.status()["nodes"]]
-                assert releases == [release if number in numbers else SIBLING for number in range(5)]
+                assert releases == [release if number in numbers else OLD for number in range(5)]
                 workload.audit(np.random.default_rng(0))  # Each reads all that the other wrote.
 
         workload.run(upgrade)
@@ -234,7 +221,8 @@ def test_the_key_of_a_node_that_an_old_release_removed_can_still_be_revoked(prog
     ],
     ids="-".join,
 )
-def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, tmp_path, hand):
+def test_promises_hold_while_old_segments_are_converted(tmp_path, hand):
+    writer_of_old_segments = shutil.which("corrowd_with_old_segments")
     with (
         faulty_cluster(tmp_path / "cluster", 7, program=writer_of_old_segments, segment_rows=20) as machines,
         machines.cluster.connect(timeout=PATIENCE) as db,
@@ -267,34 +255,6 @@ def test_promises_hold_while_old_segments_are_converted(writer_of_old_segments, 
 
         workload.run(strike)
     expect_no_violation(tmp_path / "record")
-
-
-@pytest.mark.parametrize("first", [False, True])
-def test_a_retired_node_that_the_old_release_took_back_can_be_upgraded(programs, tmp_path, first):
-    with faulty_cluster(tmp_path / "cluster", 6, program=programs[OLD]) as machines:
-        config = ["--config", str(machines.cluster.config)]
-
-        def move(release):
-            for machine in machines:
-                restart(machine, programs[release])
-                machines.recover(PATIENCE)
-
-        move(NEW)
-        assert command(["drain", "5", "--wait", *config]) == 0
-        back = machines.pop()
-        back.node.stop()
-        eventually(lambda: command(["remove-node", "5", *config]) == 0)
-        move(OLD)
-        machines.append(back)
-        restart(back, programs[OLD])
-        machines.recover(PATIENCE)
-        if first:  # And so slowly that it counts as down.
-            back.node.stop()
-            eventually(lambda: nodes_of(machines.cluster)[5]["state"] == "down")
-            restart(back, programs[NEW])
-            machines.recover(PATIENCE)
-        else:
-            move(NEW)
 
 
 def load_one_event(cluster):

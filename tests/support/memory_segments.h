@@ -4,15 +4,19 @@
 #include <vector>
 
 #include "base/error.h"
-#include "index/segment_writer.h"
+#include "support/banded_segment.h"
 
 namespace corrow {
 
 // Segments held in memory. Reads are safe from many threads, once all are added.
 class MemorySegments : public ByteSource {
  public:
-  SegmentInfo add(const Table& rows, Level level = kLevel5) {
-    EncodedSegment segment = encode_segment(rows, level);
+  static EncodedSegment encode(const Table& rows, Level level) {
+    return level < kLevel5 ? banded::encode_segment(rows) : encode_segment(rows, level);
+  }
+
+  SegmentInfo add(const Table& rows, Level level = kLevel7) {
+    EncodedSegment segment = encode(rows, level);
     segment.info.footer.volume = 1;
     segment.info.footer.object = objects.size();
     objects.push_back(std::move(segment.bytes));

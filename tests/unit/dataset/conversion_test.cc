@@ -1,12 +1,23 @@
-#include "membership/upgrade.h"
 #include "recovering.h"
 #include "snapshots/records.h"
+#include "support/banded_segment.h"
 #include "volumes/volume.h"
 
 namespace corrow::dataset {
 namespace {
 
-const DatasetOptions kOptions{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 2ms};
+// Meanwhile the nodes write old segments, and convert none.
+std::atomic<bool> is_old = false;
+
+const DatasetOptions kOptions{.segment_rows = 50,
+                              .encode =
+                                  [](const Table& rows, Level level, ThreadPool*, const Bytes&) {
+                                    return is_old ? banded::encode_segment(rows)
+                                                  : encode_segment(rows, level);
+                                  },
+                              .sort_rows = 200,
+                              .upkeep_period = 2ms,
+                              .has_spare_room = [] { return !is_old; }};
 
 uint64_t rows_left(Site& site) {
   site[0].catalog.sync();
@@ -17,10 +28,10 @@ bool converts(Site& site) {
   return eventually([&] { return rows_left(site) == 0; });
 }
 
-// What a cluster holds before it is finalised: loaded, replaced, closed and live runs.
+// What a cluster holds before an upgrade: loaded, replaced, closed and live runs.
 struct OldData {
   explicit OldData(Site& site) {
-    set_level(site, kLevel5 - 1);
+    is_old = true;
     keep(site, id_of(site[0].load(make_run(1, 170) + make_run(2, 60))));
     keep(site, id_of(site[1].reprocess(make_run(1, 170, 9), Json::object(), false)));
     for (const uint32_t run : {3, 4}) {
@@ -57,7 +68,7 @@ struct OldData {
   std::map<std::string, Events> snapshots;
 };
 
-TEST(Conversion, RewritesEveryVersionOnceAfterFinalisingAndReleasesTheOld) {
+TEST(Conversion, RewritesEveryVersionOnceAndReleasesTheOld) {
   Site site(kOptions, 5);
   const OldData data(site);
   std::this_thread::sleep_for(50 * kOptions.upkeep_period);
@@ -69,7 +80,7 @@ TEST(Conversion, RewritesEveryVersionOnceAfterFinalisingAndReleasesTheOld) {
   }
 
   const std::string latest = site[0].latest();
-  set_level(site, kLevel5);
+  is_old = false;
   ASSERT_TRUE(converts(site));
   EXPECT_EQ(site[0].latest(), latest);
   data.expect_converted(site);
@@ -83,11 +94,11 @@ TEST(Conversion, RewritesEveryVersionOnceAfterFinalisingAndReleasesTheOld) {
 
 TEST(Conversion, SpreadsOverTheNodesAndEachTakesItsNewestCurrentRunsFirst) {
   Site site(kOptions, 5);
-  set_level(site, kLevel5 - 1);
+  is_old = true;
   for (uint32_t run = 1; run <= 100; ++run) site[run].load(make_run(run, 4));
   const std::string replaced = site[0].latest();
   site[0].reprocess(make_run(100, 4, 9));
-  set_level(site, kLevel5);
+  is_old = false;
   ASSERT_TRUE(converts(site));
 
   std::this_thread::sleep_for(kOptions.upkeep_period);
@@ -108,9 +119,9 @@ TEST(Conversion, SpreadsOverTheNodesAndEachTakesItsNewestCurrentRunsFirst) {
 
 TEST(Conversion, TakesTheSegmentsOfALoadThatBeganBeforeFinalising) {
   Site site(kOptions);
-  set_level(site, kLevel5 - 1);
+  is_old = true;
   const Events events = make_run(1, 600);
-  site[0].writer.after_next_segment([&] { set_level(site, kLevel5); });
+  site[0].writer.after_next_segment([&] { is_old = false; });
   site[0].load(events);
   ASSERT_TRUE(converts(site));
   EXPECT_TRUE(eventually([&] { return site.total("rows_converted") > 0; }));
@@ -122,13 +133,13 @@ TEST(Conversion, OthersTakeTheShareOfANodeThatDoesNotGetOn) {
   DatasetOptions options = kOptions;
   options.abandon_after = 1s;
   Site site(options);
-  set_level(site, kLevel5 - 1);
+  is_old = true;
   const Events events = make_run(1, 2000);
   site[0].load(events);
   const uint64_t volume = site[0].timeline()->segments.front().stored.footer.volume;
   const NodeId idle = site[0].reader().holders({&volume, 1}).front().front();
   site[idle].datasets.reset();
-  set_level(site, kLevel5);
+  is_old = false;
   ASSERT_TRUE(eventually([&] { return site[idle + 1].datasets->to_convert()["rows"] == 0; }));
   EXPECT_EQ(site[idle + 1].read(), events);
 }
@@ -140,7 +151,7 @@ TEST(Conversion, WaitsForRoom) {
   options.has_spare_room = [&] { return ++asked, room.load(); };
   Site site(options);
   const OldData data(site);
-  set_level(site, kLevel5);
+  is_old = false;
   ASSERT_TRUE(eventually([&] { return asked > 10; }));
   EXPECT_EQ(rows_left(site), OldData::kRows);
   room = true;
@@ -159,7 +170,7 @@ TEST(Conversion, DoesNothingInAClusterWithoutOldSegments) {
 TEST(Conversion, GoesOnAfterAStopAtAnyCommit) {
   Site site(kOptions, 3, 200ms);
   const OldData data(site);
-  set_level(site, kLevel5);
+  is_old = false;
   for (int64_t commits = 1; rows_left(site) > 0; ++commits) {
     site.kv.commits_left = commits;
     EXPECT_TRUE(eventually([&] { return site.kv.commits_left < 0 || rows_left(site) == 0; }));
@@ -176,13 +187,12 @@ TEST(Conversion, AnyBackupOrNoneRecoversTheNewSegmentsOnceTheOldAreDeleted) {
     const OldData data(site);
     const Kv::Listing backup = has_backup ? site.kv.list() : Kv::Listing();
     const SegmentInfo last_to_go = site[0].timeline(data.snapshots.begin()->first)->segments.front().stored;
-    set_level(site, kLevel5);
+    is_old = false;
     ASSERT_TRUE(converts(site));
     ASSERT_TRUE(eventually([&] {
       return testing::Value([&] { read_footer(site[0].reader(), last_to_go); }, Fails(Fault::kRetry, ""));
     }));
     recover(site, backup);
-    EXPECT_EQ(level_in_force(site[0].catalog.view()), kLevel5);
     ASSERT_TRUE(converts(site));
     data.expect_converted(site);
   }

@@ -89,7 +89,7 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
     std::span<const Nanos> times = rows.columns[0].values<Nanos>();
     EXPECT_EQ(rows_before(store, info, times[first]),
               std::ranges::lower_bound(times, times[first]) - times.begin());
-    EXPECT_TRUE(encode_segment(rows, level).bytes == store.objects[0]);
+    EXPECT_TRUE(MemorySegments::encode(rows, level).bytes == store.objects[0]);
   }
 }
 

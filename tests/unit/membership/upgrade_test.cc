@@ -107,7 +107,6 @@ TEST_F(UpgradeTest, FinalisingIsRepeatableButOnlyForTheReleaseThatRuns) {
     return fault_of([&] { api.actions["finalise"].run({}, {{"release", release}}); });
   };
   EXPECT_EQ(finalise(own.name), std::nullopt);
-  EXPECT_EQ(finalise("0.6.0"), std::nullopt);
   EXPECT_EQ(finalise("99.0.0"), Fault::kConflict);
 }
 
